@@ -3,7 +3,7 @@
 
 use harbourline_client::{self as client, Config, Core, Options, Outcome, Output, Reply, Trader};
 use harbourline_peer::{Peer, Setup, Tuning};
-use harbourline_sim::Disk;
+use harbourline_store::MemoryDisk;
 use harbourline_types::io::{Effect, Event, Now, SessionId};
 use harbourline_types::{
     Action, ActionId, BrokerMessage, Bytes, ClientMessage, Genesis, Millis, Opening, PeerId, codec,
@@ -30,7 +30,7 @@ pub struct Net {
     pub genesis: Arc<Genesis>,
     pub opening: Arc<Opening>,
     pub peers: Vec<Peer>,
-    pub disks: Vec<Disk>,
+    pub disks: Vec<MemoryDisk>,
     /// Peers that do nothing, and lose what is sent to them.
     pub silent: BTreeSet<PeerId>,
     /// Why peers have stopped themselves.
@@ -55,7 +55,7 @@ impl Net {
         let config = Config { brokers: brokers.to_vec(), ..Config::default() };
         let mut net = Net {
             peers: Vec::new(),
-            disks: genesis.peers().map(|_| Disk::default()).collect(),
+            disks: genesis.peers().map(|_| MemoryDisk::default()).collect(),
             silent: BTreeSet::new(),
             halts: Vec::new(),
             client: Core::new(genesis.clone(), config, [7; 32]),

@@ -4,7 +4,6 @@
 
 mod check;
 mod command;
-mod disk;
 #[cfg(test)]
 mod drill;
 mod forger;
@@ -13,7 +12,6 @@ mod soak;
 mod world;
 
 pub use command::{Args, Seeds, run};
-pub use disk::Disk;
 pub use soak::{Away, Footprint, soak};
 
 use harbourline_types::Micros;

@@ -17,8 +17,10 @@ mod error;
 mod files;
 mod history;
 mod log;
+mod memory;
 mod store;
 
 pub use error::StoreError;
 pub use history::{History, HistoryReader};
+pub use memory::MemoryDisk;
 pub use store::{Options, Store};

@@ -111,11 +111,7 @@ impl Store {
     pub fn submit(&mut self, op: DiskOp) {
         match op {
             DiskOp::Append(_) if self.held.len() < MAX_HELD => self.held.push(op),
-            DiskOp::Append(_)
-            | DiskOp::Sync(_)
-            | DiskOp::StartSegment(_)
-            | DiskOp::Prune(_)
-            | DiskOp::ReadLog { .. } => {
+            _ if op.is_for_log() => {
                 self.held.push(op);
                 self.sent += 1;
                 self.log.send(std::mem::take(&mut self.held));

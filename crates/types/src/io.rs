@@ -99,6 +99,13 @@ pub enum DiskOp {
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },
 }
 
+impl DiskOp {
+    pub fn is_for_log(&self) -> bool {
+        use DiskOp::*;
+        matches!(self, Append(_) | Sync(_) | StartSegment(_) | Prune(_) | ReadLog { .. })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskReply {
     Synced(u64),

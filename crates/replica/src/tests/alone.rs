@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskOp, DiskReply, Now};
 use harbourline_types::*;
 
 use super::SECOND;
-use super::disk::Disk;
 use super::scenarios::{healthy, with_frequent_checkpoints};
 use super::toy::{self, Toy};
 use crate::block::{Entry, Halves, Head};
@@ -20,7 +20,11 @@ fn genesis() -> Arc<Genesis> {
     fixture::small_network(1, 1, 1).0
 }
 
-fn open(genesis: Arc<Genesis>, disk: &Disk, settings: Settings) -> Result<Replica<Toy>, OpenError> {
+fn open(
+    genesis: Arc<Genesis>,
+    disk: &MemoryDisk,
+    settings: Settings,
+) -> Result<Replica<Toy>, OpenError> {
     let setup =
         Setup { genesis, peer: PeerId(0), key: fixture::peer_key(PeerId(0)), origin: (), settings };
     Replica::open(setup, disk.recover(), Now::default())
@@ -71,7 +75,7 @@ struct Alone {
 
 impl Alone {
     fn new() -> Alone {
-        let replica = open(genesis(), &Disk::default(), Settings::default()).unwrap();
+        let replica = open(genesis(), &MemoryDisk::default(), Settings::default()).unwrap();
         let mut alone =
             Alone { replica, now: Now::default(), run: 0, sent: Vec::new(), disk_works: true };
         alone.run();
@@ -262,7 +266,7 @@ fn another_networks_disk_is_refused() {
 #[test]
 fn a_full_queue_refuses() {
     let settings = Settings { max_queue_bytes: 1_000, ..Settings::default() };
-    let mut replica = open(genesis(), &Disk::default(), settings).unwrap();
+    let mut replica = open(genesis(), &MemoryDisk::default(), settings).unwrap();
     let refusal = (0..100).find_map(|number| {
         let input = replica.verifier().verify(toy::input(number)).unwrap();
         replica.submit(input, Urgency::Lazy, Now::default()).err()

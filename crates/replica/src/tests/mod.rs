@@ -2,7 +2,6 @@
 
 mod alone;
 mod checker;
-mod disk;
 mod latency;
 mod random;
 mod scenarios;

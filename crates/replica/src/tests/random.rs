@@ -1,11 +1,11 @@
 //! Random faults under load. One member may do anything; the rest crash, pause and lose links.
 
+use harbourline_store::MemoryDisk;
 use harbourline_types::io::Lie;
 use harbourline_types::{SEATS, Seat};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use super::disk::Disk;
 use super::world::{Conditions, World};
 use super::{MS, SECOND};
 use crate::{Pacing, Settings};
@@ -65,13 +65,13 @@ fn start_all(world: &mut World, except: usize) {
     }
 }
 
-fn byzantine_fault(world: &mut World, p: usize, old_disk: &mut Disk) {
+fn byzantine_fault(world: &mut World, p: usize, old_disk: &mut MemoryDisk) {
     match world.rng.random_range(0..8) {
         0 => *old_disk = world.processes[p].disk.clone(),
         kind @ 1..=3 => {
             world.crash(p);
             match kind {
-                1 => world.processes[p].disk = Disk::default(),
+                1 => world.processes[p].disk = MemoryDisk::default(),
                 2 => world.processes[p].disk = old_disk.clone(),
                 _ => world.processes[p].disk.corrupt(&mut world.rng),
             }
@@ -93,7 +93,7 @@ fn byzantine_fault(world: &mut World, p: usize, old_disk: &mut Disk) {
 fn run(seed: u64) -> World {
     let mut world = World::new(seed, conditions(&mut ChaCha8Rng::seed_from_u64(!seed)));
     let (odd, byzantine) = (world.rng.random_range(0..SEATS), world.rng.random_bool(0.7));
-    let mut old_disk = Disk::default();
+    let mut old_disk = MemoryDisk::default();
     start_all(&mut world, SEATS);
     for _ in 0..20 {
         honest_fault(&mut world);

@@ -1,10 +1,10 @@
 //! One test for each rule that random faults would not pin down.
 
+use harbourline_store::MemoryDisk;
 use harbourline_types::io::Lie;
 use harbourline_types::*;
 use rand::prelude::*;
 
-use super::disk::Disk;
 use super::random::LIES;
 use super::toy;
 use super::world::{Conditions, START, World};
@@ -209,7 +209,7 @@ fn k2_an_old_empty_or_damaged_disk_never_signs_against_its_past() {
         world.crash(3);
         match seed % 3 {
             0 => world.processes[3].disk = old,
-            1 => world.processes[3].disk = Disk::default(),
+            1 => world.processes[3].disk = MemoryDisk::default(),
             _ => world.processes[3].disk.corrupt(&mut world.rng),
         }
         world.heal();
@@ -361,7 +361,7 @@ fn mangled_messages_from_one_member_change_nothing() {
     world.checker.keep_samples = true;
     world.load(&ALL, 100, 2 * SECOND);
     world.crash(2);
-    world.processes[2].disk = Disk::default();
+    world.processes[2].disk = MemoryDisk::default();
     world.start(2);
     world.settle(&ALL, true);
     let samples = std::mem::take(&mut world.checker.samples);

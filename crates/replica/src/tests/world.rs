@@ -1,20 +1,22 @@
 //! Processes, links and disks on a made-up clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use harbourline_types::io::{DiskOp, Job, Lie, Now};
+use harbourline_store::MemoryDisk;
+use harbourline_types::io::{DiskOp, DiskReply, Job, Lie, Now};
 use harbourline_types::*;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
 use super::checker::Checker;
-use super::disk::Disk;
 use super::toy::{self, Toy};
 use super::{MS, SECOND};
 use crate::{Event, Message, Replica, Settings, Setup, Urgency};
 
 pub const START: Millis = 1_800_000_000_000;
+/// A read returns few entries, so that catching up takes many.
+const READ_ENTRIES: usize = 60;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
@@ -44,7 +46,7 @@ pub struct Process {
     pub seat: Seat,
     pub key: SecretKey,
     pub replica: Option<Replica<Toy>>,
-    pub disk: Disk,
+    pub disk: MemoryDisk,
     pub lie: Option<Lie>,
     /// Added to its wall clock, in milliseconds, and to the delay of all that it sends.
     pub skew: i64,
@@ -53,6 +55,20 @@ pub struct Process {
     run: u64,
     disk_free_at: Micros,
     background_free_at: Micros,
+    /// Log operations that have been asked for but have not taken effect.
+    log_queue: VecDeque<DiskOp>,
+}
+
+impl Process {
+    /// Runs the log's queue up to the first operation that has a reply.
+    fn run_log_queue(&mut self) -> Option<DiskReply> {
+        let mut ops = std::iter::from_fn(|| self.log_queue.pop_front());
+        let mut reply = ops.find_map(|op| self.disk.apply(op))?;
+        if let DiskReply::Log { entries, .. } = &mut reply {
+            entries.truncate(READ_ENTRIES);
+        }
+        Some(reply)
+    }
 }
 
 /// Something that will happen to a process, unless it restarts first.
@@ -120,7 +136,7 @@ impl World {
     }
 
     pub fn add_process(&mut self, seat: Seat, key: SecretKey) -> usize {
-        let (replica, disk, lie) = (None, Disk::default(), None);
+        let (replica, disk, lie) = (None, MemoryDisk::default(), None);
         let (skew, slowness, paused_until, run, disk_free_at, background_free_at) =
             Default::default();
         let process = Process {
@@ -135,6 +151,7 @@ impl World {
             run,
             disk_free_at,
             background_free_at,
+            log_queue: VecDeque::new(),
         };
         self.processes.push(process);
         self.processes.len() - 1
@@ -171,7 +188,9 @@ impl World {
         let process = &mut self.processes[p];
         (process.replica, process.paused_until) = (None, 0);
         process.run += 1;
-        process.disk.lose_power(&mut self.rng);
+        process.log_queue.truncate(self.rng.random_range(0..=process.log_queue.len()));
+        while process.run_log_queue().is_some() {}
+        process.disk.crash(&mut self.rng);
     }
 
     pub fn set_lie(&mut self, p: usize, lie: Option<Lie>) {
@@ -281,9 +300,12 @@ impl World {
             }
             Delivery::Message { .. } => {}
             Delivery::LinkUp(seat) => replica.handle_link_up(seat, now),
-            Delivery::Log => replica.handle_disk(process.disk.run_queue().unwrap(), now),
+            Delivery::Log => {
+                let reply = process.run_log_queue().unwrap();
+                process.replica.as_mut().unwrap().handle_disk(reply, now)
+            }
             Delivery::Checkpoint(op) => {
-                process.disk.run(op).into_iter().for_each(|reply| replica.handle_disk(reply, now))
+                process.disk.apply(op).into_iter().for_each(|reply| replica.handle_disk(reply, now))
             }
             Delivery::Job(job) => replica.handle_job(job(), now),
         }
@@ -321,7 +343,7 @@ impl World {
     fn write(&mut self, p: usize, op: DiskOp) {
         let process = &mut self.processes[p];
         let replies = matches!(op, DiskOp::Sync(_) | DiskOp::ReadLog { .. });
-        process.disk.queue(op);
+        process.log_queue.push_back(op);
         if replies {
             process.disk_free_at = process.disk_free_at.max(self.now) + self.conditions.sync;
             self.schedule(p, self.processes[p].disk_free_at, Delivery::Log);

@@ -1,11 +1,9 @@
 //! Begins and ends the plan's faults, and says what the active ones do.
 
 use super::{Process, Task, World, links::Node};
-use crate::{
-    disk::Disk,
-    plan::{Cut, DiskFate, Fault, Stage},
-};
+use crate::plan::{Cut, DiskFate, Fault, Stage};
 use anyhow::Result;
+use harbourline_store::MemoryDisk;
 use harbourline_types::{GroupId, Micros, PeerId, SEATS};
 use rand::Rng as _;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct Active {
     /// By place in the plan.
     faults: BTreeSet<usize>,
-    old_disks: BTreeMap<usize, Disk>,
+    old_disks: BTreeMap<usize, MemoryDisk>,
     /// The fault that started each twin process.
     twins: BTreeMap<usize, usize>,
     /// Pairs of processes, lower first, that twins keep from ever meeting.
@@ -100,7 +98,7 @@ impl<'a> World<'a> {
         let disk = &mut self.processes[peer.index()].disk;
         match fate {
             DiskFate::Kept => {}
-            DiskFate::Wiped => *disk = Disk::default(),
+            DiskFate::Wiped => *disk = MemoryDisk::default(),
             DiskFate::Corrupted => disk.corrupt(&mut self.rng),
             DiskFate::RolledBack(_) => {
                 *disk = self.faults.old_disks.remove(&index).unwrap_or_default();

@@ -1,9 +1,10 @@
 //! Runs peers as a node would: gives them events, and carries out their effects.
 
 use super::{Task, World, links::Node};
-use crate::{check, disk, disk::Disk, forger};
+use crate::{check, forger};
 use anyhow::{Context, Result, bail};
 use harbourline_peer::{Peer, Setup, Tuning};
+use harbourline_store::MemoryDisk;
 use harbourline_types::{
     Bytes, Micros, PeerId, PublicKey, Seat, SecretKey,
     io::{DiskOp, Effect, Event, Job, Now},
@@ -15,7 +16,7 @@ pub struct Process {
     pub id: PeerId,
     /// `None` while it is down.
     pub peer: Option<Box<Peer>>,
-    pub disk: Disk,
+    pub disk: MemoryDisk,
     pub(super) key: SecretKey,
     /// The keys that this run has learned to expect in place of the genesis file's.
     pub(super) reseated: BTreeMap<PeerId, PublicKey>,
@@ -143,7 +144,7 @@ impl World<'_> {
                     DiskOp::SaveCheckpoint { .. } | DiskOp::SaveStaged { .. } => 10,
                     _ => 0,
                 };
-                let at = self.occupy(index, usize::from(!disk::is_for_log(&op)), syncs);
+                let at = self.occupy(index, usize::from(!op.is_for_log()), syncs);
                 self.schedule(at, Task::Disk { process: index, run, op });
             }
             Effect::Job(job) => {

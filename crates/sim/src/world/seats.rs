@@ -1,8 +1,9 @@
 //! The replacement of a member, and the keys that each peer expects of the others.
 
 use super::{Task, World, links::Node};
-use crate::{MILLISECOND, disk::Disk};
+use crate::MILLISECOND;
 use anyhow::Result;
+use harbourline_store::MemoryDisk;
 use harbourline_types::{
     Approval, Member, PeerId, PublicKey, Replacement, Seat, SecretKey, fixture::peer_key,
 };
@@ -35,7 +36,7 @@ impl World<'_> {
         let was_up = self.is_alive(Node::Process(peer.index()));
         self.kill(peer.index());
         let process = &mut self.processes[peer.index()];
-        (process.key, process.disk) = (successor(peer), Disk::default());
+        (process.key, process.disk) = (successor(peer), MemoryDisk::default());
         if was_up { self.start(peer.index()) } else { Ok(()) }
     }
 

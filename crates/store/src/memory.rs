@@ -1,15 +1,15 @@
 //! A disk in memory, which loses at a crash what was not synced.
 
-use crate::Rng;
 use harbourline_types::{
     Bytes, Height,
     io::{DiskOp, DiskReply, Recovered, SavedCheckpoint},
 };
-use rand::Rng as _;
+use rand::Rng;
 use std::collections::BTreeMap;
 
+/// Stands in for a [`crate::Store`] in tests and in the simulator.
 #[derive(Clone, Default)]
-pub struct Disk {
+pub struct MemoryDisk {
     segments: BTreeMap<u64, Vec<Bytes>>,
     /// How many of the last segment's entries may not have reached the disk.
     unsynced: usize,
@@ -23,13 +23,7 @@ pub struct Disk {
     damaged: bool,
 }
 
-/// Whether `op` is one of the log's, which have an order of their own.
-pub fn is_for_log(op: &DiskOp) -> bool {
-    use DiskOp::*;
-    matches!(op, Append(_) | Sync(_) | StartSegment(_) | Prune(_) | ReadLog { .. })
-}
-
-impl Disk {
+impl MemoryDisk {
     pub fn apply(&mut self, op: DiskOp) -> Option<DiskReply> {
         match op {
             DiskOp::Append(entry) => {
@@ -42,7 +36,7 @@ impl Disk {
                 return Some(DiskReply::Synced(token));
             }
             DiskOp::StartSegment(number) => {
-                self.segments.insert(number, Vec::new());
+                assert!(self.segments.insert(number, Vec::new()).is_none(), "a segment is reused");
                 self.unsynced = 0;
             }
             DiskOp::Prune(below) => self.segments.retain(|number, _| *number >= below),
@@ -51,7 +45,8 @@ impl Disk {
                 return Some(DiskReply::Log { token, entries: up_to(bytes, entries) });
             }
             DiskOp::SaveCheckpoint { id, manifest, chunks } => {
-                self.checkpoints.retain(|older| older.id != id);
+                let newest = self.checkpoints.last();
+                assert!(newest.is_none_or(|newest| newest.id < id), "checkpoints go back");
                 self.checkpoints.drain(..self.checkpoints.len().saturating_sub(1));
                 self.checkpoints.push(SavedCheckpoint { id, manifest, chunks });
                 self.history_synced = self.height();
@@ -89,14 +84,18 @@ impl Disk {
         self.history.keys().next_back().copied().unwrap_or(0)
     }
 
+    pub fn log_bytes(&self) -> usize {
+        self.segments.values().flatten().map(Bytes::len).sum()
+    }
+
     /// The bytes of the log and the checkpoints.
     pub fn working_bytes(&self) -> usize {
         let chunks = self.checkpoints.iter().flat_map(|saved| &saved.chunks);
-        self.segments.values().flatten().chain(chunks).map(Bytes::len).sum()
+        self.log_bytes() + chunks.map(Bytes::len).sum::<usize>()
     }
 
     /// Loses some or all of what was not synced.
-    pub fn crash(&mut self, rng: &mut Rng) {
+    pub fn crash(&mut self, rng: &mut impl Rng) {
         self.staged.clear();
         let all = rng.random_bool(0.6);
         let mut lose = |at_risk: u64| if all { at_risk } else { rng.random_range(0..=at_risk) };
@@ -109,7 +108,7 @@ impl Disk {
     }
 
     /// Spoils a checkpoint, or some entries of the log and the history.
-    pub fn corrupt(&mut self, rng: &mut Rng) {
+    pub fn corrupt(&mut self, rng: &mut impl Rng) {
         self.damaged = true;
         if rng.random_bool(0.3) && self.checkpoints.pop().is_some() {
             return;
