@@ -1,6 +1,6 @@
 //! `harbourline sim`.
 
-use crate::simulate;
+use crate::{Kind, simulate};
 use anyhow::bail;
 use std::{
     cell::Cell,
@@ -22,6 +22,9 @@ pub struct Args {
     /// A..B runs seeds A to B-1; A..=B includes B; a single number runs that seed.
     #[arg(long)]
     pub seeds: Seeds,
+    /// Draw only these kinds of fault, to search one mix of them harder.
+    #[arg(long, value_delimiter = ',', value_name = "KIND,..")]
+    pub only: Vec<Kind>,
     /// Seeds to run at once. The default is one for each core.
     #[arg(long)]
     pub jobs: Option<NonZero<usize>>,
@@ -94,8 +97,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!("{passed} seeds passed in {:.1} s", started.elapsed().as_secs_f64());
     failed.sort_unstable();
     if let Some(first) = failed.first() {
+        let same = if args.only.is_empty() { "" } else { " and the same --only" };
         bail!(
-            "{} failed; see the first with: harbourline sim --seeds {first} --verbose",
+            "{} failed; see the first with: harbourline sim --seeds {first} --verbose{same}",
             failed.len()
         );
     }
@@ -105,7 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn work(args: &Args, taken: &AtomicU64, totals: &Mutex<Totals>) {
     while let Some(seed) = args.seeds.0.clone().nth(taken.fetch_add(1, Relaxed) as usize) {
         RUNNING.set(Some(seed));
-        let result = simulate(seed, args.verbose);
+        let result = simulate(seed, &args.only, args.verbose);
         let mut totals = totals.lock().expect("a panic exits");
         match result {
             Ok(run) => {

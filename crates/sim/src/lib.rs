@@ -12,6 +12,7 @@ mod soak;
 mod world;
 
 pub use command::{Args, Seeds, run};
+pub use plan::Kind;
 pub use soak::{Away, Footprint, soak};
 
 use harbourline_types::Micros;
@@ -31,9 +32,10 @@ pub struct Run {
     pub counts: BTreeMap<String, u64>,
 }
 
-/// Runs one seed. With `verbose`, prints its plan, its answers and its history.
-pub fn simulate(seed: u64, verbose: bool) -> anyhow::Result<Run> {
-    let plan = plan::Plan::draw(seed);
+/// Runs one seed, with `only` these kinds of fault if any are named. With `verbose`, prints its
+/// plan, its answers and its history.
+pub fn simulate(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    let plan = plan::Plan::draw(seed, only);
     if verbose {
         println!("{plan}");
     }

@@ -6,7 +6,8 @@ use harbourline_sim::{Seeds, simulate};
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let mut seen = std::collections::BTreeSet::new();
     for seed in 0..120 {
-        let run = simulate(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        let run =
+            simulate(seed, &[], false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         seen.extend(run.counts.into_keys());
     }
     for path in ["answer Filled", "claim Queued", "panel commits", "panel aborts", "fault Twins"] {
@@ -17,7 +18,8 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 #[test]
 fn one_seed_gives_one_run() {
     for seed in 1_000..1_040 {
-        let [first, second] = [(); 2].map(|()| simulate(seed, false).map_err(|e| e.to_string()));
+        let [first, second] =
+            [(); 2].map(|()| simulate(seed, &[], false).map_err(|e| e.to_string()));
         assert_eq!(first, second, "seed {seed}");
     }
 }

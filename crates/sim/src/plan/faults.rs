@@ -64,18 +64,32 @@ pub struct Cut {
     pub blocks_out: bool,
 }
 
-#[derive(Clone, Copy)]
-enum Kind {
+/// A family of faults.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Kind {
+    /// One member is out for a while, or for good.
     Member,
+    /// One member loses some or all of its disk.
     Amnesia,
+    /// One member restarts again and again, each time on any kind of disk.
+    Relapse,
+    /// One member of each group lies.
     Liars,
+    /// One member has a twin with its key.
     Twin,
+    /// A whole group is out.
     Group,
+    /// Part of a group is out.
     Split,
+    /// Two groups are cut off from each other.
     Between,
+    /// Every peer loses power.
     PowerCut,
+    /// Frames are lost.
     Loss,
+    /// Clocks are wrong.
     Clock,
+    /// A member is replaced.
     Replace,
 }
 
@@ -87,17 +101,21 @@ struct Saboteur<'a> {
     seats: Vec<Seat>,
 }
 
-pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16) {
+pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, only: &[Kind]) {
     use Kind::*;
     let seats = (0..plan.groups()).map(|_| pick(rng, &Seat::ALL)).collect();
     let all = [
-        Member, Amnesia, Liars, Twin, Group, Group, Split, Between, PowerCut, Loss, Clock, Replace,
+        Member, Amnesia, Relapse, Liars, Twin, Group, Group, Split, Between, PowerCut, Loss, Clock,
+        Replace,
     ];
-    let kinds = some_of(rng, &all, 0.25);
+    let kinds = if only.is_empty() { some_of(rng, &all, 0.25) } else { only.to_vec() };
     let mut saboteur = Saboteur { plan, rng, traded, seats };
-    for _ in 0..pick(saboteur.rng, &[0, 1, 1, 2, 2, 3, 4, 6]) {
+    for _ in 0..pick(saboteur.rng, &[0, 1, 1, 2, 2, 3, 4, 6]).max(only.len()) {
         let kind = pick(saboteur.rng, &kinds);
         saboteur.add(kind);
+    }
+    if !only.is_empty() {
+        return;
     }
     if saboteur.rng.random_bool(if saboteur.plan.groups() >= 4 { 0.3 } else { 0.05 }) {
         saboteur.ambush();
@@ -115,9 +133,14 @@ impl Saboteur<'_> {
     /// A time just after some call, when its fill is at one step or another.
     fn moment(&mut self) -> Micros {
         let call = self.plan.calls[self.rng.random_range(0..self.plan.calls.len())].0;
+        call + self.some_hops(&[4, 20, 60])
+    }
+
+    /// A time of up to one of these numbers of message delays.
+    fn some_hops(&mut self, most: &[u64]) -> Micros {
         let hop = self.plan.conditions.latency + self.plan.conditions.jitter / 2 + MILLISECOND;
-        let hops = pick(self.rng, &[4, 20, 60]);
-        call + self.rng.random_range(0..hops * hop)
+        let hops = pick(self.rng, most);
+        self.rng.random_range(0..hops * hop)
     }
 
     /// Mostly one that trades; the others only sit on panels and broker.
@@ -151,6 +174,7 @@ impl Saboteur<'_> {
                 let fate = pick(self.rng, &[DiskFate::Wiped, DiskFate::Corrupted, old]);
                 Fault::Crash(vec![self.faulty(group)], fate)
             }
+            Kind::Relapse => return self.relapse(group, from, until),
             Kind::Liars => return self.liars(from, until),
             Kind::Twin => Fault::Twins(vec![self.faulty(group)]),
             Kind::Group => {
@@ -182,6 +206,21 @@ impl Saboteur<'_> {
             Kind::Clock => return self.clock(group, from, until),
         };
         self.plan.faults.push((from, until, fault));
+    }
+
+    /// Each restart meets the recovery from the one before at some step. An old disk may be a copy
+    /// from the middle of such a recovery.
+    fn relapse(&mut self, group: GroupId, mut from: Micros, mut until: Micros) {
+        let peer = self.faulty(group);
+        for _ in 0..self.rng.random_range(2..=5) {
+            let long_ago = self.rng.random_range(0..from);
+            let lately = from.saturating_sub(1 + self.some_hops(&[4, 60, 300]));
+            let [old, recent] = [long_ago, lately].map(DiskFate::RolledBack);
+            let fates = [DiskFate::Kept, DiskFate::Wiped, DiskFate::Corrupted, old, recent];
+            self.plan.faults.push((from, until, Fault::Crash(vec![peer], pick(self.rng, &fates))));
+            from = until + 1 + self.some_hops(&[4, 20, 60, 300]);
+            until = from + 1 + self.some_hops(&[4, 60]);
+        }
     }
 
     fn outage(&mut self, peers: Vec<PeerId>) -> Fault {

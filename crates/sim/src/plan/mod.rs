@@ -4,7 +4,7 @@
 mod faults;
 mod workload;
 
-pub use faults::{Cut, DiskFate, Fault, Stage};
+pub use faults::{Cut, DiskFate, Fault, Kind, Stage};
 pub use workload::{Act, Call, Race, order};
 
 use crate::{MILLISECOND, Rng, SECOND};
@@ -64,7 +64,8 @@ impl Plan {
         }
     }
 
-    pub fn draw(seed: u64) -> Plan {
+    /// With `only`, its faults are all of those kinds.
+    pub fn draw(seed: u64, only: &[Kind]) -> Plan {
         let rng = &mut Rng::seed_from_u64(seed);
         let conditions = Conditions {
             latency: pick(rng, &[100, 500, 2_000, 10_000]),
@@ -79,7 +80,7 @@ impl Plan {
         workload::draw(&mut plan, rng, traded, SECOND..SECOND + span);
         // A race's result is exact only without faults.
         if plan.races.is_empty() || rng.random_bool(0.8) {
-            faults::draw(&mut plan, rng, traded);
+            faults::draw(&mut plan, rng, traded, only);
         }
         let ends =
             plan.faults.iter().map(|(from, to, _)| if *to == Micros::MAX { from } else { to });
