@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use harbourline_types::{
-    Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, SEATS, Seat,
-    SecretKey, Signature, Signatures, codec,
+    Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, PublicKey, SEATS,
+    Seat, SecretKey, Signature, Signatures, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,9 +98,11 @@ impl SignedHead {
     pub fn verify(&self, network: &NetworkId, committee: &Committee) -> bool {
         let head = &self.head;
         (head.group, head.epoch) == (committee.group(), committee.epoch())
-            && committee
-                .key(head.author)
-                .is_some_and(|key| key.verify(&head.message(network), &self.signature))
+            && committee.key(head.author).is_some_and(|key| self.is_by(network, &key))
+    }
+
+    pub(crate) fn is_by(&self, network: &NetworkId, key: &PublicKey) -> bool {
+        key.verify(&self.head.message(network), &self.signature)
     }
 }
 

@@ -11,7 +11,7 @@ use harbourline_types::{
 };
 
 use crate::block::{Entry, Head};
-use crate::message::{Body, Fetch, News, Purpose};
+use crate::message::{Body, Fetch, News, Purpose, Standing};
 use crate::order::{BlockRef, Frontier, Round, Seats};
 
 /// The delays that a delaying member takes in turn, for a second each.
@@ -159,6 +159,7 @@ impl Liar {
             have: Vec::new(),
             relay,
             purpose: Purpose::Everything,
+            standing: Standing::Joined,
         };
         vec![Body::News(news), Body::Fetch(fetch), Body::GetChunk { checkpoint: 1, index: 0 }]
     }

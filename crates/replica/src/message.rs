@@ -94,6 +94,28 @@ pub(crate) struct Fetch {
     /// Members whose blocks do not reach the sender, and should be passed on to it for a while.
     pub relay: Seats,
     pub purpose: Purpose,
+    pub standing: Standing,
+}
+
+/// Where the sender of a [`Fetch`] stands with its own past (K2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Joined,
+    /// It wants a [`Testimony`].
+    Joining,
+    /// It has lost data, and also wants the others to run rounds that it cannot have signed.
+    Fenced,
+}
+
+/// What a member knows that bears on another's past (K2).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// The sender's last decided round. It drops the blocks that come too late for that.
+    pub decided: EpochRound,
+    /// That round, or its own last block's if that is higher.
+    pub reached: EpochRound,
+    /// The asker's highest block that it has heard of.
+    pub yours: Option<SignedHead>,
 }
 
 /// What a [`Fetch`] asks for. Each includes those before it.
@@ -136,4 +158,6 @@ pub(crate) struct Supply {
     /// What was asked for, and whether the sender has no more of it.
     pub purpose: Purpose,
     pub complete: bool,
+    /// With a complete answer to a member that is joining.
+    pub testimony: Option<Box<Testimony>>,
 }

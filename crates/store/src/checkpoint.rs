@@ -185,6 +185,11 @@ impl Checkpoints {
         let file = File::open(&path).at(&path)?;
         let before = self.kept.drain(..).rfind(|opened| opened.table.id != id);
         self.kept.extend(before.into_iter().chain([Opened { file, table, start }]));
+        self.remove_others()
+    }
+
+    /// Deletes the files that are too old or damaged.
+    pub fn remove_others(&self) -> Result<()> {
         for id in files::numbers(&self.directory, EXTENSION)? {
             if self.find(id).is_none() {
                 let path = files::numbered(&self.directory, id, EXTENSION);

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `identity` | The format version, the network and the peer. |
 //! | `lock` | Nothing; it is locked while a peer runs. |
+//! | `doubt` | Nothing; it exists while the directory may lack something that the peer signed. |
 //! | `log/` | What the peer signed and must not forget, since its checkpoint. |
 //! | `checkpoints/` | The last two states of the ledger. |
 //! | `history/` | Every certified commit, compressed. |
@@ -13,6 +14,7 @@
 
 mod checkpoint;
 mod directory;
+mod doubt;
 mod error;
 mod files;
 mod history;

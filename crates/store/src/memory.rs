@@ -69,6 +69,7 @@ impl MemoryDisk {
                 self.history.insert(height, commit);
             }
             DiskOp::AppendHistory { .. } => {}
+            DiskOp::Doubt(doubt) => self.damaged = doubt,
             DiskOp::ReadHistory { token, from, commits, bytes } => {
                 let found = (from..=Height::MAX)
                     .take(commits as usize)

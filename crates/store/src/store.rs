@@ -2,7 +2,7 @@
 
 use crate::checkpoint::Checkpoints;
 use crate::error::{At, Result};
-use crate::{History, StoreError, directory, log::Desk, log::Log};
+use crate::{History, StoreError, directory, doubt, log::Desk, log::Log};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{NetworkId, PeerId};
 use std::path::{Path, PathBuf};
@@ -73,6 +73,8 @@ pub struct Store {
     sent: u64,
     /// `None` only holds a place.
     history: Worker<Option<DiskOp>>,
+    directory: PathBuf,
+    notify: Notify,
 }
 
 impl Store {
@@ -87,7 +89,13 @@ impl Store {
         let (checkpoints, checkpoint, damaged) = Checkpoints::open(data)?;
         let (log, contents) = Log::open(data)?;
         let history = History::open(data, options.history_retention)?;
-        let damaged = damaged || contents.damaged;
+        // Damage becomes the mark, so that it is not found again once the peer has made up for it.
+        if damaged || contents.damaged {
+            doubt::set(data, true)?;
+            checkpoints.remove_others()?;
+            log.accept_gaps()?;
+        }
+        let damaged = doubt::is_set(data)?;
 
         // Each thread holds `notify`, and so the lock, for as long as it may write.
         let notify: Notify = Arc::new(move |reply| {
@@ -103,11 +111,19 @@ impl Store {
         let history = Worker::spawn("history", &notify, |ops, notify| {
             run_history(history, ops, &checkpoints, notify).map(|()| checkpoints.finish())
         })?;
-        let store = Store { held: Vec::new(), log, desk, sent: 0, history };
+        let store = Store {
+            held: Vec::new(),
+            log,
+            desk,
+            sent: 0,
+            history,
+            directory: data.clone(),
+            notify,
+        };
         Ok((store, Recovered { checkpoint, log: contents.segments, damaged }))
     }
 
-    /// Starts an operation. Appends wake no thread.
+    /// Starts an operation. Appends wake no thread. The rare [`DiskOp::Doubt`] runs on this one.
     pub fn submit(&mut self, op: DiskOp) {
         match op {
             DiskOp::Append(_) if self.held.len() < MAX_HELD => self.held.push(op),
@@ -115,6 +131,12 @@ impl Store {
                 self.held.push(op);
                 self.sent += 1;
                 self.log.send(std::mem::take(&mut self.held));
+            }
+            DiskOp::Doubt(doubt) => {
+                if let Err(error) = doubt::set(&self.directory, doubt) {
+                    lock(&self.desk).fail();
+                    (self.notify)(Err(error));
+                }
             }
             DiskOp::AppendHistory { ref commit, .. } => {
                 let extra = commit.len() / PLACE;

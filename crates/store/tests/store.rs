@@ -212,6 +212,28 @@ fn a_torn_tail_is_not_damage_but_a_hole_is() {
 }
 
 #[test]
+fn damage_leaves_a_mark_that_lasts_until_the_peer_clears_it() {
+    let directory = tempdir().unwrap();
+    let restart = |op: Option<DiskOp>| {
+        let (mut disk, recovered) = open(&directory);
+        op.into_iter().for_each(|op| disk.store.submit(op));
+        disk.store.close();
+        recovered.damaged
+    };
+    let mut disk = open(&directory).0;
+    (0..3).for_each(|name| disk.write(item(name, 100)));
+    disk.save(9);
+    disk.store.close();
+    flip(&directory.path().join("log"), &item(1, 100));
+    flip(&directory.path().join("checkpoints"), &item(9, 50));
+    assert!(restart(None) && restart(Some(DiskOp::Doubt(false))));
+    assert!(!restart(Some(DiskOp::Doubt(true))));
+    assert!(restart(Some(DiskOp::Doubt(false))) && !restart(Some(DiskOp::Append(item(4, 100)))));
+    flip(&directory.path().join("log"), &item(4, 100));
+    assert!(restart(None));
+}
+
+#[test]
 fn a_pruned_log_stops_growing_and_reused_files_hide_their_past() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;

@@ -97,6 +97,9 @@ pub enum DiskOp {
     /// Reads up to `commits` consecutive commits, stopping after the one that passes `bytes`; then
     /// [`DiskReply::History`].
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },
+    /// Marks the disk as lacking something that the peer signed, or clears the mark (K2). This is
+    /// durable before any later operation starts.
+    Doubt(bool),
 }
 
 impl DiskOp {
@@ -122,7 +125,8 @@ pub struct Recovered {
     pub checkpoint: Option<SavedCheckpoint>,
     /// The log's entries that pass their checksums, by segment, oldest first.
     pub log: Vec<(u64, Vec<Bytes>)>,
-    /// Whether anything but a torn tail failed its checksum and was left out.
+    /// Whether the disk bears the mark of [`DiskOp::Doubt`]. It gets that too when anything but a torn
+    /// tail fails its checksum and is left out.
     pub damaged: bool,
 }
 

@@ -77,6 +77,7 @@ impl<M: Machine> Replica<M> {
         match result.downcast::<Finished<M>>().map(|finished| *finished) {
             Ok(Finished::Encoded(encoder, chunks)) => self.on_encoded(encoder, chunks),
             Ok(Finished::Restored(mut fetched, Ok(machine))) => {
+                self.find_own_block_in(&fetched);
                 self.checkpoints.state_bytes = total_size(&fetched.chunks);
                 self.disk(fetched.offer.save(std::mem::take(&mut fetched.chunks)));
                 self.catchup = Catchup::Saving(fetched, machine);
@@ -85,6 +86,15 @@ impl<M: Machine> Replica<M> {
                 self.halt(format!("a certified checkpoint is unreadable: {error}"))
             }
             Err(other) => other.downcast().into_iter().for_each(|done| self.on_applied(*done)),
+        }
+    }
+
+    /// A checkpoint takes the place of the blocks that would show this member's disk to be old (K2).
+    fn find_own_block_in(&mut self, Fetched { offer, committee, .. }: &Fetched) {
+        let position = &offer.manifest.position;
+        let round = position.frontier.ordered[self.me.index()];
+        if round > 0 && committee.key(self.me) == Some(self.key.public()) {
+            self.found_own_block((position.epoch(), round));
         }
     }
 

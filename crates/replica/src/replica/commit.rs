@@ -175,6 +175,7 @@ impl<M: Machine> Replica<M> {
                 .halt("the ledger issued a handover that the committee has not approved".into());
         };
         self.committee = next.into();
+        self.members[handover.replacement.seat.index()].highest = None;
         self.position.begin_epoch(handover);
         self.clear_dag();
         self.fetch_from_all(self.now.monotonic);

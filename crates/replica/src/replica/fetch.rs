@@ -145,6 +145,7 @@ impl<M: Machine> Replica<M> {
                 .filter(|&seat| self.members[seat].withheld.is_some())
                 .collect(),
             purpose: Purpose::Everything,
+            standing: self.standing(),
         }
     }
 
@@ -169,6 +170,9 @@ impl<M: Machine> Replica<M> {
             self.time_round_trip(from, asked_at);
         }
         if supply.purpose != Purpose::Certificates || !supply.complete {
+            if let Some(testimony) = supply.testimony {
+                self.heard_all_from(from, *testimony);
+            }
             self.members[from].answer =
                 Some(Answer { complete: supply.complete, before: self.progress() });
         }
@@ -184,7 +188,6 @@ impl<M: Machine> Replica<M> {
             match self.members[seat].answer.take() {
                 Some(Answer { complete: true, .. }) => {
                     self.fetcher.exhausted(seat);
-                    self.heard_all_from(seat);
                     self.brought_up_to_date();
                 }
                 Some(Answer { before, .. }) => {

@@ -107,6 +107,7 @@ impl<M: Machine> Replica<M> {
             self.refuse(from);
             return None;
         }
+        self.note_signed(&block.signed);
         let twins = self
             .epoch
             .dag
@@ -226,7 +227,9 @@ impl<M: Machine> Replica<M> {
             return;
         }
         if id.author == self.me.index() {
-            self.found_own_block(block.head().at());
+            if self.is_seated() {
+                self.found_own_block(block.head().at());
+            }
             // It must not outrank a twin made here: the others took that one, and refuse this.
             block.seen_at = self.now.monotonic;
         }

@@ -5,6 +5,7 @@ mod checkpointing;
 mod commit;
 mod fetch;
 mod intake;
+mod joining;
 mod propose;
 mod recover;
 mod report;
@@ -23,11 +24,12 @@ use harbourline_types::{
 
 use self::checkpointing::Catchup;
 use self::fetch::Answer;
-use self::recover::{Joining, Replay};
+use self::joining::Joining;
+use self::recover::Replay;
 use self::rest::Rest;
 use self::serve::Requests;
 use crate::attendance::Attendance;
-use crate::block::{Block, EpochRound};
+use crate::block::{Block, EpochRound, SignedHead};
 use crate::certifier::Certifier;
 use crate::checkpoint::Checkpoints;
 use crate::clock::Clock;
@@ -35,7 +37,7 @@ use crate::execution::Shared;
 use crate::fetcher::Fetcher;
 use crate::lies::Liar;
 use crate::log::{Log, Logged};
-use crate::message::{Body, Endorsement, News, Tone};
+use crate::message::{Body, Endorsement, MAX_ENTRIES, News, Tone};
 use crate::order::{BlockRef, Dag, Round, Seats};
 use crate::pacing::Pacer;
 use crate::position::Position;
@@ -76,11 +78,14 @@ pub struct Replica<M: Machine> {
     clock: Clock,
     /// The last round that this member is known to have signed.
     signed: EpochRound,
+    /// Whether its disk may lack a block that it signed (K2).
+    in_doubt: bool,
     /// Its newest block, until that is on disk (G3).
     unsynced: Option<Block>,
     /// Its header signatures that wait for a ride, and since when.
     endorsements: (Vec<Endorsement>, Micros),
-    /// Set until its first block, which brings group time up to date and marks its return (K2).
+    /// Set until its first block, which brings group time up to date and marks its return, and
+    /// while a member that has lost data waits for it to run a round (K2).
     returning: bool,
 
     log: Log,
@@ -138,6 +143,8 @@ struct Remote {
     last_caught: Option<Micros>,
     /// The latest block that it has sent as its own.
     claims: EpochRound,
+    /// The highest block of its that has come here, kept or not. Only its author checks it (K2).
+    highest: Option<SignedHead>,
     /// Its last `sent_at`, and when that arrived.
     stamp: Option<(Micros, Micros)>,
     /// Blocks to send it.
@@ -171,8 +178,13 @@ impl<M: Machine> Replica<M> {
     /// Takes a message that came over an authenticated link from the holder of `from`.
     pub fn handle_message(&mut self, from: Seat, message: Message, now: Now) {
         self.touch(now);
+        if from == self.me || from.index() >= SEATS {
+            return;
+        }
+        let own = message.signatures().0.take(MAX_ENTRIES).filter(|s| s.head.author == from);
+        own.for_each(|signed| self.note_signed(&signed));
         // Whatever is dropped during the replay is fetched after it.
-        if from == self.me || from.index() >= SEATS || self.replay.is_some() {
+        if self.replay.is_some() {
             return;
         }
         let from = from.index();

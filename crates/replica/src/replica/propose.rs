@@ -190,7 +190,6 @@ impl<M: Machine> Replica<M> {
         };
         self.signed = head.at();
         self.returning &= !has_work;
-        self.joining = None;
         let signed = head.sign(&self.network, &self.key);
         let bytes = Entry::Block(Box::new(signed.clone())).encode(&payload);
         let payload = bytes.slice(bytes.len() - payload.len()..);
@@ -209,6 +208,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn on_synced(&mut self) {
         let Some(block) = self.unsynced.take() else { return };
         self.stages.sync.record(block.seen_at, self.now.monotonic);
+        self.trust_disk(block.head().at());
         self.publish(block.bytes.clone());
         // The epoch may have ended, or a checkpoint been installed, while the disk worked.
         if block.head().epoch != self.position.epoch()

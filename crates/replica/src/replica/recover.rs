@@ -1,51 +1,29 @@
-//! Starting from a disk that may be empty, old or damaged (K1, K2, K4).
+//! Starting from a disk that may be empty, old or damaged (K1, K4).
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, Now, Recovered};
-use harbourline_types::{Digest, Machine, Micros, QUORUM, Verifier, codec};
+use harbourline_types::{Digest, Machine, Verifier, codec};
 
 use super::Replica;
-use crate::block::{Block, Entry, EpochRound};
+use super::joining::Joining;
+use crate::block::{Block, Entry};
 use crate::certifier::Certifier;
 use crate::checkpoint::{Checkpoints, Offer, total_size};
 use crate::clock::Clock;
 use crate::execution::Shared;
 use crate::log::{Log, Logged, Place};
-use crate::order::{BlockRef, Round, Seats};
 use crate::pacing::Pacer;
 use crate::position::Position;
 use crate::{OpenError, Setup};
 
 /// Log replayed in one tick, so that the peer stays responsive and its events stay few.
 const REPLAY_BYTES: usize = 1 << 20;
-/// How long two answers wait for the third, when the disk looks whole ...
-const TRUSTING_WAIT: Micros = 100_000;
-/// ... and when it is damaged, or empty in a group that has a history.
-const WARY_WAIT: Micros = 3_000_000;
 
 /// The part of the log that is still to be replayed.
 pub(super) struct Replay {
     entries: VecDeque<(Place, Bytes)>,
-}
-
-/// What a member knows of its own past, from its start to its first block.
-pub(super) struct Joining {
-    answered: Seats,
-    disk: DiskVerdict,
-    /// Set at the second answer: the highest round that the member may have signed and forgotten,
-    /// and when it stops waiting for the third answer.
-    fence: Option<(EpochRound, Micros)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum DiskVerdict {
-    Whole,
-    Empty,
-    Damaged,
-    /// The others hold a block of this member's that its disk lacks.
-    Behind,
 }
 
 impl<M: Machine> Replica<M> {
@@ -82,18 +60,14 @@ impl<M: Machine> Replica<M> {
         let numbered =
             |(segment, entries): (u64, Vec<Bytes>)| (0..).map(move |i| (segment, i)).zip(entries);
         let entries: VecDeque<_> = recovered.log.into_iter().flat_map(numbered).collect();
-        let disk = match (recovered.damaged, entries.is_empty()) {
-            (true, _) => DiskVerdict::Damaged,
-            (false, true) => DiskVerdict::Empty,
-            (false, false) => DiskVerdict::Whole,
-        };
         let mut replica = Replica {
-            signed: (position.epoch(), position.frontier.ordered[me.index()]),
+            signed: position.at(),
+            in_doubt: recovered.damaged,
+            joining: Some(Joining::new(entries.is_empty())),
             log: Log::new(segment, settings.checkpoint_bytes / 2, position.clone()),
             pacer: Pacer::new(settings.pacing),
             clock: Clock::new(now),
             replay: Some(Replay { entries }),
-            joining: Some(Joining { answered: Seats::NONE, disk, fence: None }),
             run: now.wall.rotate_left(24) ^ now.monotonic,
             wake: Some(now.monotonic),
             returning: true,
@@ -206,94 +180,5 @@ impl<M: Machine> Replica<M> {
             self.insert(block);
             self.commit_decided_rounds();
         }
-    }
-
-    /// Another member has shown this one a block that bears its signature.
-    pub(super) fn found_own_block(&mut self, at: EpochRound) {
-        if at > self.signed {
-            self.signed = at;
-            if let Some(joining) = &mut self.joining {
-                joining.disk = DiskVerdict::Behind;
-            }
-        }
-    }
-
-    /// This member now has all that `seat` had, its own latest blocks included (K1).
-    pub(super) fn heard_all_from(&mut self, seat: usize) {
-        if let Some(joining) = &mut self.joining {
-            joining.answered = joining.answered.with(seat);
-        }
-    }
-
-    pub(super) fn has_heard_the_group(&self) -> bool {
-        self.joining.as_ref().is_none_or(|joining| joining.fence.is_some())
-    }
-
-    /// K2: a block needs parents from two other members, one of whom has answered. So no block
-    /// that this member has forgotten is more than one round above the highest that it now holds.
-    pub(super) fn try_to_join(&mut self) {
-        let (epoch, now) = (self.position.epoch(), self.now.monotonic);
-        let own_ordered = self.position.frontier.ordered[self.me.index()];
-        if self.joining.is_some() && own_ordered > 0 {
-            self.found_own_block((epoch, own_ordered));
-        }
-        let highest = self.epoch.dag.highest_round().max(self.position.frontier.decided);
-        if self.joining.is_some()
-            && let Some(round) = self.own_unplaced_round(highest + 1)
-        {
-            self.found_own_block((epoch, round));
-        }
-        let Some(joining) = self.joining.as_mut().filter(|joining| joining.answered.count() >= 2)
-        else {
-            return;
-        };
-        let wait = match joining.disk {
-            DiskVerdict::Whole => TRUSTING_WAIT,
-            DiskVerdict::Empty if highest <= 1 => TRUSTING_WAIT,
-            _ => WARY_WAIT,
-        };
-        let first = joining.fence.is_none();
-        let (_, until) = *joining.fence.get_or_insert(((epoch, highest + 1), now + wait));
-        if joining.answered.count() >= QUORUM
-            || (joining.disk != DiskVerdict::Behind && self.is_due(until))
-        {
-            self.joining = None;
-        }
-        if first {
-            // Headers may be waiting for its signature.
-            self.wake_at(now);
-        }
-    }
-
-    /// The last round up to `bound` with an own block whose ancestors have not come.
-    ///
-    /// A block that is higher, or links to other blocks than the others signed, is junk from a time
-    /// when this key lied. To honour it would keep the member from voting after it has mended.
-    fn own_unplaced_round(&self, bound: Round) -> Option<Round> {
-        let (me, dag) = (self.me.index(), &self.epoch.dag);
-        let invented = |link: &BlockRef| {
-            link.author != me
-                && dag.get(link).is_none()
-                && dag.slot(link.round, link.author).next().is_some()
-        };
-        let near = self.epoch.waiting.iter().take_while(|block| block.id().round <= bound);
-        near.filter(|block| {
-            block.id().author == me && !block.vertex.links.iter().flatten().any(invented)
-        })
-        .map(|block| block.id().round)
-        .last()
-    }
-
-    /// This member signs only above this round.
-    pub(super) fn fence(&self) -> Round {
-        match self.joining.as_ref().and_then(|joining| joining.fence) {
-            Some(((epoch, round), _)) if epoch == self.position.epoch() => round,
-            _ => 0,
-        }
-    }
-
-    /// Whether it cannot sign yet, for want of answers or because the group has not passed the fence.
-    pub(super) fn is_joining(&self) -> bool {
-        !self.has_heard_the_group() || self.epoch.quorum < self.fence()
     }
 }

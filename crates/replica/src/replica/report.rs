@@ -53,11 +53,15 @@ impl<M: Machine> Replica<M> {
             Phase::Joining
         } else if self.is_lagging() && !(self.is_spare() && self.lag() <= SPARE_LAG) {
             Phase::Lagging
-        } else if self.committee.key(self.me) != Some(self.key.public()) {
+        } else if !self.is_seated() {
             Phase::Unseated
         } else {
             Phase::Active
         }
+    }
+
+    pub(super) fn is_seated(&self) -> bool {
+        self.committee.key(self.me) == Some(self.key.public())
     }
 
     /// Whether this member may sign blocks and answer clients (K1).

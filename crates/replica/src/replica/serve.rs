@@ -10,7 +10,7 @@ use super::Replica;
 use super::rest::SPARE;
 use crate::block::{Block, Entry};
 use crate::log::Logged;
-use crate::message::{Body, Fetch, MAX_ENTRIES, Purpose, SUPPLY_BYTES, Supply};
+use crate::message::{Body, Fetch, MAX_ENTRIES, Purpose, SUPPLY_BYTES, Standing, Supply};
 use crate::order::BlockRef;
 
 use crate::transfer::CHUNK_WINDOW;
@@ -20,9 +20,6 @@ const REQUEST_GAP: Micros = 2_000;
 const BYTES_PER_MICRO: u64 = 100;
 /// How long a request to pass on a member's blocks holds.
 pub(super) const RELAY: Micros = 5_000_000;
-
-/// How far above the DAG a waiting block may be, and still be shown to its author.
-const UNPLACED_ROUNDS: u64 = 64;
 
 enum Request {
     Fetch(Fetch),
@@ -93,13 +90,16 @@ impl<M: Machine> Replica<M> {
             self.fetcher.want_for(Purpose::InReturn, to, now);
             self.wake_at(now);
         }
+        if fetch.standing == Standing::Fenced && !std::mem::replace(&mut self.returning, true) {
+            self.wake_at(now);
+        }
         let base = self.log.base();
         if (fetch.at() < base.at() || fetch.certified < base.height)
             && let Some(offer) = &self.checkpoints.saved
         {
             return self.send(to, Body::Offer(Box::new(offer.clone())));
         }
-        if let Some((entries, complete)) = self.entries_from_memory(to, &fetch) {
+        if let Some((entries, complete)) = self.entries_from_memory(&fetch) {
             return self.supply(to, &fetch, entries, complete);
         }
         let Some((segment, from)) = self.log.first(|logged| needs(&fetch, logged)) else {
@@ -118,7 +118,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// The answer to `fetch` and whether it is complete, unless that needs the log.
-    fn entries_from_memory(&self, asker: usize, fetch: &Fetch) -> Option<(Vec<Bytes>, bool)> {
+    fn entries_from_memory(&self, fetch: &Fetch) -> Option<(Vec<Bytes>, bool)> {
         let epoch = self.position.epoch();
         let trimmed = |author| BlockRef::first(self.epoch.trimmed[author], author);
         let missed =
@@ -131,11 +131,7 @@ impl<M: Machine> Replica<M> {
         let certificates = self.certifier.recent_after(fetch.certified)?;
         let certificates = certificates
             .map(|(height, signed)| Entry::Certificate(*height, Box::new(*signed)).encode(&[]));
-        // K1: the asker must hear of every block of its own, even one whose ancestors are yet to come.
-        let reach = self.epoch.dag.highest_round() + UNPLACED_ROUNDS;
-        let near = self.epoch.waiting.iter().take_while(|block| block.id().round <= reach);
-        let its_own = near.filter(|block| block.id().author == asker);
-        let blocks = self.epoch.dag.since(fetch.frontier.horizon()).chain(its_own);
+        let blocks = self.epoch.dag.since(fetch.frontier.horizon());
         let blocks = blocks
             .filter(|block| fetch.needs_block(epoch, &block.id()))
             .map(|block| block.bytes.clone());
@@ -175,6 +171,8 @@ impl<M: Machine> Replica<M> {
     fn supply(&mut self, to: usize, fetch: &Fetch, entries: Vec<Bytes>, complete: bool) {
         self.members[to].requests.charge(entries.iter().map(Bytes::len).sum(), self.now.monotonic);
         let endorsements = self.certifier.endorsements(self.me, fetch.certified);
+        let testimony =
+            (complete && fetch.standing != Standing::Joined).then(|| self.testify(to).into());
         let checkpoint_vote = self.checkpoints.own_vote;
         self.send(
             to,
@@ -185,6 +183,7 @@ impl<M: Machine> Replica<M> {
                 endorsements,
                 checkpoint_vote,
                 complete,
+                testimony,
             }),
         );
     }

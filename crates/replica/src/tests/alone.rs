@@ -10,7 +10,7 @@ use super::SECOND;
 use super::scenarios::{healthy, with_frequent_checkpoints};
 use super::toy::{self, Toy};
 use crate::block::{Entry, Halves, Head};
-use crate::message::{Body, News, Purpose, Supply};
+use crate::message::{Body, News, Purpose, Supply, Testimony};
 use crate::{
     Event, Evidence, Message, OpenError, Replica, Round, Seats, Settings, Setup, SubmitError,
     Urgency,
@@ -124,6 +124,10 @@ impl Alone {
 
     /// The other three answer its first request, with nothing.
     fn join(&mut self) {
+        self.join_with(Testimony::default());
+    }
+
+    fn join_with(&mut self, testimony: Testimony) {
         for from in 1..4 {
             let (entries, endorsements) = Default::default();
             let supply = Supply {
@@ -133,6 +137,7 @@ impl Alone {
                 endorsements,
                 checkpoint_vote: None,
                 complete: true,
+                testimony: Some(testimony.clone().into()),
             };
             self.replica.handle_message(Seat(from), Message(Body::Supply(supply)), self.now);
         }
@@ -150,6 +155,18 @@ fn g3_a_block_is_neither_sent_nor_counted_before_it_is_on_disk() {
     alone.replica.handle_disk(DiskReply::Synced(1), alone.now);
     alone.run();
     assert_eq!(alone.sent.len(), 1);
+}
+
+#[test]
+fn k2_a_member_believes_a_block_that_another_has_dropped_only_if_it_signed_it() {
+    for (signer, signs_round_one) in [(0, false), (1, true)] {
+        let key = fixture::peer_key(PeerId(signer));
+        let yours = Some(block(1, 0, &[], &[toy::input(1)]).head.sign(genesis().id(), &key));
+        let mut alone = Alone::new();
+        alone.join_with(Testimony { yours, ..Testimony::default() });
+        alone.give(1, &[1, 2, 3].map(|author| block(1, author, &[], &[])).each_ref());
+        assert_eq!(alone.sent[0].round == 1, signs_round_one);
+    }
 }
 
 /// The others went on with an equivocator in this member's place. The twin that it saw first makes a

@@ -1,6 +1,7 @@
 //! A seeded simulation of one group with a toy machine.
 
 mod alone;
+mod amnesia;
 mod checker;
 mod latency;
 mod random;

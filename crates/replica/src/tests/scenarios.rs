@@ -11,8 +11,8 @@ use super::world::{Conditions, START, World};
 use super::{MS, SECOND};
 use crate::{Evidence, Phase, Settings, Urgency};
 
-const ALL: [usize; 4] = [0, 1, 2, 3];
-const SOUND: [usize; 3] = [0, 1, 2];
+pub const ALL: [usize; 4] = [0, 1, 2, 3];
+pub const SOUND: [usize; 3] = [0, 1, 2];
 
 pub fn healthy() -> World {
     World::running(1, Conditions::default())
@@ -194,30 +194,6 @@ fn k1_a_power_cut_loses_nothing_certified_even_if_one_member_never_returns() {
             certified.keys().all(|number| world.replica(p).machine().seen.contains(number))
         }));
         assert!(world.checker.equivocators.is_empty());
-    }
-}
-
-#[test]
-fn k2_an_old_empty_or_damaged_disk_never_signs_against_its_past() {
-    for seed in 0..18 {
-        let mut world = World::running(seed, Conditions::default());
-        let old = world.processes[3].disk.clone();
-        world.load(&ALL, 500, 100 * MS + seed * MS);
-        // Its last blocks reach only the member that it cannot hear afterwards.
-        [(3, 0), (3, 1), (2, 3)].into_iter().for_each(|(from, to)| world.cut(from, to));
-        world.load(&[3], 500, 12 * MS);
-        world.crash(3);
-        match seed % 3 {
-            0 => world.processes[3].disk = old,
-            1 => world.processes[3].disk = MemoryDisk::default(),
-            _ => world.processes[3].disk.corrupt(&mut world.rng),
-        }
-        world.heal();
-        world.cut(2, 3);
-        world.start(3);
-        world.load(&ALL, 500, SECOND);
-        assert!(world.replica(3).status().counters.blocks_made > 0);
-        assert!(world.checker.equivocators.is_empty(), "seed {seed}");
     }
 }
 

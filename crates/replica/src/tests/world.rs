@@ -325,6 +325,7 @@ impl World {
                 ) => {
                     self.in_background(p, Delivery::Checkpoint(op));
                 }
+                Event::Disk(op @ DiskOp::Doubt(_)) => drop(self.processes[p].disk.apply(op)),
                 Event::Disk(op) => self.write(p, op),
                 Event::Job(job) | Event::Execute(job) => self.in_background(p, Delivery::Job(job)),
                 Event::Certified(certified) => {

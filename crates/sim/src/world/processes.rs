@@ -135,6 +135,7 @@ impl World<'_> {
                     self.close(node, client);
                 }
             }
+            Effect::Disk(op @ DiskOp::Doubt(_)) => self.finish_disk(index, run, op),
             Effect::Disk(op) => {
                 if let (DiskOp::AppendHistory { commit, .. }, Seat(0)) = (&op, id.seat()) {
                     check::group_time(self, commit)?;

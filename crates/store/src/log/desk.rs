@@ -53,6 +53,11 @@ impl Desk {
         Ok(())
     }
 
+    /// Nothing is written or confirmed from now on.
+    pub fn fail(&mut self) {
+        self.log = None;
+    }
+
     pub fn close(&mut self) -> Result<()> {
         self.log.take().map_or(Ok(()), |mut log| log.close())
     }

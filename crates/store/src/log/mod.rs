@@ -31,6 +31,9 @@ const PAGE: u64 = 4096;
 /// Entries that wait for a sync are written early past this many bytes.
 const MAX_UNSYNCED: usize = 8 << 20;
 
+/// The file with the number below which missing batches are known of.
+const ACCEPTED: &str = "accepted";
+
 /// A file that is no longer written.
 struct Full {
     path: PathBuf,
@@ -46,6 +49,7 @@ pub struct Contents {
 }
 
 pub struct Log {
+    directory: PathBuf,
     current: LogFile,
     offset: u64,
     started: Instant,
@@ -73,7 +77,9 @@ impl Log {
             fs::remove_file(&file.path).at(&file.path)?;
         }
         batches.retain(|(batch, _)| batch.sequence >= next.floor);
-        let damaged = batches.len() as u64 != next.sequence - next.floor;
+        let checked_from = next.floor.max(read_accepted(&directory)?);
+        let checked = batches.iter().filter(|(batch, _)| batch.sequence >= checked_from).count();
+        let damaged = next.sequence.checked_sub(checked_from) != Some(checked as u64);
 
         let (mut index, mut entries) =
             (Index::new(directory.clone()), BTreeMap::<_, Vec<_>>::new());
@@ -86,7 +92,8 @@ impl Log {
             offset: 0,
             started: Instant::now(),
             full,
-            pool: Pool::new(directory),
+            pool: Pool::new(directory.clone()),
+            directory,
             next,
             dirty: false,
             unsynced: 0,
@@ -94,6 +101,12 @@ impl Log {
             buffer: Vec::new(),
         };
         Ok((log, Contents { segments: entries.into_iter().collect(), damaged }))
+    }
+
+    /// The batches that are missing now will not count as damage again.
+    pub fn accept_gaps(&self) -> Result<()> {
+        let text = format!("{}\n", self.next.sequence);
+        files::replace(&self.directory.join(ACCEPTED), [Ok(text)], files::Cache::Keep)
     }
 
     pub fn append(&mut self, entry: Bytes) -> Result<()> {
@@ -169,6 +182,12 @@ impl Log {
         }
         Ok(())
     }
+}
+
+fn read_accepted(directory: &Path) -> Result<u64> {
+    let path = directory.join(ACCEPTED);
+    let text = fs::read(&path).or_else(|error| files::unless_gone(error).map(|()| Vec::new()));
+    Ok(String::from_utf8_lossy(&text.at(&path)?).trim().parse().unwrap_or(0))
 }
 
 type Found = (Vec<Full>, Vec<(Batch, Extent)>);

@@ -1,0 +1,171 @@
+//! Learning which rounds this member may have signed and forgotten (K1, K2).
+
+use harbourline_types::io::DiskOp;
+use harbourline_types::{Machine, Micros, QUORUM, SEATS};
+
+use super::Replica;
+use crate::block::{EpochRound, SignedHead};
+use crate::message::{Standing, Testimony};
+use crate::order::{Round, Seats};
+
+/// How long two answers wait for the third, when the disk looks whole ...
+const TRUSTING_WAIT: Micros = 100_000;
+/// ... and when it is empty in a group that has a history. A member that has lost data waits this
+/// long after the third, for the others to pass its fence.
+const WARY_WAIT: Micros = 3_000_000;
+/// How often a member that has lost data asks the others to pass its fence.
+const PROD: Micros = 100_000;
+
+/// What a member knows of its own past, from its start until nothing forgotten can matter.
+#[derive(Default)]
+pub(super) struct Joining {
+    empty_disk: bool,
+    /// Members that have given all that they had.
+    answered: Seats,
+    testimonies: [Option<Testimony>; SEATS],
+    /// The highest round that the member may have signed and forgotten, and since when it is known.
+    fence: Option<(EpochRound, Micros)>,
+    all_testified_at: Option<Micros>,
+    prodded: bool,
+}
+
+impl Joining {
+    pub fn new(empty_disk: bool) -> Joining {
+        Joining { empty_disk, ..Joining::default() }
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    /// Remembers a member's highest block, even one that is then dropped.
+    pub(super) fn note_signed(&mut self, signed: &SignedHead) {
+        let highest = &mut self.members[signed.head.author.index()].highest;
+        if highest.as_ref().is_none_or(|known| known.head.at() < signed.head.at()) {
+            *highest = Some(signed.clone());
+        }
+    }
+
+    /// What this member says to a joining one that has all its blocks.
+    pub(super) fn testify(&self, asker: usize) -> Testimony {
+        let decided = self.position.at();
+        let own = self.epoch.attendance.latest(self.me.index());
+        Testimony {
+            decided,
+            reached: decided.max((decided.0, own)),
+            yours: self.members[asker].highest.clone(),
+        }
+    }
+
+    /// This member now has all that `seat` had (K1).
+    pub(super) fn heard_all_from(&mut self, seat: usize, mut testimony: Testimony) {
+        let Some(joining) = &mut self.joining else { return };
+        if !joining.answered.contains(seat) {
+            joining.answered = joining.answered.with(seat);
+            // Headers may be waiting for its signature.
+            self.wake = Some(self.now.monotonic);
+        }
+        // Any answer of this run covers all earlier runs, and the lowest is reached soonest.
+        if let Some(earlier) = joining.testimonies[seat].take() {
+            testimony.decided = testimony.decided.min(earlier.decided);
+            testimony.reached = testimony.reached.min(earlier.reached);
+        }
+        let (group, key) = (self.committee.group(), self.key.public());
+        testimony.yours.take_if(|signed| {
+            (signed.head.group, signed.head.author) != (group, self.me)
+                || signed.head.at() <= self.signed
+                || !signed.is_by(&self.network, &key)
+        });
+        joining.testimonies[seat] = Some(testimony);
+    }
+
+    pub(super) fn has_heard_the_group(&self) -> bool {
+        self.joining.as_ref().is_none_or(|joining| joining.answered.count() >= 2)
+    }
+
+    /// The group holds a block that this member signed at `at`. If its disk lacks that, it is marked,
+    /// since after another restart the blocks that are fetched now would make it look whole.
+    pub(super) fn found_own_block(&mut self, at: EpochRound) {
+        if at > self.signed {
+            self.signed = at;
+            if self.joining.is_some() && !std::mem::replace(&mut self.in_doubt, true) {
+                self.disk(DiskOp::Doubt(true));
+            }
+        }
+    }
+
+    /// This member's block at `at` is on disk. If it is above all forgotten ones, they cannot matter.
+    pub(super) fn trust_disk(&mut self, at: EpochRound) {
+        if self.joining.is_none() && at == self.signed && std::mem::take(&mut self.in_doubt) {
+            self.disk(DiskOp::Doubt(false));
+        }
+    }
+
+    /// K2: a block needs parents from two other members, one of whom has answered. So no block that
+    /// this member has forgotten is more than one round above those two members' own.
+    ///
+    /// A testimony counts only once this member has come as far, so a false one is as good as none.
+    pub(super) fn try_to_join(&mut self) {
+        let Some(joining) = &self.joining else { return };
+        let (decided, now) = (self.position.at(), self.now.monotonic);
+        let highest = decided.max((decided.0, self.epoch.dag.highest_round()));
+        let mut counted: Vec<_> = joining.testimonies.iter().flatten().collect();
+        counted.retain(|testimony| testimony.decided <= decided && testimony.reached <= highest);
+        counted.sort_unstable_by_key(|testimony| testimony.reached);
+        // A higher block is junk from a time when this key lied. To honour it would keep the member
+        // from voting after it has mended.
+        let possible =
+            |at: &EpochRound| *at <= (highest.0, highest.1 + 1) || *at == (highest.0 + 1, 1);
+        let shown =
+            counted.iter().filter_map(|testimony| Some(testimony.yours.as_ref()?.head.at()));
+        let shown = shown.filter(possible).max();
+        let (second, all) = (counted.get(1).map(|t| t.reached), counted.len() >= QUORUM);
+        shown.into_iter().for_each(|at| self.found_own_block(at));
+
+        let (Some(joining), Some((epoch, round))) = (&mut self.joining, second) else { return };
+        let (_, since) = *joining.fence.get_or_insert(((epoch, round + 1), now));
+        let until = match (self.in_doubt, all) {
+            (true, true) => Some(*joining.all_testified_at.get_or_insert(now) + WARY_WAIT),
+            (true, false) => None,
+            (false, true) => Some(now),
+            (false, false) if joining.empty_disk && highest > (0, 1) => Some(since + WARY_WAIT),
+            (false, false) => Some(since + TRUSTING_WAIT),
+        };
+        if decided.1 > self.fence() || until.is_some_and(|until| self.is_due(until)) {
+            self.joining = None;
+        }
+        self.prod_group();
+    }
+
+    /// A quiet group would never pass the fence.
+    fn prod_group(&mut self) {
+        if self.standing() == Standing::Fenced {
+            let now = self.now.monotonic;
+            let prodded =
+                self.joining.as_mut().is_some_and(|j| std::mem::replace(&mut j.prodded, true));
+            self.fetch_from_all(if prodded { now + PROD } else { now });
+        }
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        match self.joining {
+            None => Standing::Joined,
+            Some(_) if self.in_doubt && self.epoch.quorum < self.fence() => Standing::Fenced,
+            Some(_) => Standing::Joining,
+        }
+    }
+
+    /// This member signs only above this round. An epoch's first round needs no parents, so it may
+    /// have signed that of an epoch which the two had not begun.
+    pub(super) fn fence(&self) -> Round {
+        match self.joining.as_ref().and_then(|joining| joining.fence) {
+            Some(((epoch, round), _)) if epoch == self.position.epoch() => round,
+            Some(_) => 1,
+            None => 0,
+        }
+    }
+
+    /// Whether it cannot sign yet, for want of answers or because the group has not passed the fence.
+    pub(super) fn is_joining(&self) -> bool {
+        self.joining.as_ref().is_some_and(|joining| joining.fence.is_none())
+            || self.epoch.quorum < self.fence()
+    }
+}

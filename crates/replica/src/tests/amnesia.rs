@@ -1,0 +1,153 @@
+//! K2: a member that has lost some of its past never signs against it.
+
+use harbourline_store::MemoryDisk;
+use harbourline_types::Seat;
+
+use super::scenarios::{ALL, SOUND, healthy};
+use super::world::{Conditions, World};
+use super::{MS, SECOND};
+use crate::{Phase, Urgency};
+
+#[derive(Clone, Copy, Debug)]
+enum Fate {
+    Kept,
+    Old,
+    Empty,
+    Corrupt,
+}
+
+const LOSSES: [Fate; 3] = [Fate::Old, Fate::Empty, Fate::Corrupt];
+
+fn crash(world: &mut World, p: usize, fate: Fate, old: &MemoryDisk) {
+    world.crash(p);
+    match fate {
+        Fate::Kept => {}
+        Fate::Old => world.processes[p].disk = old.clone(),
+        Fate::Empty => world.processes[p].disk = MemoryDisk::default(),
+        Fate::Corrupt => world.processes[p].disk.corrupt(&mut world.rng),
+    }
+}
+
+fn blocks_made(world: &World, p: usize) -> u64 {
+    world.replica(p).status().counters.blocks_made
+}
+
+#[test]
+fn an_old_empty_or_damaged_disk_never_signs_against_its_past() {
+    for seed in 0..18 {
+        let mut world = World::running(seed, Conditions::default());
+        let old = world.processes[3].disk.clone();
+        world.load(&ALL, 500, 100 * MS + seed * MS);
+        // Its last blocks reach only the member that it cannot hear afterwards.
+        [(3, 0), (3, 1), (2, 3)].into_iter().for_each(|(from, to)| world.cut(from, to));
+        world.load(&[3], 500, 12 * MS);
+        crash(&mut world, 3, LOSSES[seed as usize % 3], &old);
+        world.heal();
+        world.cut(2, 3);
+        world.start(3);
+        world.load(&ALL, 500, SECOND);
+        assert!(blocks_made(&world, 3) > 0);
+        assert!(world.checker.equivocators.is_empty(), "seed {seed}");
+    }
+}
+
+/// It holds the group's newest blocks long before it has executed them. The others would drop a
+/// block that it signed meanwhile as too late, and so could not remind it of that the next time.
+#[test]
+fn a_member_that_is_slow_to_catch_up_can_lose_its_disk_again() {
+    let mut conditions = Conditions::default();
+    conditions.settings.large_commit_bytes = 0;
+    for (first, second) in
+        [Fate::Kept, Fate::Corrupt].into_iter().flat_map(|a| LOSSES.map(|b| (a, b)))
+    {
+        let mut world = World::running(1, conditions);
+        let old = world.processes[2].disk.clone();
+        world.load(&SOUND, 200, 200 * MS);
+        crash(&mut world, 2, first, &old);
+        world.load(&[0, 1], 200, SECOND);
+        for fate in [second, Fate::Kept] {
+            world.start(2);
+            while blocks_made(&world, 2) < 2 {
+                world.load(&[0, 1], 50, MS);
+            }
+            crash(&mut world, 2, fate, &old);
+        }
+        assert!(world.checker.equivocators.is_empty(), "{first:?}, then {second:?}");
+    }
+}
+
+/// Seat 2 alone has the last block of seat 1, and is out of reach.
+#[test]
+fn a_second_restart_does_not_make_a_lost_disk_look_whole() {
+    for fate in LOSSES {
+        let mut world = healthy();
+        let old = world.processes[1].disk.clone();
+        world.load(&SOUND, 200, 200 * MS);
+        world.run_for(SECOND);
+        [(1, 0), (1, 3), (2, 0), (2, 1), (2, 3)].into_iter().for_each(|(a, b)| world.cut(a, b));
+        world.submit(1, Urgency::Urgent);
+        world.run_for(5 * MS);
+        crash(&mut world, 1, fate, &old);
+        world.heal();
+        [0, 1, 3].into_iter().for_each(|to| world.cut(2, to));
+        for _ in 0..2 {
+            world.start(1);
+            world.run_for(10 * SECOND);
+            assert_eq!((world.replica(1).phase(), blocks_made(&world, 1)), (Phase::Joining, 0));
+            world.crash(1);
+        }
+        world.heal();
+        world.start(1);
+        world.settle(&ALL, true);
+        assert!(world.checker.equivocators.is_empty(), "{fate:?}");
+
+        // Having signed again, it is trusted again.
+        ALL.into_iter().for_each(|p| world.crash(p));
+        SOUND.into_iter().for_each(|p| world.start(p));
+        world.submit(0, Urgency::Urgent);
+        world.settle(&SOUND, false);
+    }
+}
+
+/// Nobody can tell it of a block that is still on its way.
+#[test]
+fn a_block_in_flight_is_not_signed_again_and_a_quiet_group_soon_takes_the_member_back() {
+    for fate in LOSSES {
+        let mut world = healthy();
+        let old = world.processes[0].disk.clone();
+        world.load(&SOUND, 200, 200 * MS);
+        world.run_for(SECOND);
+        [1, 2, 3].into_iter().for_each(|to| world.cut(0, to));
+        world.submit(0, Urgency::Urgent);
+        world.run_for(5 * MS);
+        crash(&mut world, 0, fate, &old);
+        world.heal();
+        world.start(0);
+        world.run_for(250 * MS);
+        assert!(blocks_made(&world, 0) > 0 && world.checker.equivocators.is_empty(), "{fate:?}");
+    }
+}
+
+#[test]
+fn two_members_that_lose_their_disks_at_once_come_back() {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    [0, 1].into_iter().for_each(|p| crash(&mut world, p, Fate::Empty, &MemoryDisk::default()));
+    [0, 1].into_iter().for_each(|p| world.start(p));
+    world.submit(2, Urgency::Urgent);
+    world.settle(&ALL, false);
+}
+
+/// The blocks of its seat that it finds are not its own.
+#[test]
+fn a_newcomer_joins_with_two_answers() {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    let new = world.replace(Seat(1), 1, 0);
+    world.load(&[0], 200, 200 * MS);
+    [1, 2].into_iter().for_each(|p| world.crash(p));
+    world.start(new);
+    world.submit(0, Urgency::Urgent);
+    world.settle(&[0, 3, new], false);
+}
