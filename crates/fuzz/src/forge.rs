@@ -148,9 +148,9 @@ impl Forger<'_> {
         {
             *record = well_formed(rng, record, |b| codec::decode::<Record>(b).is_ok()).into();
         }
+        let leaves = extract.leaves();
         let signed = Arc::make_mut(&mut extract.header);
-        let leaves = extract.records.iter().map(|(index, bytes)| (*index, merkle::leaf(bytes)));
-        let root = merkle::root(signed.header.records, leaves.collect(), &extract.proof);
+        let root = merkle::root(signed.header.records, leaves, &extract.proof);
         if let Some(root) =
             root.filter(|_| self.power == Power::Quorum && signed.header.group.0 < 9)
         {

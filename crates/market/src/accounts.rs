@@ -6,6 +6,7 @@ use crate::settings::Settings;
 use crate::tables::{Index, Paged};
 use harbourline_types::{Account, AccountChange, Atoms, Balance, Output, Reason, Record};
 use serde::{Deserialize, Serialize};
+use std::hint::black_box;
 
 /// An account's position in this group's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +62,28 @@ impl Accounts {
 
     pub fn find(&self, account: &Account) -> Option<AccountNo> {
         self.index.find(account, |at| self.get(AccountNo(at)).account == *account).map(AccountNo)
+    }
+
+    pub fn warm_index(&self, account: &Account) {
+        self.index.warm(account);
+    }
+
+    /// Nearly always what [`Accounts::find`] gives, without reading the table.
+    pub fn guess(&self, account: &Account) -> Option<AccountNo> {
+        self.index.candidates(account).next().map(AccountNo)
+    }
+
+    /// Starts to bring in the account's entry, or the way to its opening balance if it has none.
+    pub fn warm(&self, account: &Account, number: Option<AccountNo>) {
+        let read = |holder: &Holder| _ = black_box((holder.account.0[0], holder.balance));
+        match number {
+            Some(number) => self.table.warm(number.0, read),
+            None => self.opening.warm_index(account),
+        }
+    }
+
+    pub fn warm_opening(&self, account: &Account) {
+        self.opening.warm(account);
     }
 
     fn create(&mut self, account: &Account, free: Atoms) -> AccountNo {

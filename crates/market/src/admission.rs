@@ -1,6 +1,7 @@
 //! Runs each action of a request at most once, and says what became of it (O1).
 
 use crate::Exchange;
+use crate::ahead::Ahead;
 use crate::budget::Source;
 use crate::memory::Ended;
 use crate::short::Key;
@@ -13,7 +14,13 @@ use std::sync::Arc;
 pub(crate) type Verdict = Result<(), Reason>;
 
 impl Exchange {
-    pub(crate) fn admit(&mut self, signed: &Arc<SignedRequest>, source: Source, out: &mut Output) {
+    pub(crate) fn admit(
+        &mut self,
+        signed: &Arc<SignedRequest>,
+        source: Source,
+        ahead: &mut Ahead,
+        out: &mut Output,
+    ) {
         let request = &signed.request;
         // Only an action's own group may speak of it, so a stray request gets no record.
         if request.group != self.group {
@@ -21,7 +28,8 @@ impl Exchange {
         }
         let timely = self.is_in_window(request.admit_by);
         let mut admitted = false;
-        for (id, action) in request.identified() {
+        for (_, action) in &request.actions {
+            let id = ahead.next(self);
             let fate = self.fate(&id);
             if !timely || fate != Fate::NotYet {
                 out.push(Record::Skipped { id, fate });

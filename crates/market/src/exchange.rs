@@ -1,6 +1,7 @@
 //! The ledger's state, and the course of one commit.
 
 use crate::accounts::{AccountNo, Accounts};
+use crate::ahead::Ahead;
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::budget::Source;
 use crate::cancel_all::Purge;
@@ -22,8 +23,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// A guess: the request, its answer, its account's change and a share of the fills.
-const RECORDS_PER_INPUT: usize = 5;
+/// Guesses: a request and its account's change, with a share of the fills; and an action's answer.
+const RECORDS_PER_INPUT: usize = 4;
+const RECORDS_PER_ACTION: usize = 1;
 
 /// What a group's ledger starts from.
 #[derive(Clone)]
@@ -114,9 +116,9 @@ impl Exchange {
         (order.group == self.group).then(|| self.offers.find(&order.into()))?
     }
 
-    fn take_input(&mut self, seat: Seat, input: &Input, out: &mut Output) {
+    fn take_input(&mut self, seat: Seat, input: &Input, ahead: &mut Ahead, out: &mut Output) {
         match input {
-            Input::Request { request, broker } => self.admit(request, (seat, *broker), out),
+            Input::Request { request, broker } => self.admit(request, (seat, *broker), ahead, out),
             Input::Stream(extract) => self.engine.receive(extract, out),
             Input::Read(read) => self.read(read, out),
             Input::Match(hint) => self.take_hint(hint, out),
@@ -178,7 +180,9 @@ impl Machine for Exchange {
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
-        out.reserve(RECORDS_PER_INPUT * inputs.size_hint().0);
+        let inputs: Vec<_> = inputs.collect();
+        let mut ahead = Ahead::new(self.group, inputs.iter().map(|(_, input)| *input));
+        out.reserve(RECORDS_PER_INPUT * inputs.len() + RECORDS_PER_ACTION * ahead.actions());
         self.core.now = out.time();
         self.scratch.closes_left = CLOSES_PER_COMMIT;
         // Expiry comes before the inputs, since no input may use an offer whose time has passed.
@@ -190,7 +194,7 @@ impl Machine for Exchange {
                 Input::Read(read @ Read { query: Query::Balances(_), .. }) => {
                     balance_reads.push(read)
                 }
-                _ => self.take_input(seat, input, out),
+                _ => self.take_input(seat, input, &mut ahead, out),
             }
             self.follow_through(out);
         }

@@ -6,6 +6,7 @@
 
 mod accounts;
 mod admission;
+mod ahead;
 mod book;
 pub mod bounds;
 mod budget;
@@ -22,6 +23,7 @@ mod money;
 mod offer;
 mod offers;
 mod opening;
+mod owners;
 mod placing;
 mod plan;
 mod queue;

@@ -3,11 +3,12 @@
 use crate::accounts::AccountNo;
 use crate::book::{Book, Levels};
 use crate::offer::{NEVER, Offer, Slot, Standing};
+use crate::owners::Owners;
 use crate::short::{Key, Mark};
 use crate::tables::{Index, Paged};
 use harbourline_types::{MarketId, Millis};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::hint::black_box;
 
 const PERIODS: usize = 512;
 
@@ -27,7 +28,7 @@ pub struct Offers {
     stored: Stored,
     /// Split by admit-by time, so that new orders and quick cancels meet in a few small tables.
     by_id: Vec<Index<1>>,
-    by_owner: BTreeMap<(AccountNo, Key), (Slot, MarketId)>,
+    by_owner: Owners,
     /// Only offers that are not yet closing.
     by_expiry: BTreeMap<(Millis, Mark), Slot>,
     books: Vec<Book>,
@@ -41,7 +42,7 @@ impl Offers {
         let mut offers = Offers {
             stored: stored.clone(),
             by_id: std::iter::repeat_with(Index::default).take(PERIODS).collect(),
-            by_owner: BTreeMap::new(),
+            by_owner: Owners::default(),
             by_expiry: BTreeMap::new(),
             books: std::iter::repeat_with(Book::default).take(markets).collect(),
             touched: BTreeSet::new(),
@@ -86,10 +87,28 @@ impl Offers {
         owner: AccountNo,
         after: Option<Key>,
     ) -> impl Iterator<Item = (Key, Slot, MarketId)> {
-        let from =
-            after.map_or(Bound::Included((owner, Key::FIRST)), |k| Bound::Excluded((owner, k)));
-        let range = self.by_owner.range((from, Bound::Included((owner, Key::LAST))));
-        range.map(|((_, key), (slot, market))| (*key, *slot, *market))
+        let owned = self.by_owner.owned(owner, after, |slot| self[slot].key);
+        owned.map(|(key, slot)| (key, slot, self[slot].market))
+    }
+
+    pub fn warm_index(&self, key: &Key) {
+        self.by_id[period(key)].warm(key);
+    }
+
+    /// Nearly always what [`Offers::find`] gives, without reading the table.
+    pub fn guess(&self, key: &Key) -> Option<Slot> {
+        self.by_id[period(key)].candidates(key).next().map(Slot)
+    }
+
+    /// Starts to bring in what it takes to add to `owner`'s offers, and to remove the one in `slot`.
+    pub fn warm(&self, owner: Option<AccountNo>, slot: Option<Slot>) {
+        owner.into_iter().for_each(|owner| self.by_owner.warm_list(owner));
+        if let Some(slot) = slot {
+            self.by_owner.warm_link(slot);
+            self.stored
+                .table
+                .warm(slot.0, |offer| _ = black_box((offer.key, offer.price, offer.market)));
+        }
     }
 
     /// The offer that expires first, and when.
@@ -106,7 +125,7 @@ impl Offers {
 
     fn index(&mut self, slot: Slot, offer: &Offer) {
         self.by_id[period(&offer.key)].insert(&offer.key, slot.0);
-        self.by_owner.insert((offer.owner, offer.key), (slot, offer.market));
+        self.by_owner.insert(offer.owner, offer.key, slot);
         if offer.expires_at != NEVER && offer.activity().closing.is_none() {
             self.by_expiry.insert((offer.expires_at, offer.receipt), slot);
         }
@@ -135,7 +154,7 @@ impl Offers {
         let offer = self.stored.table.cell(slot.0).take().expect("the offer is open");
         self.stored.vacant.push(Some(slot));
         self.by_id[period(&offer.key)].remove(&offer.key, slot.0);
-        self.by_owner.remove(&(offer.owner, offer.key));
+        self.by_owner.remove(offer.owner, offer.key, slot);
         if offer.expires_at != NEVER {
             self.by_expiry.remove(&(offer.expires_at, offer.receipt));
         }

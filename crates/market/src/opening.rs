@@ -1,18 +1,16 @@
 //! Looks up opening balances in the shared list, so that an account costs no state until it acts.
 
-use foldhash::fast::RandomState;
+use crate::tables::Index;
 use harbourline_types::{Account, Atoms, GroupId, Opening};
-use hashbrown::HashTable;
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::sync::Arc;
 
 /// One asset's opening balances.
 pub struct OpeningIndex {
     opening: Arc<Opening>,
     /// Positions in the list of the accounts that open with something.
-    funded: HashTable<u32>,
-    hasher: RandomState,
+    funded: Index<1>,
     /// From each position on, the amount that an account opens with.
     steps: Vec<(usize, Atoms)>,
 }
@@ -21,19 +19,23 @@ impl OpeningIndex {
     pub fn new(opening: Arc<Opening>, asset: GroupId) -> OpeningIndex {
         let steps = steps(&opening, asset);
         let runs = || steps.windows(2).filter(|run| run[0].1 > 0).map(|run| run[0].0..run[1].0);
-        let hasher = RandomState::default();
-        let hash = |position: &u32| hasher.hash_one(opening.accounts[*position as usize]);
-        let mut funded = HashTable::with_capacity(runs().map(|run| run.len()).sum());
-        for position in runs().flatten().map(|position| position as u32) {
-            funded.insert_unique(hash(&position), position, hash);
-        }
-        OpeningIndex { opening, funded, hasher, steps }
+        let mut funded = Index::with_capacity(runs().map(|run| run.len()).sum());
+        runs().flatten().for_each(|at| funded.insert(&opening.accounts[at], at as u32));
+        OpeningIndex { opening, funded, steps }
+    }
+
+    pub fn warm_index(&self, account: &Account) {
+        self.funded.warm(account);
+    }
+
+    pub fn warm(&self, account: &Account) {
+        let at = self.funded.candidates(account).next();
+        black_box(at.map(|at| self.opening.accounts[at as usize]));
     }
 
     /// What `account` opens with. One that is listed twice gets both amounts.
     pub fn balance(&self, account: &Account) -> Atoms {
-        let candidates =
-            self.funded.iter_hash(self.hasher.hash_one(account)).map(|at| *at as usize);
+        let candidates = self.funded.candidates(account).map(|at| at as usize);
         let amount = |at| self.steps[self.steps.partition_point(|step| step.0 <= at) - 1].1;
         candidates.filter(|at| self.opening.accounts[*at] == *account).map(amount).sum()
     }

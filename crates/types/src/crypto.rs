@@ -4,8 +4,10 @@
 //! small-order keys refused. Single and batch checks therefore give the same verdict.
 
 mod memo;
+mod wide;
 
 pub use memo::remembering_signatures;
+pub(crate) use wide::keyed_hashes;
 
 use crate::codec::{self, byte_string};
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};

@@ -80,8 +80,10 @@ impl Extract {
         Some(DivisibleExtract { whole: self, tree })
     }
 
-    fn leaves(&self) -> Vec<(u32, Digest)> {
-        self.records.iter().map(|(index, bytes)| (*index, merkle::leaf(bytes))).collect()
+    /// The index and hash of each record.
+    pub fn leaves(&self) -> Vec<(u32, Digest)> {
+        let hashes = merkle::leaves(self.records.iter().map(|(_, bytes)| &bytes[..]));
+        self.records.iter().map(|(index, _)| *index).zip(hashes).collect()
     }
 }
 

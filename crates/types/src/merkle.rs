@@ -4,14 +4,17 @@
 //! A proof is the hashes that the verifier lacks, from the lowest level up and left to right.
 
 use crate::Digest;
-use blake3::platform::{Platform, words_from_le_bytes_32};
+use crate::crypto::keyed_hashes;
 
-/// The hash of an encoded record.
-pub fn leaf(record: &[u8]) -> Digest {
-    Digest(blake3::keyed_hash(b"harbourline/1 merkle leaf.......", record).into())
-}
-
+const LEAF_KEY: &[u8; 32] = b"harbourline/1 merkle leaf.......";
 const NODE_KEY: &[u8; 32] = b"harbourline/1 merkle node.......";
+
+/// The hash of each encoded record.
+pub fn leaves<'a>(records: impl ExactSizeIterator<Item = &'a [u8]>) -> Vec<Digest> {
+    let mut hashes = Vec::new();
+    keyed_hashes(LEAF_KEY, records, &mut hashes);
+    hashes
+}
 
 /// Two siblings, left then right.
 type Pair = [u8; 64];
@@ -20,19 +23,9 @@ fn pair(left: &Digest, right: &Digest) -> Pair {
     *[left.0, right.0].as_flattened().as_array().expect("two digests are 64 bytes")
 }
 
-/// Adds each pair's parent to `parents`: its keyed BLAKE3 hash, computed for up to 16 at once.
+/// Adds each pair's parent to `parents`.
 fn join_all(pairs: &[Pair], parents: &mut Vec<Digest>) {
-    // BLAKE3's flags for a keyed hash of one block: CHUNK_START, CHUNK_END, ROOT and KEYED_HASH.
-    const FLAGS: u8 = 1 | 2 | 8 | 16;
-    const LANES: usize = 16;
-    let (platform, key) = (Platform::detect(), words_from_le_bytes_32(NODE_KEY));
-    for pairs in pairs.chunks(LANES) {
-        let (mut inputs, mut hashes) = ([&pairs[0]; LANES], [[0; 32]; LANES]);
-        inputs.iter_mut().zip(pairs).for_each(|(input, pair)| *input = pair);
-        let (inputs, out) = (&inputs[..pairs.len()], hashes.as_flattened_mut());
-        platform.hash_many(inputs, &key, 0, blake3::IncrementCounter::No, FLAGS, 0, 0, out);
-        parents.extend(hashes[..pairs.len()].iter().map(|hash| Digest(*hash)));
-    }
+    keyed_hashes(NODE_KEY, pairs.iter().map(Pair::as_slice), parents);
 }
 
 /// Every node of a tree, so that proofs cost no hashing.
@@ -44,7 +37,7 @@ pub struct Tree {
 impl Tree {
     /// Builds the tree over encoded records.
     pub fn new<R: AsRef<[u8]>>(records: &[R]) -> Tree {
-        let mut levels = vec![records.iter().map(|r| leaf(r.as_ref())).collect::<Vec<_>>()];
+        let mut levels = vec![leaves(records.iter().map(R::as_ref))];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let ((siblings, odd), mut parents) =
                 (level.as_chunks(), Vec::with_capacity(level.len().div_ceil(2)));
@@ -172,16 +165,8 @@ mod tests {
     use super::*;
     use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 
-    /// The wide hashing uses a part of `blake3` that it does not promise to keep as it is.
-    #[test]
-    fn a_node_is_the_keyed_hash_of_its_children() {
-        for count in 0..40u8 {
-            let pairs: Vec<Pair> = (0..count).map(|n| pair(&leaf(&[n]), &leaf(&[n, n]))).collect();
-            let mut parents = Vec::new();
-            join_all(&pairs, &mut parents);
-            let plain = pairs.iter().map(|pair| Digest(blake3::keyed_hash(NODE_KEY, pair).into()));
-            assert_eq!(parents, plain.collect::<Vec<_>>());
-        }
+    fn leaf(record: &[u8]) -> Digest {
+        Digest(blake3::keyed_hash(LEAF_KEY, record).into())
     }
 
     proptest! {

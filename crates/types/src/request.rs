@@ -2,7 +2,7 @@
 
 use crate::{
     Account, ActionId, Atoms, Digest, Domain, GroupId, Lots, MarketId, Millis, NetworkId,
-    PublicKey, SecretKey, Signature, Ticks, limits,
+    PublicKey, SecretKey, Signature, Tag, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,11 +158,25 @@ impl Request {
     /// The id of this request's action with `client_id`. A trading key has ids of its own, so a
     /// stranger who signs in the owner's name cannot use up one of the owner's.
     pub fn action_id(&self, client_id: u64) -> ActionId {
-        let namer = match self.signer {
+        ActionId::new(self.group, self.admit_by, &self.namer(), client_id)
+    }
+
+    fn namer(&self) -> Account {
+        match self.signer {
             None => self.owner,
             Some(signer) => PublicKey(Digest::of([self.owner.0, signer.0].as_flattened()).0),
-        };
-        ActionId::new(self.group, self.admit_by, &namer, client_id)
+        }
+    }
+
+    /// The ids of all these requests' actions, in order. Many are hashed at once.
+    pub fn ids<'a>(requests: impl Iterator<Item = &'a Request> + Clone) -> Vec<ActionId> {
+        let tags = Tag::all(requests.clone().flat_map(|request| {
+            let namer = request.namer();
+            request.actions.iter().map(move |(client_id, _)| (namer, *client_id))
+        }));
+        let each = requests.flat_map(|request| std::iter::repeat_n(request, request.actions.len()));
+        let id = |(tag, r): (Tag, &Request)| ActionId { admit_by: r.admit_by, group: r.group, tag };
+        tags.zip(each).map(id).collect()
     }
 
     /// The actions with their ids.

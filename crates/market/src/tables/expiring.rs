@@ -53,6 +53,13 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         self.buckets.get(&(time - time % SPAN))?.get(key)
     }
 
+    /// Starts to bring into the cache what [`Expiring::get`] or [`Expiring::insert`] will read.
+    pub fn warm(&self, time: Millis, key: &T::Key) {
+        if let Some(bucket) = self.buckets.get(&(time - time % SPAN)) {
+            bucket.index.warm(key);
+        }
+    }
+
     /// The entry under `key`, whenever it was filed.
     pub fn search(&self, key: &T::Key) -> Option<&T> {
         self.buckets.values().rev().find_map(|bucket| bucket.get(key))

@@ -39,6 +39,16 @@ impl<T: Clone> Paged<T> {
         page[at % PAGE].as_ref()
     }
 
+    /// Starts to bring into the cache what a change to this cell will read.
+    pub fn warm(&self, position: u32, read: impl Fn(&T)) {
+        let at = position as usize;
+        let shelf = self.shelves.get(at / PAGE / SHELF);
+        if let Some(page) = shelf.and_then(|shelf| shelf[at / PAGE % SHELF].as_ref()) {
+            std::hint::black_box(Arc::strong_count(page));
+            page[at % PAGE].iter().for_each(read);
+        }
+    }
+
     /// The cell at `position`, which must be below the length.
     pub fn cell(&mut self, position: u32) -> &mut Option<T> {
         assert!(position < self.len);
