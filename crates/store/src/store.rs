@@ -1,8 +1,9 @@
-//! Runs the log, history and checkpoints on a thread each, so that none waits for another.
+//! Runs the log, reads of it, history and checkpoints on a thread each, so that none waits for another.
 
 use crate::checkpoint::Checkpoints;
 use crate::error::{At, Result};
-use crate::{History, StoreError, directory, doubt, log::Desk, log::Log};
+use crate::log::{Desk, Log, Reading};
+use crate::{History, StoreError, directory, doubt};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{NetworkId, PeerId};
 use std::path::{Path, PathBuf};
@@ -104,7 +105,13 @@ impl Store {
         });
         let desk = Arc::new(Mutex::new(Desk::new(log)));
         let shared = desk.clone();
-        let log = Worker::spawn("log", &notify, move |ops, notify| run_log(&shared, ops, notify))?;
+        let reader =
+            Worker::spawn("log-reader", &notify, |readings: Receiver<Reading>, notify| {
+                readings.into_iter().try_for_each(|read| read.run().map(|reply| notify(Ok(reply))))
+            })?;
+        let log = Worker::spawn("log", &notify, move |ops, notify| {
+            run_log(&shared, ops, &reader, notify).map(|()| reader.finish())
+        })?;
         let checkpoints = Worker::spawn("checkpoints", &notify, |ops, notify| {
             run_checkpoints(checkpoints, ops, notify)
         })?;
@@ -166,7 +173,7 @@ impl Store {
         self.held.push(DiskOp::Sync(token));
         self.sent += 1;
         let mut reply = None;
-        desk.run([std::mem::take(&mut self.held)], |synced| reply = Some(synced)).map(|()| reply)
+        desk.run([std::mem::take(&mut self.held)], |synced| reply = Some(synced)).map(|_| reply)
     }
 
     /// Finishes every operation and syncs. A failure goes to `notify`, as at any other time.
@@ -181,10 +188,16 @@ fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {
     desk.lock().expect("the log's writers do not panic")
 }
 
-fn run_log(desk: &Mutex<Desk>, inbox: Receiver<Vec<DiskOp>>, notify: &Notify) -> Result<()> {
+fn run_log(
+    desk: &Mutex<Desk>,
+    inbox: Receiver<Vec<DiskOp>>,
+    reader: &Worker<Reading>,
+    notify: &Notify,
+) -> Result<()> {
     while let Ok(first) = inbox.recv() {
         let lists = [first].into_iter().chain(inbox.try_iter().take(QUEUE));
-        lock(desk).run(lists, |reply| notify(Ok(reply)))?;
+        let readings = lock(desk).run(lists, |reply| notify(Ok(reply)))?;
+        readings.into_iter().for_each(|reading| reader.send(reading));
     }
     lock(desk).close()
 }

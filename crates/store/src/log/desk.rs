@@ -1,9 +1,22 @@
 //! Lets either the log's thread or the store's owner write the log, in the order given.
 
-use super::Log;
+use super::{Excerpt, Log};
 use crate::error::Result;
 use harbourline_types::io::{DiskOp, DiskReply};
 use std::time::{Duration, Instant};
+
+/// A [`DiskOp::ReadLog`] that has had its turn, and need not hold up later syncs.
+pub struct Reading {
+    token: u64,
+    excerpt: Excerpt,
+    bytes: u32,
+}
+
+impl Reading {
+    pub fn run(self) -> Result<DiskReply> {
+        Ok(DiskReply::Log { token: self.token, entries: self.excerpt.read(self.bytes as usize)? })
+    }
+}
 
 /// The log, and what a writer must know before it takes its turn.
 pub struct Desk {
@@ -20,13 +33,13 @@ impl Desk {
         Desk { log: Some(log), done: 0, sync_time: Duration::ZERO }
     }
 
-    /// Runs lists of operations. All their syncs share one write.
+    /// Runs lists of operations. All their syncs share one write. Gives back their reads.
     pub fn run(
         &mut self,
         lists: impl IntoIterator<Item = Vec<DiskOp>>,
         mut reply: impl FnMut(DiskReply),
-    ) -> Result<()> {
-        let Some(mut log) = self.log.take() else { return Ok(()) };
+    ) -> Result<Vec<Reading>> {
+        let Some(mut log) = self.log.take() else { return Ok(Vec::new()) };
         let (mut syncs, mut reads) = (Vec::new(), Vec::new());
         for op in lists.into_iter().inspect(|_| self.done += 1).flatten() {
             match op {
@@ -46,11 +59,12 @@ impl Desk {
             self.sync_time = (self.sync_time * 7 + started.elapsed()) / 8;
             syncs.into_iter().for_each(|token| reply(DiskReply::Synced(token)));
         }
-        for (token, segment, from, bytes) in reads {
-            reply(DiskReply::Log { token, entries: log.read(segment, from, bytes)? });
-        }
+        let find = |(token, segment, from, bytes)| {
+            Ok(Reading { token, excerpt: log.find(segment, from)?, bytes })
+        };
+        let readings = reads.into_iter().map(find).collect::<Result<_>>()?;
         self.log = Some(log);
-        Ok(())
+        Ok(readings)
     }
 
     /// Nothing is written or confirmed from now on.

@@ -7,6 +7,7 @@ use crate::files;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 struct Segment {
@@ -39,22 +40,46 @@ impl Index {
         self.segments.values().map(|segment| segment.first_batch).min()
     }
 
-    /// Entries from number `from`, up to the one that passes `bytes` or the first damage.
-    pub fn read(&self, segment: u64, from: usize, bytes: usize) -> Result<Vec<Bytes>> {
-        let (mut entries, mut total) = (Vec::new(), 0);
+    /// Finds a segment's entries from number `from`.
+    pub fn find(&self, segment: u64, from: usize) -> Excerpt {
         let batches = self.segments.get(&segment).map_or(&[][..], |segment| &segment.batches);
         let start = batches.partition_point(|(before, _)| *before <= from).saturating_sub(1);
-        for (before, Extent { tag, offset, length }) in &batches[start..] {
-            let path = files::numbered(&self.directory, *tag, EXTENSION);
-            let read = File::open(&path).and_then(|file| files::read_at(&file, *offset, *length));
-            let Some((batch, _)) = read.at(&path)?.as_deref().and_then(Batch::decode) else {
-                break;
+        let (directory, batches) = (self.directory.clone(), batches[start..].to_vec());
+        Excerpt { directory, segment, from, batches }
+    }
+}
+
+/// Entries on disk, which any thread can read while the log goes on.
+pub struct Excerpt {
+    directory: PathBuf,
+    segment: u64,
+    from: usize,
+    batches: Vec<(usize, Extent)>,
+}
+
+impl Excerpt {
+    /// The entries up to the one that passes `bytes`, or the first that is damaged or has been pruned.
+    pub fn read(&self, bytes: usize) -> Result<Vec<Bytes>> {
+        let (mut entries, mut total) = (Vec::new(), 0);
+        for in_one_file in self.batches.chunk_by(|a, b| a.1.tag == b.1.tag) {
+            let path = files::numbered(&self.directory, in_one_file[0].1.tag, EXTENSION);
+            let file = match File::open(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => break,
+                file => file.at(&path)?,
             };
-            for entry in batch.entries.into_iter().skip(from.saturating_sub(*before)) {
-                total += entry.len();
-                entries.push(entry);
-                if total > bytes {
+            for (before, Extent { offset, length, .. }) in in_one_file {
+                let read = files::read_at(&file, *offset, *length).at(&path)?;
+                // A pruned file may already hold later segments.
+                let batch = read.as_deref().and_then(Batch::decode);
+                let Some((batch, _)) = batch.filter(|(b, _)| b.segment == self.segment) else {
                     return Ok(entries);
+                };
+                for entry in batch.entries.into_iter().skip(self.from.saturating_sub(*before)) {
+                    total += entry.len();
+                    entries.push(entry);
+                    if total > bytes {
+                        return Ok(entries);
+                    }
                 }
             }
         }

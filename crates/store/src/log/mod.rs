@@ -8,13 +8,13 @@ mod desk;
 mod index;
 mod pool;
 
-pub use desk::Desk;
+pub use desk::{Desk, Reading};
 
 use crate::error::{At, Result};
 use crate::files;
 use batch::{Batch, Extent};
 use bytes::Bytes;
-use index::Index;
+use index::{Excerpt, Index};
 use pool::{EXTENSION, LogFile, Pool};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -129,10 +129,10 @@ impl Log {
         self.dirty = true;
     }
 
-    /// A segment's entries from number `from`, stopping after the one that passes `bytes`.
-    pub fn read(&mut self, segment: u64, from: u32, bytes: u32) -> Result<Vec<Bytes>> {
+    /// A segment's entries from number `from`.
+    fn find(&mut self, segment: u64, from: u32) -> Result<Excerpt> {
         self.sync()?;
-        self.index.read(segment, from as usize, bytes as usize)
+        Ok(self.index.find(segment, from as usize))
     }
 
     /// Makes everything so far durable.
