@@ -1,11 +1,18 @@
-//! A budget for signature checks that a member's messages cause to no purpose.
+//! Budgets for the work that a member's messages cause to no purpose.
 
-use harbourline_types::Micros;
+use bytes::Bytes;
+use harbourline_types::{Height, Micros};
+
+use crate::block::{Entry, EpochRound};
 
 /// Each wasted check runs up this much debt, which is paid off as time passes: 200 checks a second.
 const PRICE: Micros = 5_000;
 /// A member with more debt than this is ignored.
 const CREDIT: Micros = 1_000_000;
+/// What a member is given a second time counts as one wasted check for this many bytes: 2 MB a second.
+const REPEATED_BYTES: usize = 10_000;
+/// How often a member may start afresh, as one does that has lost its disk.
+const FRESH_START_GAP: Micros = 20_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waste {
@@ -14,10 +21,99 @@ pub struct Waste {
 
 impl Waste {
     pub fn charge(&mut self, now: Micros) {
-        self.paid_off_at = self.paid_off_at.max(now) + PRICE;
+        self.charge_many(1, now);
+    }
+
+    fn charge_many(&mut self, checks: usize, now: Micros) {
+        self.paid_off_at = self.paid_off_at.max(now) + checks as Micros * PRICE;
+    }
+
+    /// When it is back in budget.
+    pub fn exhausted_until(self) -> Micros {
+        self.paid_off_at.saturating_sub(CREDIT)
     }
 
     pub fn is_exhausted(self, now: Micros) -> bool {
-        self.paid_off_at > now + CREDIT
+        self.exhausted_until() > now
+    }
+}
+
+/// How far a member has been supplied. One that catches up moves forward, and is served at full
+/// speed. One that asks for the same again and again is not.
+#[derive(Debug, Default)]
+pub struct Supplied {
+    run: u64,
+    next_fresh_start: Micros,
+    block: EpochRound,
+    certificate: Height,
+    chunk: Option<(u64, u32)>,
+    pub repeats: Waste,
+}
+
+impl Supplied {
+    /// Notes a request from the member's process `run`.
+    pub fn asked_by(&mut self, run: u64, now: Micros) {
+        if run != self.run && now >= self.next_fresh_start {
+            *self = Supplied { run, next_fresh_start: now + FRESH_START_GAP, ..Default::default() };
+        }
+    }
+
+    /// Notes an answer, for which `read` bytes came from the log. The read is waste too, unless the
+    /// answer has something new.
+    pub fn entries(&mut self, entries: &[Bytes], read: usize, now: Micros) {
+        let before = (self.block, self.certificate);
+        let is_repeat = |bytes: &&Bytes| match Entry::parse(bytes) {
+            Some((Entry::Block(signed), _)) => {
+                self.block = self.block.max(signed.head.at());
+                signed.head.at() < before.0
+            }
+            Some((Entry::Certificate(height, _), _)) => {
+                self.certificate = self.certificate.max(height);
+                height <= before.1
+            }
+            None => true,
+        };
+        let repeated: usize = entries.iter().filter(is_repeat).map(Bytes::len).sum();
+        let in_vain = if before == (self.block, self.certificate) { read } else { 0 };
+        self.repeats.charge_many(repeated.max(in_vain) / REPEATED_BYTES, now);
+    }
+
+    /// Notes a chunk that was looked up for it. One that does not exist counts as a small repeat.
+    pub fn chunk(&mut self, place: (u64, u32), chunk: Option<&Bytes>, now: Micros) {
+        match chunk {
+            Some(_) if Some(place) > self.chunk => self.chunk = Some(place),
+            Some(chunk) => self.repeats.charge_many(chunk.len().div_ceil(REPEATED_BYTES), now),
+            None => self.repeats.charge(now),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{Seat, Signature};
+
+    const READ: usize = 1 << 20;
+
+    /// The bytes read for a member in a minute, if it asks for a height every 2 ms that it may.
+    fn served(mut request: impl FnMut(u64) -> (u64, Height)) -> usize {
+        let (mut supplied, mut requests) = (Supplied::default(), 0);
+        for now in (0..60_000_000).step_by(2_000) {
+            if !supplied.repeats.is_exhausted(now) {
+                requests += 1;
+                let (run, height) = request(requests);
+                let signatures = Box::new([(Seat(0), Signature([7; 64])); 3]);
+                supplied.asked_by(run, now);
+                supplied.entries(&[Entry::Certificate(height, signatures).encode(&[])], READ, now);
+            }
+        }
+        requests as usize * READ
+    }
+
+    #[test]
+    fn a_member_that_moves_on_is_never_held_up_and_one_that_repeats_itself_is() {
+        assert_eq!(served(|number| (1, number)), 30_000 * READ);
+        assert!(served(|_| (1, 1)) < 130_000_000);
+        assert!(served(|number| (number, 1 + number % 3)) < 140_000_000);
     }
 }

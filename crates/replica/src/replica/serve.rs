@@ -14,10 +14,12 @@ use crate::message::{Body, Fetch, MAX_ENTRIES, Purpose, SUPPLY_BYTES, Standing, 
 use crate::order::BlockRef;
 
 use crate::transfer::CHUNK_WINDOW;
+use crate::waste::Supplied;
 
 /// One member is served one request at a time, at most this often and this fast.
 const REQUEST_GAP: Micros = 2_000;
 const BYTES_PER_MICRO: u64 = 100;
+const LEAST_READ: usize = 256 << 10;
 /// How long a request to pass on a member's blocks holds.
 pub(super) const RELAY: Micros = 5_000_000;
 
@@ -35,6 +37,9 @@ pub(super) struct Requests {
     /// The request that the disk is working on.
     reading: Option<Request>,
     next_at: Micros,
+    supplied: Supplied,
+    /// How much of the log to read for it. An answer holds only so many entries.
+    read_bytes: usize,
 }
 
 impl Requests {
@@ -50,7 +55,8 @@ impl Requests {
     }
 
     fn charge(&mut self, bytes: usize, now: Micros) {
-        self.next_at = now + REQUEST_GAP.max(bytes as u64 / BYTES_PER_MICRO);
+        let rested_at = now + REQUEST_GAP.max(bytes as u64 / BYTES_PER_MICRO);
+        self.next_at = rested_at.max(self.supplied.repeats.exhausted_until());
     }
 }
 
@@ -80,6 +86,7 @@ impl<M: Machine> Replica<M> {
 
     fn serve_fetch(&mut self, to: usize, fetch: Fetch) {
         let now = self.now.monotonic;
+        self.members[to].requests.supplied.asked_by(fetch.run, now);
         if to == SPARE && fetch.purpose != Purpose::Certificates {
             self.spare_has_polled();
         }
@@ -100,13 +107,15 @@ impl<M: Machine> Replica<M> {
             return self.send(to, Body::Offer(Box::new(offer.clone())));
         }
         if let Some((entries, complete)) = self.entries_from_memory(&fetch) {
+            self.members[to].requests.supplied.entries(&entries, 0, now);
             return self.supply(to, &fetch, entries, complete);
         }
         let Some((segment, from)) = self.log.first(|logged| needs(&fetch, logged)) else {
             return self.supply(to, &fetch, Vec::new(), true);
         };
         self.members[to].requests.reading = Some(Request::Fetch(fetch));
-        self.disk(DiskOp::ReadLog { token: to as u64, segment, from, bytes: SUPPLY_BYTES as u32 });
+        let bytes = self.members[to].requests.read_bytes.clamp(LEAST_READ, SUPPLY_BYTES) as u32;
+        self.disk(DiskOp::ReadLog { token: to as u64, segment, from, bytes });
     }
 
     fn could_learn_from(&self, theirs: &Fetch) -> bool {
@@ -145,6 +154,8 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn on_log_read(&mut self, token: u64, entries: Vec<Bytes>) {
         let Some((to, Request::Fetch(fetch))) = self.finish_read(token) else { return };
+        let read = entries.iter().map(Bytes::len).sum();
+        let answerable: usize = entries.iter().take(MAX_ENTRIES).map(Bytes::len).sum();
         // G3: the log may already show an own block that is not yet durable.
         let unsynced = self.unsynced.as_ref().map(Block::id);
         let wanted = |bytes: &Bytes| match Entry::parse(bytes) {
@@ -156,14 +167,17 @@ impl<M: Machine> Replica<M> {
             None => false,
         };
         let (entries, _) = one_message(entries.into_iter().filter(wanted));
+        let requests = &mut self.members[to].requests;
+        requests.supplied.entries(&entries, read, self.now.monotonic);
+        requests.read_bytes = 2 * answerable;
         self.supply(to, &fetch, entries, false);
     }
 
     pub(super) fn on_chunk_read(&mut self, token: u64, chunk: Option<Bytes>) {
         if let Some((to, Request::Chunk { checkpoint, index })) = self.finish_read(token) {
-            self.members[to]
-                .requests
-                .charge(chunk.as_ref().map_or(0, Bytes::len), self.now.monotonic);
+            let (requests, now) = (&mut self.members[to].requests, self.now.monotonic);
+            requests.supplied.chunk((checkpoint, index), chunk.as_ref(), now);
+            requests.charge(chunk.as_ref().map_or(0, Bytes::len), now);
             self.send(to, Body::Chunk { checkpoint, index, chunk });
         }
     }
