@@ -66,6 +66,7 @@ paths:
         again, or read its fate.
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
+        - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Evidence"
       requestBody:
         required: true
@@ -678,10 +679,11 @@ components:
         id: {$ref: "#/components/schemas/ActionId"}
         status:
           type: string
-          enum: [answered, never_ran, unknown]
+          enum: [answered, never_ran, offer_gone, unknown]
           description: |
             `answered`: `record` is the action's certified answer.
             `never_ran`: `record` proves that its admit-by time passed and it was never admitted.
+            `offer_gone`: only with `early`. The evidence's `gone` records, of which `record` is the first, prove that the claim has filled nothing and never will.
             `unknown`: nothing is proved, and `error` says why. The action may have run, or may yet.
         record: {oneOf: [$ref: "#/components/schemas/Record", type: "null"]}
         fills: {type: array, items: {$ref: "#/components/schemas/Fill"}, description: The fills that a `completed` record lists.}
@@ -854,6 +856,7 @@ components:
         | account | account, sequence, previous, records, free, escrowed | An account's balance after a commit. |
         | depth | market, side, sequence, previous, levels, trades | The changes to half a book. |
         | reading | id, query (its kind), and `action` and `fate` for a fate | The answer to a read. |
+        | gone | offers, each with offer and named_until (a string) | Offers that this commit ended. |
         | handover | epoch, member | A seat changed hands. |
       type: object
       required: [type, at, time]

@@ -12,7 +12,8 @@ import pytest
 from conftest import BINARY, Dev, NewTrader
 
 import harbourline as hl
-from harbourline import records
+from harbourline import records, wire
+from harbourline.answers import Answer
 
 MARKET = "BTC/EUR"
 
@@ -115,6 +116,27 @@ async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
     assert [trade.price for trade in await taker.fetch_my_trades("GOLD/EUR")] == seen
     (candle,) = await taker.fetch_ohlcv("GOLD/EUR", "99999d")
     assert candle[1:] == (2100, 2100, 2000, 2000, 2)
+
+
+async def test_a_stale_take_is_refused_early_but_never_one_that_filled(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 70_000)
+    market = taker.network.market(MARKET)
+    limit = wire.Limit(
+        market.number, wire.Side.BUY, market.price.count(70_000), market.size.count("0.1")
+    )
+    take = wire.Take(limit, taker._action_id(offer.id), None)
+    winner = await taker.sign(market.quote.group, [take])
+    (won,) = await taker.submit(winner)
+    assert isinstance(won, Answer)
+    assert won.fills
+    async with asyncio.timeout(30):
+        while True:
+            with pytest.raises(hl.Refused, match="offer_gone") as refused:
+                await taker.take(offer.id, MARKET, "buy", "0.1", 70_000)
+            if await taker.fetch_fate(refused.value.id) == records.NotYet():
+                break
+    assert await taker.submit(winner) == [won]
 
 
 async def test_a_trading_key_and_the_dead_mans_switch(dev: Dev, trader: NewTrader) -> None:

@@ -131,9 +131,10 @@ impl Gateway {
         self.connection()
     }
 
-    pub async fn submit(&self, signed: SignedRequest) -> Result<Vec<Sent>> {
+    pub async fn submit(&self, signed: SignedRequest, always_order: bool) -> Result<Vec<Sent>> {
         let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        Ok(client.send_signed(Arc::new(signed)).await?)
+        let options = Options { always_order, ..Options::default() };
+        Ok(client.send_signed_with(Arc::new(signed), options).await?)
     }
 
     pub async fn subscribe(&self, topic: Topic) -> Result<Feed> {

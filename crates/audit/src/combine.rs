@@ -2,7 +2,7 @@
 
 use crate::{
     GroupSummary, Map, Report, Set, Violation, Witness,
-    summary::{Settlement, Settlements, record_at, shorten},
+    summary::{Settlement, Settlements, record_at, short_id, shorten},
     violation::{Check, fault, require},
     votes::{Vote, certify},
 };
@@ -129,6 +129,7 @@ impl Whole<'_> {
             found.extend(self.jumps(group));
             found.extend(self.acknowledgements(group));
         }
+        found.extend(self.false_refusal());
         found.extend(witnesses.iter().find_map(|witness| self.witness(witness)));
         found
     }
@@ -204,6 +205,22 @@ impl Whole<'_> {
             let (fill, offer, passed) = (jump.fill, jump.offer, jump.passed);
             let fault = || fault!(Priority, "fill {fill} reserved {offer} ahead of {passed}");
             (!allowed).then(|| fault().at(jump.at))
+        })
+    }
+
+    /// M5: no `Gone` record lets a broker refuse a claim that has filled.
+    fn false_refusal(&self) -> Option<Violation> {
+        let evidence = || self.groups.values().map(|group| &group.summary.evidence);
+        let mut latest = Map::<_, &(_, _, _)>::default();
+        for trade @ (_, offer, admit_by) in evidence().flat_map(|of| &of.named_trades) {
+            let known = latest.entry(short_id(offer)).or_insert(trade);
+            *known = if *admit_by > known.2 { trade } else { known };
+        }
+        evidence().flat_map(|of| &of.gone).find_map(|(offer, named_until)| {
+            let (at, offer, _) = latest.get(offer).filter(|trade| trade.2 > *named_until)?;
+            Some(
+                fault!(TrueRecords, "{offer} is listed as gone with no word of this trade").at(*at),
+            )
         })
     }
 

@@ -2,7 +2,8 @@
 
 use crate::{GroupReport, Violation, votes::Vote};
 use harbourline_types::{
-    ActionId, Digest, FillId, Filled, GroupId, Header, Height, NetworkId, RecordRef, Tag, codec,
+    ActionId, Digest, FillId, Filled, GroupId, Header, Height, Millis, NetworkId, RecordRef, Tag,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -50,6 +51,10 @@ pub(crate) struct Evidence {
     /// The first fault that stands only if no other group is over-faulted (F7).
     pub irregular: Option<Violation>,
     pub jumps: Vec<Jump>,
+    /// The offers that this group listed as gone after trades, each with its `named_until` (M5).
+    pub gone: Vec<(ShortId, Millis)>,
+    /// The trades of the named claims that this group paid for, each with the claim's admit-by time.
+    pub named_trades: Vec<(RecordRef, ActionId, Millis)>,
 }
 
 /// This group moved its asset for one fill's trades with one other group.
@@ -74,6 +79,12 @@ pub(crate) fn spot(record: &RecordRef) -> Spot {
 
 pub(crate) fn record_at(group: GroupId, (height, index): Spot) -> RecordRef {
     RecordRef { group, height, index }
+}
+
+pub(crate) type ShortId = [u8; 16];
+
+pub(crate) fn short_id(id: &ActionId) -> ShortId {
+    shorten(&Digest::of(&codec::encode(id))).to_le_bytes()
 }
 
 pub(crate) fn shorten(digest: &Digest) -> u128 {

@@ -125,6 +125,7 @@ formats! {
         Released { order: Id, owner: Key, amount: u64 },
         FeePaid { fill: FillId, order: Id, from: Key, to: Key, amount: u64 },
         PairAborted { fill: FillId, with: u16 },
+        Gone(Vec<(Id, u64)>),
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }

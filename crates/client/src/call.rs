@@ -1,6 +1,6 @@
 //! What a caller gives the core, and what it gets back.
 
-use crate::{AccountCommit, Answer, Fill, Proven};
+use crate::{AccountCommit, Answer, Fill, GoneProof, Proven};
 use bytes::Bytes;
 use harbourline_types::{
     Account, ActionId, GroupId, Member, Millis, PeerId, PublicKey, Reading, Reason, SecretKey, Tag,
@@ -80,6 +80,9 @@ pub struct Options {
     /// The tag of a read's or a match's id, chosen by someone who wants proof that the answer is
     /// fresh. Random if unset.
     pub nonce: Option<Tag>,
+    /// Has a claim on offers that are gone refused by its own group, with a record in that group's
+    /// history, and not at once by [`Outcome::OfferGone`].
+    pub always_order: bool,
 }
 
 impl Options {
@@ -160,6 +163,9 @@ pub enum Outcome {
     /// The certified answer does not fit what was signed. The id was used for another action, or
     /// the group has more than one faulty member.
     Conflict,
+    /// It names offers that are gone, and their group certifies that it had none of them (M5). So
+    /// it has filled nothing and never will. Its own group may never hear of it.
+    OfferGone(GoneProof),
 }
 
 /// A verified answer to a read, a match or a fetch.

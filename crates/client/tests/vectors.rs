@@ -164,6 +164,7 @@ fn records() -> Vec<Record> {
         Record::Released { order: id, owner, amount: 24_040 },
         Record::FeePaid { fill, order: id, from: owner, to: party(1, 0).owner, amount: 6 },
         Record::PairAborted { fill, with: GroupId(0) },
+        Record::Gone(vec![GoneOffer { offer: id, named_until: TIME }]),
     ]
 }
 

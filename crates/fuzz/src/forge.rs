@@ -64,7 +64,8 @@ impl Forger<'_> {
             }),
             Wire::ToBroker(_) => codec::decode(frame).map(|mut messages: Vec<ClientMessage>| {
                 for message in &mut messages {
-                    if let ClientMessage::Submit(request) = message {
+                    if let ClientMessage::Submit(request) | ClientMessage::Claim(request) = message
+                    {
                         self.request(request);
                     }
                 }
@@ -86,8 +87,10 @@ impl Forger<'_> {
 
     fn peer_message(&mut self, from: PeerId, message: &mut PeerMessage) {
         match message {
-            PeerMessage::Input(input) => self.input(input),
-            PeerMessage::Extracts(extracts) | PeerMessage::Fetched { extracts, .. } => {
+            PeerMessage::Input(input) | PeerMessage::Claim(input) => self.input(input),
+            PeerMessage::Extracts(extracts)
+            | PeerMessage::Fetched { extracts, .. }
+            | PeerMessage::Stale { proofs: extracts, .. } => {
                 extracts.iter_mut().for_each(|extract| self.extract(extract));
             }
             // A replica's messages are private to it, so they are opened as JSON.

@@ -74,7 +74,9 @@ impl Exchange {
     }
 
     fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {
-        let is_spanning = self.is_spanning(&self.core.holds[&fill].open);
+        let open = self.core.holds[&fill].open.clone();
+        let is_spanning = self.is_spanning(&open);
+        self.note_named(&open, &plan.trades);
         let mut places = self.stop_waiting(fill);
         for (slot, lots) in plan.offers.into_iter().filter(|(_, lots)| *lots > 0) {
             let queued = places.binary_search_by_key(&slot, |place| place.0).ok();

@@ -116,6 +116,7 @@ impl Exchange {
     /// Removes an offer that has no escrow left.
     fn retire(&mut self, slot: Slot, out: &mut Output) {
         let offer = self.offers.remove(slot);
+        self.list_gone(&offer);
         self.accounts.get_mut(offer.owner).open_orders -= 1;
         let (key, answer, filled) = (offer.key, offer.answer(), offer.activity().filled);
         self.memory.remember(self.core.now, Ended { key, answer, filled });

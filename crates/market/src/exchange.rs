@@ -6,18 +6,20 @@ use crate::bounds::CLOSES_PER_COMMIT;
 use crate::budget::Source;
 use crate::cancel_all::Purge;
 use crate::depth::Feed;
+use crate::gone::NamedGrants;
 use crate::handover::Succession;
 use crate::hold::Hold;
 use crate::matching::Cross;
 use crate::memory::Memory;
 use crate::offer::Slot;
 use crate::offers::Offers;
+use crate::short::Mark;
 use crate::snapshot::{self, Parts};
 use crate::taker::Taker;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Account, ActionId, Bytes, FillId, Genesis, GroupId, Input, Machine, Market, MarketId, Millis,
-    Opening, Output, Query, Read, Reason, Seat, Side, codec::DecodeError,
+    Account, ActionId, Bytes, FillId, Genesis, GoneOffer, GroupId, Input, Machine, Market,
+    MarketId, Millis, Opening, Output, Query, Read, Reason, Seat, Side, codec::DecodeError,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,6 +46,7 @@ pub struct Exchange {
     pub(crate) offers: Offers,
     pub(crate) memory: Memory,
     pub(crate) core: Core,
+    pub(crate) revised: Option<Revised>,
     /// The armed dead man's switches, by when they fire. It follows from the accounts.
     pub(crate) switches: BTreeSet<(Millis, AccountNo)>,
     pub(crate) scratch: Scratch,
@@ -71,6 +74,14 @@ pub(crate) struct Core {
     pub succession: Succession,
 }
 
+/// The state of the rules that hold from the log's first [`Input::Revise`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Revised {
+    /// The place of the first record after it.
+    pub since: Mark,
+    pub named: NamedGrants,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Timer {
     /// Something in the market was put off: a top, a match or a delta.
@@ -92,6 +103,8 @@ pub(crate) struct Scratch {
     pub claimed: BTreeSet<MarketId>,
     /// How many more orders cancel-alls may close in this commit.
     pub closes_left: usize,
+    /// The offers that this commit has ended.
+    pub gone: Vec<GoneOffer>,
 }
 
 impl Exchange {
@@ -124,6 +137,10 @@ impl Exchange {
             Input::Match(hint) => self.take_hint(hint, out),
             Input::Approval(approval) => {
                 self.core.succession.approve(&self.genesis, self.group, approval);
+            }
+            Input::Revise => {
+                let since = Mark::next(out);
+                self.revised.get_or_insert(Revised { since, named: Default::default() });
             }
         }
     }
@@ -204,6 +221,7 @@ impl Machine for Exchange {
         self.fire_switches(out);
         self.continue_purges(out);
         self.tend_markets(out);
+        self.publish_gone(out);
         self.engine.end_commit(out);
         self.accounts.chain(out);
         // Only now does each account's sequence number cover its amounts.

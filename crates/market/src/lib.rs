@@ -15,6 +15,7 @@ mod claims;
 mod closing;
 mod depth;
 mod exchange;
+mod gone;
 mod handover;
 mod hold;
 mod matching;

@@ -2,7 +2,7 @@
 
 use crate::accounts::{AccountNo, Accounts, Holder};
 use crate::book::Levels;
-use crate::exchange::Core;
+use crate::exchange::{Core, Revised};
 use crate::memory::Memory;
 use crate::offers::{Offers, Stored};
 use crate::opening::OpeningIndex;
@@ -19,7 +19,7 @@ const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
 /// Starts a chunk, and says what the rest of it holds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Section {
-    /// The next bytes of the encoded [`Head`]. Every other section holds whole cells of a table.
+    /// The next bytes of the encoded [`Head`]. The sections of tables hold whole cells.
     Head,
     Accounts,
     Offers,
@@ -27,6 +27,8 @@ enum Section {
     Prompt(Millis),
     Late(Millis),
     Barred(Millis),
+    /// The next bytes of the encoded [`Revised`], if there is one.
+    Revised,
 }
 
 /// All but the large tables.
@@ -41,6 +43,7 @@ struct Head {
 #[derive(Default)]
 pub struct Parts {
     head: Head,
+    revised: Option<Revised>,
     accounts: Paged<Holder>,
     offers: Stored,
     memory: Memory,
@@ -49,11 +52,8 @@ pub struct Parts {
 pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
     let (offers, published) = exchange.offers.freeze();
     let (core, engine) = (exchange.core.clone(), exchange.engine.state().clone());
-    let head = std::iter::once(Head { core, engine, published }).flat_map(|head| {
-        let chunk = |part: &[u8]| Bytes::from([&codec::encode(&Section::Head), part].concat());
-        codec::encode(&head).chunks(CHUNK_BYTES).map(chunk).collect::<Vec<_>>()
-    });
-    let chunks = head
+    let chunks = whole(Section::Head, Some(Head { core, engine, published }))
+        .chain(whole(Section::Revised, exchange.revised.clone()))
         .chain(table(Section::Accounts, exchange.accounts.table().clone()))
         .chain(table(Section::Offers, offers.table))
         .chain(table(Section::Vacant, offers.vacant))
@@ -61,6 +61,13 @@ pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
         .chain(buckets(Section::Late, exchange.memory.late.freeze()))
         .chain(buckets(Section::Barred, exchange.memory.barred.freeze()));
     Box::new(chunks)
+}
+
+fn whole(section: Section, value: Option<impl Serialize>) -> impl Iterator<Item = Bytes> {
+    value.into_iter().flat_map(move |value| {
+        let chunk = |part: &[u8]| Bytes::from([&codec::encode(&section), part].concat());
+        codec::encode(&value).chunks(CHUNK_BYTES).map(chunk).collect::<Vec<_>>()
+    })
 }
 
 fn table<T: Clone + Serialize>(
@@ -118,10 +125,11 @@ fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
 
 impl Parts {
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
-        let (mut parts, mut head) = (Parts::default(), Vec::new());
+        let (mut parts, mut head, mut revised) = (Parts::default(), Vec::new(), Vec::new());
         for chunk in chunks {
             match postcard::take_from_bytes(chunk)? {
                 (Section::Head, bytes) => head.extend_from_slice(bytes),
+                (Section::Revised, bytes) => revised.extend_from_slice(bytes),
                 (Section::Accounts, bytes) => read_table(bytes, &mut parts.accounts)?,
                 (Section::Offers, bytes) => read_table(bytes, &mut parts.offers.table)?,
                 (Section::Vacant, bytes) => read_table(bytes, &mut parts.offers.vacant)?,
@@ -131,6 +139,7 @@ impl Parts {
             }
         }
         parts.head = codec::decode(&head)?;
+        parts.revised = (!revised.is_empty()).then(|| codec::decode(&revised)).transpose()?;
         if parts.can_be_indexed(origin) {
             Ok(parts)
         } else {
@@ -165,6 +174,7 @@ impl Parts {
             offers: Offers::new(genesis.markets.len(), self.offers, self.head.published),
             memory: self.memory,
             core: self.head.core,
+            revised: self.revised,
             scratch: Default::default(),
             genesis,
             group,

@@ -53,6 +53,7 @@ impl Peer {
         }
         let source = Source::whole(commit);
         self.shelf.insert(now, source.clone(), Keep::Briefly);
+        self.graveyard.keep(now, &source, (0..).zip(&records));
         let envelopes = (0..).zip(&records).filter_map(|(index, record)| match record {
             Record::Sent(envelope) if envelope.to != self.id.group() => Some((index, envelope)),
             _ => None,
@@ -88,6 +89,14 @@ impl Peer {
             news.push((source, records));
         }
         for (source, records) in &news {
+            if source.header().group != self.id.group() && self.hears_of_gone(source.header().group)
+            {
+                self.graveyard.keep(
+                    now,
+                    source,
+                    records.iter().map(|(at, record)| (at.index, record)),
+                );
+            }
             for (place, record) in records {
                 self.deliver(&shelf, (source, place.index, record), from);
             }
@@ -107,7 +116,8 @@ impl Peer {
         };
         let following = self.following(group, record);
         let waiting = waiting.into_iter().map(|asker| (asker, haste));
-        for (asker, haste) in waiting.chain(following.into_iter().map(|a| (a, Haste::Lazy))) {
+        let for_feeds = if matches!(record, Record::Gone(_)) { Haste::Idle } else { Haste::Lazy };
+        for (asker, haste) in waiting.chain(following.into_iter().map(|a| (a, for_feeds))) {
             if (onward || matches!(asker, Asker::Client(_)))
                 && let Some(bundle) = self.outbox.bundle(self.now.monotonic, asker, haste)
             {
@@ -160,6 +170,8 @@ impl Peer {
         let mut add = |feed| askers.extend(self.topics.subscribers(&Topic { group, feed }));
         if let Record::Depth(depth) = record {
             add(Feed::Market(depth.market));
+        } else if let Record::Gone(_) = record {
+            add(Feed::Gone);
         } else if self.topics.has_accounts() {
             record.for_each_account(|account| add(Feed::Account(*account)));
         }

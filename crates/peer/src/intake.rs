@@ -46,7 +46,7 @@ fn ids(input: &Input) -> Vec<ActionId> {
         Input::Request { request, .. } => request.request.identified().map(|(id, _)| id).collect(),
         Input::Read(read) => vec![read.id],
         Input::Match(hint) => vec![hint.id],
-        Input::Stream(_) | Input::Approval(_) => Vec::new(),
+        Input::Stream(_) | Input::Approval(_) | Input::Revise => Vec::new(),
     }
 }
 
@@ -59,19 +59,23 @@ impl Peer {
             Input::Read(read) => read.id.group,
             Input::Match(hint) => hint.id.group,
             Input::Approval(approval) => approval.replacement.group,
+            Input::Revise => return None,
         };
         self.genesis.asset(group).map(|_| group)
     }
 
     /// Takes an input, to be checked with the others of this turn.
     pub(crate) fn receive(&mut self, from: Asker, input: Input) {
-        match self.screen(from, &input) {
-            Ok(()) => self.unchecked.push((from, input)),
-            Err(reason) => self.turn_away(from, &input, reason),
+        if let Err(reason) = self.screen(from, &input) {
+            return self.turn_away(from, &input, reason);
         }
+        if let Input::Request { request, .. } = &input {
+            self.count_claims(from, &request.request);
+        }
+        self.unchecked.push((from, input));
     }
 
-    fn screen(&mut self, from: Asker, input: &Input) -> Result<(), Reason> {
+    pub(crate) fn screen(&mut self, from: Asker, input: &Input) -> Result<(), Reason> {
         let (traffic, cost) = match (from, input) {
             (Asker::Peer(peer), Input::Stream(extract)) => {
                 match self.repeats.is_new(peer, &extract.header.header) {
@@ -130,7 +134,7 @@ impl Peer {
         }
     }
 
-    fn turn_away(&mut self, from: Asker, input: &Input, reason: Reason) {
+    pub(crate) fn turn_away(&mut self, from: Asker, input: &Input, reason: Reason) {
         self.counters.rejected += 1;
         let ids = ids(input);
         if !ids.is_empty() {
@@ -178,6 +182,7 @@ impl Peer {
                 }
             }
         }
+        self.refusable.clear();
     }
 
     /// Whether this peer is the one to order `input`. A client's input first takes a route.
@@ -240,8 +245,10 @@ impl Peer {
     fn is_urgent(&mut self, from: Asker, input: &Input) -> bool {
         let extract = match input {
             Input::Stream(extract) => extract,
-            Input::Request { request, .. } => return self.may_fill(&request.request),
-            Input::Read(_) | Input::Match(_) | Input::Approval(_) => return true,
+            Input::Request { request, .. } => {
+                return self.may_fill(&request.request) && self.doom(&request.request).is_none();
+            }
+            Input::Read(_) | Input::Match(_) | Input::Approval(_) | Input::Revise => return true,
         };
         let (source, mut urgent, mut news) = (extract.header.header.group, false, false);
         for (_, record) in extract.decoded() {
@@ -281,7 +288,11 @@ impl Peer {
 
     fn forward(&mut self, to: PeerId, input: Input, urgent: bool) {
         let haste = if urgent { Haste::Urgent } else { Haste::Lazy };
-        self.outbox.links.send(self.now.monotonic, to, haste, &PeerMessage::Input(input));
+        let is_refusable = !self.refusable.is_empty()
+            && ids(&input).first().is_some_and(|id| self.refusable.remove(id));
+        let message =
+            if is_refusable { PeerMessage::Claim(input) } else { PeerMessage::Input(input) };
+        self.outbox.links.send(self.now.monotonic, to, haste, &message);
         self.outbox.links.expect_answer(to);
     }
 
@@ -310,6 +321,11 @@ impl Peer {
             return self.turn_away(from, &input, Reason::CatchingUp);
         }
         let urgency = if self.is_urgent(from, &input) { Urgency::Urgent } else { Urgency::Lazy };
+        if !self.has_revised
+            && let Ok(mark) = self.replica.verifier().verify(Input::Revise)
+        {
+            self.has_revised = self.replica.submit(mark, urgency, self.now).is_ok();
+        }
         let copy = (!is_stream).then(|| Input::clone(&input));
         if self.replica.submit(input, urgency, self.now).is_err()
             && let Some(input) = copy

@@ -97,10 +97,13 @@ impl Liar {
     /// Changes `message`; false if it is to be dropped.
     fn alter(&mut self, message: &mut PeerMessage) -> bool {
         match message {
-            PeerMessage::Extracts(extracts) | PeerMessage::Fetched { extracts, .. } => {
-                self.spoil(extracts)
-            }
-            PeerMessage::Input(Input::Request { request, .. }) if self.lie == Lie::Forge => {
+            PeerMessage::Extracts(extracts)
+            | PeerMessage::Fetched { extracts, .. }
+            | PeerMessage::Stale { proofs: extracts, .. } => self.spoil(extracts),
+            PeerMessage::Input(Input::Request { request, .. })
+            | PeerMessage::Claim(Input::Request { request, .. })
+                if self.lie == Lie::Forge =>
+            {
                 Arc::make_mut(request).request.admit_by += 1;
                 true
             }

@@ -3,6 +3,7 @@
 use crate::courier::Courier;
 use crate::detours::Detours;
 use crate::fetches::Fetches;
+use crate::graveyard::Graveyard;
 use crate::guard::{Brakes, Repeats};
 use crate::history::{Searched, Searches};
 use crate::liar::Liar;
@@ -25,10 +26,10 @@ use harbourline_market::{Exchange, Origin};
 use harbourline_replica::{self as replica, Replica};
 use harbourline_types::io::{DiskReply, Effect, Event, Lie, Now, Recovered, SessionId};
 use harbourline_types::{
-    BrokerMessage, Bytes, ClientMessage, Digest, Genesis, GroupId, Handover, Input, Micros,
-    Opening, PeerId, PublicKey, Reason, Seat, SecretKey, codec,
+    ActionId, BrokerMessage, Bytes, ClientMessage, Digest, Extract, Genesis, GroupId, Handover,
+    Input, Micros, Opening, PeerId, PublicKey, Reason, Seat, SecretKey, codec,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a status costs against a session's rate, in actions.
@@ -42,6 +43,10 @@ fn upkeep_cost(message: &PeerMessage) -> u64 {
         PeerMessage::Counterpart { .. } | PeerMessage::Warning { .. } => 100,
         _ => 4,
     }
+}
+
+fn answer_cost(extracts: &[Extract]) -> u64 {
+    extracts.iter().map(|extract| HEADER_COST + extract.records.len() as u64 / 4).sum()
 }
 
 /// Who a peer is.
@@ -74,6 +79,10 @@ pub struct Peer {
     pub(crate) lineages: BTreeMap<GroupId, Vec<Handover>>,
 
     pub(crate) unchecked: Vec<(Asker, Input)>,
+    /// The first actions of those whose senders will take an early refusal.
+    pub(crate) refusable: BTreeSet<ActionId>,
+    /// Whether this run of the peer has ordered [`Input::Revise`].
+    pub(crate) has_revised: bool,
     /// The earliest time for a batch of them that is not full.
     pub(crate) next_check: Micros,
     pub(crate) trust: Trust,
@@ -91,6 +100,7 @@ pub struct Peer {
     pub(crate) routes: Routes,
     pub(crate) watches: Watches,
     pub(crate) shelf: Shelf,
+    pub(crate) graveyard: Graveyard,
     pub(crate) courier: Courier,
     pub(crate) topics: Topics,
     pub(crate) upstream: Upstream,
@@ -129,6 +139,8 @@ impl Peer {
             ready: false,
             lineages: BTreeMap::new(),
             unchecked: Vec::new(),
+            refusable: BTreeSet::new(),
+            has_revised: false,
             next_check: 0,
             trust,
             tempo: Tempo::new(tuning.tempo),
@@ -143,6 +155,7 @@ impl Peer {
             routes: Routes::new(id, genesis.groups(), patience),
             watches: Watches::default(),
             shelf: Shelf::default(),
+            graveyard: Graveyard::default(),
             courier: Courier::new(id, patience),
             topics: Topics::default(),
             upstream: Upstream::default(),
@@ -240,12 +253,11 @@ impl Peer {
                 }
                 PeerMessage::Replica(_) => self.counters.malformed += 1,
                 PeerMessage::Input(input) => self.receive(sender, input),
-                PeerMessage::Extracts(extracts) => {
-                    let cost = extracts.iter().map(|e| HEADER_COST + e.records.len() as u64 / 4);
-                    if self.charge(sender, Traffic::Answers, cost.sum()) {
-                        self.extracts_arrived(from, extracts);
-                    }
-                }
+                PeerMessage::Claim(input) => self.receive_claim(sender, input),
+                PeerMessage::Extracts(extracts) | PeerMessage::Stale { proofs: extracts, .. }
+                    if !self.charge(sender, Traffic::Answers, answer_cost(&extracts)) => {}
+                PeerMessage::Extracts(extracts) => self.extracts_arrived(from, extracts),
+                PeerMessage::Stale { id, proofs } => self.stale_refused(from, id, proofs),
                 PeerMessage::Rejected { ids, reason } => self.rejected(from, ids, reason),
                 PeerMessage::Fetch { token, fetch } => self.serve_fetch(from, token, fetch),
                 PeerMessage::Fetched { token, extracts } => {
@@ -282,6 +294,9 @@ impl Peer {
             _ if !self.outbox.sessions.is_open(session) => {}
             ClientMessage::Submit(request) => {
                 self.receive(client, Input::Request { request, broker: self.id });
+            }
+            ClientMessage::Claim(request) => {
+                self.receive_claim(client, Input::Request { request, broker: self.id });
             }
             ClientMessage::Read(read) => self.receive(client, Input::Read(read)),
             ClientMessage::Match(hint) => self.receive(client, Input::Match(hint)),

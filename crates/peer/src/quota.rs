@@ -44,7 +44,7 @@ pub fn weight(input: &Input) -> u64 {
             Query::Health | Query::Fate(_) => 4,
         },
         Input::Match(_) => 4,
-        Input::Approval(_) => 1000,
+        Input::Approval(_) | Input::Revise => 1000,
     };
     weight.max(1) as u64
 }

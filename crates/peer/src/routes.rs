@@ -177,6 +177,17 @@ impl Routes {
         Some(entry)
     }
 
+    /// The input whose first action is `id`, if it has had no answer.
+    pub fn awaited(&self, id: &ActionId) -> Option<&Input> {
+        self.outstanding.get(id).map(|entry| &entry.input)
+    }
+
+    /// Forgets an input that was refused with proof. That took no commit, so it says nothing of
+    /// how well the route works.
+    pub fn withdraw(&mut self, id: &ActionId) {
+        self.outstanding.remove(id);
+    }
+
     /// Notes the route by which an input was sent again.
     pub fn went_by(&mut self, id: &ActionId, by: Seat) {
         if let Some(entry) = self.outstanding.get_mut(id) {

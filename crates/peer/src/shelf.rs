@@ -77,7 +77,7 @@ impl Bundle {
         self.0.is_empty()
     }
 
-    fn add(&mut self, source: &Arc<Source>, index: u32) {
+    pub fn add(&mut self, source: &Arc<Source>, index: u32) {
         match self.0.iter_mut().rev().take(MAX_SEARCHED).find(|(held, _)| Arc::ptr_eq(held, source))
         {
             Some((_, indices)) => indices.push(index),

@@ -67,6 +67,8 @@ impl From<&Timer> for Stage {
 
 #[derive(Default, Serialize)]
 pub struct Counters {
+    /// Claims refused with proof that their offers are gone.
+    pub stale_refused: u64,
     /// Clients' actions and reads taken on.
     pub brokered: u64,
     /// Inputs sent again by another route.

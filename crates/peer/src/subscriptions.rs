@@ -34,6 +34,11 @@ impl Peer {
         if topics.is_empty() {
             return;
         }
+        let is_new = |topic: &Topic| self.topics.subscribers(topic).all(|other| other != asker);
+        let is_renewal = !topics.iter().any(is_new);
+        if topics.iter().any(|topic| topic.feed == Feed::Gone && is_new(topic)) {
+            self.backfill(asker, group);
+        }
         topics.retain(|topic| self.topics.add(now, *topic, asker, most));
         let greedy = if topics.is_empty() { Some(asker) } else { self.topics.greediest_client() };
         if let Some(Asker::Client(session)) = greedy {
@@ -44,7 +49,8 @@ impl Peer {
             Asker::Client(_) => drop(self.ask_upstream(group, topics, Haste::Urgent)),
             Asker::Peer(_) if !ours(group) => {
                 let member = PeerId::new(group, self.id.seat());
-                self.outbox.links.send(now, member, Haste::Urgent, &PeerMessage::Subscribe(topics));
+                let haste = if is_renewal { Haste::Idle } else { Haste::Urgent };
+                self.outbox.links.send(now, member, haste, &PeerMessage::Subscribe(topics));
             }
             Asker::Peer(peer) if self.replica.is_caught_up() => {
                 self.outbox.links.send(now, peer, Haste::Idle, &PeerMessage::Subscribed(group));
@@ -53,9 +59,15 @@ impl Peer {
         }
     }
 
+    /// Subscribes for this peer's own use. It is renewed while the graveyard finds it worthwhile.
+    pub(crate) fn follow(&mut self, topic: Topic) {
+        self.upstream.next_renewal.get_or_insert(self.now.monotonic + RENEW_EVERY);
+        self.ask_upstream(topic.group, vec![topic], Haste::Urgent);
+    }
+
     fn exists(&self, Topic { group, feed }: &Topic) -> bool {
         match feed {
-            Feed::Account(_) => self.genesis.asset(*group).is_some(),
+            Feed::Account(_) | Feed::Gone => self.genesis.asset(*group).is_some(),
             Feed::Market(market) => {
                 self.genesis.market(*market).is_some_and(|m| [m.base, m.quote].contains(group))
             }
@@ -96,11 +108,16 @@ impl Peer {
             self.routes.fail(now, group, seat);
         }
         self.topics.lapse(now);
-        for (group, topics) in self.topics.of_clients() {
+        let mut wanted = self.topics.of_clients();
+        for group in self.graveyard.followed(now) {
+            wanted.entry(group).or_default().push(Topic { group, feed: Feed::Gone });
+        }
+        let is_idle = wanted.is_empty() && self.topics.is_empty();
+        for (group, topics) in wanted {
             if let Some(seat) = self.ask_upstream(group, topics, Haste::Idle) {
                 self.upstream.unconfirmed.insert(group, seat);
             }
         }
-        self.upstream.next_renewal = (!self.topics.is_empty()).then_some(now + RENEW_EVERY);
+        self.upstream.next_renewal = (!is_idle).then_some(now + RENEW_EVERY);
     }
 }

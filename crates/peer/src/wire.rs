@@ -55,6 +55,13 @@ pub enum PeerMessage {
     },
     /// The sender has taken over its group's stream, so the replies may need its route too.
     StandingIn,
+    /// As `Input`, but the sender will take `Stale` for an answer.
+    Claim(Input),
+    /// The request whose first action is `id` was not ordered, because it can never fill (M5).
+    Stale {
+        id: ActionId,
+        proofs: Vec<Extract>,
+    },
 }
 
 /// The messages of an untrusted frame.

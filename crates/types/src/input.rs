@@ -19,6 +19,9 @@ pub enum Input {
     Read(Read),
     Match(Match),
     Approval(Approval),
+    /// From here on the ledger follows C7 and M5. Logs from before those rules lack this mark, and
+    /// so replay as they ran. Each member orders it once after it starts.
+    Revise,
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,

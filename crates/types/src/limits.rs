@@ -14,6 +14,8 @@ pub const MAX_LEGS: usize = 64;
 pub const MAX_NAMED_OFFERS: usize = 256;
 /// Trades in one fill.
 pub const MAX_TRADES: usize = 1024;
+/// Offers in one `Gone` record. A refusal carries the whole record, so it is short.
+pub const MAX_GONE: usize = 16;
 /// Groups in a network.
 pub const MAX_GROUPS: usize = 4096;
 /// Member replacements in one group's life.

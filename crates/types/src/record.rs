@@ -1,8 +1,8 @@
 //! What a group's ledger says, and its members sign (R1).
 
 use crate::{
-    Account, ActionId, Atoms, Envelope, Fate, FillId, GroupId, Handover, Height, Level, Limit,
-    Lots, MarketId, Query, Reading, Reason, RecordRef, Side, SignedRequest, Terms, Ticks,
+    Account, ActionId, Atoms, Envelope, Fate, FillId, GoneOffer, GroupId, Handover, Height, Level,
+    Limit, Lots, MarketId, Query, Reading, Reason, RecordRef, Side, SignedRequest, Terms, Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -90,6 +90,8 @@ pub enum Record {
         fill: FillId,
         with: GroupId,
     },
+    /// Offers that this commit has ended (M5).
+    Gone(Vec<GoneOffer>),
 }
 
 /// The escrow receipt.
@@ -271,6 +273,12 @@ impl Record {
             }
             _ => &[],
         }
+    }
+
+    /// The offers that this record shows to be gone if `signer` certified it: only its own.
+    pub fn gone_offers(&self, signer: GroupId) -> impl Iterator<Item = &GoneOffer> {
+        let listed = if let Record::Gone(listed) = self { &listed[..] } else { &[] };
+        listed.iter().filter(move |gone| gone.offer.group == signer)
     }
 
     /// Calls `visit` with each account in whose history this record belongs, maybe repeatedly.

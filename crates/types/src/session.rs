@@ -26,6 +26,9 @@ pub enum ClientMessage {
     Ping,
     /// Answered at once by [`BrokerMessage::Status`], even while the peer catches up.
     Status,
+    /// As `Submit`, but if no action of the request can fill because its offers are gone, the
+    /// answer may be `Rejected` with `OfferGone`, and the `Gone` records in the same frame (M5).
+    Claim(Arc<SignedRequest>),
 }
 
 /// A request for certified history.
@@ -60,6 +63,8 @@ pub enum Feed {
     Market(MarketId),
     /// The records that concern the account.
     Account(Account),
+    /// The group's [`crate::Record::Gone`] records, starting with those of the last few seconds.
+    Gone,
 }
 
 /// Only extracts prove anything. The rest are the broker's word.

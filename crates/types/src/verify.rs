@@ -150,7 +150,7 @@ impl Verifiable for Input {
             Input::Stream(extract) => extract.queue(checks),
             // Reads and matches are unsigned. An approval's signer depends on the epoch, so the
             // ledger checks it.
-            Input::Read(_) | Input::Match(_) | Input::Approval(_) => true,
+            Input::Read(_) | Input::Match(_) | Input::Approval(_) | Input::Revise => true,
         }
     }
 }

@@ -40,6 +40,10 @@ def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
     """The outcome of each action that `evidence` settles."""
     request, found = signed.request, dict[Id, Outcome]()
     actions = actions_by_id(request)
+    gone = _gone_offers(evidence, request.admit_by)
+    for claim, action in actions.items():
+        if any(offers and gone.issuperset(offers) for offers in _named_offers(action)):
+            found[claim] = errors.Refused(str(claim), wire.Reason.OFFER_GONE)
     for at, record in evidence.records.items():
         id = _subject(record)
         if id is None or id not in actions or at.group != request.group:
@@ -55,6 +59,23 @@ def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
         else:
             found[id] = errors.Conflict(str(id), signed, f"the answer {at} does not fit it")
     return found
+
+
+def _gone_offers(evidence: Evidence, admit_by: int) -> set[Id]:
+    """The offers that are gone, and gave nothing to a named claim with this admit-by time (M5)."""
+    return {
+        gone.offer
+        for at, record in evidence.records.items()
+        if isinstance(record, r.Gone)
+        for gone in record.offers
+        if gone.offer.group == at.group and admit_by > gone.named_until
+    }
+
+
+def _named_offers(action: Action) -> list[tuple[Id, ...]]:
+    if isinstance(action, wire.Sweep):
+        return [leg.offers for leg in action.legs]
+    return [(action.offer,)] if isinstance(action, wire.Take) else []
 
 
 def _subject(record: r.Record) -> Id | None:

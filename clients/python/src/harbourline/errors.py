@@ -25,7 +25,7 @@ class Unavailable(HarbourlineError):
 
 
 class Refused(HarbourlineError):
-    """The group certified that it refused the action. No balance changed."""
+    """A group certified the refusal, or that the offers named are gone. No balance changed."""
 
     def __init__(self, id: str, reason: Reason) -> None:
         super().__init__(f"{id} was refused: {reason}")

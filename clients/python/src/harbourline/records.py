@@ -339,6 +339,17 @@ class PairAborted:
     with_: U16
 
 
+@struct
+class GoneOffer:
+    offer: Id
+    named_until: int
+
+
+@struct
+class Gone:
+    offers: tuple[GoneOffer, ...]
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -361,6 +372,7 @@ Record = (
     | Released
     | FeePaid
     | PairAborted
+    | Gone
 )
 
 

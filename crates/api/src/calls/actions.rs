@@ -50,11 +50,12 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
 
 pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.unwrap_or(DEFAULT_WAIT_MS);
+    let early = call.optional("early")?.unwrap_or(false);
     let Posted { request, signature } = json_body(body).await?;
     let bytes = BASE64_STANDARD.decode(request).map_err(|e| malformed(format!("request: {e}")))?;
     let signed = SignedRequest { request: codec::decode(&bytes).map_err(malformed)?, signature };
     let (app, deadline) = (&*call.app, Instant::now() + Duration::from_millis(wait));
-    let outcomes = app.gateway.submit(signed).await?.into_iter().map(async |sent| {
+    let outcomes = app.gateway.submit(signed, !early).await?.into_iter().map(async |sent| {
         let id = sent.id;
         (id, timeout_at(deadline, sent.answer()).await.unwrap_or(Err(Failure::Unresolved(id))))
     });
@@ -91,6 +92,10 @@ fn prove(
             let (at, _) = found.ok_or_else(Error::senseless)?;
             bundle.add(*at, &proof);
             return Ok(("never_ran", *at));
+        }
+        Err(Failure::OfferGone { proof, .. }) => {
+            proof.records.iter().for_each(|at| bundle.add_from(*at, &proof.evidence));
+            return Ok(("offer_gone", *proof.records.first().ok_or_else(Error::senseless)?));
         }
         Err(failure) => return Err(failure.into()),
     };

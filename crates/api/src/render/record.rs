@@ -3,8 +3,8 @@
 use super::{Render, maybe, member, merge, text};
 use harbourline_client::{AccountCommit, Proven};
 use harbourline_types::{
-    ClaimResult, Claimed, CloseCause, Depth, FillId, FillStage, Filled, GroupId, Message, Millis,
-    PanelStep, Query, Reading, Record, RecordRef, Request, Side, Step,
+    ClaimResult, Claimed, CloseCause, Depth, FillId, FillStage, Filled, GoneOffer, GroupId,
+    Message, Millis, PanelStep, Query, Reading, Record, RecordRef, Request, Side, Step,
 };
 use serde_json::{Value, json};
 
@@ -204,6 +204,10 @@ impl Render {
             }
             Record::PairAborted { fill, with } => {
                 json!({ "type": "pair_aborted", "fill": text(fill), "with": self.symbol(*with) })
+            }
+            Record::Gone(offers) => {
+                let entry = |gone: &GoneOffer| json!({ "offer": text(gone.offer), "named_until": text(gone.named_until) });
+                json!({ "type": "gone", "offers": offers.iter().map(entry).collect::<Value>() })
             }
             Record::Released { order, owner, amount: atoms } => json!({
                 "type": "released", "order": text(order), "owner": owner, "amount": amount(atoms),

@@ -233,6 +233,14 @@ impl Replay {
             NoOverfill,
             "fill {id} takes more of {order_id} than it held"
         );
+        if self
+            .orders
+            .get(&order_id)
+            .and_then(|o| o.parts.get(index))
+            .is_some_and(|p| !p.named.is_empty())
+        {
+            self.evidence.named_trades.push((self.at, payee.order, order_id.admit_by));
+        }
         let (cost, fee, limit) = self.change(order_id, |order| {
             let part = &mut order.parts[index];
             let limit = part.limit;

@@ -110,6 +110,7 @@ impl Replay {
                 self.epoch += 1;
                 Ok(())
             }
+            Record::Gone(offers) => offers.iter().try_for_each(|gone| self.gone(gone)),
             Record::Released { order, .. } => self.released(order),
             // The model works out fees for itself, and the statements must match it.
             Record::FeePaid { .. } | Record::Depth(_) => Ok(()),

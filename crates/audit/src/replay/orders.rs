@@ -3,11 +3,12 @@
 use super::{Replay, claims::Claims};
 use crate::{
     Map,
+    summary::short_id,
     violation::{Check, fault, require},
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GroupId, Limit, Lots, MarketId, Millis, Reason, Side, Ticks, TimeInForce, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Side, Ticks, TimeInForce, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -245,6 +246,16 @@ impl Replay {
             (order.claiming, order.open) = (false, false);
             Ok(())
         })
+    }
+
+    /// M5: brokers refuse claims on the strength of this record.
+    pub(super) fn gone(&mut self, &GoneOffer { offer, named_until }: &GoneOffer) -> Check {
+        let order = self.orders.get(&offer).filter(|o| o.arrival.is_some() && o.is_over());
+        let order = order.ok_or_else(|| fault!(StaysFillable, "{offer} has not just ended"))?;
+        if order.filled() > 0 {
+            self.evidence.gone.push((short_id(&offer), named_until));
+        }
+        Ok(())
     }
 
     /// The order takes no more claims, and keeps only its reserved size (O4).

@@ -219,6 +219,31 @@ fn a_sweep_settles_in_part() {
 }
 
 #[test]
+fn an_open_offer_is_listed_as_gone() {
+    let gone = GoneOffer { offer: party(0, 0, 2).order, named_until: 0 };
+    rejects_addition(vec![Record::Gone(vec![gone])], StaysFillable);
+}
+
+#[test]
+fn an_offer_is_listed_as_gone_with_no_word_of_the_take_that_filled_it() {
+    let (mut story, offer) = (Story::trade(), party(0, 0, 1).order);
+    let fee = Some(Fee { to: trader(2), ppm: 50_000 });
+    let take = Action::Take { limit: limit(0, Side::Buy, 9, 4), offer, fee };
+    *story.record(at(1, 1, 0)) = story.admitted(1, 1, 1, take);
+    let Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) =
+        story.record(at(1, 1, 2))
+    else {
+        panic!("the story opens its fill here");
+    };
+    Arc::make_mut(open).legs[0].offers.push(offer);
+    let gone = |named_until| Record::Gone(vec![GoneOffer { offer, named_until }]);
+    story.groups[0][3].insert(2, gone(TIME));
+    assert_eq!(story.audit(&story.sign()).verdict(), "ok");
+    *story.record(at(0, 4, 2)) = gone(TIME - 1);
+    rejects(&story, TrueRecords, at(1, 2, 1));
+}
+
+#[test]
 fn claims_out_of_order() {
     let offer = party(0, 0, 2);
     rejects_addition(vec![claimed(offer, 2, LATER, ClaimResult::Reserved(1))], ClaimOrder);

@@ -36,7 +36,9 @@ impl Acting {
     async fn act(&self, client: &Client, action: Action, about: About) -> Result<()> {
         let group = if let About::Asset(group) = about { Some(group) } else { None };
         let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
-        let result = client.act(&trader, action, Options { group, ..Options::default() }).await;
+        // What is shown and saved should name this action, so a stale claim too goes to its group.
+        let options = Options { group, always_order: true, ..Options::default() };
+        let result = client.act(&trader, action, options).await;
         let answer = match &result {
             Ok(answer) => answer,
             Err(Error::Refused { answer, .. }) => &**answer,

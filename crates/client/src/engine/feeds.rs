@@ -77,6 +77,7 @@ impl Core {
         let feed = match record {
             Record::Depth(depth) => Feed::Market(depth.market),
             Record::Account(change) => Feed::Account(change.account),
+            Record::Gone(_) => Feed::Gone,
             _ => return,
         };
         let topic = Topic { group, feed };

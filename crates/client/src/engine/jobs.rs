@@ -33,6 +33,8 @@ pub enum Work {
         open: Vec<ActionId>,
         /// Whether an answer so far had to wait for a fill.
         claimed: bool,
+        /// Whether a broker may refuse it with proof that its offers are gone.
+        refusable: bool,
     },
     Read(Read, Purpose),
     Match(Match, Purpose),

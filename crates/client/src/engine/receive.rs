@@ -2,6 +2,7 @@
 
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
+use crate::gone::GoneOffers;
 use crate::{Event, Proven, Reply, Ticket, Unserved, history};
 use harbourline_types::{
     ActionId, BrokerMessage, Extract, GroupId, Handover, PeerId, Query, Reading, Reason, Record,
@@ -115,7 +116,15 @@ impl Core {
                     .for_each(|proven| self.read_news(delivery.peer, proven, &at_hand)),
             }
         }
-        for (peer, ids, reason) in rejections {
+        let is_stale = |(.., reason): &(_, _, Reason)| *reason == Reason::OfferGone;
+        let gone = rejections
+            .iter()
+            .any(is_stale)
+            .then(|| GoneOffers::among(deliveries.iter().flat_map(|delivery| &delivery.extracts)));
+        for (peer, mut ids, reason) in rejections {
+            if let Some(gone) = gone.as_ref().filter(|_| reason == Reason::OfferGone) {
+                ids.retain(|id| !self.learn_gone(peer, *id, gone));
+            }
             self.rejected(peer, &ids, reason);
         }
         for (peer, token) in busy {

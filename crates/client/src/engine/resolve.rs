@@ -3,6 +3,7 @@
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use super::receive::AtHand;
+use crate::gone::GoneOffers;
 use crate::{
     Answer, Event, Evidence, Outcome, Proven, Reply, evidence::fetches, history::ACCOUNT_PAGE,
 };
@@ -143,6 +144,29 @@ impl Core {
             Fate::NotYet => self.sync_clock(id.group),
             Fate::Pending { .. } => {}
         }
+    }
+
+    /// Whether `id` is under way, and may end as [`Outcome::OfferGone`].
+    pub(crate) fn is_refusable(&self, id: &ActionId) -> bool {
+        let job = self.actions.get(id).and_then(|pending| self.jobs.table.get(&pending.job()?));
+        job.is_some_and(|job| matches!(job.work, Work::Request { refusable: true, .. }))
+    }
+
+    /// Ends a claim if `gone` proves that it cannot fill. That took no commit, so it says nothing
+    /// of the usual wait or of how well the broker serves.
+    pub(super) fn learn_gone(&mut self, peer: PeerId, id: ActionId, gone: &GoneOffers) -> bool {
+        self.jobs.debts.remove(&(peer, Subject::Action(id)));
+        let Some(pending) = self.actions.get(&id) else { return false };
+        let (Some(number), Some((signed, position))) = (pending.job(), &pending.request) else {
+            return false;
+        };
+        let proof = gone.doom(&signed.request.actions[*position].1, id.admit_by);
+        let Some(proof) = proof.filter(|_| self.is_refusable(&id)) else { return false };
+        if self.close_in_job(number, id, false) {
+            self.jobs.remove(number);
+        }
+        self.finish(id, Outcome::OfferGone(proof));
+        true
     }
 
     /// The record `at` is the answer to `id`. It may not be at hand.

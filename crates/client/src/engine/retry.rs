@@ -94,6 +94,7 @@ impl Core {
                 let fate = |id| Read { id: self.question_id(group, None), query: Query::Fate(id) };
                 return open.into_iter().map(fate).map(ClientMessage::Read).collect();
             }
+            Work::Request { signed, refusable: true, .. } => ClientMessage::Claim(signed.clone()),
             Work::Request { signed, .. } => ClientMessage::Submit(signed.clone()),
             Work::Read(read, _) => ClientMessage::Read(read.clone()),
             Work::Match(hint, _) => ClientMessage::Match(hint.clone()),

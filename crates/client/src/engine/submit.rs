@@ -14,7 +14,7 @@ type BatchKey = (Account, Option<PublicKey>, GroupId, Millis, Option<PeerId>, bo
 /// Actions that will share a signature.
 struct Batch {
     trader: Trader,
-    broker: Option<PeerId>,
+    options: Options,
     request: Request,
     ids: Vec<ActionId>,
 }
@@ -84,12 +84,13 @@ impl Core {
         let position =
             if alone { batches.len() } else { *open.entry(key).or_insert(batches.len()) };
         if position == batches.len() {
-            let (trader, broker) = (trader.clone(), options.broker);
-            batches.push(Batch { trader, broker, request, ids: Vec::with_capacity(1) });
+            let trader = trader.clone();
+            batches.push(Batch { trader, options, request, ids: Vec::with_capacity(1) });
         }
         let batch = &mut batches[position];
         batch.request.actions.push((client_id, action));
         batch.ids.push(id);
+        batch.options.always_order |= options.always_order;
         if alone || batch.ids.len() == limits::MAX_ACTIONS {
             open.remove(&key);
         }
@@ -116,20 +117,20 @@ impl Core {
             return Err(SubmitError::Duplicate);
         }
         self.actions.extend(ids.iter().map(|id| (*id, Pending::new(options.tag, false))));
-        self.start(signed, ids.clone(), options.broker);
+        self.start(signed, ids.clone(), options);
         Ok(ids)
     }
 
     pub(super) fn sign(&mut self) {
         self.unsigned.open.clear();
         let mut batches = std::mem::take(&mut self.unsigned.batches);
-        for Batch { trader, broker, request, ids } in batches.drain(..) {
-            self.start(Arc::new(request.sign(self.genesis.id(), &trader.key)), ids, broker);
+        for Batch { trader, options, request, ids } in batches.drain(..) {
+            self.start(Arc::new(request.sign(self.genesis.id(), &trader.key)), ids, options);
         }
         self.unsigned.batches = batches;
     }
 
-    fn start(&mut self, signed: Arc<SignedRequest>, ids: Vec<ActionId>, broker: Option<PeerId>) {
+    fn start(&mut self, signed: Arc<SignedRequest>, ids: Vec<ActionId>, options: Options) {
         let job = self.jobs.next_number();
         for (position, id) in ids.iter().enumerate() {
             if let Some(pending) = self.actions.get_mut(id) {
@@ -137,6 +138,8 @@ impl Core {
             }
         }
         let group = signed.request.group;
-        self.jobs.add(group, Work::Request { signed, open: ids, claimed: false }, broker);
+        let refusable = !options.always_order && signed.request.only_names_offers();
+        let work = Work::Request { signed, open: ids, claimed: false, refusable };
+        self.jobs.add(group, work, options.broker);
     }
 }

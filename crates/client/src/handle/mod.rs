@@ -9,7 +9,7 @@ pub use reads::*;
 pub use trade::*;
 pub use watch::*;
 
-use crate::{Answer, Config, Driver, Fill, Proven, SubmitError, Unserved};
+use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
 use harbourline_types::{ActionId, Approval, Genesis, Reason, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
@@ -28,6 +28,9 @@ pub enum Error {
     /// The group's certified refusal. No balance changed.
     #[error("refused: {reason}")]
     Refused { reason: Reason, answer: Box<Answer> },
+    /// The certified refusal of a claim whose offers are gone. No balance changed.
+    #[error("refused: {}", Reason::OfferGone)]
+    OfferGone { id: ActionId, proof: GoneProof },
     #[error("{id} was not admitted in time, and now never can be{}", hinted(.hint))]
     NeverRan { id: ActionId, proof: Arc<Proven>, hint: Option<Reason> },
     #[error("{0} is too old for its group to know; it placed, filled and moved nothing")]

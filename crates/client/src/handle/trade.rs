@@ -31,6 +31,7 @@ impl Sent {
             Outcome::NeverRan { proof, hint } => Err(Error::NeverRan { id, proof, hint }),
             Outcome::Forgotten => Err(Error::Forgotten(id)),
             Outcome::Overloaded { disowned } => Err(Error::Overloaded { id, disowned }),
+            Outcome::OfferGone(proof) => Err(Error::OfferGone { id, proof }),
             Outcome::Conflict => Err(Error::Conflict(id)),
         }
     }
@@ -87,10 +88,23 @@ impl Client {
 
     /// Sends a request that was signed elsewhere. Sending it again is harmless.
     pub async fn send_signed(&self, signed: Arc<SignedRequest>) -> Result<Vec<Sent>, Error> {
+        self.send_signed_with(signed, Options::default()).await
+    }
+
+    /// The same, with a choice of broker and of [`Options::always_order`].
+    pub async fn send_signed_with(
+        &self,
+        signed: Arc<SignedRequest>,
+        options: Options,
+    ) -> Result<Vec<Sent>, Error> {
         let client = self.clone();
         let sent = self.call(move |hub| {
             let ids: Vec<_> = signed.request.identified().map(|(id, _)| id).collect();
-            if ids.is_empty() || !ids.iter().all(|id| hub.is_under_way(id, &signed)) {
+            // Callers of one request share its outcome, so it is ordered if any of them wants that.
+            let under_way = ids.iter().filter(|id| hub.is_under_way(id, &signed)).count();
+            let is_refusable = ids.iter().any(|id| hub.driver.core().is_refusable(id));
+            let always_order = options.always_order || (under_way > 0 && !is_refusable);
+            if under_way < ids.len().max(1) || (always_order && is_refusable) {
                 // A batch that is partly answered starts afresh, for its earlier callers too.
                 for id in &ids {
                     if hub.is_under_way(id, &signed) {
@@ -98,7 +112,8 @@ impl Client {
                     }
                 }
                 let now = hub.driver.now();
-                hub.driver.core().submit_signed(now, signed.clone(), Options::default())?;
+                let options = Options { always_order, ..options };
+                hub.driver.core().submit_signed(now, signed.clone(), options)?;
             }
             let wait = |id| {
                 hub.await_action(id, Some(signed.clone()), client.action_timeout, client.clone())

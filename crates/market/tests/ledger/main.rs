@@ -4,6 +4,7 @@ mod accounts;
 mod admission;
 mod claims;
 mod closing;
+mod gone;
 mod harness;
 mod matching;
 mod orders;

@@ -135,7 +135,7 @@ fn run(seed: u64) {
         repeats: 0.2,
         losses: if seed % 4 == 3 { 0.02 } else { 0.0 },
         restores: 0.05,
-        history: true,
+        ..Conditions::CALM
     };
     let groups = [2, 3, 4, 7, 3, 4, 5][seed as usize % 7];
     let s = Script::with(groups, TRADERS as u32, conditions, seed);

@@ -1,34 +1,246 @@
-//! Claims on dead offers. Simulated time has no cost for CPU, so this shows only that they hold
-//! nothing that a live order needs.
+//! Claims on offers that are gone (M5).
 
 use crate::*;
-use harbourline_types::{Reason, remembering_signatures};
+use harbourline_fuzz::Wire;
+use harbourline_peer::wire::{PeerMessage, decode_frame};
+use harbourline_types::{
+    BrokerMessage, Bytes, Digest, Extract, Feed, GoneOffer, Reason, Record, SweepLeg, codec,
+    fixture, io::Lie, remembering_signatures,
+};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
-/// The p99 wait of 300 takers, each among so many stale claims.
-fn p99(stale_claims: u64) -> Millis {
+const QUOTE: GroupId = GroupId(1);
+
+fn take(offer: ActionId) -> Action {
+    Action::Take { limit: limit(0, Side::Buy, 10, 1), offer, fee: None }
+}
+
+fn dead_offer(net: &mut Net) -> ActionId {
+    let order = rest(net, 0, Side::Sell, 9, 1);
+    act(net, 0, Action::Cancel { order });
+    order
+}
+
+fn outcome(net: &mut Net, action: Action, options: Options) -> Outcome {
+    let id = net.submit(1, action, options);
+    net.outcome(id).expect("every action ends").1
+}
+
+fn is_early(net: &mut Net, action: Action, options: Options) -> bool {
+    match outcome(net, action, options) {
+        Outcome::OfferGone(_) => true,
+        Outcome::Answered(_) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Sends enough stale claims that the broker follows [`BASE`].
+fn warm(net: &mut Net) -> ActionId {
+    let dead = dead_offer(net);
+    (0..5).for_each(|_| _ = net.submit(2, take(dead), Options::default()));
+    net.run(300);
+    dead
+}
+
+fn heights(net: &Net) -> Vec<u64> {
+    net.peers.iter().map(|peer| peer.status().height).collect()
+}
+
+/// Counts the peers' messages that `counts` picks.
+fn count(net: &mut Net, counts: fn(&PeerMessage) -> bool) -> Rc<Cell<usize>> {
+    let total = Rc::new(Cell::new(0));
+    let seen = total.clone();
+    net.tap = Box::new(move |wire, frame| {
+        if let Wire::Peers { .. } = wire {
+            seen.set(
+                seen.get() + decode_frame(&frame).unwrap().iter().filter(|m| counts(m)).count(),
+            );
+        }
+        vec![frame]
+    });
+    total
+}
+
+fn is_about_gone(message: &PeerMessage) -> bool {
+    let lists = |extract: &Extract| extract.decoded().any(|(_, r)| matches!(r, Record::Gone(_)));
+    match message {
+        PeerMessage::Subscribe(topics) => topics.iter().any(|topic| topic.feed == Feed::Gone),
+        PeerMessage::Extracts(extracts) => extracts.iter().any(lists),
+        _ => false,
+    }
+}
+
+#[test]
+fn the_broker_refuses_takes_and_sweeps_of_cancelled_and_filled_offers_with_no_commit() {
+    let mut net = network();
+    let cancelled = warm(&mut net);
+    let [filled, live] = [8, 10].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
+    act(&mut net, 3, take(filled));
+    net.run(600);
+    let (before, options) = (heights(&net), Options::default());
+    let passed_on = count(&mut net, |m| matches!(m, PeerMessage::Claim(_) | PeerMessage::Input(_)));
+    let leg = |offers: &[_]| SweepLeg { limit: limit(0, Side::Buy, 10, 1), offers: offers.into() };
+    let sweep = |legs: &[SweepLeg]| Action::Sweep { legs: legs.into(), fee: None };
+    let doomed = sweep(&[leg(&[live]), leg(&[filled, cancelled])]);
+    for action in [take(cancelled), take(filled), doomed] {
+        assert!(is_early(&mut net, action, options));
+    }
+    assert_eq!((heights(&net), passed_on.get()), (before, 0));
+
+    assert!(!is_early(&mut net, take(cancelled), Options { always_order: true, ..options }));
+    assert_eq!(act(&mut net, 1, sweep(&[leg(&[cancelled, live])])).0.fills.len(), 1);
+}
+
+#[test]
+fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
+    let mut net = network();
+    let dead = warm(&mut net);
+    // The first claims' fills leave acknowledgements to commit.
+    net.run(1_500);
+    let (broker, before) = (PeerId(9), heights(&net));
+    let session = net.connect(broker);
+    let owner = fixture::trader_key(1);
+    let request = harbourline_types::Request {
+        owner: owner.public(),
+        signer: None,
+        group: QUOTE,
+        admit_by: net.now().wall + 5_000,
+        actions: vec![(1, take(dead))],
+    };
+    let signed = request.sign(net.genesis.id(), &owner).into();
+    net.say(broker, session, &[harbourline_types::ClientMessage::Claim(signed)]);
+    net.run(100);
+    let refused = |m: &_| matches!(m, BrokerMessage::Rejected { reason: Reason::OfferGone, .. });
+    assert!(net.heard[&session].iter().any(refused));
+    // The broker does not go on to try another route.
+    net.run(3_000);
+    assert_eq!((heights(&net), counter(&net, broker, "resent")), (before, 0));
+}
+
+#[test]
+fn a_take_that_filled_gets_its_fill_again_once_the_offer_is_gone() {
+    let mut net = network();
+    warm(&mut net);
+    let offer = rest(&mut net, 0, Side::Sell, 10, 1);
+    let admit_by = Some(net.now().wall + 15_000);
+    let same = Options { client_id: Some(1), admit_by, ..Options::default() };
+    for _ in 0..2 {
+        net.events.clear();
+        let ended = outcome(&mut net, take(offer), same);
+        assert!(
+            matches!(&ended, Outcome::Answered(answer) if answer.fills.len() == 1),
+            "{ended:?}"
+        );
+        net.run(600);
+        assert!(is_early(&mut net, take(offer), Options::default()));
+    }
+}
+
+/// The broker lets a take fill, withholds the answer, and refuses it with what `proof` makes.
+fn lie_about_a_fill(proof: impl Fn(&Net, GoneOffer) -> Vec<Extract>) {
+    let mut net = network();
+    let offer = rest(&mut net, 0, Side::Sell, 10, 1);
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let kept = held.clone();
+    net.tap = Box::new(move |wire, frame| match wire {
+        Wire::FromBroker(_) => {
+            kept.borrow_mut().push((wire, frame));
+            Vec::new()
+        }
+        _ => vec![frame],
+    });
+    let id = net.submit(1, take(offer), Options::default());
+    net.run(60);
+    let refusal = BrokerMessage::Rejected { ids: vec![id], reason: Reason::OfferGone };
+    let lie = vec![
+        refusal,
+        BrokerMessage::Extracts(proof(&net, GoneOffer { offer, named_until: id.admit_by })),
+    ];
+    net.inject(Wire::FromBroker(BROKER), Bytes::from(codec::encode(&lie)));
+    net.run(5);
+    net.tap = Box::new(|_, frame| vec![frame]);
+    held.take().into_iter().for_each(|(wire, frame)| net.inject(wire, frame));
+    let ended = net.outcome(id);
+    assert!(matches!(&ended, Some((_, Outcome::Answered(a))) if a.fills.len() == 1), "{ended:?}");
+}
+
+fn signed_by(net: &Net, group: GroupId, gone: GoneOffer) -> Extract {
+    let records = [Record::Gone(vec![gone])];
+    fixture::certify(&net.genesis, (group, 900, 0), Digest::ZERO, &records).extract(&[0])
+}
+
+#[test]
+fn a_lying_broker_cannot_pass_off_a_fill_as_a_refusal() {
+    let unclaimed = |offer| GoneOffer { offer, named_until: 0 };
+    lie_about_a_fill(|_, _| Vec::new());
+    // What the offer's group truly says; another offer; another group's word; and a forgery.
+    lie_about_a_fill(|net, truth| vec![signed_by(net, BASE, truth)]);
+    lie_about_a_fill(|net, _| vec![signed_by(net, BASE, unclaimed(made_up_id(1)))]);
+    lie_about_a_fill(|net, truth| vec![signed_by(net, GroupId(2), unclaimed(truth.offer))]);
+    lie_about_a_fill(|net, truth| {
+        let mut forged = signed_by(net, BASE, unclaimed(truth.offer));
+        std::sync::Arc::make_mut(&mut forged.header).header.time += 1;
+        vec![forged]
+    });
+}
+
+#[test]
+fn a_lying_gateway_or_member_only_costs_time() {
+    for (liar, lie) in [GATEWAY, MEMBER, PeerId(4)]
+        .into_iter()
+        .flat_map(|liar| [Lie::Forge, Lie::Censor, Lie::Replay].map(|lie| (liar, lie)))
+    {
+        let mut net = network();
+        warm(&mut net);
+        net.peers[liar.index()].set_lie(Some(lie)).unwrap();
+        let (dead, live) = (dead_offer(&mut net), rest(&mut net, 0, Side::Sell, 10, 1));
+        net.run(300);
+        is_early(&mut net, take(dead), Options::default());
+        assert_eq!(act(&mut net, 1, take(live)).0.fills.len(), 1, "{liar} {lie:?}");
+    }
+}
+
+#[test]
+fn nothing_is_sent_about_gone_offers_unless_claims_keep_coming() {
+    let mut net = network();
+    let sent = count(&mut net, is_about_gone);
+    let dead = dead_offer(&mut net);
+    assert!(!is_early(&mut net, take(dead), Options::default()));
+    dead_offer(&mut net);
+    net.run(2_000);
+    assert_eq!(sent.get(), 0);
+    warm(&mut net);
+    assert!(sent.get() > 0);
+    net.run(27_000);
+    sent.set(0);
+    dead_offer(&mut net);
+    net.run(2_000);
+    assert_eq!(sent.get(), 0);
+}
+
+/// The p99 wait of 300 takers, each among so many stale claims. Simulated time has no cost for CPU.
+fn p99(stale_claims: u64, stale: Options) -> Millis {
     let mut net = network();
     rest(&mut net, 0, Side::Sell, 10, 1_000);
-    let dead = rest(&mut net, 0, Side::Sell, 9, 1);
-    act(&mut net, 0, Action::Cancel { order: dead });
-    let (buy, options) = (limit(0, Side::Buy, 10, 1), Options::default());
-    let (mut live, mut stale) = (Vec::new(), Vec::new());
+    let dead = dead_offer(&mut net);
+    let buy = order(limit(0, Side::Buy, 10, 1), TimeInForce::Ioc);
+    let (mut live, mut claims) = (Vec::new(), Vec::new());
     for _ in 0..300 {
-        live.push((net.elapsed, net.submit(1, order(buy, TimeInForce::Ioc), options)));
+        live.push((net.elapsed, net.submit(1, buy.clone(), Options::default())));
         for step in 0..11 {
-            let take = Action::Take { limit: buy, offer: dead, fee: None };
-            stale.extend((step < stale_claims).then(|| net.submit(2 + step % 2, take, options)));
+            claims
+                .extend((step < stale_claims).then(|| net.submit(2 + step % 2, take(dead), stale)));
             net.run(1);
         }
     }
-    let mut answer = |id| match net.outcome(id) {
-        Some((at, Outcome::Answered(answer))) => (at, answer),
+    assert!(claims.into_iter().all(|id| match net.outcome(id) {
+        Some((_, Outcome::Answered(answer))) => answer.refusal() == Some(Reason::OfferGone),
+        other => matches!(other, Some((_, Outcome::OfferGone(_)))),
+    }));
+    let wait = |(sent, id)| match net.outcome(id) {
+        Some((at, Outcome::Answered(answer))) if answer.fills.len() == 1 => at - sent,
         other => panic!("{other:?}"),
-    };
-    assert!(stale.into_iter().all(|id| answer(id).1.refusal() == Some(Reason::OfferGone)));
-    let wait = |(sent, id)| {
-        let (at, answer) = answer(id);
-        assert_eq!(answer.fills.len(), 1);
-        at - sent
     };
     let mut waits: Vec<_> = live.into_iter().map(wait).collect();
     waits.sort_unstable();
@@ -37,7 +249,10 @@ fn p99(stale_claims: u64) -> Millis {
 
 #[test]
 fn ten_stale_claims_for_each_live_order_raise_its_p99_by_under_a_quarter() {
-    let [alone, crowded] = [0, 10].map(|stale| remembering_signatures(|| p99(stale)));
-    println!("p99 {alone} ms alone, {crowded} ms among stale claims");
-    assert!(4 * crowded < 5 * alone);
+    let (early, ordered) =
+        (Options::default(), Options { always_order: true, ..Options::default() });
+    let [alone, among_early, among_ordered] = [(0, early), (10, early), (10, ordered)]
+        .map(|(claims, options)| remembering_signatures(|| p99(claims, options)));
+    println!("p99 {alone} ms alone; {among_early} and {among_ordered} ms among stale claims");
+    assert!(4 * among_early.max(among_ordered) < 5 * alone);
 }

@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::{Result, bail, ensure};
 use harbourline_audit::Witness;
-use harbourline_client::{Answer, Outcome};
+use harbourline_client::{Answer, Evidence, Outcome};
 use harbourline_types::{Action, ActionId, Millis, Reason, Record, RecordRef};
 use std::collections::BTreeMap;
 
@@ -24,6 +24,7 @@ pub fn describe(outcome: &Outcome) -> String {
             None => "Filled".to_owned(),
         },
         Outcome::NeverRan { .. } => "NeverRan".to_owned(),
+        Outcome::OfferGone(_) => "OfferGone".to_owned(),
         other => variant(other),
     }
 }
@@ -33,7 +34,12 @@ fn answer(sent: &Sent) -> Option<&Answer> {
 }
 
 pub fn witnesses(world: &World) -> Vec<Witness> {
-    let headers = world.sent.iter().filter_map(answer).flat_map(|a| a.evidence.witnesses());
+    let evidence = world.sent.iter().filter_map(|sent| match &sent.ended.as_ref()?.1 {
+        Outcome::Answered(answer) => Some(&answer.evidence),
+        Outcome::OfferGone(proof) => Some(&proof.evidence),
+        _ => None,
+    });
+    let headers = evidence.flat_map(Evidence::witnesses);
     headers.map(|(group, height, digest)| Witness { group, height, digest }).collect()
 }
 
@@ -52,6 +58,9 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         let is_true = match sent.ended.as_ref().map(|(_, outcome)| outcome) {
             Some(Outcome::Answered(answer)) => recorded == Some(&(answer.at, &answer.record)),
             Some(Outcome::NeverRan { .. }) => recorded.is_none(),
+            Some(Outcome::OfferGone(_)) => {
+                recorded.is_none_or(|(_, record)| matches!(record, Record::Refused { .. }))
+            }
             Some(Outcome::Forgotten) => recorded.is_none_or(|(_, record)| leaves_no_trace(record)),
             Some(Outcome::Overloaded { .. }) => {
                 let excused = world.plan.disturbed.contains(&id.group);

@@ -204,6 +204,10 @@ impl Sender<'_> {
                         answer.fills.iter().for_each(|fill| self.count_fill(id, tag, fill, now_us));
                         answer.refusal()
                     }
+                    client::Outcome::OfferGone(proof) => {
+                        self.witness(&proof.evidence);
+                        Some(Reason::OfferGone)
+                    }
                     client::Outcome::NeverRan { hint, .. } => Some(hint.unwrap_or(Reason::TooLate)),
                     client::Outcome::Overloaded { .. } => Some(Reason::Overloaded),
                     // The client has no certified answer, so the action stays unanswered.

@@ -33,6 +33,8 @@ pub struct Conditions {
     pub restores: f64,
     /// Whether every commit is signed and kept.
     pub history: bool,
+    /// Whether each log starts with [`Input::Revise`], as all but the first release's do.
+    pub revised: bool,
 }
 
 impl Conditions {
@@ -43,6 +45,7 @@ impl Conditions {
         losses: 0.0,
         restores: 0.0,
         history: true,
+        revised: true,
     };
 }
 
@@ -84,7 +87,8 @@ impl Net {
         let group = |group| {
             let origin = Origin { genesis: genesis.clone(), opening: opening.clone(), group };
             let (exchange, twin) = (Exchange::new(&origin), None);
-            let (inbox, height, history, records, applied, actions) = Default::default();
+            let (height, history, records, applied, actions) = Default::default();
+            let inbox = conditions.revised.then_some(Input::Revise).into_iter().collect();
             Group { origin, exchange, twin, inbox, height, history, records, applied, actions }
         };
         Net {

@@ -1,0 +1,124 @@
+//! Refuses claims on offers that are gone, with their group's certificate and no commit (M5).
+//!
+//! The broker is the first line. The gateway and the paying group's member are the second, for a
+//! broker that sees too few claims to follow the offers' group, or has yet to hear.
+
+use crate::graveyard::{Graveyard, Proofs};
+use crate::links::Haste;
+use crate::outbox::Asker;
+use crate::peer::Peer;
+use crate::shelf::{Bundle, Source};
+use crate::wire::PeerMessage;
+use harbourline_types::{
+    ActionId, Extract, Feed, GroupId, Input, PeerId, Reason, Request, Topic, limits,
+};
+
+impl Peer {
+    /// Takes a request whose sender will accept such a refusal.
+    pub(crate) fn receive_claim(&mut self, from: Asker, input: Input) {
+        if let Err(reason) = self.screen(from, &input) {
+            return self.turn_away(from, &input, reason);
+        }
+        if let Input::Request { request, .. } = &input {
+            self.count_claims(from, &request.request);
+            if let Some(proofs) = self.doom(&request.request) {
+                return self.refuse_stale(from, &request.request, &proofs);
+            }
+            self.refusable.extend(request.request.identified().map(|(id, _)| id).next());
+        }
+        self.unchecked.push((from, input));
+    }
+
+    /// Starts to follow the groups whose offers are being named. A gateway leaves that to its brokers.
+    pub(crate) fn count_claims(&mut self, from: Asker, request: &Request) {
+        if matches!(from, Asker::Peer(_)) && request.group != self.id.group() {
+            return;
+        }
+        let lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
+        for group in lists.map(|offers| offers[0].group) {
+            if self.genesis.asset(group).is_some()
+                && self.graveyard.saw_claim(self.now.monotonic, group)
+            {
+                self.follow(Topic { group, feed: Feed::Gone });
+            }
+        }
+    }
+
+    /// The proof that no action of `request` can fill, if this peer has it.
+    pub(crate) fn doom(&mut self, request: &Request) -> Option<Proofs> {
+        let mut lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
+        let is_heard = lists.any(|offers| self.hears_of_gone(offers[0].group));
+        is_heard.then(|| self.graveyard.doom(request, self.replica.verifier()))?
+    }
+
+    /// Whether this peer follows `group`'s gone offers, for itself or for others.
+    pub(crate) fn hears_of_gone(&self, group: GroupId) -> bool {
+        self.graveyard.follows(group)
+            || self.topics.subscribers(&Topic { group, feed: Feed::Gone }).next().is_some()
+    }
+
+    fn refuse_stale(&mut self, to: Asker, request: &Request, proofs: &Proofs) {
+        let (now, ids) = (self.now.monotonic, request.identified().map(|(id, _)| id));
+        let ids: Vec<_> = ids.collect();
+        self.counters.stale_refused += ids.len() as u64;
+        let fill = |bundle: &mut Bundle| proofs.iter().for_each(|(s, at)| bundle.add(s, *at));
+        match to {
+            Asker::Client(session) => {
+                self.outbox.reject(now, to, ids, Reason::OfferGone);
+                self.outbox.sessions.bundle(session).map(fill);
+            }
+            Asker::Peer(peer) => {
+                let mut bundle = Bundle::default();
+                fill(&mut bundle);
+                let refusal = PeerMessage::Stale { id: ids[0], proofs: bundle.take() };
+                self.outbox.links.send(now, peer, Haste::Lazy, &refusal);
+            }
+        }
+    }
+
+    /// Handles the next hop's refusal of the request whose first action is `id`. One that proves
+    /// nothing is no answer, so the broker's patience with that route runs out as usual.
+    pub(crate) fn stale_refused(&mut self, by: PeerId, id: ActionId, proofs: Vec<Extract>) {
+        let (now, own) = (self.now.monotonic, self.id.group());
+        let Some(askers) = self.watches.askers(&id).cloned() else { return };
+        if ![id.group, own].contains(&by.group()) || proofs.len() > limits::MAX_NAMED_OFFERS {
+            return;
+        }
+        for asker in askers.iter().filter(|_| by.group() != own) {
+            if let Asker::Peer(mate) = *asker
+                && mate.group() == own
+            {
+                let refusal = PeerMessage::Stale { id, proofs: proofs.clone() };
+                self.outbox.links.send(now, mate, Haste::Lazy, &refusal);
+            }
+        }
+        let Some(Input::Request { request, .. }) = self.routes.awaited(&id).cloned() else {
+            return;
+        };
+        let Some(proofs) = self.check_refusal(&request.request, proofs) else { return };
+        self.routes.withdraw(&id);
+        for client in askers.into_iter().filter(|asker| matches!(asker, Asker::Client(_))) {
+            self.refuse_stale(client, &request.request, &proofs);
+        }
+    }
+
+    fn check_refusal(&mut self, request: &Request, proofs: Vec<Extract>) -> Option<Proofs> {
+        let mut shown = Graveyard::default();
+        for extract in proofs {
+            let records: Vec<_> = extract.decoded().collect();
+            let records = records.iter().map(|(at, record)| (at.index, record));
+            shown.keep(0, &Source::part(extract), records);
+        }
+        shown.doom(request, self.replica.verifier())
+    }
+
+    /// Sends a new subscriber the offers of `group` that went lately.
+    pub(crate) fn backfill(&mut self, to: Asker, group: GroupId) {
+        let mut kept = self.graveyard.of(group).peekable();
+        if kept.peek().is_some()
+            && let Some(bundle) = self.outbox.bundle(self.now.monotonic, to, Haste::Lazy)
+        {
+            kept.for_each(|(source, index)| bundle.add(source, index));
+        }
+    }
+}
