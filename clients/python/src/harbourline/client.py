@@ -215,7 +215,8 @@ class Client(Reader):
         request = base64.b64encode(encode(signed.request)).decode()
         body = {"request": request, "signature": signed.signature.hex()}
         # A broker that is out of time still returns the answers that it has.
-        query = {"wait_ms": max(1, min(15_000, int(brokers.timeout * 400))), "early": "true"}
+        wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
+        query: dict[str, str | int] = {"wait_ms": wait_ms, "early": "true"}
 
         async def attempt(url: str) -> None:
             answer = await brokers.call(url, "/v1/requests", query, body)
