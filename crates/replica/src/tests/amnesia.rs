@@ -67,7 +67,7 @@ fn a_member_that_is_slow_to_catch_up_can_lose_its_disk_again() {
         world.load(&[0, 1], 200, SECOND);
         for fate in [second, Fate::Kept] {
             world.start(2);
-            while blocks_made(&world, 2) < 2 {
+            while blocks_made(&world, 2) < 40 {
                 world.load(&[0, 1], 50, MS);
             }
             crash(&mut world, 2, fate, &old);
