@@ -48,6 +48,12 @@ impl Fetcher {
         self.want(seat, 0);
     }
 
+    /// This member has jumped, and what it has asked or been given so far no longer counts.
+    pub fn start_over(&mut self, seat: usize) {
+        self.exhausted(seat);
+        self.link_up(seat);
+    }
+
     /// Returns when the request was made, if it was open.
     pub fn answered(&mut self, seat: usize) -> Option<Micros> {
         let source = &mut self.sources[seat];

@@ -77,8 +77,9 @@ impl Waiting {
         self.blocks.contains_key(id)
     }
 
-    pub fn has_from(&self, sender: usize) -> bool {
-        !self.usage[sender].0.is_empty()
+    /// The lowest block that `sender` sent.
+    pub fn first_from(&self, sender: usize) -> Option<&Block> {
+        Some(&self.blocks[self.usage[sender].0.first()?].0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Block> {

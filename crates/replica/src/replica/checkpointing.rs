@@ -342,7 +342,7 @@ impl<M: Machine> Replica<M> {
                 .push_back(Event::Executed { height: position.height, time: position.time.now() });
             self.prune_log(position);
         }
-        self.others().iter().for_each(|seat| self.fetcher.link_up(seat));
+        self.others().iter().for_each(|seat| self.fetcher.start_over(seat));
     }
 
     /// Reports the handovers from `epoch` on, whose own commits this member will not report.

@@ -102,8 +102,9 @@ impl<M: Machine> Replica<M> {
                 || epoch.dag_bytes > KEPT_BLOCKS * self.settings.block_bytes)
         {
             epoch.dag_bytes -= epoch.dag.remove(&oldest).map_or(0, |block| block.bytes.len());
-            epoch.trimmed[oldest.author] = oldest.round;
+            epoch.trimmed[oldest.author] = epoch.trimmed[oldest.author].max(oldest.round);
         }
+        self.last_epoch.take_if(|_| frontier.decided > KEPT_ROUNDS);
     }
 
     fn take_inputs(&mut self, ordered: &[BlockRef]) -> Vec<(Seat, Input)> {
@@ -175,17 +176,26 @@ impl<M: Machine> Replica<M> {
                 .halt("the ledger issued a handover that the committee has not approved".into());
         };
         self.committee = next.into();
-        self.members[handover.replacement.seat.index()].highest = None;
+        let seat = handover.replacement.seat.index();
+        self.members[seat].highest = None;
         self.position.begin_epoch(handover);
-        self.clear_dag();
-        self.fetch_from_all(self.now.monotonic);
+        self.last_epoch = Some(self.clear_dag());
+        // The newcomer has yet to catch up, so nobody waits for it.
+        self.epoch.attendance.accuse(seat, self.now.monotonic);
+        for seat in self.others().iter() {
+            let early = self.members[seat].early.take();
+            self.receive_entries(seat, early.into_iter().collect());
+            self.members[seat].answer = None;
+            self.fetcher.start_over(seat);
+        }
     }
 
     /// Forgets the DAG, after a jump to a position that does not build on it.
-    pub(super) fn clear_dag(&mut self) {
+    pub(super) fn clear_dag(&mut self) -> EpochState {
         self.requeue_own(u64::MAX);
-        self.epoch = EpochState::default();
         self.pacer.restart();
+        self.last_epoch = None;
+        std::mem::replace(&mut self.epoch, EpochState::at(&self.position))
     }
 
     /// Signs new headers, and reports the commits that have a quorum.

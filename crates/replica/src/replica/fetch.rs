@@ -7,7 +7,7 @@ use super::rest::{LARGE_ANSWER, NUDGE_POLLS};
 use crate::block::{Block, EpochRound};
 
 use crate::message::{Body, Fetch, MAX_HAVE, Purpose, Supply};
-use crate::order::Round;
+use crate::order::{BlockRef, Round};
 
 /// A member is lagging when two others are more than this many rounds ahead of its DAG.
 const LAG_ROUNDS: Round = 4;
@@ -18,6 +18,8 @@ pub(super) struct Answer {
     complete: bool,
     /// How far this member had come when the answer arrived.
     before: (EpochRound, Height),
+    /// Whether it held a new block of a third member, which a liar cannot make up.
+    news: bool,
 }
 
 impl<M: Machine> Replica<M> {
@@ -110,9 +112,19 @@ impl<M: Machine> Replica<M> {
     /// Whoever sent a block has its ancestors, or is lying.
     fn watch_for_gap(&mut self, seat: usize) {
         let now = self.now.monotonic;
-        if !self.epoch.waiting.has_from(seat) {
+        let Some(block) = self.epoch.waiting.first_from(seat) else {
             self.members[seat].gap_at = None;
-        } else if self.members[seat].gap_at.is_some_and(|at| self.is_due(at)) {
+            return;
+        };
+        // An ancestor whose twin has come is not on its way.
+        let (dag, waiting) = (&self.epoch.dag, &self.epoch.waiting);
+        let supplanted = |link: &BlockRef| {
+            let mut slot =
+                dag.slot(link.round, link.author).chain(waiting.slot(link.round, link.author));
+            !self.holds(link) && slot.next().is_some()
+        };
+        let urgent = block.vertex.links.iter().flatten().any(supplanted);
+        if self.members[seat].gap_at.is_some_and(|at| urgent || self.is_due(at)) {
             self.fetcher.want(seat, now);
             self.members[seat].gap_at = None;
         }
@@ -156,9 +168,8 @@ impl<M: Machine> Replica<M> {
 
         self.certifier.receive(from, supply.endorsements);
         self.checkpoints.votes[from] = supply.checkpoint_vote.or(self.checkpoints.votes[from]);
-        for id in
-            self.receive_entries(from, supply.entries).into_iter().filter(|id| id.author != from)
-        {
+        let new = self.receive_entries(from, supply.entries);
+        for &id in new.iter().filter(|id| id.author != from) {
             self.members[id.author].withheld = live.then_some(id);
         }
         if supply.run != self.run {
@@ -173,8 +184,11 @@ impl<M: Machine> Replica<M> {
             if let Some(testimony) = supply.testimony {
                 self.heard_all_from(from, *testimony);
             }
-            self.members[from].answer =
-                Some(Answer { complete: supply.complete, before: self.progress() });
+            self.members[from].answer = Some(Answer {
+                complete: supply.complete,
+                before: self.progress(),
+                news: new.iter().any(|id| id.author != from),
+            });
         }
     }
 
@@ -190,9 +204,11 @@ impl<M: Machine> Replica<M> {
                     self.fetcher.exhausted(seat);
                     self.brought_up_to_date();
                 }
-                Some(Answer { before, .. }) => {
-                    self.fetcher.has_more(seat, self.progress() != before, self.now.monotonic)
-                }
+                Some(Answer { before, news, .. }) => self.fetcher.has_more(
+                    seat,
+                    news || self.progress() != before,
+                    self.now.monotonic,
+                ),
                 None => {}
             }
         }

@@ -85,6 +85,9 @@ impl<M: Machine> Replica<M> {
             member.claims = member.claims.max(at);
             member.withheld.take_if(|withheld| *withheld == id);
         }
+        if id.author == from && at == (self.position.epoch() + 1, 1) {
+            self.members[from].early = Some(block.bytes.clone());
+        }
         if at.0 > self.position.epoch() {
             self.fetcher.want(from, self.now.monotonic + self.gap_wait());
         }
@@ -94,7 +97,7 @@ impl<M: Machine> Replica<M> {
             && self.epoch.waiting.has_room(from, block)
     }
 
-    fn holds(&self, id: &BlockRef) -> bool {
+    pub(super) fn holds(&self, id: &BlockRef) -> bool {
         self.epoch.dag.get(id).is_some() || self.epoch.waiting.contains(id)
     }
 

@@ -67,6 +67,8 @@ pub struct Replica<M: Machine> {
     position: Position,
     committee: Arc<Committee>,
     epoch: EpochState,
+    /// The end of the epoch before, for a while, since the spare is likely to need it at once.
+    last_epoch: Option<EpochState>,
     certifier: Certifier,
     /// The moving mean of the records in a commit.
     commit_size: usize,
@@ -121,7 +123,7 @@ pub struct Replica<M: Machine> {
 struct EpochState {
     dag: Dag<Block>,
     dag_bytes: usize,
-    /// The round of each member's last block that has left memory.
+    /// The round of each member's last block that has left memory, or that a checkpoint covered.
     trimmed: [Round; SEATS],
     waiting: Waiting,
     attendance: Attendance,
@@ -133,6 +135,14 @@ struct EpochState {
     latest_work: [Round; SEATS],
     /// Own blocks of this run whose inputs are not yet ordered.
     own_unordered: VecDeque<BlockRef>,
+}
+
+impl EpochState {
+    fn at(position: &Position) -> EpochState {
+        let frontier = &position.frontier;
+        let obsolete = |author| frontier.floor(author).min(frontier.decided.saturating_sub(1));
+        EpochState { trimmed: std::array::from_fn(obsolete), ..EpochState::default() }
+    }
 }
 
 /// What this member keeps about another.
@@ -147,6 +157,8 @@ struct Remote {
     highest: Option<SignedHead>,
     /// Its last `sent_at`, and when that arrived.
     stamp: Option<(Micros, Micros)>,
+    /// Its first block of the next epoch, if that came before this member was there.
+    early: Option<Bytes>,
     /// Blocks to send it.
     outbox: Vec<Bytes>,
     /// Set if it must be sent a message even with nothing in it.

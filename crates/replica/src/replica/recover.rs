@@ -6,8 +6,8 @@ use bytes::Bytes;
 use harbourline_types::io::{DiskOp, Now, Recovered};
 use harbourline_types::{Digest, Machine, Verifier, codec};
 
-use super::Replica;
 use super::joining::Joining;
+use super::{EpochState, Replica};
 use crate::block::{Block, Entry};
 use crate::certifier::Certifier;
 use crate::checkpoint::{Checkpoints, Offer, total_size};
@@ -80,11 +80,12 @@ impl<M: Machine> Replica<M> {
             machine: Shared::new(machine),
             executing: false,
             longest_execution: 0,
-            position,
             committee,
             checkpoints,
             now,
-            epoch: Default::default(),
+            epoch: EpochState::at(&position),
+            last_epoch: None,
+            position,
             certifier: Certifier::new(settings.block_bytes),
             certificates: Vec::new(),
             commit_size: 0,

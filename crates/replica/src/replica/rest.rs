@@ -22,6 +22,9 @@ pub(super) const NUDGE_POLLS: u64 = 4;
 const UNANSWERED: Micros = 2_000_000;
 /// After an answer of this size the spare polls four times as often, to be quick to wake.
 pub(super) const LARGE_ANSWER: usize = 256 << 10;
+/// A member that wakes the spare sends it the blocks that it may lack, up to this size, which saves
+/// it a round trip.
+const UNASKED: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Rest {
@@ -190,17 +193,33 @@ impl<M: Machine> Replica<M> {
         if self.is_spare() {
             self.rest.drowsy_until = now + self.slot_wait();
             self.fetcher.want(self.rest.polled, now);
-        } else if let Some((block, _)) = self.rest.held.take() {
-            self.members[SPARE].outbox.insert(0, block);
+        } else if let Some((block, since)) = self.rest.held.take() {
+            let missed = self.few_blocks_since(since).unwrap_or_default();
+            let missed: Vec<_> = missed.into_iter().filter(|other| *other != block).collect();
+            self.members[SPARE].outbox.splice(..0, missed.into_iter().chain([block]));
         }
         if self.is_calling() {
             self.announce_call();
         }
     }
 
+    /// The blocks that have come since about `time`, unless they are too many to send unasked.
+    fn few_blocks_since(&self, time: Micros) -> Option<Vec<Bytes>> {
+        let dag = &self.epoch.dag;
+        let first = dag
+            .since(0)
+            .rev()
+            .take_while(|block| block.seen_at + self.slot_wait() >= time)
+            .last()?;
+        let blocks = || dag.since(first.id().round).map(|block| &block.bytes);
+        (blocks().map(Bytes::len).sum::<usize>() <= UNASKED).then(|| blocks().cloned().collect())
+    }
+
     /// Whether this member must not make a block now, because it rests or has only just woken.
     pub(super) fn is_off_duty(&mut self) -> bool {
-        self.is_resting() || !self.is_due(self.rest.drowsy_until)
+        let sent_for = self.now.monotonic < self.rest.called_until.max(self.rest.calling_until);
+        let has_all = sent_for && !self.executing && self.epoch.waiting.iter().next().is_none();
+        self.is_resting() || !(has_all || self.is_due(self.rest.drowsy_until))
     }
 
     fn nudge(&mut self) {

@@ -100,15 +100,15 @@ impl<M: Machine> Replica<M> {
         if fetch.standing == Standing::Fenced && !std::mem::replace(&mut self.returning, true) {
             self.wake_at(now);
         }
+        if let Some((entries, complete)) = self.entries_from_memory(&fetch) {
+            self.members[to].requests.supplied.entries(&entries, 0, now);
+            return self.supply(to, &fetch, entries, complete);
+        }
         let base = self.log.base();
         if (fetch.at() < base.at() || fetch.certified < base.height)
             && let Some(offer) = &self.checkpoints.saved
         {
             return self.send(to, Body::Offer(Box::new(offer.clone())));
-        }
-        if let Some((entries, complete)) = self.entries_from_memory(&fetch) {
-            self.members[to].requests.supplied.entries(&entries, 0, now);
-            return self.supply(to, &fetch, entries, complete);
         }
         let Some((segment, from)) = self.log.first(|logged| needs(&fetch, logged)) else {
             return self.supply(to, &fetch, Vec::new(), true);
@@ -128,23 +128,24 @@ impl<M: Machine> Replica<M> {
 
     /// The answer to `fetch` and whether it is complete, unless that needs the log.
     fn entries_from_memory(&self, fetch: &Fetch) -> Option<(Vec<Bytes>, bool)> {
-        let epoch = self.position.epoch();
-        let trimmed = |author| BlockRef::first(self.epoch.trimmed[author], author);
-        let missed =
-            (0..SEATS).map(trimmed).any(|id| id.round > 0 && !fetch.frontier.is_obsolete(&id));
-        if fetch.purpose != Purpose::Certificates
-            && (fetch.epoch < epoch || (fetch.epoch == epoch && missed))
-        {
-            return None;
-        }
         let certificates = self.certifier.recent_after(fetch.certified)?;
         let certificates = certificates
             .map(|(height, signed)| Entry::Certificate(*height, Box::new(*signed)).encode(&[]));
-        let blocks = self.epoch.dag.since(fetch.frontier.horizon());
-        let blocks = blocks
-            .filter(|block| fetch.needs_block(epoch, &block.id()))
-            .map(|block| block.bytes.clone());
-        Some(one_message(certificates.chain(blocks)))
+        let state = match self.position.epoch().checked_sub(fetch.epoch) {
+            Some(0) if fetch.purpose != Purpose::Certificates => &self.epoch,
+            Some(1) if fetch.purpose != Purpose::Certificates => self.last_epoch.as_ref()?,
+            Some(_) if fetch.purpose != Purpose::Certificates => return None,
+            _ => return Some(one_message(certificates)),
+        };
+        let trimmed = |author| BlockRef::first(state.trimmed[author], author);
+        if (0..SEATS).map(trimmed).any(|id| id.round > 0 && !fetch.frontier.is_obsolete(&id)) {
+            return None;
+        }
+        let blocks = state.dag.since(fetch.frontier.horizon());
+        let blocks = blocks.filter(|block| fetch.needs_block(fetch.epoch, &block.id()));
+        let (entries, all) =
+            one_message(certificates.chain(blocks.map(|block| block.bytes.clone())));
+        Some((entries, all && fetch.epoch == self.position.epoch()))
     }
 
     fn finish_read(&mut self, token: u64) -> Option<(usize, Request)> {

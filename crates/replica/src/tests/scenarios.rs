@@ -277,6 +277,27 @@ fn members_are_replaced_under_load_and_the_new_ones_carry_the_quorum() {
     assert!(world.checker.equivocators.is_empty());
 }
 
+/// The spare is needed at once, when it is several checkpoints behind and in the old epoch.
+#[test]
+fn g7_the_spare_takes_over_at_a_handover_without_a_checkpoint() {
+    let settings = Settings { checkpoint_bytes: 2_000, checkpoint_ratio: 0, ..Settings::default() };
+    for seed in 0..10 {
+        let conditions = Conditions { delay: 10 * MS, settings, ..Conditions::default() };
+        let mut world = World::running(seed, conditions);
+        world.load(&SOUND, 100, 500 * MS + seed * 15 * MS);
+        world.replace(Seat(1), 1, 0);
+        while world.replica(1).phase() != Phase::Unseated {
+            world.load(&[0, 2], 500, MS);
+        }
+        world.crash(1);
+        let first = world.submitted.len();
+        world.load(&[0, 2], 100, 500 * MS);
+        world.settle(&[0, 2, 3], false);
+        assert_eq!(world.replica(3).status().counters.checkpoints_fetched, 0);
+        assert!(world.waits(first).last() < Some(&(150 * MS)), "{:?}", world.waits(first).last());
+    }
+}
+
 #[test]
 fn a_member_that_has_stopped_lying_can_stand_in_for_the_next_to_fail() {
     for (lie, liar, restart) in

@@ -1,11 +1,7 @@
 //! The promises that have a time in them.
 
 use super::liveness::groups_of;
-use crate::{
-    MILLISECOND,
-    plan::{Conditions, EPOCH},
-    world::World,
-};
+use crate::{MILLISECOND, plan::EPOCH, world::World};
 use anyhow::{Result, ensure};
 use harbourline_audit::Report;
 use harbourline_peer::Peer;
@@ -14,9 +10,6 @@ use harbourline_types::{GroupId, Millis, Panel, StoredCommit, codec};
 const BOUND_MS: Millis = 10_000;
 /// The longest that one faulty member may keep the others' inputs waiting for a block.
 const STALL_MS: Millis = 250;
-/// On a slow network, the same in message delays. A spare that must first fetch a checkpoint and
-/// several segments of log takes about 35.
-const STALL_HOPS: u64 = 40;
 
 /// G5: with no more than one wrong clock, a group's time is never ahead of the true time.
 pub fn group_time(world: &World, commit: &[u8]) -> Result<()> {
@@ -33,8 +26,6 @@ pub fn group_time(world: &World, commit: &[u8]) -> Result<()> {
 }
 
 fn stalls(world: &World) -> Result<()> {
-    let Conditions { latency, jitter, sync_time, .. } = world.plan.conditions;
-    let limit = STALL_MS.max(STALL_HOPS * (latency + jitter + sync_time) / MILLISECOND);
     for group in world.plan.network.genesis.groups() {
         let members = world.processes.iter().filter(|process| process.id.group() == group);
         let wait = |peer: &Peer| Some(peer.status().stages.get("queue")?.max_us / MILLISECOND);
@@ -44,7 +35,7 @@ fn stalls(world: &World) -> Result<()> {
         let longest = waits.iter().rev().nth(1).copied().unwrap_or(0);
         let excused = world.plan.disturbed.contains(&group);
         ensure!(
-            excused || longest <= limit,
+            excused || longest <= STALL_MS,
             "group {group} stalled for {longest} ms with at most one faulty member"
         );
     }
