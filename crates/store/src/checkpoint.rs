@@ -1,7 +1,7 @@
 //! Checkpoints (K3), one file each: a checksum, a length, a [`Table`], and then the chunks.
 
 use crate::error::{At, Result};
-use crate::files::{self, Cache, Draft};
+use crate::files::{self, Draft};
 use bytes::Bytes;
 use harbourline_types::{codec, io::SavedCheckpoint};
 use serde::{Deserialize, Serialize};
@@ -165,7 +165,7 @@ impl Checkpoints {
         if let Some(staged) = self.staged.take().filter(|(table, _)| table.id == id) {
             return Ok(staged);
         }
-        let draft = Draft::create(self.directory.join(STAGED), ROOM, Cache::Drop)?;
+        let draft = Draft::create(self.directory.join(STAGED), ROOM)?;
         Ok((Table { id, manifest: Bytes::new(), chunks: Vec::new() }, draft))
     }
 
@@ -175,7 +175,7 @@ impl Checkpoints {
         chunks: impl Iterator<Item = Result<Bytes>>,
     ) -> Result<()> {
         let path = files::numbered(&self.directory, table.id, EXTENSION);
-        files::replace(&path, [Ok(table.head().into())].into_iter().chain(chunks), Cache::Drop)
+        files::replace(&path, [Ok(table.head().into())].into_iter().chain(chunks))
     }
 
     /// Opens the checkpoint just written, and deletes all others but the one before.

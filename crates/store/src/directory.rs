@@ -32,7 +32,7 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<File
         // A damaged label must not keep a peer down: all else here is signed for its network.
         None => {
             let text = format!("{expected}\n{:08x}\n", crc32fast::hash(expected.as_bytes()));
-            files::replace(&path, [Ok(text)], files::Cache::Keep)?;
+            files::replace(&path, [Ok(text)])?;
         }
     }
     Ok(lock)

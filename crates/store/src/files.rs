@@ -48,14 +48,6 @@ pub fn numbers(directory: &Path, extension: &str) -> Result<Vec<u64>> {
     Ok(numbers)
 }
 
-/// Whether what is written should stay in the page cache.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cache {
-    Keep,
-    /// Later writes then reuse the same few pages, which is cheaper than touching fresh ones.
-    Drop,
-}
-
 /// Drops a file's synced bytes below `end` from the page cache. It is only advice.
 pub fn uncache(file: &File, end: u64) {
     if let Some(length) = NonZeroU64::new(end) {
@@ -63,11 +55,11 @@ pub fn uncache(file: &File, end: u64) {
     }
 }
 
-/// A file on its way to its real name. It syncs a little at a time.
+/// A file on its way to its real name. It syncs a little at a time, and leaves the page cache as it
+/// goes: later writes then reuse the same few pages, which is cheaper than touching fresh ones.
 pub struct Draft {
     path: PathBuf,
     file: File,
-    cache: Cache,
     /// Where the next piece goes.
     pub end: u64,
     synced: u64,
@@ -75,10 +67,10 @@ pub struct Draft {
 
 impl Draft {
     /// Leaves a hole before `start`.
-    pub fn create(path: PathBuf, start: u64, cache: Cache) -> Result<Draft> {
+    pub fn create(path: PathBuf, start: u64) -> Result<Draft> {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).truncate(true).open(&path);
-        Ok(Draft { file: file.at(&path)?, path, cache, end: start, synced: start })
+        Ok(Draft { file: file.at(&path)?, path, end: start, synced: start })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
@@ -88,9 +80,7 @@ impl Draft {
             if self.end - self.synced >= WRITE_BACK as u64 {
                 self.file.sync_data().at(&self.path)?;
                 self.synced = self.end;
-                if self.cache == Cache::Drop {
-                    uncache(&self.file, self.synced);
-                }
+                uncache(&self.file, self.synced);
             }
         }
         Ok(())
@@ -116,9 +106,8 @@ impl Draft {
 pub fn replace<P: AsRef<[u8]>>(
     path: &Path,
     pieces: impl IntoIterator<Item = Result<P>>,
-    cache: Cache,
 ) -> Result<()> {
-    let mut draft = Draft::create(parent(path).join("draft"), 0, cache)?;
+    let mut draft = Draft::create(parent(path).join("draft"), 0)?;
     pieces.into_iter().try_for_each(|piece| draft.append(piece?.as_ref()))?;
     draft.publish(path)
 }

@@ -7,6 +7,7 @@ mod batch;
 mod desk;
 mod index;
 mod pool;
+mod writer;
 
 pub use desk::{Desk, Reading};
 
@@ -18,7 +19,6 @@ use index::{Excerpt, Index};
 use pool::{EXTENSION, LogFile, Pool};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -26,8 +26,6 @@ use std::time::{Duration, Instant};
 const SMALLEST: u64 = 128 << 10;
 const LARGEST: u64 = 16 << 20;
 const QUICKLY: Duration = Duration::from_secs(2);
-/// A write ends with zeros up to a multiple of this, or a reused file's page would be read first.
-const PAGE: u64 = 4096;
 /// Entries that wait for a sync are written early past this many bytes.
 const MAX_UNSYNCED: usize = 8 << 20;
 
@@ -51,7 +49,6 @@ pub struct Contents {
 pub struct Log {
     directory: PathBuf,
     current: LogFile,
-    offset: u64,
     started: Instant,
     full: Vec<Full>,
     pool: Pool,
@@ -89,7 +86,6 @@ impl Log {
         }
         let log = Log {
             current: LogFile::prepare(&directory, None, SMALLEST)?,
-            offset: 0,
             started: Instant::now(),
             full,
             pool: Pool::new(directory.clone()),
@@ -106,7 +102,7 @@ impl Log {
     /// The batches that are missing now will not count as damage again.
     pub fn accept_gaps(&self) -> Result<()> {
         let text = format!("{}\n", self.next.sequence);
-        files::replace(&self.directory.join(ACCEPTED), [Ok(text)], files::Cache::Keep)
+        files::replace(&self.directory.join(ACCEPTED), [Ok(text)])
     }
 
     pub fn append(&mut self, entry: Bytes) -> Result<()> {
@@ -142,13 +138,10 @@ impl Log {
         }
         self.make_room()?;
         self.buffer = self.next.encode(self.current.tag, std::mem::take(&mut self.buffer));
-        let (tag, length) = (self.current.tag, self.buffer.len());
-        let end = (self.offset + length as u64).next_multiple_of(PAGE);
-        self.buffer.resize((end - self.offset) as usize, 0);
-        let LogFile { file, path, .. } = &self.current;
-        file.write_all_at(&self.buffer, self.offset).and_then(|()| file.sync_data()).at(path)?;
-        self.index.add(&self.next, Extent { tag, offset: self.offset, length });
-        self.offset += length as u64;
+        let LogFile { writer, path, tag, .. } = &mut self.current;
+        let extent = Extent { tag: *tag, offset: writer.end(), length: self.buffer.len() };
+        writer.append(&self.buffer).and_then(|()| writer.sync()).at(path)?;
+        self.index.add(&self.next, extent);
         self.next.sequence += 1;
         self.next.entries.clear();
         self.unsynced = 0;
@@ -161,24 +154,23 @@ impl Log {
     /// Ends with an empty batch, so that damage to the last real one cannot pass for a torn tail.
     pub fn close(&mut self) -> Result<()> {
         self.sync()?;
-        self.dirty = self.offset > 0;
+        self.dirty = self.current.writer.end() > 0;
         self.sync()
     }
 
     /// Moves to the next file if this one is full. If that is not ready, this one grows.
     fn make_room(&mut self) -> Result<()> {
-        let size = self.current.size;
-        if self.offset > size / 4 {
+        let (size, used) = (self.current.size, self.current.writer.end());
+        if used > size / 4 {
             let busy = self.started.elapsed() < QUICKLY;
             self.pool.order(if busy { 2 * size } else { size }.clamp(SMALLEST, LARGEST))?;
         }
-        if self.offset + self.unsynced as u64 > size
+        if used + self.unsynced as u64 > size
             && let Some(next) = self.pool.collect()?
         {
-            let LogFile { file, path, .. } = std::mem::replace(&mut self.current, next);
-            self.pool.uncache_later(file);
-            self.full.push(Full { path, size: size.max(self.offset), end: self.next.sequence });
-            (self.offset, self.started) = (0, Instant::now());
+            let LogFile { path, .. } = std::mem::replace(&mut self.current, next);
+            self.full.push(Full { path, size: size.max(used), end: self.next.sequence });
+            self.started = Instant::now();
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! Log files that are written in advance or reused. Overwriting changes no file metadata, so a
 //! sync costs a third of what it does on a growing file.
 
+use super::writer::Writer;
 use crate::error::{At, Result};
 use crate::files;
-use std::fs::{self, File};
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
@@ -11,12 +13,12 @@ use std::thread::{self, JoinHandle};
 pub const EXTENSION: &str = "log";
 /// Pruned files kept for reuse. More are deleted.
 const MAX_FREE: usize = 64;
-/// Small pieces keep the page cache's pages small, so that a sync writes only what changed.
-static ZEROS: [u8; 16 << 10] = [0; 16 << 10];
+/// A new file is written in pieces of this size, so that a sync never queues behind much.
+const PIECE: u64 = 256 << 10;
 
 /// A file with a durable name and room for `size` bytes.
 pub struct LogFile {
-    pub file: File,
+    pub writer: Writer,
     pub path: PathBuf,
     pub tag: u64,
     pub size: u64,
@@ -27,41 +29,41 @@ impl LogFile {
     pub fn prepare(directory: &Path, old: Option<PathBuf>, size: u64) -> Result<LogFile> {
         let tag = rand::random();
         let path = files::numbered(directory, tag, EXTENSION);
-        match old {
-            Some(old) => files::rename(&old, &path)?,
-            None => {
-                let pieces = (size as usize).div_ceil(ZEROS.len());
-                files::replace(&path, (0..pieces).map(|_| Ok(&ZEROS)), files::Cache::Keep)?;
-            }
+        let draft = directory.join("draft");
+        if old.is_none() {
+            write_zeros(&draft, size).at(&draft)?;
         }
-        let file = File::options().write(true).open(&path).at(&path)?;
-        let size = file.metadata().at(&path)?.len();
-        Ok(LogFile { file, path, tag, size })
+        files::rename(&old.unwrap_or(draft), &path)?;
+        let (writer, size) = (Writer::open(&path).at(&path)?, fs::metadata(&path).at(&path)?.len());
+        Ok(LogFile { writer, path, tag, size })
     }
+}
+
+fn write_zeros(path: &Path, size: u64) -> io::Result<()> {
+    fs::remove_file(path).or_else(files::unless_gone)?;
+    let (mut writer, zeros) = (Writer::open(path)?, vec![0; size.min(PIECE) as usize]);
+    while writer.end() < size {
+        writer.append(&zeros)?;
+        writer.sync()?;
+    }
+    Ok(())
 }
 
 /// Gets the next file ready on another thread, so that no sync waits for it.
 pub struct Pool {
     directory: PathBuf,
     free: Vec<(PathBuf, u64)>,
-    /// The file that was filled last, which is still in the page cache.
-    filled: Option<File>,
     next: Option<JoinHandle<Result<LogFile>>>,
 }
 
 impl Pool {
     pub fn new(directory: PathBuf) -> Pool {
-        Pool { directory, free: Vec::new(), filled: None, next: None }
+        Pool { directory, free: Vec::new(), next: None }
     }
 
     /// Takes a file of `size` bytes that holds only pruned batches.
     pub fn release(&mut self, path: PathBuf, size: u64) {
         self.free.push((path, size));
-    }
-
-    /// Its pages go to the next file, so that a growing log touches no fresh memory.
-    pub fn uncache_later(&mut self, filled: File) {
-        self.filled = Some(filled);
     }
 
     /// Starts on a file of about `size` bytes, unless one is on its way.
@@ -73,9 +75,8 @@ impl Pool {
         let mut surplus: Vec<_> = self.free.extract_if(.., |old| !suits(old)).collect();
         let old = self.free.pop().map(|old| old.0);
         surplus.extend(self.free.drain(MAX_FREE.min(self.free.len())..));
-        let (directory, filled) = (self.directory.clone(), self.filled.take());
+        let directory = self.directory.clone();
         let work = move || {
-            filled.iter().for_each(|file| files::uncache(file, i64::MAX as u64));
             surplus.iter().try_for_each(|(path, _)| fs::remove_file(path).at(path))?;
             LogFile::prepare(&directory, old, size)
         };
