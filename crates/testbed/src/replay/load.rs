@@ -29,8 +29,8 @@ pub struct Load<'a> {
     pub translator: Translator<'a>,
     pub genesis: &'a Arc<Genesis>,
     pub start: Instant,
-    /// The least time between two sends.
-    pub batch: Duration,
+    /// The least time between two sends, unless it follows the waits.
+    pub batch: Option<Duration>,
     /// How long to wait for answers after the trace has ended.
     pub patience: Duration,
     /// How many markets' books each client follows.
@@ -99,6 +99,7 @@ impl Load<'_> {
             actions: share.actions,
             next_send_us: 0,
             last_event_us: 0,
+            mean_wait_us: 0,
             results: Results::default(),
         };
         Ok(runtime.block_on(sender.run()))
@@ -114,6 +115,7 @@ struct Sender<'a> {
     outcomes: Vec<Outcome>,
     next_send_us: Micros,
     last_event_us: Micros,
+    mean_wait_us: Micros,
     results: Results,
 }
 
@@ -187,9 +189,15 @@ impl Sender<'_> {
             self.outcomes.push(Outcome { answered_us: refusal.map(|_| now_us), fills: 0, refusal });
         }
         if self.outcomes.len() - first < ACTIONS_PER_TURN {
-            self.next_send_us = now_us + self.load.batch.as_micros() as Micros;
+            self.next_send_us = now_us + self.batch_us();
         }
         true
+    }
+
+    /// Each send wakes brokers, so the slower the network is, the less often it is sent to.
+    fn batch_us(&self) -> Micros {
+        let following = || (self.mean_wait_us / 16).clamp(1_000, 8_000);
+        self.load.batch.map_or_else(following, |batch| batch.as_micros() as Micros)
     }
 
     fn record(&mut self, event: Event, now_us: Micros) {
@@ -213,6 +221,8 @@ impl Sender<'_> {
                     // The client has no certified answer, so the action stays unanswered.
                     client::Outcome::Forgotten | client::Outcome::Conflict => return,
                 };
+                let wait_us = now_us - self.actions[tag as usize].at_us;
+                self.mean_wait_us = (self.mean_wait_us * 63 + wait_us) / 64;
                 let outcome = &mut self.outcomes[tag as usize];
                 (outcome.answered_us, outcome.refusal) = (Some(now_us), refusal);
             }

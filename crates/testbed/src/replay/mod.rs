@@ -65,9 +65,10 @@ pub struct Args {
     /// The TCP port on the first host at which the hosts meet.
     #[arg(long, default_value_t = 9797, value_name = "PORT")]
     pub meeting_port: u16,
-    /// Actions that fall due within this long of a send go together with the next one.
-    #[arg(long, default_value_t = 4, value_name = "MS")]
-    pub batch_ms: u16,
+    /// Actions that fall due within this long of a send go together with the next one. By
+    /// default it is a sixteenth of the recent mean wait, from 1 to 8 ms.
+    #[arg(long, value_name = "MS")]
+    pub batch_ms: Option<u16>,
     /// How long to wait after the trace for the last answers, and then for the network to settle.
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     pub patience: u16,
@@ -181,7 +182,7 @@ impl<'a> Replay<'a> {
             translator: Translator { plan, genesis, opening, start: start.wall },
             genesis,
             start: start.instant,
-            batch: Duration::from_millis(self.args.batch_ms.into()),
+            batch: self.args.batch_ms.map(|ms| Duration::from_millis(ms.into())),
             patience: self.patience(),
             follow: self.args.follow,
         };
