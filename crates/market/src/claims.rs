@@ -23,7 +23,16 @@ impl Exchange {
 
     /// Gives a claim its answer, if it has none and there is one to give.
     pub(crate) fn serve(&mut self, fill: FillId, out: &mut Output) {
-        if let Some(market) = self.try_serve(fill, out) {
+        self.serve_or_defer(fill, true, out);
+    }
+
+    /// The same for a claim that has had its wait in a sheltered market (C7).
+    pub(crate) fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
+        self.serve_or_defer(fill, false, out);
+    }
+
+    fn serve_or_defer(&mut self, fill: FillId, may_wait: bool, out: &mut Output) {
+        if let Some(market) = self.try_serve(fill, may_wait, out) {
             self.core.deferred.entry(market).or_default().push_back(fill);
         }
     }
@@ -31,7 +40,7 @@ impl Exchange {
     /// Serves the claims that dead offers held up, until one is held up again.
     pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
         for (market, mut claims) in std::mem::take(&mut self.core.deferred) {
-            while claims.front().is_some_and(|fill| self.try_serve(*fill, out).is_none()) {
+            while claims.front().is_some_and(|fill| self.try_serve(*fill, true, out).is_none()) {
                 claims.pop_front();
                 self.follow_through(out);
             }
@@ -43,10 +52,16 @@ impl Exchange {
     }
 
     /// Returns the market in which dead offers hold the claim up, if they do.
-    fn try_serve(&mut self, fill: FillId, out: &mut Output) -> Option<MarketId> {
+    fn try_serve(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Option<MarketId> {
         let hold = self.core.holds.get(&fill).filter(|hold| hold.owes_grant)?;
-        let (decision, mut plan) = self.plan(fill, hold);
+        let (mut decision, mut plan) = self.plan(fill, hold);
         let is_queued = hold.wait_until.is_some();
+        if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
+            return None;
+        } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
+            decision = Decision::Refuse(Reason::Contended);
+        }
+        let hold = &self.core.holds[&fill];
         // An all-or-none claim that fails leaves its owner's offers alone.
         let evicts = decision == Decision::Grant || !hold.is_all_or_none();
         if evicts && matches!(hold.open.kind, FillKind::Sweep(_)) {
@@ -74,6 +89,7 @@ impl Exchange {
     }
 
     fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {
+        self.note_tie(fill, Decision::Grant, &plan);
         let open = self.core.holds[&fill].open.clone();
         let is_spanning = self.is_spanning(&open);
         self.note_named(&open, &plan.trades);

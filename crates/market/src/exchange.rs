@@ -13,6 +13,7 @@ use crate::matching::Cross;
 use crate::memory::Memory;
 use crate::offer::Slot;
 use crate::offers::Offers;
+use crate::shelter::Shelter;
 use crate::short::Mark;
 use crate::snapshot::{self, Parts};
 use crate::taker::Taker;
@@ -80,11 +81,12 @@ pub(crate) struct Revised {
     /// The place of the first record after it.
     pub since: Mark,
     pub named: NamedGrants,
+    pub shelters: BTreeMap<MarketId, Shelter>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Timer {
-    /// Something in the market was put off: a top, a match or a delta.
+    /// Something in the market was put off: a top, a match, a delta or a waiter.
     Market(MarketId),
     /// A claim has queued for as long as it may (C3).
     WaitOver(FillId),
@@ -140,7 +142,8 @@ impl Exchange {
             }
             Input::Revise => {
                 let since = Mark::next(out);
-                self.revised.get_or_insert(Revised { since, named: Default::default() });
+                let (named, shelters) = Default::default();
+                self.revised.get_or_insert(Revised { since, named, shelters });
             }
         }
     }
@@ -220,6 +223,7 @@ impl Machine for Exchange {
         self.fire_timers(out);
         self.fire_switches(out);
         self.continue_purges(out);
+        self.serve_waiters(out);
         self.tend_markets(out);
         self.publish_gone(out);
         self.engine.end_commit(out);

@@ -31,6 +31,7 @@ mod queue;
 mod reads;
 mod settings;
 mod settling;
+mod shelter;
 mod short;
 mod snapshot;
 mod sweep;

@@ -53,7 +53,7 @@ impl Exchange {
     /// that finds nothing, so it waits for the answer to a claim, or for a timer.
     pub(crate) fn tell_top(&mut self, market: MarketId) {
         let ((side, other), now) = (self.half(market), self.core.now);
-        let best = self.offers.book(market).best();
+        let best = self.offers.book(market).best().into_iter().chain(self.best_tied(market)).min();
         let price = best.map(|best| rank(side, best));
         let rides_along = self.scratch.claimed.contains(&market);
         let cross = self.core.crosses.entry(market).or_default();

@@ -4,7 +4,7 @@ use crate::Exchange;
 use crate::bounds::{MAX_PLACES, MAX_QUEUE};
 use crate::exchange::Timer;
 use crate::offer::Slot;
-use crate::plan::Plan;
+use crate::plan::{Decision, Plan};
 use harbourline_types::{ClaimResult, FillId, Output, Reason};
 
 impl Exchange {
@@ -16,6 +16,7 @@ impl Exchange {
         let Some(is_obstacle) = self.may_wait(fill, plan).filter(|_| fits) else {
             return self.turn_down(fill, Reason::Contended, out);
         };
+        self.note_tie(fill, Decision::Queue, plan);
         let mut places = Vec::with_capacity(plan.offers.len());
         for &(slot, _) in &plan.offers {
             places.push((slot, self.record_claim(fill, slot, None, ClaimResult::Queued, out)));

@@ -72,6 +72,7 @@ impl Exchange {
     fn settle(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
         let (fill, at) = (filled.terms.fill, Mark::next(out).record(self.group));
         self.unreserve(fill, with);
+        self.untie(fill, with, false);
         self.hold_mut(fill).brimming = filled.terms.trades.len() >= MAX_TRADES;
         let mut fees = BTreeMap::new();
         for trade in &filled.terms.trades {
@@ -139,6 +140,7 @@ impl Exchange {
             self.withdraw(fill, reason, out);
         }
         self.unreserve(fill, with);
+        self.untie(fill, with, true);
     }
 
     fn end(&mut self, fill: FillId, aborted: Option<Reason>, held_ms: u64, out: &mut Output) {

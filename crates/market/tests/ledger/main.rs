@@ -11,5 +11,6 @@ mod orders;
 mod random;
 mod reads;
 mod script;
+mod shelter;
 mod sweeps;
 mod traces;

@@ -128,14 +128,15 @@ impl Run {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, revised: bool) -> Script {
     let conditions = Conditions {
         commit_ms: 1 + seed % 3 * 7,
         delay_ms: (1, 5 + seed % 5 * 15),
         repeats: 0.2,
         losses: if seed % 4 == 3 { 0.02 } else { 0.0 },
         restores: 0.05,
-        ..Conditions::CALM
+        history: true,
+        revised,
     };
     let groups = [2, 3, 4, 7, 3, 4, 5][seed as usize % 7];
     let s = Script::with(groups, TRADERS as u32, conditions, seed);
@@ -157,6 +158,7 @@ fn run(seed: u64) {
     run.check_markets();
     run.check_offers();
     run.check_escrow();
+    run.s
 }
 
 #[test]
@@ -164,6 +166,23 @@ fn every_promise_holds_in_random_runs() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..14".into());
     let (from, to) = seeds.split_once("..").expect("SEEDS=A..B");
     for seed in from.parse().unwrap()..to.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+        assert!(std::panic::catch_unwind(|| drop(run(seed, true))).is_ok(), "seed {seed} failed");
     }
+}
+
+/// Members replay their logs, so these headers and checkpoints are already certified somewhere.
+#[test]
+fn logs_without_the_mark_give_what_the_first_release_gave() {
+    let mut all = Vec::new();
+    for seed in 0..4 {
+        let s = run(seed, false);
+        for group in &s.groups {
+            all.extend(group.history.last().map(|last| codec::encode(&last.header.header)));
+            all.extend(group.exchange.snapshot().map(|chunk| chunk.to_vec()));
+        }
+    }
+    assert_eq!(
+        Digest::of(&all.concat()).to_string(),
+        "7042369ce5a698d1dc357dfe47252e0476e8f0efcd1f897dc32899c0eb93f2ea"
+    );
 }
