@@ -28,6 +28,9 @@ const REPEAT_FACTOR: u64 = 10;
 /// A queue shorter than this is no overload, however old: the group is waiting out a fault.
 const SHORT_QUEUE: usize = 256;
 
+/// The pressure from which cancels pass the orders that wait.
+const CANCELS_FIRST: u64 = 60;
+
 /// The orders of a trader that sends more than this in a second are taken for quotes, unless they
 /// can only take.
 const QUOTER_RATE: u64 = 20;
@@ -299,10 +302,7 @@ impl Peer {
     /// Admission comes before the check of signatures, so that a refusal costs next to nothing.
     /// Streams finish work that is already under way, so load never turns them away.
     fn has_room_for(&mut self, from: Asker, input: &Input) -> bool {
-        let limit = self.tuning.limits.overload_after_ms.max(1);
-        let backlog = self.replica.backlog();
-        let pressure =
-            if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros / 10 / limit };
+        let pressure = self.pressure();
         // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
         let has_funds = |owner: &_| {
             let balance = || self.replica.machine().balance(owner);
@@ -310,6 +310,12 @@ impl Peer {
         };
         matches!(input, Input::Stream(_))
             || self.admission.admits(self.now.monotonic, (from, input), pressure, has_funds)
+    }
+
+    /// How long inputs wait for a block, as a percentage of the most that they should.
+    fn pressure(&self) -> u64 {
+        let (backlog, limit) = (self.replica.backlog(), self.tuning.limits.overload_after_ms);
+        if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros / 10 / limit.max(1) }
     }
 
     fn order(&mut self, from: Asker, input: Verified<Input>) {
@@ -320,7 +326,14 @@ impl Peer {
         if !self.replica.is_caught_up() || (!is_stream && self.is_cut_off()) {
             return self.turn_away(from, &input, Reason::CatchingUp);
         }
-        let urgency = if self.is_urgent(from, &input) { Urgency::Urgent } else { Urgency::Lazy };
+        // A fill has waited its turn once, as an order, and holds others' funds until it ends.
+        let passes = self.replica.backlog().inputs >= SHORT_QUEUE
+            && (is_stream || (only_cancels(&input) && self.pressure() >= CANCELS_FIRST));
+        let urgency = match (self.is_urgent(from, &input), passes) {
+            (_, true) => Urgency::Foremost,
+            (true, false) => Urgency::Urgent,
+            (false, false) => Urgency::Lazy,
+        };
         if !self.has_revised
             && let Ok(mark) = self.replica.verifier().verify(Input::Revise)
         {

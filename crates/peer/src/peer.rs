@@ -350,7 +350,7 @@ impl Peer {
         let overdue = self.routes.overdue(now, &mut self.detours);
         self.send_again(overdue);
         self.admit_inputs();
-        if self.tempo.adjust(now, self.replica.queueing_delay()) {
+        if self.tempo.adjust(now, self.replica.round_trip(), self.replica.queueing_delay()) {
             self.replica.set_pacing(self.tempo.pacing(self.tuning.ordering.pacing));
             self.outbox.links.set_gaps(self.tempo.link_gaps());
             let hops = 2 * self.replica.round_trip() + 4 * self.replica.queueing_delay();

@@ -14,6 +14,9 @@ const ADJUST_EVERY: Micros = 100_000;
 const FIRST_STEP: Micros = 150_000;
 /// Queueing beyond this means that a machine is near its limit.
 const CONGESTED: Micros = 5_000;
+/// A fill crosses between sites eleven times, and waits about a round trip for rounds to start. A
+/// longer beat would save none of that.
+const ROUND_TRIPS_IN_A_FILL: u64 = 6;
 
 pub struct Tempo {
     tuning: TempoTuning,
@@ -55,8 +58,9 @@ impl Tempo {
         self.last_fill = now;
     }
 
-    /// Moves the beat toward what `queueing` calls for; false if it is too soon.
-    pub fn adjust(&mut self, now: Micros, queueing: Micros) -> bool {
+    /// Moves the beat toward what the load calls for; false if it is too soon. `queueing` is the
+    /// part of the `round_trip` within the group that is spent in queues.
+    pub fn adjust(&mut self, now: Micros, round_trip: Micros, queueing: Micros) -> bool {
         let elapsed = now - self.adjusted;
         if elapsed < ADJUST_EVERY {
             return false;
@@ -66,7 +70,10 @@ impl Tempo {
         if now > self.last_fill + 10 * ADJUST_EVERY {
             self.fill_wait /= 2;
         }
-        let for_fills = self.fill_wait * self.tuning.fill_wait_percent / 100;
+        let distance = ROUND_TRIPS_IN_A_FILL * round_trip.saturating_sub(queueing);
+        let unavoidable = distance + self.tuning.calm_fill_us;
+        let for_fills =
+            self.fill_wait.saturating_sub(unavoidable) * self.tuning.fill_wait_percent / 100;
         let busy =
             (least_beat_us + gain * queueing).max(for_fills).min(busy_beat_us.max(least_beat_us));
         let target = (busy + congestion).max(for_fills * 2 / 3).min(most_beat_us);
@@ -120,7 +127,7 @@ mod tests {
         for turn in 1..300 {
             let took = if turn % 10 == 1 { 3_000_000 } else { 200_000 };
             tempo.saw_fill(turn * ADJUST_EVERY, took);
-            tempo.adjust(turn * ADJUST_EVERY, 0);
+            tempo.adjust(turn * ADJUST_EVERY, 0, 0);
         }
         assert!((49_000..52_000).contains(&tempo.beat()), "{}", tempo.beat());
     }
@@ -140,7 +147,7 @@ mod tests {
         let mut settle = |queueing| {
             for _ in 0..50 {
                 now += ADJUST_EVERY;
-                assert!(tempo.adjust(now, queueing));
+                assert!(tempo.adjust(now, queueing, queueing));
             }
             (tempo.beat() + 500) / 1000
         };

@@ -56,6 +56,9 @@ impl Default for Settings {
 /// How soon an input should start a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
+    /// Urgent, and if more than a block's worth waits, it joins the first block. Such inputs may
+    /// make that block twice the usual size.
+    Foremost,
     /// Someone waits for it: start a wave as soon as the pacing allows.
     Urgent,
     /// It may wait up to [`Pacing::lazy_wait`] for a wave that starts anyway.

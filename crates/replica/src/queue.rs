@@ -41,17 +41,25 @@ impl InputQueue {
         if size > MAX_PAYLOAD {
             return Err(SubmitError::TooLarge);
         }
-        let limit = settings.block_bytes.min(MAX_PAYLOAD);
-        let fits =
-            |batch: &Batch| batch.payload.len() + size <= limit && batch.inputs.len() < MAX_INPUTS;
-        let mut batch = self
-            .batches
-            .pop_back_if(|batch| fits(batch))
-            .unwrap_or(Batch { since: now, ..Batch::default() });
+        let fits = |batch: &Batch, limit: usize| {
+            batch.payload.len() < limit
+                && batch.payload.len() + size <= MAX_PAYLOAD
+                && batch.inputs.len() < MAX_INPUTS
+        };
+        let place = match urgency {
+            Urgency::Foremost => {
+                self.batches.iter().position(|batch| fits(batch, 2 * settings.block_bytes))
+            }
+            _ => (self.batches.len().checked_sub(1))
+                .filter(|last| fits(&self.batches[*last], settings.block_bytes)),
+        };
+        let batch = match place {
+            Some(place) => &mut self.batches[place],
+            None => self.batches.push_back_mut(Batch { since: now, ..Batch::default() }),
+        };
         batch.inputs.push(input);
         batch.payload.extend_from_slice(&self.scratch);
-        batch.urgent |= urgency == Urgency::Urgent;
-        self.batches.push_back(batch);
+        batch.urgent |= urgency != Urgency::Lazy;
         self.inputs += 1;
         self.bytes += size;
         Ok(())
@@ -96,5 +104,32 @@ impl InputQueue {
     pub fn backlog(&self, now: Micros) -> Backlog {
         let age_micros = self.batches.front().map_or(0, |first| now.saturating_sub(first.since));
         Backlog { inputs: self.inputs, bytes: self.bytes, age_micros }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{ActionId, GroupId, Query, Read, Tag};
+
+    fn input(number: u8) -> Input {
+        let id = ActionId { admit_by: 0, group: GroupId(0), tag: Tag([number; 16]) };
+        Input::Read(Read { id, query: Query::Health })
+    }
+
+    #[test]
+    fn foremost_inputs_pass_a_backlog_in_their_own_order_and_cannot_shut_it_out() {
+        let block_bytes = 2 * codec::encode(&input(0)).len();
+        let (mut queue, settings) =
+            (InputQueue::default(), Settings { block_bytes, ..Default::default() });
+        for number in 0..8 {
+            let urgency = if number < 5 { Urgency::Urgent } else { Urgency::Foremost };
+            queue.push(input(number), urgency, &settings, 0).unwrap();
+        }
+        for expected in [&[0, 1, 5, 6][..], &[2, 3, 7], &[4]] {
+            assert!(
+                queue.pop().unwrap().inputs.into_iter().eq(expected.iter().copied().map(input))
+            );
+        }
     }
 }
