@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 const FORGERY_COST: u64 = 100;
 
 /// Inputs whose signatures are checked without waiting for more.
-const FULL_BATCH: usize = 64;
+const FULL_BATCH: usize = 256;
 /// What a peer pays on top for each read or match. They cost it nothing to make up.
 const QUESTION_COST: u64 = 36;
 

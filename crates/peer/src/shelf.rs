@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 /// The oldest records of a kind leave early once there are this many.
-const MAX_RECORDS: usize = 600_000;
+const MAX_RECORDS: usize = 400_000;
 /// Extracts of one commit that can be found. The first, often the whole commit, always stays.
 const MAX_PER_COMMIT: usize = 16;
 /// The longest chain of references: Skipped, Completed, Filled, Ready.

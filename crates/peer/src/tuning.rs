@@ -77,7 +77,7 @@ impl Default for TempoTuning {
             hub_check_percent: 20,
             lazy_input_percent: 150,
             pressing_gap_percent: 15,
-            urgent_gap_percent: 55,
+            urgent_gap_percent: 40,
             lazy_gap_percent: 100,
         }
     }
@@ -119,7 +119,7 @@ impl Default for Limits {
             trader_rate: 150_000,
             session_rate: 300_000,
             peer_rate: 400_000,
-            overload_after_ms: 150,
+            overload_after_ms: 300,
         }
     }
 }

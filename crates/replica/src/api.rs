@@ -45,7 +45,7 @@ impl Default for Settings {
             pacing: Pacing::default(),
             max_queue_bytes: 16 << 20,
             large_commit_bytes: 12 << 10,
-            block_bytes: 384 << 10,
+            block_bytes: 128 << 10,
             checkpoint_bytes: 16 << 20,
             share_checks: true,
             checkpoint_ratio: 6,

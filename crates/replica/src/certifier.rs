@@ -69,9 +69,9 @@ pub struct Certifier {
 }
 
 impl Certifier {
-    /// `block_bytes` sets the bound on open commits, at the output of some ten full blocks.
+    /// `block_bytes` sets the bound on open commits, at the output of some twenty full blocks.
     pub fn new(block_bytes: usize) -> Certifier {
-        Certifier { max_items: block_bytes / 5, ..Certifier::default() }
+        Certifier { max_items: block_bytes / 2, ..Certifier::default() }
     }
 
     pub fn certified(&self) -> Height {

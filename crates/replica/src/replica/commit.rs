@@ -15,7 +15,7 @@ use crate::{Certified, Event};
 /// How much of the DAG stays in memory once it is of no use to this member: this many rounds,
 /// and the bytes of this many full blocks.
 const KEPT_ROUNDS: Round = 128;
-const KEPT_BLOCKS: usize = 32;
+const KEPT_BLOCKS: usize = 96;
 
 impl<M: Machine> Replica<M> {
     pub(super) fn commit_decided_rounds(&mut self) {

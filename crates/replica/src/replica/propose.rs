@@ -101,11 +101,16 @@ impl<M: Machine> Replica<M> {
         let pacing = &self.settings.pacing;
         pacing.slot_wait
             + self.round_trip()
-            + (4 * self.queueing_delay() + self.longest_execution).min(pacing.max_round_trip)
+            + (4 * self.queueing_delay() + self.allowance_for_work()).min(pacing.max_round_trip)
+    }
+
+    /// In a burst each member fills its pipeline, and the slowest is late by that many executions.
+    fn allowance_for_work(&self) -> Micros {
+        PIPELINE_ROUNDS * self.longest_execution
     }
 
     pub(super) fn tolerated_lateness(&self) -> Micros {
-        let busy = self.longest_execution.min(self.settings.pacing.max_round_trip);
+        let busy = self.allowance_for_work().min(self.settings.pacing.max_round_trip);
         self.settings.pacing.tolerated_lateness
             + self.round_trip()
             + 2 * self.queueing_delay()
