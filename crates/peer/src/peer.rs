@@ -389,7 +389,6 @@ impl Peer {
                 replica::Event::Execute(job) => self.effects.push(Effect::Execute(job)),
                 replica::Event::Halt(why) => self.effects.push(Effect::Halt(why)),
                 replica::Event::Certified(certified) => self.certified(certified),
-                replica::Event::Executed { .. } => {}
                 replica::Event::Reseat { .. } => {
                     let lineage = self.replica.committee().lineage().to_vec();
                     self.learn_lineage(&lineage);

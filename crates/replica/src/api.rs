@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use harbourline_types::io::{DiskOp, Job};
-use harbourline_types::{
-    CertifiedCommit, Genesis, Height, Input, Member, Millis, PeerId, Record, Seat, SecretKey,
-};
+use harbourline_types::{CertifiedCommit, Genesis, Input, Member, PeerId, Record, Seat, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Pacing};
@@ -114,13 +112,8 @@ pub enum Event {
     Disk(DiskOp),
     /// Its result goes to [`crate::Replica::handle_job`].
     Job(Job),
-    /// A job that traders wait for.
+    /// A job that traders wait for. These must run, and come back, in the order given.
     Execute(Job),
-    /// The machine has changed. `height` is that of the last header.
-    Executed {
-        height: Height,
-        time: Millis,
-    },
     /// These come in order of height. A checkpoint from another member leaves a gap, and a restart
     /// repeats those since the last checkpoint.
     Certified(Certified),

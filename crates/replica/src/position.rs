@@ -82,9 +82,14 @@ impl Position {
         ordered
     }
 
-    /// Numbers a new checkpoint if enough members have asked for one (K3).
+    /// Whether enough members have asked for a checkpoint (K3).
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.checkpoint_requests.count() >= CHECKPOINT_REQUESTS
+    }
+
+    /// Numbers a new checkpoint if one is due.
     pub fn begin_checkpoint(&mut self) -> bool {
-        let due = self.checkpoint_requests.count() >= CHECKPOINT_REQUESTS;
+        let due = self.is_checkpoint_due();
         if due {
             self.checkpoint += 1;
             self.checkpoint_requests = Seats::NONE;

@@ -60,7 +60,7 @@ pub enum Effect {
     },
     Disk(DiskOp),
     Job(Job),
-    /// A job that traders wait for. It runs at once, on a thread of its own.
+    /// A job that traders wait for. These run in order, on a thread of their own.
     Execute(Job),
     /// Stops the peer (K4).
     Halt(String),

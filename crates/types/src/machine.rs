@@ -59,7 +59,8 @@ pub trait Machine: Sized + Send + 'static {
     fn new(origin: &Self::Origin) -> Self;
 
     /// Applies one commit: its inputs in order, each with the member that ordered it and with its
-    /// signatures already checked, and then the timers that are due.
+    /// signatures already checked, and then the timers that are due. Only a commit with an
+    /// [`Input::Approval`] may give a [`Record::Handover`].
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, output: &mut Output);
 
     /// The group time at which an empty commit would next do something.

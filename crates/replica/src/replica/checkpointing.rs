@@ -10,7 +10,7 @@ use harbourline_types::{Committee, Machine, Micros, Seat, codec};
 use super::Replica;
 use crate::Event;
 use crate::checkpoint::{CheckpointVote, Encoder, Offer, Progress, total_size};
-use crate::execution::Shared;
+use crate::execution::Execution;
 use crate::fetcher::RETRY;
 use crate::message::Body;
 use crate::position::Position;
@@ -116,7 +116,7 @@ impl<M: Machine> Replica<M> {
         if matches!(self.checkpoints.progress, Progress::Encoding | Progress::Saving(_)) {
             return;
         }
-        let snapshot = self.machine.lock().snapshot();
+        let snapshot = self.machine().snapshot();
         self.encode(Encoder::new(snapshot, self.position.clone(), self.committee.clone()).into());
     }
 
@@ -330,7 +330,7 @@ impl<M: Machine> Replica<M> {
         self.checkpoints.saved = Some(offer);
         if position.is_beyond(&self.position) {
             let known_epochs = self.position.lineage.len();
-            (self.machine, self.executing) = (Shared::new(machine), false);
+            self.execution = Execution::new(committee.group(), machine, position.height);
             (self.committee, self.position) = (committee, position.clone());
             self.certifier.skip_to(position.height);
             self.clear_dag();
@@ -338,8 +338,6 @@ impl<M: Machine> Replica<M> {
             self.clock.saw_group_time(position.time.now(), self.now.monotonic);
             self.checkpoints.ordered_bytes = 0;
             self.counters.checkpoints_fetched += 1;
-            self.events
-                .push_back(Event::Executed { height: position.height, time: position.time.now() });
             self.prune_log(position);
         }
         self.others().iter().for_each(|seat| self.fetcher.start_over(seat));

@@ -1,13 +1,13 @@
 //! From decided rounds to executed and certified commits (R1).
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Digest, Handover, Header, Input, Machine, Output, Record, Seat, codec};
+use harbourline_types::{Digest, Handover, Header, Input, Machine, Record, Seat, codec};
 
 use super::rest::SPARE;
 use super::{EpochState, Replica};
 use crate::block::Entry;
 use crate::certifier::Executed;
-use crate::execution::{self, Applied, Commit};
+use crate::execution::{Applied, Commit};
 use crate::log::Logged;
 use crate::order::{BlockRef, Round, RoundDecision, decide_round};
 use crate::{Certified, Event};
@@ -32,7 +32,7 @@ impl<M: Machine> Replica<M> {
 
     /// Whether decided rounds have to wait before they are executed.
     fn must_pause(&self) -> bool {
-        self.executing || self.certifier.is_full() || self.turn_is_over()
+        self.execution.is_full() || self.certifier.is_full() || self.turn_is_over()
     }
 
     fn commit_round(&mut self, decision: RoundDecision) {
@@ -48,40 +48,41 @@ impl<M: Machine> Replica<M> {
         let inputs = self.take_inputs(&ordered);
         self.requeue_own(self.position.frontier.floor(self.me.index()));
         self.trim_dag();
-        let time = self.position.time.now();
-        if inputs.is_empty() && self.machine.lock().next_timer().is_none_or(|timer| timer > time) {
-            return self.end_round(None);
-        }
-        let commit = Commit { round: self.position.at(), decided_at: now, inputs };
-        let output = Output::new(self.committee.group(), self.position.height + 1, time);
-        let work = execution::prepare(&self.machine, commit, output);
-        if self.replay.is_none() && size >= self.settings.large_commit_bytes {
-            self.executing = true;
+        let (round, time) = (self.position.at(), self.position.time.now());
+        let commit = Commit { round, time, decided_at: now, inputs };
+        let is_large = self.replay.is_none() && size >= self.settings.large_commit_bytes;
+        if is_large || self.is_executing() {
+            self.execution.begin(&commit, self.position.is_checkpoint_due());
+            let work = self.execution.work(commit);
             self.events.push_back(Event::Execute(Box::new(move || Box::new(work()))));
+        } else if self.execution.ledger().needs(&commit) {
+            self.take_result(self.execution.work(commit)());
         } else {
-            self.on_applied(work());
+            self.end_round(None);
         }
     }
 
-    /// Takes the machine's result for the last decided round.
+    /// Takes a result from the other thread.
     pub(super) fn on_applied(&mut self, applied: Applied) {
-        // A checkpoint from the others may have overtaken it.
-        if applied.commit.round != self.position.at() {
-            return;
+        let Some(took) = self.execution.end(&applied.commit, self.now.monotonic) else { return };
+        if !applied.commit.inputs.is_empty() {
+            self.stages.execute.record(0, took);
+            self.longest_execution = self.longest_execution.max(took);
         }
-        if std::mem::take(&mut self.executing) {
-            let (start, now) = (applied.commit.decided_at, self.now.monotonic);
-            self.stages.execute.record(start, now);
-            self.longest_execution = self.longest_execution.max(now - start);
-        }
-        self.longest_execution -= self.longest_execution / 32;
+        self.take_result(applied);
+    }
+
+    fn take_result(&mut self, applied: Applied) {
         let handover = handover_in(&applied.records).cloned();
         if !applied.records.is_empty() {
+            self.longest_execution -= self.longest_execution / 32;
             self.seal(applied);
         }
-        let (height, time) = (self.position.height, self.position.time.now());
-        self.events.push_back(Event::Executed { height, time });
-        self.end_round(handover);
+        if self.is_executing() {
+            assert!(handover.is_none(), "only a commit with an approval ends an epoch");
+        } else {
+            self.end_round(handover);
+        }
     }
 
     fn end_round(&mut self, handover: Option<Handover>) {
@@ -150,7 +151,7 @@ impl<M: Machine> Replica<M> {
             group: self.committee.group(),
             epoch: self.position.epoch(),
             height: self.position.height + 1,
-            time: self.position.time.now(),
+            time: commit.time,
             records: records.len() as u32,
             root: tree.root(),
             previous: self.position.previous,

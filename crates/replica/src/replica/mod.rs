@@ -33,7 +33,7 @@ use crate::block::{Block, EpochRound, SignedHead};
 use crate::certifier::Certifier;
 use crate::checkpoint::Checkpoints;
 use crate::clock::Clock;
-use crate::execution::Shared;
+use crate::execution::Execution;
 use crate::fetcher::Fetcher;
 use crate::lies::Liar;
 use crate::log::{Log, Logged};
@@ -59,10 +59,8 @@ pub struct Replica<M: Machine> {
     verifier: Verifier,
     origin: M::Origin,
 
-    machine: Shared<M>,
-    /// Whether a job is executing the last decided round. No further round is taken until it ends.
-    executing: bool,
-    /// The longest that such a job has lately taken. Members differ by about as much.
+    execution: Execution<M>,
+    /// The longest that a commit on the other thread has lately taken. Members differ by about as much.
     longest_execution: Micros,
     position: Position,
     committee: Arc<Committee>,

@@ -35,8 +35,8 @@ impl<M: Machine> Replica<M> {
         {
             return None;
         }
-        let ahead = |round: &Round| *round > self.position.frontier.decided + PIPELINE_ROUNDS;
-        let round = self.next_round().filter(|round| !(self.executing && ahead(round)))?;
+        let furthest = self.execution.oldest().map_or(Round::MAX, |(_, at)| at + PIPELINE_ROUNDS);
+        let round = self.next_round().filter(|round| *round <= furthest)?;
         let timer = self.timer_due();
         let demand = self.demand(round, timer);
         let (awaited, wait_ends) = self.awaited(round);
@@ -76,10 +76,10 @@ impl<M: Machine> Replica<M> {
         if self.returning {
             return Some(0);
         }
-        if self.executing || self.has_unordered_work() {
+        if self.is_executing() || self.has_unordered_work() {
             return None;
         }
-        let timer = self.machine.lock().next_timer()?;
+        let timer = self.machine().next_timer()?;
         Some(self.clock.local_time_of(timer).saturating_add(self.settings.pacing.lazy_wait))
     }
 

@@ -12,7 +12,7 @@ use crate::block::{Block, Entry};
 use crate::certifier::Certifier;
 use crate::checkpoint::{Checkpoints, Offer, total_size};
 use crate::clock::Clock;
-use crate::execution::Shared;
+use crate::execution::Execution;
 use crate::log::{Log, Logged, Place};
 use crate::pacing::Pacer;
 use crate::position::Position;
@@ -77,8 +77,7 @@ impl<M: Machine> Replica<M> {
             settings,
             verifier,
             origin,
-            machine: Shared::new(machine),
-            executing: false,
+            execution: Execution::new(peer.group(), machine, position.height),
             longest_execution: 0,
             committee,
             checkpoints,

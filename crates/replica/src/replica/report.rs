@@ -1,5 +1,6 @@
 //! Read-only views of a replica.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use harbourline_types::{Committee, Height, Machine, Micros, Millis, Seat};
@@ -14,12 +15,12 @@ const SPARE_LAG: Round = 256;
 impl<M: Machine> Replica<M> {
     /// The state after the last executed commit, which may not be certified yet. While
     /// [`Self::is_executing`], this waits for the commit under way.
-    pub fn machine(&self) -> impl std::ops::Deref<Target = M> {
-        self.machine.lock()
+    pub fn machine(&self) -> impl Deref<Target = impl Deref<Target = M>> {
+        self.execution.ledger()
     }
 
     pub fn is_executing(&self) -> bool {
-        self.executing
+        self.execution.oldest().is_some()
     }
 
     pub fn committee(&self) -> &Arc<Committee> {

@@ -218,7 +218,8 @@ impl<M: Machine> Replica<M> {
     /// Whether this member must not make a block now, because it rests or has only just woken.
     pub(super) fn is_off_duty(&mut self) -> bool {
         let sent_for = self.now.monotonic < self.rest.called_until.max(self.rest.calling_until);
-        let has_all = sent_for && !self.executing && self.epoch.waiting.iter().next().is_none();
+        let has_all =
+            sent_for && !self.is_executing() && self.epoch.waiting.iter().next().is_none();
         self.is_resting() || !(has_all || self.is_due(self.rest.drowsy_until))
     }
 

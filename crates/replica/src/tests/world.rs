@@ -336,7 +336,7 @@ impl World {
                     }
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
-                Event::Executed { .. } | Event::Reseat { .. } => {}
+                Event::Reseat { .. } => {}
             }
         }
     }
