@@ -3,6 +3,7 @@
 use crate::admin::{Fault, Status};
 use crate::clock::{Alarm, Clock};
 use crate::handle::{Handle, Message};
+use crate::memory::Reserve;
 use crate::net::{self, Network};
 use crate::syncs::Syncs;
 use crate::{Config, process};
@@ -23,8 +24,6 @@ use std::time::{Duration, Instant};
 const WAKER: Token = Token(0);
 const ALARM: Token = Token(1);
 const SIGNALS: Token = Token(2);
-/// A peer that has read this many bytes counts as busy.
-const BUSY: u64 = 4 << 20;
 
 pub struct Driver {
     peer: Peer,
@@ -41,6 +40,7 @@ pub struct Driver {
     jobs: Sender<Job>,
     executor: Sender<Job>,
     syncs: Syncs,
+    reserve: Reserve,
     stopping: bool,
 }
 
@@ -84,6 +84,7 @@ impl Driver {
             jobs: spawn_jobs("jobs", process::lower_thread_priority, handle.clone())?,
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
+            reserve: Reserve::new()?,
             stopping: false,
             network_id,
             allow_faults,
@@ -129,7 +130,7 @@ impl Driver {
     fn serve(&mut self) -> Result<()> {
         let (mut ready, mut effects) = (Events::with_capacity(1024), Vec::new());
         while !self.stopping {
-            let (started, read_before) = (Instant::now(), self.net.counters.bytes_read);
+            let started = Instant::now();
             self.take_input(&ready)?;
             self.peer.poll(self.clock.now(), &mut effects);
             effects.drain(..).try_for_each(|effect| self.apply(effect))?;
@@ -139,9 +140,7 @@ impl Driver {
             counters.turns += 1;
             counters.busy_us += took;
             counters.longest_turn_us = counters.longest_turn_us.max(took);
-            if (read_before..counters.bytes_read).contains(&BUSY) {
-                process::allow_huge_pages(true);
-            }
+            self.reserve.tend(started, counters.bytes_read);
             let synced = self.syncs.end_turn(counters.busy_us, &mut self.store);
             if let Some(reply) = synced.context("the disk failed")? {
                 counters.inline_syncs += 1;

@@ -9,6 +9,7 @@ mod config;
 mod driver;
 mod handle;
 mod http;
+mod memory;
 mod net;
 mod process;
 mod seats;
@@ -67,7 +68,7 @@ impl Node {
         if args.die_with_parent {
             process::die_with_parent()?;
         }
-        process::allow_huge_pages(false);
+        memory::allow_huge_pages(false);
         let config = Config::load(&args.config)?;
         process::log_as_json(&config.log_level)?;
         let setup = seats::setup(&config)?;
@@ -78,7 +79,7 @@ impl Node {
             genesis.name
         );
         let mut driver = Driver::open(&config, setup, args.allow_faults)?;
-        process::settle_memory();
+        memory::settle();
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;
         }

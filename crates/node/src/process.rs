@@ -7,21 +7,6 @@ use tracing::level_filters::LevelFilter;
 /// Against one busy thread, a background thread gets a quarter of a core. With much less, a
 /// checkpoint on a busy machine would hold its copy of the ledger for a long time.
 const BACKGROUND_NICE: i32 = 5;
-/// How long freed memory is kept for reuse. A virtual machine may hand freed pages to its host,
-/// and then pays dearly to fault each in again.
-const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
-
-/// Huge pages save a busy peer most of its page faults, but would add half to a quiet one's
-/// memory. A kernel that refuses the setting costs only that.
-pub fn allow_huge_pages(allow: bool) {
-    rustix::thread::disable_transparent_huge_pages(!allow).ok();
-}
-
-/// Gives back what start-up used, and from now on keeps freed memory for a while.
-pub fn settle_memory() {
-    mimalloc::collect(true);
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-}
 
 /// SIGKILL, because a paused process would not act on anything else.
 pub fn die_with_parent() -> Result<()> {
