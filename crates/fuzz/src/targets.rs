@@ -6,8 +6,8 @@ use harbourline_client::statement::{self, AssetStatement, Statement};
 use harbourline_client::{Certified, Event, Options, Outcome, Reply, SavedCertificate};
 use harbourline_market::{Exchange, Origin};
 use harbourline_peer::{Peer, Tuning};
-use harbourline_store::{History, HistoryReader, Store};
-use harbourline_types::io::{DiskOp, Recovered, SavedCheckpoint};
+use harbourline_store::{History, HistoryReader, MemoryDisk, Store};
+use harbourline_types::io::{self, DiskOp, Effect, Recovered, SavedCheckpoint};
 use harbourline_types::{
     Bytes, CertifiedCommit, Digest, Extract, Fetch, FillCertificate, Genesis, GroupId, Machine,
     Opening, PeerId, Query, Reading, Record, Select, StoredCommit, Verifier, codec, fixture,
@@ -149,7 +149,7 @@ impl Rig {
     fn sample_disk(&mut self) {
         let disk = &self.net.disks[OWNER.index()];
         self.samples.extend(disk.history.values().map(|commit| (Target::Commit, commit.to_vec())));
-        let Recovered { checkpoint, log, .. } = disk.recover();
+        let (checkpoint, log) = (disk.recover().checkpoint, Vec::from_iter(disk.segments.clone()));
         let SavedCheckpoint { id, manifest, chunks } =
             checkpoint.expect("the story is long enough");
         self.samples.push((Target::Snapshot, codec::encode(&chunks)));
@@ -239,11 +239,27 @@ impl Rig {
     }
 
     fn restart(&self, (log, checkpoint): Disk) -> Option<()> {
-        let checkpoint =
-            checkpoint.map(|(id, manifest, chunks)| SavedCheckpoint { id, manifest, chunks });
-        let (disk, now) = (Recovered { checkpoint, log, damaged: false }, self.net.now());
-        let mut peer = Peer::open(self.net.setup(OWNER, &Tuning::default()), disk, now).ok()?;
-        (0..3).for_each(|_| peer.poll(now, &mut Vec::new()));
+        let (mut disk, now) = (MemoryDisk::default(), self.net.now());
+        disk.segments.extend(log);
+        if let Some((id, manifest, chunks)) = checkpoint {
+            disk.apply(DiskOp::SaveCheckpoint { id, manifest, chunks });
+        }
+        let setup = self.net.setup(OWNER, &Tuning::default());
+        let mut peer = Peer::open(setup, disk.recover(), now).ok()?;
+        for _ in 0..disk.segments.len() + 3 {
+            let mut effects = Vec::new();
+            peer.poll(now, &mut effects);
+            for effect in effects {
+                match effect {
+                    Effect::Disk(op) => disk
+                        .apply(op)
+                        .into_iter()
+                        .for_each(|reply| peer.handle(now, io::Event::Disk(reply))),
+                    Effect::Halt(_) => return None,
+                    _ => {}
+                }
+            }
+        }
         Some(())
     }
 }

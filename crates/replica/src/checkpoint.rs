@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use harbourline_types::io::DiskOp;
 use harbourline_types::{
     Committee, Digest, Domain, GroupId, Micros, NetworkId, SEATS, Seat, Signature, Verifier, codec,
 };
@@ -57,12 +56,15 @@ impl Offer {
             .then_some(committee)
     }
 
-    pub fn save(&self, chunks: Vec<Bytes>) -> DiskOp {
-        DiskOp::SaveCheckpoint {
-            id: self.manifest.number(),
-            manifest: codec::encode(self).into(),
-            chunks,
-        }
+    /// What is saved as the checkpoint's manifest: this, and the first segment of the member's own
+    /// log that the checkpoint does not cover.
+    pub fn for_disk(&self, first_segment: u64) -> Bytes {
+        codec::encode(&(self, first_segment)).into()
+    }
+
+    /// Version 0.1.0 saved no segment.
+    pub fn from_disk(bytes: &[u8]) -> Result<(Offer, u64), codec::DecodeError> {
+        codec::decode(bytes).or_else(|_| Ok((codec::decode(bytes)?, 0)))
     }
 }
 

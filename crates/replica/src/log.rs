@@ -60,15 +60,20 @@ impl Log {
         self.index.iter().find(|(logged, _)| wanted(logged)).map(|(_, place)| *place)
     }
 
-    /// Drops the segments that a member at `base` has no use for (K3).
-    pub fn prune(&mut self, base: Position) -> DiskOp {
+    /// The first segment that a member at `base` has any use for.
+    pub fn first_segment_after(&self, base: &Position) -> u64 {
         let needed = |logged: &Logged| match logged {
             Logged::Block(epoch, id) => {
                 *epoch > base.epoch() || (*epoch == base.epoch() && !base.frontier.is_obsolete(id))
             }
             Logged::Certificate(height) => *height > base.height,
         };
-        let (keep, _) = self.first(needed).unwrap_or(self.next);
+        self.first(needed).unwrap_or(self.next).0
+    }
+
+    /// Drops the segments that a member at `base` has no use for (K3).
+    pub fn prune(&mut self, base: Position) -> DiskOp {
+        let keep = self.first_segment_after(&base);
         self.index.retain(|(_, (segment, _))| *segment >= keep);
         self.base = base;
         DiskOp::Prune(keep)

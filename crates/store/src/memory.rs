@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 /// Stands in for a [`crate::Store`] in tests and in the simulator.
 #[derive(Clone, Default)]
 pub struct MemoryDisk {
-    segments: BTreeMap<u64, Vec<Bytes>>,
+    pub segments: BTreeMap<u64, Vec<Bytes>>,
     /// How many of the last segment's entries may not have reached the disk.
     unsynced: usize,
     /// The last two, oldest first.
@@ -124,7 +124,7 @@ impl MemoryDisk {
     pub fn recover(&self) -> Recovered {
         Recovered {
             checkpoint: self.checkpoints.last().cloned(),
-            log: self.segments.clone().into_iter().collect(),
+            log: self.segments.iter().map(|(number, all)| (*number, all.len() as u32)).collect(),
             damaged: self.damaged,
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use harbourline_store::{History, HistoryReader, Options, Store, StoreError};
-use harbourline_types::io::{DiskOp, DiskReply, Recovered};
+use harbourline_types::io::{DiskOp, DiskReply, Recovered, SavedCheckpoint};
 use harbourline_types::{Digest, PeerId};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::collections::BTreeMap;
@@ -25,8 +25,26 @@ fn try_open(directory: &Path, peer: u16) -> Result<(Disk, Recovered), StoreError
     Ok((Disk { store, replies }, recovered))
 }
 
-fn open(directory: &TempDir) -> (Disk, Recovered) {
-    try_open(directory.path(), 0).unwrap()
+/// What a [`Recovered`] lists, with the log read back.
+struct Found {
+    checkpoint: Option<SavedCheckpoint>,
+    log: Vec<(u64, Vec<Bytes>)>,
+    damaged: bool,
+}
+
+fn open(directory: &TempDir) -> (Disk, Found) {
+    let (mut disk, Recovered { checkpoint, log, damaged }) = try_open(directory.path(), 0).unwrap();
+    let read = |(segment, count): (u64, u32)| match disk.ask(DiskOp::ReadLog {
+        token: 0,
+        segment,
+        from: 0,
+        bytes: u32::MAX,
+    }) {
+        DiskReply::Log { entries, .. } if entries.len() == count as usize => (segment, entries),
+        _ => panic!("segment {segment} does not have {count} entries"),
+    };
+    let log = log.into_iter().map(read).collect();
+    (disk, Found { checkpoint, log, damaged })
 }
 
 impl Disk {
@@ -367,7 +385,7 @@ fn staged_chunks_are_saved_whether_or_not_their_table_fits_before_them() {
         disk.store.submit(DiskOp::StageChunk { id: 3, chunk: item(9, 5000) });
         disk.store.close();
 
-        let (_, Recovered { checkpoint, damaged, .. }) = open(&directory);
+        let (_, Found { checkpoint, damaged, .. }) = open(&directory);
         let saved = checkpoint.unwrap();
         assert_eq!((saved.id, saved.manifest, saved.chunks), (2, manifest, chunks.to_vec()));
         assert!(!damaged);

@@ -123,8 +123,9 @@ pub enum DiskReply {
 pub struct Recovered {
     /// The newest checkpoint that is whole.
     pub checkpoint: Option<SavedCheckpoint>,
-    /// The log's entries that pass their checksums, by segment, oldest first.
-    pub log: Vec<(u64, Vec<Bytes>)>,
+    /// The log's segments, oldest first, each with the number of entries that pass their checksums.
+    /// [`DiskOp::ReadLog`] gives the entries.
+    pub log: Vec<(u64, u32)>,
     /// Whether the disk bears the mark of [`DiskOp::Doubt`]. It gets that too when anything but a torn
     /// tail fails its checksum and is left out.
     pub damaged: bool,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::io::{DiskOp, JobResult, Now};
-use harbourline_types::{Committee, Machine, Micros, Seat, codec};
+use harbourline_types::{Committee, Machine, Micros, Seat};
 
 use super::Replica;
 use crate::Event;
@@ -79,7 +79,10 @@ impl<M: Machine> Replica<M> {
             Ok(Finished::Restored(mut fetched, Ok(machine))) => {
                 self.find_own_block_in(&fetched);
                 self.checkpoints.state_bytes = total_size(&fetched.chunks);
-                self.disk(fetched.offer.save(std::mem::take(&mut fetched.chunks)));
+                let (id, manifest) =
+                    (fetched.offer.manifest.number(), self.for_disk(&fetched.offer));
+                let chunks = std::mem::take(&mut fetched.chunks);
+                self.disk(DiskOp::SaveCheckpoint { id, manifest, chunks });
                 self.catchup = Catchup::Saving(fetched, machine);
             }
             Ok(Finished::Restored(_, Err(error))) => {
@@ -192,11 +195,13 @@ impl<M: Machine> Replica<M> {
                 manifest: draft.manifest.clone(),
                 signatures: [(self.me, own.signature), second],
             };
-            let save =
-                DiskOp::SaveStaged { id: own.checkpoint, manifest: codec::encode(&offer).into() };
-            checkpoints.progress = Progress::Saving(Box::new(offer));
-            self.disk(save);
+            self.disk(DiskOp::SaveStaged { id: own.checkpoint, manifest: self.for_disk(&offer) });
+            self.checkpoints.progress = Progress::Saving(Box::new(offer));
         }
+    }
+
+    fn for_disk(&self, offer: &Offer) -> Bytes {
+        offer.for_disk(self.log.first_segment_after(&offer.manifest.position))
     }
 
     pub(super) fn on_checkpoint_saved(&mut self, number: u64) {

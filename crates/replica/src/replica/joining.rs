@@ -81,14 +81,19 @@ impl<M: Machine> Replica<M> {
         self.joining.as_ref().is_none_or(|joining| joining.answered.count() >= 2)
     }
 
-    /// The group holds a block that this member signed at `at`. If its disk lacks that, it is marked,
-    /// since after another restart the blocks that are fetched now would make it look whole.
+    /// The group holds a block that this member signed at `at`.
     pub(super) fn found_own_block(&mut self, at: EpochRound) {
         if at > self.signed {
             self.signed = at;
-            if self.joining.is_some() && !std::mem::replace(&mut self.in_doubt, true) {
-                self.disk(DiskOp::Doubt(true));
-            }
+            self.doubt_disk();
+        }
+    }
+
+    /// Marks the disk, since after another restart the blocks that are fetched now would make it
+    /// look whole.
+    pub(super) fn doubt_disk(&mut self) {
+        if self.joining.is_some() && !std::mem::replace(&mut self.in_doubt, true) {
+            self.disk(DiskOp::Doubt(true));
         }
     }
 

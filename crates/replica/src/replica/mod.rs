@@ -25,7 +25,7 @@ use harbourline_types::{
 use self::checkpointing::Catchup;
 use self::fetch::Answer;
 use self::joining::Joining;
-use self::recover::Replay;
+use self::recover::{REPLAY_TOKEN, Replay};
 use self::rest::Rest;
 use self::serve::Requests;
 use crate::attendance::Attendance;
@@ -232,6 +232,7 @@ impl<M: Machine> Replica<M> {
             DiskReply::Synced(_) => self.on_synced(),
             DiskReply::CheckpointSaved(number) => self.on_checkpoint_saved(number),
             DiskReply::Chunk { token, chunk } => self.on_chunk_read(token, chunk),
+            DiskReply::Log { token: REPLAY_TOKEN, entries } => self.on_replay_read(entries),
             DiskReply::Log { token, entries } => self.on_log_read(token, entries),
             DiskReply::History { .. } => {}
         }

@@ -1,14 +1,15 @@
 //! Starting from a disk that may be empty, old or damaged (K1, K4).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, Now, Recovered};
-use harbourline_types::{Digest, Machine, Verifier, codec};
+use harbourline_types::{Digest, Machine, Verifier};
 
 use super::joining::Joining;
 use super::{EpochState, Replica};
-use crate::block::{Block, Entry};
+use crate::block::{Block, Entry, SignedHead};
 use crate::certifier::Certifier;
 use crate::checkpoint::{Checkpoints, Offer, total_size};
 use crate::clock::Clock;
@@ -18,12 +19,20 @@ use crate::pacing::Pacer;
 use crate::position::Position;
 use crate::{OpenError, Setup};
 
-/// Log replayed in one tick, so that the peer stays responsive and its events stay few.
+/// Log replayed in one tick, so that the peer stays responsive and its events stay few. The next
+/// as much is read meanwhile, and no more of the log is in memory.
 const REPLAY_BYTES: usize = 1 << 20;
+/// Names the replay's reads. The others' seats name theirs.
+pub(super) const REPLAY_TOKEN: u64 = u64::MAX;
 
 /// The part of the log that is still to be replayed.
 pub(super) struct Replay {
-    entries: VecDeque<(Place, Bytes)>,
+    /// Each segment with the entries that are yet to be read.
+    unread: VecDeque<(u64, Range<u32>)>,
+    is_reading: bool,
+    read: Vec<(Place, Bytes)>,
+    /// The replay checks one signature, to catch a misplaced directory.
+    is_ours: bool,
 }
 
 impl<M: Machine> Replica<M> {
@@ -39,10 +48,12 @@ impl<M: Machine> Replica<M> {
         let mut committee =
             verifier.committee(peer.group(), &[]).ok_or(OpenError::UnknownPeer(peer))?;
         let mut checkpoints = Checkpoints::default();
+        let mut first_segment = 0;
         let (machine, position) = match &recovered.checkpoint {
             None => (M::new(&origin), Position::genesis()),
             Some(saved) => {
-                let offer: Offer = codec::decode(&saved.manifest)?;
+                let offer;
+                (offer, first_segment) = Offer::from_disk(&saved.manifest)?;
                 committee =
                     offer.verify(peer.group(), &mut verifier).ok_or(OpenError::ForeignDisk)?;
                 let digests = saved.chunks.iter().map(|chunk| Digest::of(chunk));
@@ -56,18 +67,19 @@ impl<M: Machine> Replica<M> {
                 )
             }
         };
-        let segment = recovered.log.last().map_or(0, |(segment, _)| segment + 1);
-        let numbered =
-            |(segment, entries): (u64, Vec<Bytes>)| (0..).map(move |i| (segment, i)).zip(entries);
-        let entries: VecDeque<_> = recovered.log.into_iter().flat_map(numbered).collect();
+        let segment = recovered.log.last().map_or(0, |(segment, _)| segment + 1).max(first_segment);
+        let needed =
+            recovered.log.iter().filter(|(at, entries)| *at >= first_segment && *entries > 0);
+        let unread = needed.map(|&(segment, entries)| (segment, 0..entries)).collect();
+        let empty = recovered.log.iter().all(|(_, entries)| *entries == 0);
         let mut replica = Replica {
             signed: position.at(),
             in_doubt: recovered.damaged,
-            joining: Some(Joining::new(entries.is_empty())),
+            joining: Some(Joining::new(empty)),
             log: Log::new(segment, settings.checkpoint_bytes / 2, position.clone()),
             pacer: Pacer::new(settings.pacing),
             clock: Clock::new(now),
-            replay: Some(Replay { entries }),
+            replay: Some(Replay { unread, is_reading: false, read: Vec::new(), is_ours: false }),
             run: now.wall.rotate_left(24) ^ now.monotonic,
             wake: Some(now.monotonic),
             returning: true,
@@ -107,45 +119,48 @@ impl<M: Machine> Replica<M> {
             counters: Default::default(),
             stages: Default::default(),
         };
-        replica.check_log_is_ours()?;
         replica.certifier.skip_to(replica.position.height);
         replica.announce_seats(0);
         replica.disk(DiskOp::StartSegment(segment));
         Ok(replica)
     }
 
-    /// The replay checks no signatures, so one is checked here to catch a misplaced directory.
-    fn check_log_is_ours(&self) -> Result<(), OpenError> {
-        let entries = self.replay.iter().flat_map(|replay| &replay.entries);
-        let first =
-            entries.filter_map(|(_, bytes)| Entry::parse(bytes)).find_map(
-                |(entry, _)| match entry {
-                    Entry::Block(signed) if signed.head.epoch == self.position.epoch() => {
-                        Some(signed)
-                    }
-                    _ => None,
-                },
-            );
-        match first {
-            Some(signed) if !signed.verify(&self.network, &self.committee) => {
-                Err(OpenError::ForeignDisk)
-            }
-            _ => Ok(()),
+    pub(super) fn on_replay_read(&mut self, entries: Vec<Bytes>) {
+        let Some(replay) = &mut self.replay else { return };
+        let Some((segment, mut rest)) = replay.unread.pop_front() else { return };
+        replay.is_reading = false;
+        if entries.is_empty() {
+            // It has been damaged since the disk was opened.
+            return self.doubt_disk();
+        }
+        replay.read.extend(entries.into_iter().zip(&mut rest).map(|(e, at)| ((segment, at), e)));
+        if !rest.is_empty() {
+            replay.unread.push_front((segment, rest));
         }
     }
 
     pub(super) fn continue_replay(&mut self) {
-        self.wake_at(self.now.monotonic);
-        let mut budget = REPLAY_BYTES;
-        while budget > 0 {
-            let Some((place, bytes)) =
-                self.replay.as_mut().and_then(|replay| replay.entries.pop_front())
-            else {
-                self.replay = None;
-                return self.others().iter().for_each(|seat| self.fetcher.link_up(seat));
-            };
-            budget = budget.saturating_sub(bytes.len());
+        let Some(replay) = &mut self.replay else { return };
+        let read = std::mem::take(&mut replay.read);
+        match replay.unread.front() {
+            Some((segment, rest)) if !std::mem::replace(&mut replay.is_reading, true) => {
+                let (segment, from, bytes) = (*segment, rest.start, REPLAY_BYTES as u32);
+                self.disk(DiskOp::ReadLog { token: REPLAY_TOKEN, segment, from, bytes });
+            }
+            Some(_) => {}
+            None => {
+                self.wake_at(self.now.monotonic);
+                if read.is_empty() {
+                    self.replay = None;
+                    self.others().iter().for_each(|seat| self.fetcher.link_up(seat));
+                }
+            }
+        }
+        for (place, bytes) in read {
             match Entry::parse(&bytes) {
+                Some((Entry::Block(signed), _)) if self.is_foreign(&signed) => {
+                    return self.halt(OpenError::ForeignDisk.to_string());
+                }
                 Some((Entry::Block(signed), payload)) => {
                     self.replay_block(
                         Block::new(&self.network, *signed, bytes, payload, self.now.monotonic),
@@ -163,6 +178,12 @@ impl<M: Machine> Replica<M> {
                 _ => {}
             }
         }
+    }
+
+    fn is_foreign(&mut self, signed: &SignedHead) -> bool {
+        let unchecked = self.replay.as_mut().filter(|_| signed.head.epoch == self.position.epoch());
+        unchecked.is_some_and(|replay| !std::mem::replace(&mut replay.is_ours, true))
+            && !signed.verify(&self.network, &self.committee)
     }
 
     /// K4: a block whose ancestor was lost to damage is left out, and fetched again.

@@ -274,9 +274,20 @@ fn a_member_that_wastes_signature_checks_is_ignored_for_a_while() {
 fn another_networks_disk_is_refused() {
     for mut world in [healthy(), with_frequent_checkpoints()] {
         world.load(&[0], 100, SECOND);
-        let opened =
-            open(fixture::small_network(1, 2, 1).0, &world.processes[0].disk, Settings::default());
-        assert!(matches!(opened, Err(OpenError::ForeignDisk)));
+        let (disk, now) = (&mut world.processes[0].disk, Now::default());
+        let refusal = match open(fixture::small_network(1, 2, 1).0, disk, Settings::default()) {
+            Err(error) => Some(error.to_string()),
+            Ok(mut replica) => (0..10).find_map(|_| {
+                replica.tick(now);
+                match replica.poll_event()? {
+                    Event::Halt(reason) => return Some(reason),
+                    Event::Disk(op) => replica.handle_disk(disk.apply(op)?, now),
+                    _ => {}
+                }
+                None
+            }),
+        };
+        assert_eq!(refusal, Some(OpenError::ForeignDisk.to_string()));
     }
 }
 

@@ -10,14 +10,15 @@ use serde::{Deserialize, Serialize};
 
 const HEAD: usize = 16;
 
+/// `E` is an entry, or a view of one.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Batch {
+pub struct Batch<E = Bytes> {
     /// Counts batches over all files, with no gaps.
     pub sequence: u64,
     /// The first batch that is not pruned.
     pub floor: u64,
     pub segment: u64,
-    pub entries: Vec<Bytes>,
+    pub entries: Vec<E>,
 }
 
 impl Batch {
@@ -32,23 +33,33 @@ impl Batch {
         head[12..].copy_from_slice(&(body.len() as u32).to_be_bytes());
         bytes
     }
+}
 
+impl<'a> Batch<&'a [u8]> {
     /// The batch at the start of `bytes` and its length, if it is whole.
-    pub fn decode(bytes: &[u8]) -> Option<(Batch, usize)> {
+    pub fn decode(bytes: &'a [u8]) -> Option<(Self, usize)> {
         let mut rest = bytes.get(8..)?;
         let (checksum, length) = (rest.try_get_u32().ok()?, rest.try_get_u32().ok()?);
         let body = rest.get(..length as usize).filter(|body| crc32fast::hash(body) == checksum)?;
-        Some((codec::decode(body).ok()?, HEAD + body.len()))
+        Some((postcard::from_bytes(body).ok()?, HEAD + body.len()))
     }
+}
 
-    /// Every whole batch in a file's contents, whatever lies between them.
-    pub fn scan(tag: u64, contents: &[u8]) -> Vec<(Batch, Extent)> {
-        let decode = |start: usize| {
-            let (batch, length) = Batch::decode(&contents[start..])?;
-            Some((batch, Extent { tag, offset: start as u64, length }))
-        };
-        memchr::memmem::find_iter(contents, &tag.to_be_bytes()).filter_map(decode).collect()
+/// Every whole batch in a file's contents, whatever lies between them. It keeps no entry.
+pub fn scan(tag: u64, contents: &[u8]) -> Vec<(Batch<()>, Extent)> {
+    let (tag_bytes, mut found, mut from) = (tag.to_be_bytes(), Vec::new(), 0);
+    while let Some(skipped) = memchr::memmem::find(&contents[from..], &tag_bytes) {
+        let start = from + skipped;
+        from = start + 1;
+        if let Some((Batch { sequence, floor, segment, entries }, length)) =
+            Batch::decode(&contents[start..])
+        {
+            let batch = Batch { sequence, floor, segment, entries: vec![(); entries.len()] };
+            found.push((batch, Extent { tag, offset: start as u64, length }));
+            from = start + length;
+        }
     }
+    found
 }
 
 /// Where a batch lies.

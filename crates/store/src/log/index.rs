@@ -27,11 +27,16 @@ impl Index {
         Index { directory, segments: BTreeMap::new() }
     }
 
-    pub fn add(&mut self, batch: &Batch, extent: Extent) {
+    pub fn add<E>(&mut self, batch: &Batch<E>, extent: Extent) {
         let new = Segment { first_batch: batch.sequence, entries: 0, batches: Vec::new() };
         let segment = self.segments.entry(batch.segment).or_insert(new);
         segment.batches.push((segment.entries, extent));
         segment.entries += batch.entries.len();
+    }
+
+    /// Each segment, and the number of its entries.
+    pub fn segments(&self) -> Vec<(u64, u32)> {
+        self.segments.iter().map(|(number, segment)| (*number, segment.entries as u32)).collect()
     }
 
     /// Forgets the segments below `below`, and returns the first batch that is left.
@@ -68,15 +73,15 @@ impl Excerpt {
                 file => file.at(&path)?,
             };
             for (before, Extent { offset, length, .. }) in in_one_file {
-                let read = files::read_at(&file, *offset, *length).at(&path)?;
+                let read = files::read_at(&file, *offset, *length).at(&path)?.unwrap_or_default();
                 // A pruned file may already hold later segments.
-                let batch = read.as_deref().and_then(Batch::decode);
+                let batch = Batch::decode(&read);
                 let Some((batch, _)) = batch.filter(|(b, _)| b.segment == self.segment) else {
                     return Ok(entries);
                 };
                 for entry in batch.entries.into_iter().skip(self.from.saturating_sub(*before)) {
                     total += entry.len();
-                    entries.push(entry);
+                    entries.push(Bytes::copy_from_slice(entry));
                     if total > bytes {
                         return Ok(entries);
                     }

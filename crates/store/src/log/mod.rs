@@ -17,8 +17,8 @@ use batch::{Batch, Extent};
 use bytes::Bytes;
 use index::{Excerpt, Index};
 use pool::{EXTENSION, LogFile, Pool};
-use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -42,7 +42,7 @@ struct Full {
 
 /// What [`Log::open`] found.
 pub struct Contents {
-    pub segments: Vec<(u64, Vec<Bytes>)>,
+    pub segments: Vec<(u64, u32)>,
     pub damaged: bool,
 }
 
@@ -67,8 +67,9 @@ impl Log {
         let (mut full, mut batches) = read_files(&directory)?;
         let next = batches.last().map_or_else(Batch::default, |(last, _)| Batch {
             sequence: last.sequence + 1,
+            floor: last.floor,
+            segment: last.segment,
             entries: Vec::new(),
-            ..*last
         });
         for file in full.extract_if(.., |file| file.end <= next.floor) {
             fs::remove_file(&file.path).at(&file.path)?;
@@ -78,12 +79,9 @@ impl Log {
         let checked = batches.iter().filter(|(batch, _)| batch.sequence >= checked_from).count();
         let damaged = next.sequence.checked_sub(checked_from) != Some(checked as u64);
 
-        let (mut index, mut entries) =
-            (Index::new(directory.clone()), BTreeMap::<_, Vec<_>>::new());
-        for (batch, extent) in batches {
-            index.add(&batch, extent);
-            entries.entry(batch.segment).or_default().extend(batch.entries);
-        }
+        let mut index = Index::new(directory.clone());
+        batches.iter().for_each(|(batch, extent)| index.add(batch, *extent));
+        let segments = index.segments();
         let log = Log {
             current: LogFile::prepare(&directory, None, SMALLEST)?,
             started: Instant::now(),
@@ -96,7 +94,7 @@ impl Log {
             index,
             buffer: Vec::new(),
         };
-        Ok((log, Contents { segments: entries.into_iter().collect(), damaged }))
+        Ok((log, Contents { segments, damaged }))
     }
 
     /// The batches that are missing now will not count as damage again.
@@ -182,15 +180,16 @@ fn read_accepted(directory: &Path) -> Result<u64> {
     Ok(String::from_utf8_lossy(&text.at(&path)?).trim().parse().unwrap_or(0))
 }
 
-type Found = (Vec<Full>, Vec<(Batch, Extent)>);
+type Found = (Vec<Full>, Vec<(Batch<()>, Extent)>);
 
-/// Every file, and every whole batch in order.
+/// Every file, and every whole batch in order. One file is in memory at a time.
 fn read_files(directory: &Path) -> Result<Found> {
-    let (mut full, mut batches) = (Vec::new(), Vec::new());
+    let (mut full, mut batches, mut contents) = (Vec::new(), Vec::new(), Vec::new());
     for tag in files::numbers(directory, EXTENSION)? {
         let path = files::numbered(directory, tag, EXTENSION);
-        let contents = fs::read(&path).at(&path)?;
-        let found = Batch::scan(tag, &contents);
+        contents.clear();
+        File::open(&path).and_then(|mut file| file.read_to_end(&mut contents)).at(&path)?;
+        let found = batch::scan(tag, &contents);
         let end = found.last().map_or(0, |(batch, _)| batch.sequence + 1);
         full.push(Full { path, size: contents.len() as u64, end });
         batches.extend(found);
