@@ -97,9 +97,10 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// This member's block at `at` is on disk. If it is above all forgotten ones, they cannot matter.
-    pub(super) fn trust_disk(&mut self, at: EpochRound) {
-        if self.joining.is_none() && at == self.signed && std::mem::take(&mut self.in_doubt) {
+    /// Once a block that is above all forgotten ones is on disk, they cannot matter.
+    pub(super) fn trust_disk(&mut self) {
+        let is_above = self.joining.is_none() && self.made == Some(self.signed);
+        if is_above && std::mem::take(&mut self.in_doubt) {
             self.disk(DiskOp::Doubt(false));
         }
     }

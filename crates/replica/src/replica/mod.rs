@@ -78,6 +78,8 @@ pub struct Replica<M: Machine> {
     clock: Clock,
     /// The last round that this member is known to have signed.
     signed: EpochRound,
+    /// Its last block of this run that is on disk.
+    made: Option<EpochRound>,
     /// Whether its disk may lack a block that it signed (K2).
     in_doubt: bool,
     /// Its newest block, until that is on disk (G3).
@@ -272,6 +274,7 @@ impl<M: Machine> Replica<M> {
         self.drop_far_blocks();
         self.weigh_answers();
         self.try_to_join();
+        self.trust_disk();
         self.tend_spare();
         let next_block_at = self.propose();
         self.watch_for_stall();

@@ -213,7 +213,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn on_synced(&mut self) {
         let Some(block) = self.unsynced.take() else { return };
         self.stages.sync.record(block.seen_at, self.now.monotonic);
-        self.trust_disk(block.head().at());
+        self.made = Some(block.head().at());
         self.publish(block.bytes.clone());
         // The epoch may have ended, or a checkpoint been installed, while the disk worked.
         if block.head().epoch != self.position.epoch()

@@ -74,6 +74,7 @@ impl<M: Machine> Replica<M> {
         let empty = recovered.log.iter().all(|(_, entries)| *entries == 0);
         let mut replica = Replica {
             signed: position.at(),
+            made: None,
             in_doubt: recovered.damaged,
             joining: Some(Joining::new(empty)),
             log: Log::new(segment, settings.checkpoint_bytes / 2, position.clone()),
