@@ -150,7 +150,7 @@ impl Rig {
         let disk = &self.net.disks[OWNER.index()];
         self.samples.extend(disk.history.values().map(|commit| (Target::Commit, commit.to_vec())));
         let (checkpoint, log) = (disk.recover().checkpoint, Vec::from_iter(disk.segments.clone()));
-        let SavedCheckpoint { id, manifest, chunks } =
+        let SavedCheckpoint { id, manifest, chunks, .. } =
             checkpoint.expect("the story is long enough");
         self.samples.push((Target::Snapshot, codec::encode(&chunks)));
         let whole: Disk = (log.clone(), Some((id, manifest.clone(), chunks.clone())));
@@ -165,7 +165,7 @@ impl Rig {
         for (&height, commit) in disk.history.iter().take(4) {
             store.submit(DiskOp::AppendHistory { height, commit: commit.clone() });
         }
-        store.submit(DiskOp::SaveCheckpoint { id, manifest, chunks });
+        store.submit(DiskOp::SaveCheckpoint(SavedCheckpoint { id, manifest, chunks, log_from: 0 }));
         store.close();
         self.samples.push((Target::Files, codec::encode(&files(directory.path(), ""))));
     }
@@ -242,7 +242,12 @@ impl Rig {
         let (mut disk, now) = (MemoryDisk::default(), self.net.now());
         disk.segments.extend(log);
         if let Some((id, manifest, chunks)) = checkpoint {
-            disk.apply(DiskOp::SaveCheckpoint { id, manifest, chunks });
+            disk.apply(DiskOp::SaveCheckpoint(SavedCheckpoint {
+                id,
+                manifest,
+                chunks,
+                log_from: 0,
+            }));
         }
         let setup = self.net.setup(OWNER, &Tuning::default());
         let mut peer = Peer::open(setup, disk.recover(), now).ok()?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use harbourline_types::{
-    Committee, Digest, Domain, GroupId, Micros, NetworkId, SEATS, Seat, Signature, Verifier, codec,
+    Committee, Digest, Domain, GroupId, Micros, NetworkId, SEATS, Seat, Signature, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,17 +54,6 @@ impl Offer {
         let distinct = self.signatures[0].0 != self.signatures[1].0;
         (self.manifest.group == group && distinct && self.signatures.iter().all(signed))
             .then_some(committee)
-    }
-
-    /// What is saved as the checkpoint's manifest: this, and the first segment of the member's own
-    /// log that the checkpoint does not cover.
-    pub fn for_disk(&self, first_segment: u64) -> Bytes {
-        codec::encode(&(self, first_segment)).into()
-    }
-
-    /// Version 0.1.0 saved no segment.
-    pub fn from_disk(bytes: &[u8]) -> Result<(Offer, u64), codec::DecodeError> {
-        codec::decode(bytes).or_else(|_| Ok((codec::decode(bytes)?, 0)))
     }
 }
 

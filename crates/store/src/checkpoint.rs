@@ -21,9 +21,17 @@ struct Table {
     id: u64,
     manifest: Bytes,
     chunks: Vec<Extent>,
+    log_from: u64,
 }
 
 impl Table {
+    /// The first version's tables end before `log_from`.
+    fn decode(bytes: &[u8]) -> Option<Table> {
+        codec::decode(bytes)
+            .or_else(|_| codec::decode(&[bytes, &codec::encode(&0u64)].concat()))
+            .ok()
+    }
+
     /// Lists a chunk that follows the last.
     fn push(&mut self, chunk: &[u8]) {
         let offset = self.chunks.last().map_or(0, |last| last.offset + last.length as u64);
@@ -76,7 +84,7 @@ impl Opened {
         let (checksum, length) = (bytes::Buf::get_u32(&mut head), bytes::Buf::get_u32(&mut head));
         let table = files::read_at(&file, HEAD as u64, length as usize)?
             .filter(|table| crc32fast::hash(table) == checksum)
-            .and_then(|table| codec::decode::<Table>(&table).ok())
+            .and_then(|table| Table::decode(&table))
             .filter(|table| table.id == id);
         Ok(table.map(|table| Opened { file, table, start: HEAD as u64 + u64::from(length) }))
     }
@@ -88,9 +96,9 @@ impl Opened {
     }
 
     fn whole(&self) -> io::Result<Option<SavedCheckpoint>> {
-        let Table { id, manifest, chunks } = &self.table;
+        let Table { id, manifest, chunks, log_from } = self.table.clone();
         let chunks: io::Result<Option<_>> = (0..chunks.len()).map(|i| self.chunk(i)).collect();
-        Ok(chunks?.map(|chunks| SavedCheckpoint { id: *id, manifest: manifest.clone(), chunks }))
+        Ok(chunks?.map(|chunks| SavedCheckpoint { id, manifest, chunks, log_from }))
     }
 }
 
@@ -130,8 +138,9 @@ impl Checkpoints {
     }
 
     /// Durably saves a checkpoint, and deletes all others but the one before.
-    pub fn save(&mut self, id: u64, manifest: Bytes, chunks: &[Bytes]) -> Result<()> {
-        let mut table = Table { id, manifest, chunks: Vec::new() };
+    pub fn save(&mut self, checkpoint: &SavedCheckpoint) -> Result<()> {
+        let SavedCheckpoint { id, manifest, chunks, log_from } = checkpoint.clone();
+        let mut table = Table { id, manifest, chunks: Vec::new(), log_from };
         chunks.iter().for_each(|chunk| table.push(chunk));
         self.write_whole(&table, chunks.iter().cloned().map(Ok))?;
         self.keep(table)
@@ -147,9 +156,9 @@ impl Checkpoints {
     }
 
     /// As [`Self::save`], with the chunks set aside. They are copied only if the table does not fit.
-    pub fn save_staged(&mut self, id: u64, manifest: Bytes) -> Result<()> {
+    pub fn save_staged(&mut self, id: u64, manifest: Bytes, log_from: u64) -> Result<()> {
         let (mut table, draft) = self.take_staged(id)?;
-        table.manifest = manifest;
+        (table.manifest, table.log_from) = (manifest, log_from);
         if let Some(fitted) = table.fitted_before(ROOM) {
             draft.write_at(&fitted.head(), 0)?;
             draft.publish(&files::numbered(&self.directory, id, EXTENSION))?;
@@ -166,7 +175,7 @@ impl Checkpoints {
             return Ok(staged);
         }
         let draft = Draft::create(self.directory.join(STAGED), ROOM)?;
-        Ok((Table { id, manifest: Bytes::new(), chunks: Vec::new() }, draft))
+        Ok((Table { id, manifest: Bytes::new(), chunks: Vec::new(), log_from: 0 }, draft))
     }
 
     fn write_whole(

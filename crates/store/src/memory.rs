@@ -44,11 +44,12 @@ impl MemoryDisk {
                 let entries = self.segments.get(&segment).into_iter().flatten().skip(from as usize);
                 return Some(DiskReply::Log { token, entries: up_to(bytes, entries) });
             }
-            DiskOp::SaveCheckpoint { id, manifest, chunks } => {
+            DiskOp::SaveCheckpoint(checkpoint) => {
+                let id = checkpoint.id;
                 let newest = self.checkpoints.last();
                 assert!(newest.is_none_or(|newest| newest.id < id), "checkpoints go back");
                 self.checkpoints.drain(..self.checkpoints.len().saturating_sub(1));
-                self.checkpoints.push(SavedCheckpoint { id, manifest, chunks });
+                self.checkpoints.push(checkpoint);
                 self.history_synced = self.height();
                 return Some(DiskReply::CheckpointSaved(id));
             }
@@ -56,9 +57,10 @@ impl MemoryDisk {
                 self.staged.retain(|staged| staged.0 == id);
                 self.staged.push((id, chunk));
             }
-            DiskOp::SaveStaged { id, manifest } => {
+            DiskOp::SaveStaged { id, manifest, log_from } => {
                 let chunks = self.staged.drain(..).filter(|s| s.0 == id).map(|s| s.1).collect();
-                return self.apply(DiskOp::SaveCheckpoint { id, manifest, chunks });
+                let checkpoint = SavedCheckpoint { id, manifest, chunks, log_from };
+                return self.apply(DiskOp::SaveCheckpoint(checkpoint));
             }
             DiskOp::ReadChunk { token, checkpoint, index } => {
                 let saved = self.checkpoints.iter().find(|saved| saved.id == checkpoint);

@@ -88,7 +88,8 @@ impl Store {
         let data = &options.directory;
         let lock = directory::claim(data, &options.network, options.peer)?;
         let (checkpoints, checkpoint, damaged) = Checkpoints::open(data)?;
-        let (log, contents) = Log::open(data)?;
+        let (log, contents) =
+            Log::open(data, checkpoint.as_ref().map_or(0, |saved| saved.log_from))?;
         let history = History::open(data, options.history_retention)?;
         // Damage becomes the mark, so that it is not found again once the peer has made up for it.
         if damaged || contents.damaged {
@@ -226,7 +227,7 @@ fn run_history(
                     let commits = history.read(from, commits, bytes)?;
                     notify(Ok(DiskReply::History { token, commits }));
                 }
-                DiskOp::SaveCheckpoint { .. } | DiskOp::SaveStaged { .. } => {
+                DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => {
                     history.sync().map(|()| checkpoints.send(op))?
                 }
                 _ => checkpoints.send(op),
@@ -242,16 +243,16 @@ fn run_history(
 fn run_checkpoints(mut saved: Checkpoints, inbox: Receiver<DiskOp>, notify: &Notify) -> Result<()> {
     for op in inbox {
         notify(Ok(match op {
-            DiskOp::SaveCheckpoint { id, manifest, chunks } => {
-                saved.save(id, manifest, &chunks).map(|()| DiskReply::CheckpointSaved(id))?
+            DiskOp::SaveCheckpoint(checkpoint) => {
+                saved.save(&checkpoint).map(|()| DiskReply::CheckpointSaved(checkpoint.id))?
             }
             DiskOp::StageChunk { id, chunk } => {
                 saved.stage(id, &chunk)?;
                 continue;
             }
-            DiskOp::SaveStaged { id, manifest } => {
-                saved.save_staged(id, manifest).map(|()| DiskReply::CheckpointSaved(id))?
-            }
+            DiskOp::SaveStaged { id, manifest, log_from } => saved
+                .save_staged(id, manifest, log_from)
+                .map(|()| DiskReply::CheckpointSaved(id))?,
             DiskOp::ReadChunk { token, checkpoint, index } => {
                 DiskReply::Chunk { token, chunk: saved.chunk(checkpoint, index)? }
             }

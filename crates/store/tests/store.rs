@@ -60,7 +60,8 @@ impl Disk {
 
     fn save(&mut self, id: u64) {
         let (manifest, chunks) = (item(id, 9), vec![item(id, 50), item(100 + id, 50)]);
-        let reply = self.ask(DiskOp::SaveCheckpoint { id, manifest, chunks });
+        let reply =
+            self.ask(DiskOp::SaveCheckpoint(SavedCheckpoint { id, manifest, chunks, log_from: 0 }));
         assert_eq!(reply, DiskReply::CheckpointSaved(id));
     }
 }
@@ -269,6 +270,46 @@ fn a_pruned_log_stops_growing_and_reused_files_hide_their_past() {
 }
 
 #[test]
+fn log_files_that_the_checkpoint_covers_are_not_read_but_are_still_pruned() {
+    let directory = tempdir().unwrap();
+    let log = directory.path().join("log");
+    // Each run writes a file of its own.
+    for segment in 0..6 {
+        let mut disk = open(&directory).0;
+        disk.store.submit(DiskOp::StartSegment(segment));
+        (0..2).for_each(|n| disk.write(item(10 * segment + n, 100)));
+        if segment == 5 {
+            disk.ask(DiskOp::SaveStaged { id: 1, manifest: item(99, 9), log_from: 4 });
+        }
+        disk.store.close();
+    }
+    flip(&log, &item(11, 100));
+    let (mut disk, found) = open(&directory);
+    let segments: Vec<_> = found.log.iter().map(|(number, all)| (*number, all.len())).collect();
+    assert_eq!((segments, found.damaged), (vec![(3, 2), (4, 2), (5, 2)], false));
+    disk.store.submit(DiskOp::Prune(4));
+    disk.store.close();
+    open(&directory).0.store.close();
+    assert_eq!(files(&log).len(), 4);
+    flip(&log, &item(41, 100));
+    assert!(open(&directory).1.damaged);
+}
+
+#[test]
+fn a_checkpoint_of_the_first_version_opens() {
+    let directory = tempdir().unwrap();
+    let (manifest, chunk) = (item(1, 9), item(2, 50));
+    let extents = vec![(0u64, chunk.len(), crc32fast::hash(&chunk))];
+    let table = harbourline_types::codec::encode(&(7u64, &manifest, extents));
+    let head = [crc32fast::hash(&table), table.len() as u32].map(u32::to_be_bytes);
+    let path = directory.path().join("checkpoints/00000000000000000007.checkpoint");
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::write(path, [head.as_flattened(), &table, &chunk].concat()).unwrap();
+    let expected = SavedCheckpoint { id: 7, manifest, chunks: vec![chunk], log_from: 0 };
+    assert_eq!(open(&directory).1.checkpoint, Some(expected));
+}
+
+#[test]
 fn two_checkpoints_are_kept_and_a_damaged_one_gives_way() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
@@ -299,7 +340,12 @@ fn a_full_disk_is_reported_and_nothing_is_confirmed() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
     std::os::unix::fs::symlink("/dev/full", directory.path().join("checkpoints/draft")).unwrap();
-    disk.store.submit(DiskOp::SaveCheckpoint { id: 1, manifest: item(1, 9), chunks: Vec::new() });
+    disk.store.submit(DiskOp::SaveCheckpoint(SavedCheckpoint {
+        id: 1,
+        manifest: item(1, 9),
+        chunks: Vec::new(),
+        log_from: 0,
+    }));
     disk.store.close();
     let replies: Vec<_> = disk.replies.iter().collect();
     assert!(
@@ -378,7 +424,7 @@ fn staged_chunks_are_saved_whether_or_not_their_table_fits_before_them() {
         for chunk in chunks.clone() {
             disk.store.submit(DiskOp::StageChunk { id: 2, chunk });
         }
-        let reply = disk.ask(DiskOp::SaveStaged { id: 2, manifest: manifest.clone() });
+        let reply = disk.ask(DiskOp::SaveStaged { id: 2, manifest: manifest.clone(), log_from: 0 });
         assert_eq!(reply, DiskReply::CheckpointSaved(2));
         let reply = disk.ask(DiskOp::ReadChunk { token: 0, checkpoint: 2, index: 2 });
         assert_eq!(reply, DiskReply::Chunk { token: 0, chunk: Some(chunks[2].clone()) });

@@ -83,12 +83,12 @@ pub enum DiskOp {
     ReadLog { token: u64, segment: u64, from: u32, bytes: u32 },
     /// Durably saves a checkpoint, and all history so far; then [`DiskReply::CheckpointSaved`].
     /// The checkpoint before it stays readable, and older ones are deleted.
-    SaveCheckpoint { id: u64, manifest: Bytes, chunks: Vec<Bytes> },
+    SaveCheckpoint(SavedCheckpoint),
     /// Sets aside the next chunk of a checkpoint that is not yet certified, so that it need not stay
     /// in memory. A restart, or a chunk with another `id`, drops those set aside before.
     StageChunk { id: u64, chunk: Bytes },
     /// As [`DiskOp::SaveCheckpoint`], with the chunks that were set aside under `id`.
-    SaveStaged { id: u64, manifest: Bytes },
+    SaveStaged { id: u64, manifest: Bytes, log_from: u64 },
     /// Then [`DiskReply::Chunk`].
     ReadChunk { token: u64, checkpoint: u64, index: u32 },
     /// Keeps an encoded [`crate::StoredCommit`]. Heights may leave gaps. One that is not above the
@@ -124,18 +124,20 @@ pub struct Recovered {
     /// The newest checkpoint that is whole.
     pub checkpoint: Option<SavedCheckpoint>,
     /// The log's segments, oldest first, each with the number of entries that pass their checksums.
-    /// [`DiskOp::ReadLog`] gives the entries.
+    /// [`DiskOp::ReadLog`] gives the entries. Segments that the checkpoint covers may be left out.
     pub log: Vec<(u64, u32)>,
     /// Whether the disk bears the mark of [`DiskOp::Doubt`]. It gets that too when anything but a torn
     /// tail fails its checksum and is left out.
     pub damaged: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedCheckpoint {
     pub id: u64,
     pub manifest: Bytes,
     pub chunks: Vec<Bytes>,
+    /// The first segment of the log that it does not cover.
+    pub log_from: u64,
 }
 
 /// How a peer of a test network misbehaves.

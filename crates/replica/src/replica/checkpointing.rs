@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::io::{DiskOp, JobResult, Now};
-use harbourline_types::{Committee, Machine, Micros, Seat};
+use harbourline_types::io::{DiskOp, JobResult, Now, SavedCheckpoint};
+use harbourline_types::{Committee, Machine, Micros, Seat, codec};
 
 use super::Replica;
 use crate::Event;
@@ -79,10 +79,12 @@ impl<M: Machine> Replica<M> {
             Ok(Finished::Restored(mut fetched, Ok(machine))) => {
                 self.find_own_block_in(&fetched);
                 self.checkpoints.state_bytes = total_size(&fetched.chunks);
-                let (id, manifest) =
-                    (fetched.offer.manifest.number(), self.for_disk(&fetched.offer));
-                let chunks = std::mem::take(&mut fetched.chunks);
-                self.disk(DiskOp::SaveCheckpoint { id, manifest, chunks });
+                self.disk(DiskOp::SaveCheckpoint(SavedCheckpoint {
+                    id: fetched.offer.manifest.number(),
+                    manifest: codec::encode(&fetched.offer).into(),
+                    chunks: std::mem::take(&mut fetched.chunks),
+                    log_from: self.log.first_segment_after(&fetched.offer.manifest.position),
+                }));
                 self.catchup = Catchup::Saving(fetched, machine);
             }
             Ok(Finished::Restored(_, Err(error))) => {
@@ -195,13 +197,13 @@ impl<M: Machine> Replica<M> {
                 manifest: draft.manifest.clone(),
                 signatures: [(self.me, own.signature), second],
             };
-            self.disk(DiskOp::SaveStaged { id: own.checkpoint, manifest: self.for_disk(&offer) });
+            self.disk(DiskOp::SaveStaged {
+                id: own.checkpoint,
+                manifest: codec::encode(&offer).into(),
+                log_from: self.log.first_segment_after(&offer.manifest.position),
+            });
             self.checkpoints.progress = Progress::Saving(Box::new(offer));
         }
-    }
-
-    fn for_disk(&self, offer: &Offer) -> Bytes {
-        offer.for_disk(self.log.first_segment_after(&offer.manifest.position))
     }
 
     pub(super) fn on_checkpoint_saved(&mut self, number: u64) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, Now, Recovered};
-use harbourline_types::{Digest, Machine, Verifier};
+use harbourline_types::{Digest, Machine, Verifier, codec};
 
 use super::joining::Joining;
 use super::{EpochState, Replica};
@@ -48,12 +48,11 @@ impl<M: Machine> Replica<M> {
         let mut committee =
             verifier.committee(peer.group(), &[]).ok_or(OpenError::UnknownPeer(peer))?;
         let mut checkpoints = Checkpoints::default();
-        let mut first_segment = 0;
+        let first_segment = recovered.checkpoint.as_ref().map_or(0, |saved| saved.log_from);
         let (machine, position) = match &recovered.checkpoint {
             None => (M::new(&origin), Position::genesis()),
             Some(saved) => {
-                let offer;
-                (offer, first_segment) = Offer::from_disk(&saved.manifest)?;
+                let offer: Offer = codec::decode(&saved.manifest)?;
                 committee =
                     offer.verify(peer.group(), &mut verifier).ok_or(OpenError::ForeignDisk)?;
                 let digests = saved.chunks.iter().map(|chunk| Digest::of(chunk));

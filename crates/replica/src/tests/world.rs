@@ -320,7 +320,7 @@ impl World {
                 Event::Disk(
                     op @ (DiskOp::StageChunk { .. }
                     | DiskOp::SaveStaged { .. }
-                    | DiskOp::SaveCheckpoint { .. }
+                    | DiskOp::SaveCheckpoint(_)
                     | DiskOp::ReadChunk { .. }),
                 ) => {
                     self.in_background(p, Delivery::Checkpoint(op));

@@ -142,7 +142,7 @@ impl World<'_> {
                 }
                 let syncs = match op {
                     DiskOp::Sync(_) | DiskOp::ReadLog { .. } | DiskOp::ReadChunk { .. } => 1,
-                    DiskOp::SaveCheckpoint { .. } | DiskOp::SaveStaged { .. } => 10,
+                    DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => 10,
                     _ => 0,
                 };
                 let at = self.occupy(index, usize::from(!op.is_for_log()), syncs);

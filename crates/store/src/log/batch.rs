@@ -4,9 +4,11 @@
 //! and changes when a file is reused, so old contents never pass for new ones, and an entry
 //! cannot be built to look like a batch.
 
+use crate::files;
 use bytes::{Buf, Bytes};
 use harbourline_types::codec;
 use serde::{Deserialize, Serialize};
+use std::{fs::File, io};
 
 const HEAD: usize = 16;
 
@@ -43,6 +45,14 @@ impl<'a> Batch<&'a [u8]> {
         let body = rest.get(..length as usize).filter(|body| crc32fast::hash(body) == checksum)?;
         Some((postcard::from_bytes(body).ok()?, HEAD + body.len()))
     }
+}
+
+/// The batch that a file starts with, if it is whole.
+pub fn first(tag: u64, file: &File) -> io::Result<Option<Batch<()>>> {
+    let head = files::read_at(file, 0, HEAD)?.filter(|head| head[..8] == tag.to_be_bytes());
+    let Some(length) = head.map(|head| (&head[12..]).get_u32() as usize) else { return Ok(None) };
+    let bytes = files::read_at(file, 0, HEAD + length)?.unwrap_or_default();
+    Ok(scan(tag, &bytes).into_iter().next().map(|(batch, _)| batch))
 }
 
 /// Every whole batch in a file's contents, whatever lies between them. It keeps no entry.

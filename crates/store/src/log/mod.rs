@@ -7,6 +7,7 @@ mod batch;
 mod desk;
 mod index;
 mod pool;
+mod survey;
 mod writer;
 
 pub use desk::{Desk, Reading};
@@ -16,11 +17,11 @@ use crate::files;
 use batch::{Batch, Extent};
 use bytes::Bytes;
 use index::{Excerpt, Index};
-use pool::{EXTENSION, LogFile, Pool};
-use std::fs::{self, File};
-use std::io::Read;
+use pool::{LogFile, Pool};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use survey::Survey;
 
 /// Files start small, so a quiet peer stays small, and double while they fill quickly.
 const SMALLEST: u64 = 128 << 10;
@@ -61,10 +62,11 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn open(data: &Path) -> Result<(Log, Contents)> {
+    /// It may leave out the segments below `from`.
+    pub fn open(data: &Path, from: u64) -> Result<(Log, Contents)> {
         let directory = data.join("log");
         files::make_directory(&directory)?;
-        let (mut full, mut batches) = read_files(&directory)?;
+        let Survey { mut full, mut batches, skipped_below } = Survey::of(&directory, from)?;
         let next = batches.last().map_or_else(Batch::default, |(last, _)| Batch {
             sequence: last.sequence + 1,
             floor: last.floor,
@@ -75,7 +77,7 @@ impl Log {
             fs::remove_file(&file.path).at(&file.path)?;
         }
         batches.retain(|(batch, _)| batch.sequence >= next.floor);
-        let checked_from = next.floor.max(read_accepted(&directory)?);
+        let checked_from = next.floor.max(skipped_below).max(read_accepted(&directory)?);
         let checked = batches.iter().filter(|(batch, _)| batch.sequence >= checked_from).count();
         let damaged = next.sequence.checked_sub(checked_from) != Some(checked as u64);
 
@@ -178,26 +180,4 @@ fn read_accepted(directory: &Path) -> Result<u64> {
     let path = directory.join(ACCEPTED);
     let text = fs::read(&path).or_else(|error| files::unless_gone(error).map(|()| Vec::new()));
     Ok(String::from_utf8_lossy(&text.at(&path)?).trim().parse().unwrap_or(0))
-}
-
-type Found = (Vec<Full>, Vec<(Batch<()>, Extent)>);
-
-/// Every file, and every whole batch in order. One file is in memory at a time.
-fn read_files(directory: &Path) -> Result<Found> {
-    let (mut full, mut batches, mut contents) = (Vec::new(), Vec::new(), Vec::new());
-    for tag in files::numbers(directory, EXTENSION)? {
-        let path = files::numbered(directory, tag, EXTENSION);
-        contents.clear();
-        File::open(&path).and_then(|mut file| file.read_to_end(&mut contents)).at(&path)?;
-        let found = batch::scan(tag, &contents);
-        let end = found.last().map_or(0, |(batch, _)| batch.sequence + 1);
-        full.push(Full { path, size: contents.len() as u64, end });
-        batches.extend(found);
-    }
-    // The last run may have died between a write and its sync.
-    if let Some(Full { path, .. }) = full.iter().max_by_key(|file| file.end) {
-        File::open(path).and_then(|file| file.sync_data()).at(path)?;
-    }
-    batches.sort_by_key(|(batch, _)| batch.sequence);
-    Ok((full, batches))
 }
