@@ -8,7 +8,7 @@ use super::serve::RELAY;
 use crate::block::{Block, Entry, SignedHead};
 use crate::log::Logged;
 use crate::message::{MAX_ENTRIES, News};
-use crate::order::BlockRef;
+use crate::order::{BlockRef, Round};
 use crate::{Evidence, Phase};
 
 /// Blocks kept for one slot. More are taken only if another member has built on them.
@@ -25,9 +25,12 @@ const FAR_BLOCK_LIFE: Micros = 500_000;
 impl<M: Machine> Replica<M> {
     pub(super) fn on_news(&mut self, from: usize, news: News) {
         let now = self.now.monotonic;
-        self.members[from].stamp = Some((news.sent_at, now));
-        if let Some(sent_at) = news.echo {
-            self.time_round_trip(from, sent_at);
+        // An old message says nothing of the link now. But a member that restarts has a new clock.
+        let (last, arrived) = self.members[from].last_stamp;
+        if last <= news.sent_at || now > arrived + STALE {
+            self.members[from].last_stamp = (news.sent_at, now);
+            self.members[from].stamp = Some((news.sent_at, now));
+            news.echo.into_iter().for_each(|sent_at| self.time_round_trip(from, sent_at));
         }
         // Each new block replaces its author's claim, so that a false one does not last for ever.
         if let Some((Entry::Block(signed), _)) = news.entries.last().and_then(Entry::parse)
@@ -36,8 +39,31 @@ impl<M: Machine> Replica<M> {
             self.members[from].claims = signed.head.at();
         }
         self.certifier.receive(from, news.endorsements);
-        self.receive_entries(from, news.entries);
+        let mut entries = news.entries;
+        entries.retain(|entry| self.is_worth_checking(from, entry));
+        self.receive_entries(from, entries);
         self.hear_tone(from, news.tone);
+    }
+
+    /// Blocks far ahead of the group are most likely junk, so only a few of them are checked. One
+    /// is enough to ask its sender for all that is missing.
+    fn is_worth_checking(&mut self, from: usize, entry: &Bytes) -> bool {
+        let Some((Entry::Block(signed), _)) = Entry::parse(entry) else { return true };
+        if self.last_near_round().is_none_or(|near| signed.head.round <= near) {
+            return true;
+        }
+        let (now, far) = (self.now.monotonic, &mut self.members[from].far_blocks);
+        let is_in_budget = !far.is_exhausted(now);
+        if is_in_budget {
+            far.charge(now);
+        }
+        is_in_budget
+    }
+
+    /// The last round that a member which has kept up may soon need.
+    fn last_near_round(&self) -> Option<Round> {
+        let reached = self.epoch.dag.highest_round().max(self.position.frontier.decided);
+        (self.is_caught_up() && !self.is_lagging()).then_some(reached + NEAR_ROUNDS)
     }
 
     pub(super) fn time_round_trip(&mut self, seat: usize, sent_at: Micros) {
@@ -199,9 +225,7 @@ impl<M: Machine> Replica<M> {
     /// A member that has kept up has no use for a block far ahead of the group. If it kept one, a
     /// liar's junk would become an equivocation when that round came, long after the lie.
     pub(super) fn drop_far_blocks(&mut self) {
-        if self.is_caught_up() && !self.is_lagging() {
-            let near =
-                self.epoch.dag.highest_round().max(self.position.frontier.decided) + NEAR_ROUNDS;
+        if let Some(near) = self.last_near_round() {
             self.epoch.waiting.expire(near, self.now.monotonic.saturating_sub(FAR_BLOCK_LIFE));
         }
     }

@@ -159,6 +159,8 @@ struct Remote {
     stamp: Option<(Micros, Micros)>,
     /// Its first block of the next epoch, if that came before this member was there.
     early: Option<Bytes>,
+    /// The same, kept after it is echoed.
+    last_stamp: (Micros, Micros),
     /// Blocks to send it.
     outbox: Vec<Bytes>,
     /// Set if it must be sent a message even with nothing in it.
@@ -173,6 +175,7 @@ struct Remote {
     withheld: Option<BlockRef>,
     requests: Requests,
     waste: Waste,
+    far_blocks: Waste,
 }
 
 impl<M: Machine> Replica<M> {
