@@ -76,6 +76,8 @@ pub struct Broker {
     pub timing: Option<Timing>,
     /// When it last sent records.
     delivered: Micros,
+    /// When the latest job that it answered promptly was sent.
+    proven: Micros,
     /// It has sent no records since it was sent a job that is now overdue. That is held against it
     /// until it does, or else until this time.
     doubted: Option<Micros>,
@@ -102,6 +104,7 @@ impl Broker {
             ping_time: 0,
             timing: None,
             delivered: 0,
+            proven: 0,
             doubted: None,
             mute: false,
             trial: None,
@@ -130,6 +133,19 @@ impl Broker {
         self.is_ready() && !self.mute && self.trial.is_none()
     }
 
+    pub fn has_delivered_since(&self, sent: Micros) -> bool {
+        self.delivered > sent
+    }
+
+    /// Whether it is sound, and has answered a job that was sent no earlier than `sent`.
+    pub fn has_worked_since(&self, sent: Micros) -> bool {
+        self.is_sound() && self.proven >= sent
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
+    }
+
     /// Whether nothing is even suspected.
     pub fn is_well(&self) -> bool {
         self.is_sound() && self.doubted.is_none()
@@ -155,6 +171,7 @@ impl Broker {
 
     /// It answered promptly a job that was first sent at `sent`.
     pub fn served(&mut self, sent: Micros, now: Micros) {
+        self.proven = self.proven.max(sent);
         if let Some(trial) = self.trial.as_mut().filter(|_| sent > self.struck_at) {
             *trial = Trial { from: now, passed: trial.passed + 1 };
             self.trial = self.trial.filter(|trial| trial.passed < TRIALS);
@@ -174,7 +191,7 @@ impl Broker {
 
     /// A job that was sent at `sent` is overdue.
     pub fn doubt(&mut self, sent: Micros, now: Micros) {
-        if self.is_ready() && self.delivered <= sent {
+        if self.is_ready() && !self.has_delivered_since(sent) {
             self.doubted = Some(now + 2 * (now - sent).min(SECOND));
         }
         if self.is_ready() && self.heard <= sent {

@@ -8,6 +8,7 @@ pub const SECOND: Micros = 1_000_000;
 
 /// The patience before any wait has been seen.
 const FIRST_PATIENCE: Micros = 250 * MS;
+const MARGIN: Micros = 10 * MS;
 const LEAST_PATIENCE: Micros = 20 * MS;
 const MOST_PATIENCE: Micros = 3 * SECOND;
 /// Answers come in clumps, one a commit, so each sample is the longest wait of this long a time.
@@ -49,7 +50,7 @@ impl Waits {
         let mut sorted = Vec::from(self.samples.clone());
         let rank = sorted.len() * 9 / 10;
         let high = *sorted.select_nth_unstable(rank).1;
-        self.patience = Some((high + high / 2 + 10 * MS).clamp(LEAST_PATIENCE, MOST_PATIENCE));
+        self.patience = Some((high + high / 2 + MARGIN).clamp(LEAST_PATIENCE, MOST_PATIENCE));
     }
 }
 
@@ -63,6 +64,15 @@ pub struct Patience {
 impl Patience {
     pub fn observe(&mut self, claimed: bool, wait: Micros, now: Micros) {
         if claimed { &mut self.claims } else { &mut self.plain }.observe(wait, now);
+    }
+
+    /// The shorter wait for a broker that answers no later job meanwhile: about an eighth more
+    /// than nine in ten answers took.
+    pub fn of_silence(&self, effort: Effort) -> Micros {
+        match effort {
+            Effort::Search => self.of(effort),
+            _ => (self.of(effort) - MARGIN) * 3 / 4 + MARGIN / 5,
+        }
     }
 
     pub fn of(&self, effort: Effort) -> Micros {

@@ -151,6 +151,16 @@ impl Pool {
         }
     }
 
+    /// The same for a broker that was only slower than another. If that is true of a third of
+    /// them, the trouble is general.
+    pub fn blame(&mut self, peer: PeerId, sent: Micros, now: Micros) {
+        let is_blamed = |broker: &Broker| broker.is_on_trial() && broker.is_ready();
+        let blamed = self.iter().filter(|(other, broker)| *other != peer && is_blamed(broker));
+        if blamed.count() < self.order.len().div_ceil(3) {
+            self.strike(peer, sent, now);
+        }
+    }
+
     /// Times the brokers against each other. One that delays everything a little still beats any
     /// second copy, so nothing else would show it up.
     pub fn begin_timing(&mut self, now: Micros) {
@@ -165,7 +175,7 @@ impl Pool {
     pub fn end_timing(&mut self, peer: PeerId, now: Micros) {
         let Some(own) = self.get_mut(peer).and_then(|b| b.end_timing(now)) else { return };
         if self.iter().filter_map(|(_, broker)| broker.timing).any(|other| own.lost_to(other)) {
-            self.strike(peer, own.sent, now);
+            self.blame(peer, own.sent, now);
         }
     }
 

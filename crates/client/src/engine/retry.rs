@@ -4,6 +4,7 @@
 //! other copy may be chasing slowness that all brokers share, so it is paid from a budget.
 
 use super::Core;
+use super::broker::Broker;
 use super::jobs::{Attempt, Excuse, Job, Purpose, Subject, Wait, Work};
 use super::pace::{Effort, SECOND};
 use crate::{Outcome, Unserved};
@@ -13,6 +14,7 @@ use std::cmp::Reverse;
 
 /// The gap between copies doubles up to this.
 const LONGEST_GAP: Micros = 2 * SECOND;
+const FREE_COPIES: u32 = 2;
 const REMEMBERED_ATTEMPTS: usize = 8;
 /// Brokers that must give an excuse before it is passed on to the caller.
 const AGREE_ON_REJECTION: usize = 2;
@@ -74,7 +76,12 @@ impl Core {
             && !matches!(job.work.effort(), Effort::Search)
             && self.pool.get(peer).is_some_and(|broker| !broker.is_sound())
             && self.pool.iter().any(|(_, broker)| broker.is_sound());
-        let wait = if on_trial { patience / 4 } else { patience << job.sends.min(8) };
+        // The second broker may have failed with the first, so only later waits double.
+        let wait = match job.sends {
+            _ if on_trial => patience / 4,
+            0 | 1 => self.jobs.patience.of_silence(job.work.effort()),
+            later => patience << (later - 1).min(8),
+        };
         let due = now + wait.min(LONGEST_GAP.max(patience));
         (job.sends, job.wait) = (job.sends + 1, Wait::Until(due));
         self.jobs.timers.push(Reverse((due, number)));
@@ -115,9 +122,16 @@ impl Core {
     fn is_stranded(&self, job: &Job) -> bool {
         let Some(last) = job.attempts.last() else { return false };
         let untried = |peer| job.attempts.iter().all(|attempt| attempt.peer != peer);
+        // A mute or blamed broker may only be slow. Were each copy free, one hitch after another
+        // would pass all jobs round all brokers.
+        let has_failed = |broker: &Broker| {
+            !broker.is_ready()
+                || job.sends <= FREE_COPIES
+                    && !broker.is_sound()
+                    && !broker.has_delivered_since(last.at)
+        };
         !self.pool.holds(last.peer, last.session)
-            || self.pool.get(last.peer).is_some_and(|broker| !broker.is_sound())
-                && self.sound_brokers().any(untried)
+            || self.pool.get(last.peer).is_some_and(has_failed) && self.sound_brokers().any(untried)
     }
 
     fn move_deserted(&mut self) {
@@ -138,8 +152,28 @@ impl Core {
         }
     }
 
+    /// Gives the job its full patience, unless later ones were answered, and only by other brokers.
+    fn wait_on(&mut self, number: u64) -> bool {
+        let Some(job) = self.jobs.table.get_mut(&number) else { return false };
+        let Some(last) = job.attempts.last().filter(|last| last.excuse.is_none()) else {
+            return false;
+        };
+        let due = last.at + self.jobs.patience.of(job.work.effort());
+        let is_working = |broker: &Broker| broker.has_worked_since(last.at);
+        let lags = self.pool.get(last.peer).is_none_or(|broker| {
+            !broker.is_sound()
+                || !is_working(broker) && self.pool.iter().any(|(_, other)| is_working(other))
+        });
+        let waits = self.now.monotonic < due && !lags;
+        if waits {
+            job.wait = Wait::Until(due);
+            self.jobs.timers.push(Reverse((due, number)));
+        }
+        waits
+    }
+
     fn overdue(&mut self, number: u64) {
-        if self.accept_excuses(number) {
+        if self.wait_on(number) || self.accept_excuses(number) {
             return;
         }
         if self.is_stranded(&self.jobs.table[&number]) {
@@ -298,7 +332,7 @@ impl Core {
             if let Some(debtor) = self.jobs.debtors.remove(&debt)
                 && let Some(asked) = self.jobs.debts.remove(&debtor)
             {
-                self.pool.strike(debtor.0, asked, now);
+                self.pool.blame(debtor.0, asked, now);
             }
         }
     }
