@@ -203,7 +203,7 @@ impl Net {
                 reply.into_iter().for_each(|reply| self.tell(id, Event::Disk(reply)));
             }
             Effect::Job(job) | Effect::Execute(job) => self.tell(id, Event::Job(job())),
-            Effect::Reseat { .. } => {}
+            Effect::Reseat { .. } | Effect::Rest { .. } => {}
             Effect::Halt(why) => {
                 self.silent.insert(id);
                 self.halts.push(format!("peer {id}: {why}"));

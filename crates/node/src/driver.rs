@@ -188,6 +188,7 @@ impl Driver {
             Effect::Send { to, frame } => self.net.send(to, &frame),
             Effect::Reply { session, frame } => self.net.reply(session, &frame),
             Effect::Close(session) => self.net.end_session(session),
+            Effect::Rest { peer, micros } => self.net.rest(peer, Duration::from_micros(micros)),
             Effect::Reseat { peer, member } => self.net.reseat(peer, member),
             Effect::Disk(DiskOp::Sync(token)) => self.syncs.ask(token, &mut self.store),
             Effect::Disk(op) => self.store.submit(op),

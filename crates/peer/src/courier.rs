@@ -7,11 +7,13 @@
 use crate::detours::Detours;
 use crate::links::{Haste, Links};
 use crate::patience::Patience;
-use crate::routes::{ROUTES, route_after, usual_seat};
+use crate::routes::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::shelf::Source;
 use crate::wire::PeerMessage;
 use harbourline_replica::Timer;
-use harbourline_types::{Envelope, GroupId, Input, Message, Micros, PeerId, Seat, Step};
+use harbourline_types::{
+    Envelope, GroupId, Input, Message, Micros, PanelStep, PeerId, SEATS, Seat, Step,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -34,6 +36,8 @@ struct Parcel {
     last_sequence: u64,
     /// Whether the other group will reply at once.
     expects_reply: bool,
+    /// Whether every route carries it at once.
+    is_rescue: bool,
     haste: Haste,
     certified: Micros,
     sent: bool,
@@ -51,6 +55,8 @@ struct Stream {
     stood_down: Micros,
     /// Until then the counterpart is standing in, so acknowledgements must go its way too.
     echo_until: Micros,
+    /// For each route, until when it is known to work.
+    proven_until: [Micros; SEATS],
 }
 
 pub struct Courier {
@@ -69,7 +75,18 @@ pub struct Courier {
 pub fn on_a_fills_path(from: GroupId, message: &Message) -> bool {
     match message {
         Message::Fill(fill, Step::Ready(_)) => fill.home != from,
-        other => other.is_urgent(),
+        other => other.is_urgent() || is_rescue(other),
+    }
+}
+
+/// Whether this message ends a fill that has missed its deadline. That takes up to ten in a row, on
+/// routes that may never have been tried, so it cannot wait for a stand-in at each.
+fn is_rescue(message: &Message) -> bool {
+    match message {
+        Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
+        Message::Pair(_, step) => matches!(step, Step::Decided(_)),
+        Message::Panel(appeal) => appeal.step != PanelStep::Forget,
+        _ => false,
     }
 }
 
@@ -77,6 +94,15 @@ impl Courier {
     pub fn new(me: PeerId, least_wait: Micros) -> Courier {
         let (streams, overall, reply_time) = Default::default();
         Courier { me, streams, overall, least_wait, due: None, stand_ins: 0, reply_time }
+    }
+
+    /// The median time that a fill takes. A reply is two of its three commits.
+    pub fn usual_wait(&self) -> Option<Micros> {
+        self.overall.median().map(|reply| reply * 3 / 2)
+    }
+
+    pub fn set_least_wait(&mut self, least_wait: Micros) {
+        self.least_wait = least_wait;
     }
 
     /// The seats whose turn toward `group` comes before this member's.
@@ -92,6 +118,17 @@ impl Courier {
             return closed[..ROUTES].iter().filter(|closed| !**closed).count() as u64;
         }
         self.ahead(group).filter(|seat| !closed[seat.index()]).count() as u64
+    }
+
+    /// Whether this member is to send to `group` at once. A detour that has yet to prove itself may
+    /// end at the other faulty member, so the third route carries the stream too.
+    fn is_on_duty(&self, now: Micros, group: GroupId, detours: &Detours) -> bool {
+        let (usual, closed) = (usual_seat(self.me.group(), group), detours.closed(now, group));
+        let is_proven = |stream: &Stream| now < stream.proven_until[route_after(usual, 1).index()];
+        self.turn(now, group, detours) == 0
+            || (closed[usual.index()]
+                && !closed[self.me.seat().index()]
+                && !self.streams.get(&group).is_some_and(is_proven))
     }
 
     /// Whether `from` sent its stream by way of `author`, though this member should be its way.
@@ -130,6 +167,7 @@ impl Courier {
                 indices: Vec::new(),
                 last_sequence: 0,
                 expects_reply: false,
+                is_rescue: false,
                 haste: Haste::Lazy,
                 certified: now,
                 sent: false,
@@ -138,15 +176,17 @@ impl Courier {
             parcel.last_sequence = parcel.last_sequence.max(envelope.sequence);
             parcel.expects_reply |=
                 matches!(envelope.message, Message::Fill(_, Step::Open(_) | Step::Granted(_)));
+            parcel.is_rescue |= is_rescue(&envelope.message);
             if on_a_fills_path(self.me.group(), &envelope.message) {
                 parcel.haste = Haste::Pressing;
             }
         }
         for (to, mut parcel) in parcels {
-            let is_first = self.turn(now, to, detours) == 0;
+            let is_first = self.is_on_duty(now, to, detours);
             let stream = self.streams.entry(to).or_default();
             let bare_ack = parcel.last_sequence == 0;
-            if is_first || stream.duty_until.is_some() || (bare_ack && now < stream.echo_until) {
+            let echoes = bare_ack && now < stream.echo_until;
+            if is_first || parcel.is_rescue || stream.duty_until.is_some() || echoes {
                 parcel.send(now, PeerId::new(to, self.me.seat()), links);
             }
             if !bare_ack {
@@ -182,7 +222,8 @@ impl Courier {
     /// own stream to be acknowledged up to `acked`.
     pub fn ordered(&mut self, now: Micros, from: GroupId, author: Seat, acked: u64) {
         let earlier_seat_works = self.ahead(from).any(|seat| seat == author);
-        let Some(stream) = self.streams.get_mut(&from) else { return };
+        let stream = self.streams.entry(from).or_default();
+        stream.proven_until[author.index()] = now + PROVEN_FOR;
         while let Some(parcel) = stream.unacknowledged.pop_front_if(|p| p.last_sequence <= acked) {
             stream.progressed = now;
             if parcel.expects_reply {
@@ -208,10 +249,11 @@ impl Courier {
         self.due = None;
         let groups: Vec<_> = self.streams.keys().copied().collect();
         for to in groups {
-            let turn = self.turn(now, to, detours);
+            let (turn, is_on_duty) =
+                (self.turn(now, to, detours), self.is_on_duty(now, to, detours));
             let stream = self.streams.get_mut(&to).expect("listed above");
             while stream.unacknowledged.pop_front_if(|p| p.certified + KEEP_FOR < now).is_some() {}
-            if turn == 0 {
+            if is_on_duty {
                 stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
             }
             let wait = stream.patience.wait(&self.overall, self.least_wait);

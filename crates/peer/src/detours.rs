@@ -5,10 +5,12 @@
 //! have spoilt anyway.
 
 use crate::links::Haste;
+use crate::patience::Scale;
 use crate::peer::Peer;
 use crate::pulse::Verdict;
 use crate::routes::ROUTES;
 use crate::wire::PeerMessage;
+use harbourline_replica::Pacing;
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
 
 /// How long a report holds. It is repeated sooner than that while it is true.
@@ -85,6 +87,23 @@ impl Detours {
 }
 
 impl Peer {
+    pub(crate) fn scale(&self) -> Scale {
+        Scale::for_fills(self.routes.usual_wait().max(self.courier.usual_wait()))
+    }
+
+    /// Fits the waits that find a fault to the network's speed, and gives the replica's.
+    pub(crate) fn scale_waits(&mut self, pacing: Pacing) -> Pacing {
+        let (scale, setting) = (self.scale(), self.tuning.links.least_patience_us);
+        let hops = 2 * self.replica.round_trip() + 4 * self.replica.queueing_delay();
+        self.pulse.set_pace(scale, hops);
+        let hitch = self.pulse.hitch(self.now.monotonic);
+        let least_wait = (scale.times(3).of(setting) + hitch).min(setting);
+        self.routes.set_least_wait(least_wait);
+        self.courier.set_least_wait(least_wait);
+        let slot_wait = scale.times(2).of(pacing.slot_wait).max(hitch).min(pacing.slot_wait);
+        Pacing { slot_wait, ..pacing }
+    }
+
     /// Whether this peer is of use to clients and other groups.
     pub(crate) fn is_ready(&self) -> bool {
         self.replica.is_caught_up() && !self.is_cut_off()
@@ -127,8 +146,8 @@ impl Peer {
                 self.pulse.suspect(now, PeerId::new(self.id.group(), seat));
             }
             let quiet = now - self.replica.last_heard(seat).unwrap_or(0);
-            let stopped =
-                quiet > self.tuning.links.least_patience_us && self.replica.is_silent(seat);
+            let stopped = self.replica.is_silent(seat)
+                && quiet > self.scale().times(2).of(self.tuning.links.least_patience_us);
             let silent = stopped || self.has_lied(seat);
             if !std::mem::replace(&mut self.detours.silent[seat.index()], silent) && silent {
                 self.courier.reconsider(now);
@@ -143,8 +162,10 @@ impl Peer {
     pub(crate) fn take_pulse(&mut self) {
         let now = self.now.monotonic;
         for peer in self.outbox.links.take_asked() {
-            if self.depends_on(peer) {
-                self.pulse.asked(now, peer);
+            match self.depends_on(peer) {
+                true if peer.group() == self.id.group() => self.pulse.asked_mate(now, peer),
+                true => self.pulse.asked(now, peer),
+                false => {}
             }
         }
         for (peer, verdict) in self.pulse.tick(now) {
@@ -185,6 +206,9 @@ impl Peer {
     /// Closes or opens the routes through `peer`. Returns whether that was news.
     fn mark(&mut self, peer: PeerId, down: bool) -> bool {
         let is_news = self.detours.set_down(self.now.monotonic, peer, down);
+        if is_news && down {
+            self.pulse.alert(self.now.monotonic);
+        }
         if is_news {
             self.routes_changed(peer.group());
         }

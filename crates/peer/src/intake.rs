@@ -4,12 +4,12 @@ use crate::courier::on_a_fills_path;
 use crate::links::Haste;
 use crate::outbox::Asker;
 use crate::peer::Peer;
-use crate::quota::{Traffic, only_cancels, weight};
+use crate::quota::{Traffic, only_cancels, price_for_peers, weight};
 use crate::routes::ROUTES;
 use crate::wire::PeerMessage;
 use harbourline_replica::Urgency;
 use harbourline_types::{
-    Action, ActionId, GroupId, Input, Message, PeerId, Query, Read, Reason, Record, Request,
+    Action, ActionId, GroupId, Input, Message, PeerId, Query, Read, Reason, Record, Request, Seat,
     TimeInForce, Verified, limits,
 };
 use std::collections::BTreeSet;
@@ -19,8 +19,6 @@ const FORGERY_COST: u64 = 100;
 
 /// Inputs whose signatures are checked without waiting for more.
 const FULL_BATCH: usize = 256;
-/// What a peer pays on top for each read or match. They cost it nothing to make up.
-const QUESTION_COST: u64 = 36;
 
 /// How many times its usual cost a stream extract has when it is not new.
 const REPEAT_FACTOR: u64 = 10;
@@ -86,12 +84,16 @@ impl Peer {
                     false => (Traffic::RepeatedStreams, REPEAT_FACTOR * weight(input)),
                 }
             }
-            (Asker::Peer(_), Input::Read(_) | Input::Match(_)) => {
-                (Traffic::Questions, QUESTION_COST + weight(input))
-            }
+            (Asker::Peer(_), _) => price_for_peers(input),
             _ => (Traffic::Inputs, weight(input)),
         };
         if !self.charge(from, traffic, cost) {
+            if let (Asker::Peer(peer), Traffic::Inputs | Traffic::Questions) = (from, traffic) {
+                self.offended(peer);
+            }
+            return Err(Reason::RateLimited);
+        }
+        if matches!(from, Asker::Peer(peer) if self.is_shunned(peer)) {
             return Err(Reason::RateLimited);
         }
         let destination = self.destination(input).ok_or(Reason::WrongGroup)?;
@@ -139,6 +141,9 @@ impl Peer {
 
     pub(crate) fn turn_away(&mut self, from: Asker, input: &Input, reason: Reason) {
         self.counters.rejected += 1;
+        if matches!(from, Asker::Peer(peer) if self.is_shunned(peer)) {
+            return;
+        }
         let ids = ids(input);
         if !ids.is_empty() {
             self.outbox.reject(self.now.monotonic, from, ids, reason);
@@ -280,6 +285,14 @@ impl Peer {
     fn dispatch(&mut self, input: Input, urgent: bool) {
         let Some(group) = self.destination(&input) else { return };
         let seat = self.routes.seat(self.now.monotonic, group, &self.detours);
+        let now = self.now.monotonic;
+        if urgent && let Some(third) = self.routes.hedge(now, group, seat, &self.detours) {
+            self.send_by(third, group, input.clone(), urgent);
+        }
+        self.send_by(seat, group, input, urgent);
+    }
+
+    fn send_by(&mut self, seat: Seat, group: GroupId, input: Input, urgent: bool) {
         let direct = seat == self.id.seat();
         let next = PeerId::new(if direct { group } else { self.id.group() }, seat);
         if next == self.id {
@@ -290,6 +303,10 @@ impl Peer {
     }
 
     fn forward(&mut self, to: PeerId, input: Input, urgent: bool) {
+        if !self.may_send(to, &input) {
+            self.counters.rejected += 1;
+            return self.rejected(to, ids(&input), Reason::RateLimited);
+        }
         let haste = if urgent { Haste::Urgent } else { Haste::Lazy };
         let is_refusable = !self.refusable.is_empty()
             && ids(&input).first().is_some_and(|id| self.refusable.remove(id));

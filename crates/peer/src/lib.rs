@@ -7,6 +7,7 @@ mod courier;
 mod delivery;
 mod detours;
 mod fetches;
+mod floods;
 mod graveyard;
 mod guard;
 mod history;

@@ -3,6 +3,7 @@
 use crate::courier::Courier;
 use crate::detours::Detours;
 use crate::fetches::Fetches;
+use crate::floods::Conduct;
 use crate::graveyard::Graveyard;
 use crate::guard::{Brakes, Repeats};
 use crate::history::{Searched, Searches};
@@ -21,7 +22,7 @@ use crate::topics::Topics;
 use crate::trust::Trust;
 use crate::tuning::Tuning;
 use crate::watches::Watches;
-use crate::wire::{PeerMessage, decode_frame};
+use crate::wire::PeerMessage;
 use harbourline_market::{Exchange, Origin};
 use harbourline_replica::{self as replica, Replica};
 use harbourline_types::io::{DiskReply, Effect, Event, Lie, Now, Recovered, SessionId};
@@ -87,6 +88,7 @@ pub struct Peer {
     pub(crate) next_check: Micros,
     pub(crate) trust: Trust,
     pub(crate) peer_rates: Vec<Rates>,
+    pub(crate) conduct: Vec<Conduct>,
     /// By sender too, since anyone can send a trader's requests again.
     pub(crate) trader_use: Usage<(Asker, PublicKey)>,
     pub(crate) brakes: Brakes,
@@ -145,6 +147,7 @@ impl Peer {
             trust,
             tempo: Tempo::new(tuning.tempo),
             peer_rates: vec![Rates::default(); peers],
+            conduct: vec![Conduct::default(); peers],
             brakes: Brakes::new(tuning.limits.peer_rate),
             repeats: Repeats::default(),
             trader_use: Usage::default(),
@@ -236,11 +239,7 @@ impl Peer {
     }
 
     fn frame(&mut self, from: PeerId, frame: &[u8]) {
-        let messages = self.genesis.member(from).and_then(|_| decode_frame(frame).ok());
-        let Some(messages) = messages else {
-            self.counters.malformed += 1;
-            return;
-        };
+        let messages = self.open_frame(from, frame);
         // A member may take part in the order and still be of no use as a gateway.
         if messages.iter().any(|message| !matches!(message, PeerMessage::Replica(_))) {
             self.pulse.heard(self.now.monotonic, from);
@@ -351,10 +350,9 @@ impl Peer {
         self.send_again(overdue);
         self.admit_inputs();
         if self.tempo.adjust(now, self.replica.round_trip(), self.replica.queueing_delay()) {
-            self.replica.set_pacing(self.tempo.pacing(self.tuning.ordering.pacing));
+            let pacing = self.scale_waits(self.tuning.ordering.pacing);
+            self.replica.set_pacing(self.tempo.pacing(pacing));
             self.outbox.links.set_gaps(self.tempo.link_gaps());
-            let hops = 2 * self.replica.round_trip() + 4 * self.replica.queueing_delay();
-            self.pulse.set_allowance(self.tuning.links.least_patience_us + hops);
         }
         self.run_replica();
         self.take_pulse();

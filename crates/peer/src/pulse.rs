@@ -4,6 +4,7 @@
 //! answers that without its ledger. One that does not is down, until it answers one promptly.
 //! Links that are answering or unused carry no pings.
 
+use crate::patience::Scale;
 use harbourline_types::{Micros, PeerId};
 use std::collections::BTreeMap;
 
@@ -12,6 +13,9 @@ use std::collections::BTreeMap;
 const LEAST_PERCENT: u64 = 200;
 const MOST_PERCENT: u64 = 1_600;
 const EASE_EVERY: Micros = 200_000;
+/// Faults come together. For this long after one, a silence of a quarter the length is unusual.
+const ALERT_FOR: Micros = 2_000_000;
+const ALERTNESS: u64 = 4;
 const LONGEST_SILENCE: Micros = 1_000_000;
 /// Added to a link's mean silence, which may be next to nothing.
 const SILENCE_MARGIN: Micros = 10_000;
@@ -21,6 +25,9 @@ const SLACK_HALF_LIFE: Micros = 20_000_000;
 /// The gaps between pings to a peer that is down, and when it is forgotten.
 const LONGEST_GAP: Micros = 4_000_000;
 const FORGET_AFTER: Micros = 120_000_000;
+/// A peer that was away this long may not know yet that it is behind, so it is asked again.
+const LONG_ABSENCE: Micros = 1_000_000;
+const PROBATION: Micros = 500_000;
 /// How often hearsay may cause a ping to one peer.
 const SUSPICION_GAP: Micros = 1_000_000;
 
@@ -51,6 +58,43 @@ enum State {
     },
 }
 
+/// The highest of recent values, which halves with each [`SLACK_HALF_LIFE`].
+#[derive(Clone, Copy, Default)]
+struct Peak {
+    value: Micros,
+    set: Micros,
+}
+
+impl Peak {
+    fn get(self, now: Micros) -> Micros {
+        self.value >> ((now - self.set) / SLACK_HALF_LIFE).min(63)
+    }
+
+    fn raise(&mut self, now: Micros, value: Micros) {
+        if value >= self.get(now) {
+            *self = Peak { value, set: now };
+        }
+    }
+}
+
+/// What goes into the wait for a ping's answer.
+#[derive(Clone, Copy)]
+struct Allowance {
+    setting: Micros,
+    scale: Scale,
+    /// The measured time on the wire and in queues.
+    hops: Micros,
+    /// The slowest recent answer of any peer. It takes back what the scale cuts, since quick
+    /// machines may still stall now and then.
+    hitch: Peak,
+}
+
+impl Allowance {
+    fn least(&self, now: Micros) -> Micros {
+        (self.scale.of(self.setting) + self.hitch.get(now)).min(self.setting) + self.hops
+    }
+}
+
 #[derive(Default)]
 struct Watch {
     state: State,
@@ -59,31 +103,30 @@ struct Watch {
     pinged: Micros,
     connected: bool,
     mean_silence: Option<Micros>,
-    slack: Micros,
-    slack_set: Micros,
+    slack: Peak,
     /// Until then it stays down, however it answers.
     banned_until: Micros,
     /// Whether its last answer to a ping was late.
     was_late: bool,
+    /// Whether that answer was its first good one after a long absence.
+    is_back: bool,
 }
 
 impl Watch {
-    fn slack(&self, now: Micros) -> Micros {
-        self.slack >> ((now - self.slack_set) / SLACK_HALF_LIFE).min(63)
-    }
-
     /// How long it may take over a ping. A new connection takes three round trips.
-    fn allowance(&self, now: Micros, least: Micros) -> Micros {
-        least.max(self.slack(now)) * if self.connected { 1 } else { 3 }
+    fn allowance(&self, now: Micros, all: &Allowance) -> Micros {
+        let least = all.least(now);
+        let wait = least.max((least - all.hops + self.slack.get(now)).min(MOST_SLACK));
+        wait + if self.connected { 0 } else { all.scale.of(2 * wait) }
     }
 }
 
 pub struct Pulse {
     watches: BTreeMap<PeerId, Watch>,
-    /// The least wait for the answer to a ping.
-    allowance: Micros,
+    allowance: Allowance,
     percent: u64,
     eased: Micros,
+    alert_until: Micros,
     due: Option<Micros>,
     verdicts: Vec<(PeerId, Verdict)>,
     pub pings: u64,
@@ -91,14 +134,30 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    pub fn new(allowance: Micros) -> Pulse {
-        let (watches, verdicts) = Default::default();
+    /// `setting` is the least wait for the answer to a ping, on a network that is not quick.
+    pub fn new(setting: Micros) -> Pulse {
+        let (watches, verdicts, hitch) = Default::default();
+        let allowance = Allowance { setting, scale: Scale::FULL, hops: 0, hitch };
         let percent = LEAST_PERCENT;
-        Pulse { watches, allowance, percent, eased: 0, due: None, verdicts, pings: 0, downs: 0 }
+        Pulse {
+            watches,
+            allowance,
+            percent,
+            eased: 0,
+            alert_until: 0,
+            due: None,
+            verdicts,
+            pings: 0,
+            downs: 0,
+        }
     }
 
-    pub fn set_allowance(&mut self, allowance: Micros) {
-        self.allowance = allowance;
+    pub fn set_pace(&mut self, scale: Scale, hops: Micros) {
+        (self.allowance.scale, self.allowance.hops) = (scale, hops);
+    }
+
+    pub fn hitch(&self, now: Micros) -> Micros {
+        self.allowance.hitch.get(now)
     }
 
     fn enter(&mut self, peer: PeerId, state: State, due: Micros) {
@@ -111,10 +170,40 @@ impl Pulse {
     pub fn asked(&mut self, now: Micros, peer: PeerId) {
         let watch = self.watches.entry(peer).or_default();
         if let State::Idle = watch.state {
-            let usual = watch.mean_silence.unwrap_or(self.allowance / 2) + SILENCE_MARGIN;
+            let usual = watch
+                .mean_silence
+                .unwrap_or(self.allowance.scale.of(self.allowance.least(now) / 2))
+                + self.allowance.scale.of(SILENCE_MARGIN);
             let wait = (usual * self.percent / 100).min(LONGEST_SILENCE);
+            let wait = match now < self.alert_until {
+                true => wait / ALERTNESS,
+                false => self.allowance.scale.times(2).of(wait),
+            };
             self.enter(peer, State::Asked { since: now }, now + wait);
         }
+    }
+
+    /// The same for a member of this peer's group, which gets less time. There are only three, and
+    /// what is found out about one spares every other group the wait.
+    pub fn asked_mate(&mut self, now: Micros, peer: PeerId) {
+        self.asked(now, peer);
+        let Watch { state, due, .. } = self.watches[&peer];
+        if let State::Asked { since } = state {
+            self.enter(peer, state, due.min(since + self.allowance.least(now) / 2));
+        }
+    }
+
+    /// Notes that a route has closed.
+    pub fn alert(&mut self, now: Micros) {
+        if now < std::mem::replace(&mut self.alert_until, now + ALERT_FOR) {
+            return;
+        }
+        for watch in self.watches.values_mut() {
+            if let State::Asked { since } = watch.state {
+                watch.due = since + (watch.due - since) / ALERTNESS;
+            }
+        }
+        self.due = Some(now);
     }
 
     /// Pings `peer` at once, because others act as if it had stopped.
@@ -127,8 +216,16 @@ impl Pulse {
         }
     }
 
-    /// Notes a sign of life.
+    /// Notes a sign of life. During an alert a ping needs its own answer, since a peer that delays
+    /// everything is never silent.
     pub fn heard(&mut self, now: Micros, peer: PeerId) {
+        let is_pinged = |watch: &Watch| matches!(watch.state, State::Pinged { .. });
+        if now >= self.alert_until || !self.watches.get(&peer).is_some_and(is_pinged) {
+            self.end_silence(now, peer);
+        }
+    }
+
+    fn end_silence(&mut self, now: Micros, peer: PeerId) {
         let Some(watch) = self.watches.get_mut(&peer) else { return };
         let since = match watch.state {
             State::Idle | State::Down { .. } => return,
@@ -150,19 +247,26 @@ impl Pulse {
 
     /// Notes the answer to the ping that was sent at `sent`.
     pub fn ponged(&mut self, now: Micros, peer: PeerId, sent: Micros, ready: bool) {
-        self.heard(now, peer);
+        self.end_silence(now, peer);
         let Some(watch) = self.watches.get_mut(&peer).filter(|w| sent <= w.pinged) else { return };
         let took = now - sent;
         // Anything longer was a pause, and says nothing of the link.
-        let earned = (self.allowance + 2 * took).min(MOST_SLACK);
-        if took < LONGEST_SILENCE && earned >= watch.slack(now) {
-            (watch.slack, watch.slack_set) = (earned, now);
+        if took < LONGEST_SILENCE {
+            watch.slack.raise(now, 2 * took);
         }
-        let is_late = took > watch.allowance(now, self.allowance);
+        if took < 2 * self.allowance.setting {
+            self.allowance.hitch.raise(now, took);
+        }
+        let is_late = took > watch.allowance(now, &self.allowance);
         let was_late = std::mem::replace(&mut watch.was_late, is_late && sent == watch.pinged);
+        let was_back = std::mem::take(&mut watch.is_back);
         match watch.state {
             _ if !ready => self.lost(now, peer),
             State::Down { .. } if is_late || now < watch.banned_until => {}
+            State::Down { since } if now > since + LONG_ABSENCE && !was_back => {
+                watch.is_back = true;
+                self.enter(peer, State::Down { since }, now + PROBATION);
+            }
             State::Down { .. } => {
                 watch.state = State::Idle;
                 self.verdicts.push((peer, Verdict::Up));
@@ -178,8 +282,11 @@ impl Pulse {
         let watch = self.watches.entry(peer).or_default();
         watch.connected = true;
         match watch.state {
-            State::Down { .. } => self.ping(now, peer, State::Down { since: now }),
-            _ => self.heard(now, peer),
+            State::Down { since } => {
+                self.ping(now, peer, State::Down { since });
+                self.enter(peer, State::Down { since }, now + PROBATION);
+            }
+            _ => self.end_silence(now, peer),
         }
     }
 
@@ -208,7 +315,7 @@ impl Pulse {
         if !matches!(self.watches.entry(peer).or_default().state, State::Down { .. }) {
             self.downs += 1;
             self.verdicts.push((peer, Verdict::Down));
-            self.enter(peer, State::Down { since: now }, now + self.allowance);
+            self.enter(peer, State::Down { since: now }, now + self.allowance.least(now));
         }
     }
 
@@ -216,8 +323,10 @@ impl Pulse {
         let watch = self.watches.entry(peer).or_default();
         watch.pinged = now;
         let wait = match state {
-            State::Down { since } => ((now - since) / 2).max(self.allowance).min(LONGEST_GAP),
-            _ => watch.allowance(now, self.allowance),
+            State::Down { since } => {
+                ((now - since) / 2).max(self.allowance.least(now)).min(LONGEST_GAP)
+            }
+            _ => watch.allowance(now, &self.allowance),
         };
         self.pings += 1;
         self.verdicts.push((peer, Verdict::Ping));
@@ -244,7 +353,7 @@ impl Pulse {
             State::Idle => {}
             State::Asked { since } => self.ping(now, peer, State::Pinged { since: Some(since) }),
             // This peer was itself held up, and the answer may be waiting to be read.
-            State::Pinged { .. } if now > due + self.allowance / 2 => {
+            State::Pinged { .. } if now > due + self.allowance.least(now) / 2 => {
                 self.enter(peer, State::Pinged { since: None }, now + SILENCE_MARGIN);
             }
             State::Pinged { .. } => self.lost(now, peer),

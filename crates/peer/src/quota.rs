@@ -11,6 +11,8 @@ const FIRST_TO_GIVE_WAY: u64 = 40;
 
 /// What checking an extract's header costs against a rate, in actions.
 pub const HEADER_COST: u64 = 25;
+/// What a peer pays on top for each read or match. They cost it nothing to make up.
+const QUESTION_COST: u64 = 36;
 
 /// Each peer has a rate for each of these, so that its clients' inputs and fetches cannot crowd
 /// out its streams or the answers that it carries.
@@ -27,6 +29,14 @@ pub enum Traffic {
 }
 
 pub type Rates = [Bucket; 7];
+
+/// The rate that a peer's input counts against, unless it is a stream's, and its cost.
+pub fn price_for_peers(input: &Input) -> (Traffic, u64) {
+    match input {
+        Input::Read(_) | Input::Match(_) => (Traffic::Questions, QUESTION_COST + weight(input)),
+        _ => (Traffic::Inputs, weight(input)),
+    }
+}
 
 /// What an input costs against a rate, in actions.
 pub fn weight(input: &Input) -> u64 {

@@ -7,6 +7,7 @@
 use crate::Map;
 use crate::detours::Detours;
 use crate::patience::Patience;
+use crate::quota::Bucket;
 use harbourline_types::{ActionId, GroupId, Input, Micros, PeerId, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
@@ -18,6 +19,11 @@ const SHUN_FOR: Micros = 60_000_000;
 const FIRST_WAIT: Micros = 1_200_000;
 /// Requests of one group that are kept for sending again. Older ones are left to their clients.
 const MAX_OUTSTANDING: usize = 50_000;
+
+/// A detour that has carried something this lately is known to work.
+pub const PROVEN_FOR: Micros = 2_000_000;
+/// Inputs a second that may go by two detours at once.
+const HEDGE_RATE: u64 = 50;
 
 /// The seats that serve as routes. The last seat of each group rests.
 pub const ROUTES: usize = SEATS - 1;
@@ -72,6 +78,7 @@ pub struct Routes {
     outstanding: Map<ActionId, Outstanding>,
     overall: Patience,
     least_wait: Micros,
+    hedges: Bucket,
     due: Option<Micros>,
     pub moves: u64,
 }
@@ -97,8 +104,17 @@ impl Routes {
             }
         };
         let routes = groups.map(route).collect();
-        let (outstanding, overall) = Default::default();
-        Routes { routes, outstanding, overall, least_wait, due: None, moves: 0 }
+        let (outstanding, overall, hedges) = Default::default();
+        Routes { routes, outstanding, overall, least_wait, hedges, due: None, moves: 0 }
+    }
+
+    /// The median time that answers take, counted as fills.
+    pub fn usual_wait(&self) -> Option<Micros> {
+        self.overall.median()
+    }
+
+    pub fn set_least_wait(&mut self, least_wait: Micros) {
+        self.least_wait = least_wait;
     }
 
     /// The seat to use for `group`, passing over closed routes.
@@ -110,6 +126,25 @@ impl Routes {
         }
         let mut seats = (0..ROUTES).map(|step| route_after(route.seat, step));
         seats.find(|seat| !closed[seat.index()]).unwrap_or(route.seat)
+    }
+
+    /// The route to use as well as `seat`, if that is a detour which has yet to prove itself. It
+    /// may end at the other faulty member, and the third route is then sure to be sound.
+    pub fn hedge(
+        &mut self,
+        now: Micros,
+        group: GroupId,
+        seat: Seat,
+        detours: &Detours,
+    ) -> Option<Seat> {
+        let route = &self.routes[group.index()];
+        let heard = route.heard[seat.index()];
+        if seat == route.usual || (heard > 0 && now < heard + PROVEN_FOR) {
+            return None;
+        }
+        let third = (0..ROUTES).map(Seat::wrapping).find(|s| ![seat, route.usual].contains(s))?;
+        let is_open = !detours.closed(now, group)[third.index()];
+        (is_open && self.hedges.take(now, 1, HEDGE_RATE)).then_some(third)
     }
 
     /// Notes that `input`, whose first action is `id`, is on its way.

@@ -79,6 +79,8 @@ pub struct Counters {
     pub forged: u64,
     /// Frames from peers that made no sense.
     pub malformed: u64,
+    /// Times that a peer was found to flood.
+    pub peers_shunned: u64,
     pub frames: u64,
     pub bytes: u64,
 }

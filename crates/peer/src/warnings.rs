@@ -9,16 +9,24 @@ use crate::routes::{ROUTES, route_after, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_types::{GroupId, Micros, PeerId, Seat};
 
-/// A member must be down this long, so that a hitch sends no warnings.
+/// A member must be down this long, so that a hitch sends no warnings. They cost many frames, so
+/// this is scaled twice over: only a network with room to spare sends them at once.
 const DOWN_FOR: Micros = 500_000;
 const REPEAT_EVERY: Micros = 25_000_000;
 
 impl Peer {
     /// The member that has lied or stopped. If two seem to have, the trouble may be here.
     fn faulty_member(&self) -> Option<Seat> {
+        let down_for = self.scale().of(self.scale().of(DOWN_FOR));
         let is_faulty = |seat: &Seat| {
             let down = self.pulse.down_since(PeerId::new(self.id.group(), *seat));
-            self.has_lied(*seat) || down.is_some_and(|since| self.now.monotonic >= since + DOWN_FOR)
+            // One that goes on with the order meanwhile has had no hitch.
+            let talks_on = |since| {
+                !self.replica.is_silent(*seat) && self.replica.last_heard(*seat) > Some(since)
+            };
+            self.has_lied(*seat)
+                || down
+                    .is_some_and(|since| self.now.monotonic >= since + down_for || talks_on(since))
         };
         let mut faulty = Seat::ALL.into_iter().take(ROUTES).filter(is_faulty);
         faulty.next().filter(|_| faulty.next().is_none())
@@ -67,6 +75,9 @@ impl Peer {
             return;
         }
         if self.detours.set_warning(now, member, holds) {
+            if holds {
+                self.pulse.alert(now);
+            }
             self.routes_changed(member.group());
         }
         if is_direct {

@@ -86,16 +86,16 @@ fn faults() -> Vec<(String, Vec<Fault>)> {
         ("rollback".into(), vec![Fault::Crash(victims(), DiskFate::RolledBack(2 * SECOND))]),
         ("cut off".into(), victims().into_iter().map(|peer| Fault::Cut(alone(peer))).collect()),
     ];
-    for lie in [Lie::Censor, Lie::Delay, Lie::Forge, Lie::Equivocate, Lie::Replay] {
+    for lie in [Lie::Censor, Lie::Delay, Lie::Forge, Lie::Equivocate, Lie::Replay, Lie::StaleBook] {
         let liars = victims().into_iter().map(|peer| Fault::Lie(peer, lie));
         faults.push((format!("{lie:?}"), liars.collect()));
     }
     faults
 }
 
-/// Every order fills. Those sent as the fault begins may wait for `moment`, and from 2 s later
-/// their p99 is held to twice the longest wait without a fault.
-fn assert_quick_failover(hop: Micros, moment: u64) {
+/// Every order fills, and their p99 is within `percent` of that without a fault. Those sent as the fault
+/// begins may wait for `moment`, and from 2 s later their p99 is held to twice the longest sound wait.
+fn assert_quick_failover(hop: Micros, moment: u64, percent: u64) {
     const LASTING: Micros = 6 * SECOND;
     let sound = waits(drill(hop, Vec::new(), LASTING).iter());
     println!("hop {hop} µs, no fault: p50, p99, max {sound:?}");
@@ -111,19 +111,36 @@ fn assert_quick_failover(hop: Micros, moment: u64) {
         let unfilled = takers.iter().filter(|taker| !taker.filled).count();
         let slow = takers.iter().filter(|taker| taker.wait / MILLISECOND > 2 * sound[1]).count();
         println!("{name}: all {all:?}, later {later:?}, {slow} slow, {unfilled} unfilled");
-        missed.extend((unfilled > 0 || all[2] > moment || later[1] > 2 * sound[2]).then_some(name));
+        let is_slow =
+            100 * all[1] > percent * sound[1] || all[2] > moment || later[1] > 2 * sound[2];
+        missed.extend((unfilled > 0 || is_slow).then_some(name));
     }
     assert_eq!(missed, [""; 0]);
 }
 
 #[test]
 fn a_faulty_member_in_every_group_costs_a_moment() {
-    assert_quick_failover(3 * MILLISECOND, 1_000);
+    assert_quick_failover(3 * MILLISECOND, 1_000, 200);
 }
 
 #[test]
 fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
-    assert_quick_failover(40 * MILLISECOND, 4_000);
+    assert_quick_failover(40 * MILLISECOND, 4_000, 230);
+}
+
+/// Two groups that cannot reach each other end their fills through a panel, in five steps in a row.
+#[test]
+fn censors_do_not_slow_an_appeal() {
+    let members = |group| Seat::ALL.map(|seat| PeerId::new(GroupId(group), seat)).to_vec();
+    let (inside, outside) = (members(0), Some(members(1)));
+    let parted = vec![Fault::Cut(Cut { inside, outside, blocks_in: true, blocks_out: true })];
+    let censors = faults().into_iter().filter(|(name, _)| name == "Censor").flat_map(|(_, f)| f);
+    let [alone, censored] = [parted.clone(), censors.chain(parted).collect()].map(|faults| {
+        let takers = drill(40 * MILLISECOND, faults, 12 * SECOND);
+        waits(takers.iter().filter(|taker| taker.broker.group() > GroupId(1)))[2]
+    });
+    println!("longest wait {censored} ms with censors, {alone} without");
+    assert!(censored < alone + 1_500);
 }
 
 #[test]

@@ -58,6 +58,11 @@ pub enum Effect {
         peer: PeerId,
         member: Member,
     },
+    /// Reads nothing from this peer for so long. It only saves work, so a driver may ignore it.
+    Rest {
+        peer: PeerId,
+        micros: Micros,
+    },
     Disk(DiskOp),
     Job(Job),
     /// A job that traders wait for. These run in order, on a thread of their own.

@@ -73,12 +73,23 @@ pub struct Link {
     last_wanted: Option<Instant>,
     next_dial: Instant,
     failures: u32,
+    /// Nothing is read from the peer before this.
+    pub rested_at: Instant,
 }
 
 impl Link {
     pub fn new(member: Member, now: Instant) -> Link {
         let (up, waiting) = (Vec::new(), Some(Vec::new()));
-        Link { member, up, dial: None, waiting, last_wanted: None, next_dial: now, failures: 0 }
+        Link {
+            member,
+            up,
+            dial: None,
+            waiting,
+            last_wanted: None,
+            next_dial: now,
+            failures: 0,
+            rested_at: now,
+        }
     }
 }
 
@@ -136,6 +147,13 @@ impl Network {
                 Some(stream) if stream.backlog() <= MAX_BACKLOG => stream.push(body),
                 _ => self.close(id, &"it does not read"),
             }
+        }
+    }
+
+    /// Leaves what `peer` sends in the kernel for a while, which soon stops it from sending.
+    pub fn rest(&mut self, peer: PeerId, time: Duration) {
+        if let Some(link) = self.links.get_mut(peer.index()) {
+            link.rested_at = self.now + time;
         }
     }
 

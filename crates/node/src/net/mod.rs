@@ -79,6 +79,7 @@ struct Connection {
 enum Timer {
     Deadline(Id),
     Dial(PeerId),
+    Read(Id),
     Accept,
 }
 
@@ -165,6 +166,7 @@ impl Network {
             match timer {
                 Timer::Deadline(id) => self.check_deadline(id),
                 Timer::Dial(peer) => self.redial(peer),
+                Timer::Read(id) => self.unread.push_back(id),
                 Timer::Accept => self.accept(),
             }
         }
@@ -294,6 +296,10 @@ impl Network {
             let Some(id) = self.unread.pop_front() else { break };
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             let (size, least) = match connection.role {
+                Role::Peer(peer) if self.now < self.links[peer.index()].rested_at => {
+                    self.timers.insert((self.links[peer.index()].rested_at, Timer::Read(id)));
+                    continue;
+                }
                 Role::Peer(_) | Role::Dialled(..) => (PEER_READ, None),
                 _ if budget == 0 => {
                     self.unread.push_back(id);

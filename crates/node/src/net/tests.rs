@@ -157,6 +157,17 @@ fn frames_of_all_sizes_arrive_in_order_by_host_name() {
 }
 
 #[test]
+fn a_resting_link_is_not_read_and_loses_nothing() {
+    let (mut a, mut b) = linked();
+    let (started, rest) = (b.net.now, Duration::from_millis(300));
+    b.net.rest(PeerId(0), rest);
+    a.send(1, b"held");
+    b.send(0, b"free");
+    until(&mut [&mut a, &mut b], |hosts| hosts[1].has(0, b"held"));
+    assert!(started.elapsed() >= rest && a.has(1, b"free"));
+}
+
+#[test]
 fn dials_that_cross_at_any_stage_leave_one_connection_and_lose_nothing() {
     for (lead, swap) in (0..8).flat_map(|lead| [(lead, false), (lead, true)]) {
         let (mut a, mut b) = pair();

@@ -79,6 +79,42 @@ fn a_peer_gets_ten_thousand_made_up_reads_a_second_ordered_and_its_orders_still_
 }
 
 #[test]
+fn a_peer_that_floods_on_is_shunned_and_trade_goes_round_it() {
+    let mut net = network();
+    let (_, usual) = act(&mut net, 0, transfer());
+    let read = |number| PeerMessage::Input(Input::Read(free_read(number, Query::Health)));
+    let flood: Bytes = (0..2_000).flat_map(|number| codec::encode(&read(number))).collect();
+    let mut flood_for = |steps| {
+        for _ in 0..steps {
+            net.inject(Wire::Peers { from: GATEWAY, to: MEMBER }, flood.clone());
+            net.run(10);
+        }
+        counter(&net, MEMBER, "inputs_ordered")
+    };
+    let ordered = flood_for(30);
+    assert_eq!(flood_for(100), ordered);
+    assert_eq!(counter(&net, MEMBER, "peers_shunned"), 1);
+    act(&mut net, 0, transfer());
+    assert!(act(&mut net, 0, transfer()).1 < 2 * usual);
+}
+
+#[test]
+fn strangers_cannot_get_an_honest_broker_shunned() {
+    let mut tuning = Tuning::default();
+    tuning.limits.peer_rate = 20_000;
+    let mut net = Net::new(3, &[BROKER], &tuning);
+    let strangers: Vec<_> = (0..200).map(|_| net.connect(BROKER)).collect();
+    for (number, stranger) in (0..30_000).zip(strangers.iter().cycle()) {
+        net.say(BROKER, *stranger, &[ClientMessage::Read(free_read(number, Query::Health))]);
+        if number % 10 == 0 {
+            net.run(1);
+        }
+    }
+    assert!(counter(&net, BROKER, "rejected") > 10_000);
+    assert!((0..12).all(|peer| counter(&net, PeerId(peer), "peers_shunned") == 0));
+}
+
+#[test]
 fn replayed_stream_extracts_get_a_small_share_of_the_order() {
     let mut net = network();
     let streams = Rc::new(RefCell::new(Vec::new()));

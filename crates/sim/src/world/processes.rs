@@ -156,6 +156,7 @@ impl World<'_> {
                 let at = self.occupy(index, 3, 2);
                 self.schedule(at, Task::Job { process: index, run, job });
             }
+            Effect::Rest { .. } => {}
             Effect::Reseat { peer, member } => self.reseat(index, peer, member.key),
             Effect::Halt(_) if self.plan.over_faulted == Some(id.group()) => self.kill(index),
             Effect::Halt(reason) => bail!("peer {id} halts: {reason}"),
