@@ -142,8 +142,12 @@ impl Peer {
     pub(crate) fn note_silent_members(&mut self) {
         let now = self.now.monotonic;
         for seat in Seat::ALL.into_iter().take(ROUTES) {
+            let member = PeerId::new(self.id.group(), seat);
             if self.replica.is_silent(seat) {
-                self.pulse.suspect(now, PeerId::new(self.id.group(), seat));
+                self.pulse.suspect(now, member);
+            }
+            if self.pulse.down_since(member).is_some() {
+                self.replica.distrust(seat);
             }
             let quiet = now - self.replica.last_heard(seat).unwrap_or(0);
             let stopped = self.replica.is_silent(seat)
@@ -177,6 +181,16 @@ impl Peer {
             let haste = if self.mark(peer, down) { Haste::Urgent } else { Haste::Idle };
             if group != self.id.group() {
                 self.tell_group(haste, &PeerMessage::Counterpart { group, down });
+            }
+        }
+    }
+
+    /// Tells `mate`, which may have missed it, which of this gateway's counterparts are down.
+    pub(crate) fn report_counterparts(&mut self, mate: PeerId) {
+        for group in self.genesis.groups().filter(|group| *group != self.id.group()) {
+            if self.pulse.down_since(PeerId::new(group, self.id.seat())).is_some() {
+                let report = PeerMessage::Counterpart { group, down: true };
+                self.outbox.links.send(self.now.monotonic, mate, Haste::Urgent, &report);
             }
         }
     }

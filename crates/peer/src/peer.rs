@@ -224,6 +224,7 @@ impl Peer {
     fn link_up(&mut self, peer: PeerId) {
         if peer.group() == self.id.group() {
             self.replica.handle_link_up(peer.seat(), self.now);
+            self.report_counterparts(peer);
         }
         if self.depends_on(peer) {
             self.pulse.link_up(self.now.monotonic, peer);

@@ -304,6 +304,11 @@ impl<M: Machine> Replica<M> {
         (self.settings.pacing, self.pacer.policy) = (pacing, pacing);
     }
 
+    /// Keeps up any complaint against `seat`, which is known by other means to be faulty still.
+    pub fn distrust(&mut self, seat: Seat) {
+        self.epoch.attendance.prolong(seat.index(), self.now.monotonic);
+    }
+
     /// Makes this member misbehave, for tests.
     pub fn set_lie(&mut self, lie: Option<Lie>) {
         self.liar = lie.map(|lie| Liar::new(lie, self.network, self.key.clone()));
