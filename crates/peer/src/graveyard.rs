@@ -145,9 +145,14 @@ impl Graveyard {
         })
     }
 
-    /// The proof that no action of `request` has filled or can.
-    pub fn doom(&mut self, request: &Request, verifier: &mut Verifier) -> Option<Proofs> {
-        let mut prove = |offer: &ActionId| self.prove(offer, request.admit_by, verifier);
+    /// The proof that no action of `request` has filled or can, if this is its admit-by time.
+    pub fn doom(
+        &mut self,
+        request: &Request,
+        admit_by: Millis,
+        verifier: &mut Verifier,
+    ) -> Option<Proofs> {
+        let mut prove = |offer: &ActionId| self.prove(offer, admit_by, verifier);
         let each = request.actions.iter().map(|(_, action)| action.doomed_by(&mut prove));
         Some(each.collect::<Option<Vec<_>>>()?.concat())
     }

@@ -28,6 +28,10 @@ impl Liar {
         Liar { lie, held: VecDeque::new(), told: 0 }
     }
 
+    pub fn tells(&self, lie: Lie) -> bool {
+        self.lie == lie
+    }
+
     pub fn next_wake(&self) -> Option<Micros> {
         self.held.front().map(|(due, _)| *due).filter(|_| self.lie == Lie::Delay)
     }

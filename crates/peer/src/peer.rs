@@ -112,7 +112,7 @@ pub struct Peer {
     pub(crate) tempo: Tempo,
     pub(crate) outbox: Outbox,
     pub(crate) effects: Vec<Effect>,
-    liar: Option<Liar>,
+    pub(crate) liar: Option<Liar>,
     pub(crate) counters: Counters,
     pub(crate) stages: Stages,
 }

@@ -10,7 +10,8 @@ use crate::peer::Peer;
 use crate::shelf::{Bundle, Source};
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Extract, Feed, GroupId, Input, PeerId, Reason, Request, Topic, limits,
+    ActionId, Extract, Feed, GroupId, Input, Millis, PeerId, Reason, Request, Topic, io::Lie,
+    limits,
 };
 
 impl Peer {
@@ -48,7 +49,10 @@ impl Peer {
     pub(crate) fn doom(&mut self, request: &Request) -> Option<Proofs> {
         let mut lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
         let is_heard = lists.any(|offers| self.hears_of_gone(offers[0].group));
-        is_heard.then(|| self.graveyard.doom(request, self.replica.verifier()))?
+        // This liar refuses even the claim that filled the offer.
+        let lies = self.liar.as_ref().is_some_and(|liar| liar.tells(Lie::StaleBook));
+        let admit_by = if lies { Millis::MAX } else { request.admit_by };
+        is_heard.then(|| self.graveyard.doom(request, admit_by, self.replica.verifier()))?
     }
 
     /// Whether this peer follows `group`'s gone offers, for itself or for others.
@@ -109,7 +113,7 @@ impl Peer {
             let records = records.iter().map(|(at, record)| (at.index, record));
             shown.keep(0, &Source::part(extract), records);
         }
-        shown.doom(request, self.replica.verifier())
+        shown.doom(request, request.admit_by, self.replica.verifier())
     }
 
     /// Sends a new subscriber the offers of `group` that went lately.

@@ -10,7 +10,14 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
             simulate(seed, &[], false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         seen.extend(run.counts.into_keys());
     }
-    for path in ["answer Filled", "claim Queued", "panel commits", "panel aborts", "fault Twins"] {
+    for path in [
+        "answer Filled",
+        "answer OfferGone",
+        "claim Queued",
+        "panel commits",
+        "panel aborts",
+        "fault Twins",
+    ] {
         assert!(seen.contains(path), "no seed reached: {path}");
     }
 }

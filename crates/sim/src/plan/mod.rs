@@ -82,6 +82,9 @@ impl Plan {
         if plan.races.is_empty() || rng.random_bool(0.8) {
             faults::draw(&mut plan, rng, traded, only);
         }
+        if rng.random_ratio(1, 6) {
+            workload::draw_stale_claims(&mut plan, rng, traded);
+        }
         let ends =
             plan.faults.iter().map(|(from, to, _)| if *to == Micros::MAX { from } else { to });
         plan.healed_at = *ends.chain(plan.calls.iter().map(|(at, _)| at)).max().unwrap_or(&0) + 1;

@@ -1,6 +1,6 @@
 //! What the traders do.
 
-use super::{CLIENTS, EPOCH, Plan, TRADERS, pick, some_of};
+use super::{CLIENTS, EPOCH, Fault, Plan, TRADERS, pick, some_of};
 use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_client::admitting_group;
 use harbourline_types::{
@@ -70,12 +70,15 @@ struct Writer<'a> {
     extras: bool,
 }
 
+fn markets_among(plan: &Plan, groups: u16) -> Vec<MarketId> {
+    let all = (0..).map(MarketId).zip(&plan.network.genesis.markets);
+    all.filter(|(_, market)| market.quote.0 < groups).map(|(id, _)| id).collect()
+}
+
 /// Adds calls within `span` on markets among the first `traded` groups.
 pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, span: Range<Micros>) {
     use Kind::*;
-    let all = (0..).map(MarketId).zip(&plan.network.genesis.markets);
-    let markets: Vec<_> = all.filter(|(_, m)| m.quote.0 < traded).map(|(id, _)| id).collect();
-    let markets = some_of(rng, &markets, 0.7);
+    let markets = some_of(rng, &markets_among(plan, traded), 0.7);
     let optional = [
         Cross,
         Cross,
@@ -118,6 +121,36 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, span: Range<Micr
         1 => writer.rival_sweeps(),
         2 | 3 => writer.lone_sweeps(),
         _ => {}
+    }
+    plan.calls.sort_by_key(|(at, _)| *at);
+}
+
+/// Adds a take that fills an offer, claims on that offer once it is gone, and the first take again
+/// (M5). They go through a liar while it lies, if the plan has one.
+pub(super) fn draw_stale_claims(plan: &mut Plan, rng: &mut Rng, traded: u16) {
+    let liar = plan.faults.iter().find_map(|(from, _, fault)| match fault {
+        Fault::Lie(peer, _) => Some((*peer, *from)),
+        _ => None,
+    });
+    let (markets, first) = (markets_among(plan, traded), plan.calls.len());
+    let mut writer = Writer { plan, rng, markets, offers: Vec::new(), now: 0, extras: false };
+    let (broker, start) = liar.unwrap_or_else(|| (writer.broker(), 2 * SECOND));
+    let market = pick(writer.rng, &writer.markets);
+    let leg = writer.prize(market, 1);
+    let take = Action::Take { limit: leg.limit, offer: leg.offers[0], fee: None };
+    let sweep = Action::Sweep { legs: vec![leg], fee: None };
+    writer.now = start.saturating_sub(SECOND).max(SECOND / 2);
+    for turn in 0..9 {
+        let owner = writer.trader();
+        writer.act(owner, if turn % 3 == 2 { sweep.clone() } else { take.clone() });
+        writer.now += if turn == 0 { SECOND } else { 30 * MILLISECOND };
+    }
+    let again = (writer.now, plan.calls[first + 1].1.clone());
+    plan.calls.push(again);
+    for (_, call) in &mut plan.calls[first + 2..] {
+        if let Call::Act(act) = call {
+            act.broker = broker;
+        }
     }
     plan.calls.sort_by_key(|(at, _)| *at);
 }
