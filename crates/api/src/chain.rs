@@ -112,7 +112,7 @@ impl Head {
         let query = match topic.feed {
             Feed::Market(market) => Query::Book { market, after: None, levels },
             Feed::Account(account) => Query::Balances(vec![account]),
-            Feed::Gone => return Err(Error::senseless()),
+            Feed::Gone | Feed::GoneInRun => return Err(Error::senseless()),
         };
         let read = app.gateway.read(topic.group, query, nonce).await?;
         let (sequence, last) = match &read.reading {
@@ -154,7 +154,7 @@ impl Link {
                 return AccountCommit::new(proven, &account).map(Link::Change);
             }
             Feed::Market(market) => market,
-            Feed::Gone => return None,
+            Feed::Gone | Feed::GoneInRun => return None,
         };
         let (at, depth) = proven.records().iter().rev().find_map(|(at, record)| match record {
             Record::Depth(depth) if depth.market == market => Some((*at, depth.clone())),

@@ -21,6 +21,10 @@ fn more_may_follow(answer: &Record) -> bool {
     }
 }
 
+fn lists_gone_offers(extract: &Extract) -> bool {
+    extract.decoded().all(|(_, record)| matches!(record, Record::Gone(_)))
+}
+
 /// How much of `group`'s stream the signer of `extract` has applied.
 fn acknowledged(extract: &Extract, group: GroupId) -> u64 {
     match extract.records.last().and_then(|(_, bytes)| codec::decode(bytes).ok()) {
@@ -53,7 +57,7 @@ impl Peer {
         }
         let source = Source::whole(commit);
         self.shelf.insert(now, source.clone(), Keep::Briefly);
-        self.graveyard.keep(now, &source, (0..).zip(&records));
+        self.graveyard.keep(now, None, &source, (0..).zip(&records));
         let envelopes = (0..).zip(&records).filter_map(|(index, record)| match record {
             Record::Sent(envelope) if envelope.to != self.id.group() => Some((index, envelope)),
             _ => None,
@@ -69,8 +73,10 @@ impl Peer {
     /// Handles the extracts that another peer has passed on in one frame.
     pub(crate) fn extracts_arrived(&mut self, from: PeerId, extracts: Vec<Extract>) {
         let (now, sender) = (self.now.monotonic, Asker::Peer(from));
-        if self.trust.must_check(now, sender) {
-            let valid = self.replica.verifier().all_valid(&extracts);
+        // Few lists of gone offers are ever used, so they are checked then.
+        let answers = || extracts.iter().filter(|extract| !lists_gone_offers(extract));
+        if self.trust.must_check(now, sender) && answers().next().is_some() {
+            let valid = self.replica.verifier().all_valid(answers());
             self.trust.checked(now, sender, valid);
             if !valid {
                 self.counters.forged += 1;
@@ -81,22 +87,16 @@ impl Peer {
         let (mut shelf, mut news) = (Shelf::default(), Vec::new());
         for extract in extracts {
             self.learn_lineage(&extract.header.lineage);
-            let in_its_name =
-                [self.id.group(), extract.header.header.group].contains(&from.group());
+            let group = extract.header.header.group;
+            let in_its_name = [self.id.group(), group].contains(&from.group())
+                || (self.relayed(group).group == from.group() && lists_gone_offers(&extract));
             let records: Vec<_> = extract.decoded().filter(|_| in_its_name).collect();
             let source = Source::part(extract);
             shelf.insert(now, source.clone(), Keep::Briefly);
             news.push((source, records));
         }
         for (source, records) in &news {
-            if source.header().group != self.id.group() && self.hears_of_gone(source.header().group)
-            {
-                self.graveyard.keep(
-                    now,
-                    source,
-                    records.iter().map(|(at, record)| (at.index, record)),
-                );
-            }
+            self.heard_of_gone(from, source, records);
             for (place, record) in records {
                 self.deliver(&shelf, (source, place.index, record), from);
             }
@@ -109,6 +109,13 @@ impl Peer {
         // What comes from another member of our group has reached its last hop.
         let onward = from == self.id || from.group() != self.id.group();
         let group = source.header().group;
+        if let Record::Gone(_) = record {
+            for asker in self.followers_of_gone(group, from) {
+                let bundle = self.outbox.bundle(self.now.monotonic, asker, Haste::Idle);
+                bundle.into_iter().for_each(|bundle| bundle.add(source, index));
+            }
+            return;
+        }
         let waiting = self.waiting_for(group, record, from, onward);
         let haste = match record {
             Record::Escrowed(_) | Record::Closed(_) | Record::NothingToCancel { .. } => Haste::Lazy,
@@ -116,8 +123,7 @@ impl Peer {
         };
         let following = self.following(group, record);
         let waiting = waiting.into_iter().map(|asker| (asker, haste));
-        let for_feeds = if matches!(record, Record::Gone(_)) { Haste::Idle } else { Haste::Lazy };
-        for (asker, haste) in waiting.chain(following.into_iter().map(|a| (a, for_feeds))) {
+        for (asker, haste) in waiting.chain(following.into_iter().map(|a| (a, Haste::Lazy))) {
             if (onward || matches!(asker, Asker::Client(_)))
                 && let Some(bundle) = self.outbox.bundle(self.now.monotonic, asker, haste)
             {
@@ -170,8 +176,6 @@ impl Peer {
         let mut add = |feed| askers.extend(self.topics.subscribers(&Topic { group, feed }));
         if let Record::Depth(depth) = record {
             add(Feed::Market(depth.market));
-        } else if let Record::Gone(_) = record {
-            add(Feed::Gone);
         } else if self.topics.has_accounts() {
             record.for_each_account(|account| add(Feed::Account(*account)));
         }

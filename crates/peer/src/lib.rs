@@ -8,6 +8,7 @@ mod delivery;
 mod detours;
 mod fetches;
 mod floods;
+mod following;
 mod graveyard;
 mod guard;
 mod history;

@@ -8,11 +8,27 @@ use crate::links::Haste;
 use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::shelf::{Bundle, Source};
+use crate::trust::Trust;
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Extract, Feed, GroupId, Input, Millis, PeerId, Reason, Request, Topic, io::Lie,
-    limits,
+    ActionId, Extract, Input, Micros, Millis, PeerId, Reason, Request, Verifier, io::Lie, limits,
 };
+
+/// The client checks every proof. A peer checks some as it uses them, to find who passes on forgeries.
+fn spot_check(
+    now: Micros,
+    trust: &mut Trust,
+    verifier: &mut Verifier,
+) -> impl FnMut(PeerId, &Extract) -> bool {
+    move |from, extract| {
+        let sender = Asker::Peer(from);
+        !trust.must_check(now, sender) || {
+            let valid = verifier.all_valid([extract]);
+            trust.checked(now, sender, valid);
+            valid
+        }
+    }
+}
 
 impl Peer {
     /// Takes a request whose sender will accept such a refusal.
@@ -30,21 +46,6 @@ impl Peer {
         self.unchecked.push((from, input));
     }
 
-    /// Starts to follow the groups whose offers are being named. A gateway leaves that to its brokers.
-    pub(crate) fn count_claims(&mut self, from: Asker, request: &Request) {
-        if matches!(from, Asker::Peer(_)) && request.group != self.id.group() {
-            return;
-        }
-        let lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
-        for group in lists.map(|offers| offers[0].group) {
-            if self.genesis.asset(group).is_some()
-                && self.graveyard.saw_claim(self.now.monotonic, group)
-            {
-                self.follow(Topic { group, feed: Feed::Gone });
-            }
-        }
-    }
-
     /// The proof that no action of `request` can fill, if this peer has it.
     pub(crate) fn doom(&mut self, request: &Request) -> Option<Proofs> {
         let mut lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
@@ -52,13 +53,8 @@ impl Peer {
         // This liar refuses even the claim that filled the offer.
         let lies = self.liar.as_ref().is_some_and(|liar| liar.tells(Lie::StaleBook));
         let admit_by = if lies { Millis::MAX } else { request.admit_by };
-        is_heard.then(|| self.graveyard.doom(request, admit_by, self.replica.verifier()))?
-    }
-
-    /// Whether this peer follows `group`'s gone offers, for itself or for others.
-    pub(crate) fn hears_of_gone(&self, group: GroupId) -> bool {
-        self.graveyard.follows(group)
-            || self.topics.subscribers(&Topic { group, feed: Feed::Gone }).next().is_some()
+        let passes = spot_check(self.now.monotonic, &mut self.trust, self.replica.verifier());
+        is_heard.then(|| self.graveyard.doom(request, admit_by, passes))?
     }
 
     fn refuse_stale(&mut self, to: Asker, request: &Request, proofs: &Proofs) {
@@ -99,30 +95,17 @@ impl Peer {
         let Some(Input::Request { request, .. }) = self.routes.awaited(&id).cloned() else {
             return;
         };
-        let Some(proofs) = self.check_refusal(&request.request, proofs) else { return };
-        self.routes.withdraw(&id);
-        for client in askers.into_iter().filter(|asker| matches!(asker, Asker::Client(_))) {
-            self.refuse_stale(client, &request.request, &proofs);
-        }
-    }
-
-    fn check_refusal(&mut self, request: &Request, proofs: Vec<Extract>) -> Option<Proofs> {
         let mut shown = Graveyard::default();
         for extract in proofs {
             let records: Vec<_> = extract.decoded().collect();
             let records = records.iter().map(|(at, record)| (at.index, record));
-            shown.keep(0, &Source::part(extract), records);
+            shown.keep(now, Some(by), &Source::part(extract), records);
         }
-        shown.doom(request, request.admit_by, self.replica.verifier())
-    }
-
-    /// Sends a new subscriber the offers of `group` that went lately.
-    pub(crate) fn backfill(&mut self, to: Asker, group: GroupId) {
-        let mut kept = self.graveyard.of(group).peekable();
-        if kept.peek().is_some()
-            && let Some(bundle) = self.outbox.bundle(self.now.monotonic, to, Haste::Lazy)
-        {
-            kept.for_each(|(source, index)| bundle.add(source, index));
+        let passes = spot_check(now, &mut self.trust, self.replica.verifier());
+        let Some(proofs) = shown.doom(&request.request, id.admit_by, passes) else { return };
+        self.routes.withdraw(&id);
+        for client in askers.into_iter().filter(|asker| matches!(asker, Asker::Client(_))) {
+            self.refuse_stale(client, &request.request, &proofs);
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Keeps this peer subscribed, upstream, to what its own subscribers want.
 
+use crate::following::Interests;
 use crate::links::Haste;
 use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::topics::{MAX_PER_CLIENT, MAX_PER_GATEWAY, MAX_PER_MATE, RENEW_EVERY};
 use crate::wire::PeerMessage;
 use harbourline_types::{Feed, GroupId, Micros, PeerId, Reason, Seat, Topic};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The state of a peer's subscriptions upstream.
 #[derive(Default)]
@@ -14,6 +15,7 @@ pub struct Upstream {
     pub next_renewal: Option<Micros>,
     /// The groups that have not confirmed the last renewal, and the route that it took.
     unconfirmed: BTreeMap<GroupId, Seat>,
+    pub interests: Interests,
 }
 
 impl Peer {
@@ -30,15 +32,13 @@ impl Peer {
             Asker::Peer(_) if ours(group) => MAX_PER_GATEWAY,
             Asker::Peer(_) => return,
         };
-        topics.retain(|topic| topic.group == group && self.exists(topic));
+        topics.retain(|topic| topic.group == group && self.exists(topic, asker));
         if topics.is_empty() {
             return;
         }
         let is_new = |topic: &Topic| self.topics.subscribers(topic).all(|other| other != asker);
-        let is_renewal = !topics.iter().any(is_new);
-        if topics.iter().any(|topic| topic.feed == Feed::Gone && is_new(topic)) {
-            self.backfill(asker, group);
-        }
+        let new: BTreeSet<_> = topics.iter().copied().filter(is_new).collect();
+        new.iter().for_each(|topic| self.backfill(asker, *topic));
         topics.retain(|topic| self.topics.add(now, *topic, asker, most));
         let greedy = if topics.is_empty() { Some(asker) } else { self.topics.greediest_client() };
         if let Some(Asker::Client(session)) = greedy {
@@ -49,7 +49,7 @@ impl Peer {
             Asker::Client(_) => drop(self.ask_upstream(group, topics, Haste::Urgent)),
             Asker::Peer(_) if !ours(group) => {
                 let member = PeerId::new(group, self.id.seat());
-                let haste = if is_renewal { Haste::Idle } else { Haste::Urgent };
+                let haste = if new.is_empty() { Haste::Idle } else { Haste::Urgent };
                 self.outbox.links.send(now, member, haste, &PeerMessage::Subscribe(topics));
             }
             Asker::Peer(peer) if self.replica.is_caught_up() => {
@@ -59,15 +59,16 @@ impl Peer {
         }
     }
 
-    /// Subscribes for this peer's own use. It is renewed while the graveyard finds it worthwhile.
+    /// Subscribes for this peer's own use. It is renewed while it is worth following.
     pub(crate) fn follow(&mut self, topic: Topic) {
         self.upstream.next_renewal.get_or_insert(self.now.monotonic + RENEW_EVERY);
         self.ask_upstream(topic.group, vec![topic], Haste::Urgent);
     }
 
-    fn exists(&self, Topic { group, feed }: &Topic) -> bool {
+    fn exists(&self, topic @ Topic { group, feed }: &Topic, asker: Asker) -> bool {
         match feed {
             Feed::Account(_) | Feed::Gone => self.genesis.asset(*group).is_some(),
+            Feed::GoneInRun => matches!(asker, Asker::Peer(_)) && self.relayed(*group) == *topic,
             Feed::Market(market) => {
                 self.genesis.market(*market).is_some_and(|m| [m.base, m.quote].contains(group))
             }
@@ -109,8 +110,8 @@ impl Peer {
         }
         self.topics.lapse(now);
         let mut wanted = self.topics.of_clients();
-        for group in self.graveyard.followed(now) {
-            wanted.entry(group).or_default().push(Topic { group, feed: Feed::Gone });
+        for topic in self.followed() {
+            wanted.entry(topic.group).or_default().push(topic);
         }
         let is_idle = wanted.is_empty() && self.topics.is_empty();
         for (group, topics) in wanted {

@@ -65,6 +65,8 @@ pub enum Feed {
     Account(Account),
     /// The group's [`crate::Record::Gone`] records, starting with those of the last few seconds.
     Gone,
+    /// The same for all the groups that this one relays for. Only peers can follow it.
+    GoneInRun,
 }
 
 /// Only extracts prove anything. The rest are the broker's word.

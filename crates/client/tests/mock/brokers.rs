@@ -132,7 +132,7 @@ impl Brokers {
     fn feed(&mut self, commit: (GroupId, Height)) {
         for &(peer, topic) in self.topics.iter().filter(|(_, topic)| topic.group == commit.0) {
             let places = self.ledger.select(commit, |record| match topic.feed {
-                Feed::Gone => matches!(record, Record::Gone(_)),
+                Feed::Gone | Feed::GoneInRun => matches!(record, Record::Gone(_)),
                 Feed::Market(_) => matches!(record, Record::Depth(_)),
                 Feed::Account(account) => record.concerns(&account),
             });

@@ -65,7 +65,9 @@ fn count(net: &mut Net, counts: fn(&PeerMessage) -> bool) -> Rc<Cell<usize>> {
 fn is_about_gone(message: &PeerMessage) -> bool {
     let lists = |extract: &Extract| extract.decoded().any(|(_, r)| matches!(r, Record::Gone(_)));
     match message {
-        PeerMessage::Subscribe(topics) => topics.iter().any(|topic| topic.feed == Feed::Gone),
+        PeerMessage::Subscribe(topics) => {
+            topics.iter().any(|topic| matches!(topic.feed, Feed::Gone | Feed::GoneInRun))
+        }
         PeerMessage::Extracts(extracts) => extracts.iter().any(lists),
         _ => false,
     }
@@ -90,6 +92,31 @@ fn the_broker_refuses_takes_and_sweeps_of_cancelled_and_filled_offers_with_no_co
 
     assert!(!is_early(&mut net, take(cancelled), Options { always_order: true, ..options }));
     assert_eq!(act(&mut net, 1, sweep(&[leg(&[cancelled, live])])).0.fills.len(), 1);
+}
+
+#[test]
+fn in_a_large_network_a_relay_brings_the_broker_its_proofs() {
+    // Groups 0 to 3 are one run, so 3 relays for the offers' group.
+    let (broker, relay) = (PeerId(37), GroupId(3));
+    let mut net = Net::new(10, &[broker], &Tuning::default());
+    let older = warm(&mut net);
+    let newer = dead_offer(&mut net);
+    let senders = Rc::new(RefCell::new(std::collections::BTreeSet::new()));
+    let seen = senders.clone();
+    net.tap = Box::new(move |wire, frame| {
+        if let Wire::Peers { from, to } = wire
+            && to.group() == broker.group()
+            && decode_frame(&frame).unwrap().iter().any(is_about_gone)
+        {
+            seen.borrow_mut().insert(from.group());
+        }
+        vec![frame]
+    });
+    net.run(900);
+    assert_eq!(senders.take(), [relay, broker.group()].into());
+    let before = counter(&net, broker, "brokered");
+    assert!([older, newer].iter().all(|dead| is_early(&mut net, take(*dead), Options::default())));
+    assert_eq!(counter(&net, broker, "brokered"), before);
 }
 
 #[test]
