@@ -1,7 +1,7 @@
 //! Proof that a claim's offers are gone, and that it had none of them (M5).
 
 use crate::{Evidence, Proven};
-use harbourline_types::{Action, ActionId, GoneOffer, Millis, RecordRef};
+use harbourline_types::{Action, ActionId, GoneOffer, Micros, Millis, RecordRef};
 use hashbrown::HashMap;
 use std::sync::Arc;
 
@@ -13,26 +13,55 @@ pub struct GoneProof {
     pub evidence: Evidence,
 }
 
-/// The offers that some verified extracts show to be gone.
-pub(crate) struct GoneOffers<'a>(HashMap<ActionId, (GoneOffer, RecordRef, &'a Arc<Proven>)>);
+/// An entry is kept for between one and two of these, unless this many more offers or bytes of
+/// records come.
+const GENERATION: Micros = 4_000_000;
+const MAX_OFFERS: usize = 16_384;
+const MAX_BYTES: usize = 4 << 20;
 
-impl<'a> GoneOffers<'a> {
-    pub fn among(extracts: impl Iterator<Item = &'a Arc<Proven>>) -> GoneOffers<'a> {
-        let mut offers = HashMap::new();
-        for proven in extracts {
-            for (at, record) in proven.records() {
-                offers.extend(record.gone_offers(at.group).map(|g| (g.offer, (*g, *at, proven))));
-            }
+/// An offer, with its record and the extract that holds it.
+type Entry = (GoneOffer, RecordRef, Arc<Proven>);
+
+/// The offers that recent proofs show to be gone, in two generations. A proof lists other offers
+/// beside the one that was claimed, and a later claim on any of them need not even be signed.
+#[derive(Default)]
+pub(crate) struct GoneOffers {
+    offers: [HashMap<ActionId, Entry>; 2],
+    started: Micros,
+    bytes: usize,
+}
+
+impl GoneOffers {
+    pub fn learn(&mut self, now: Micros, proven: &Arc<Proven>) {
+        let records = proven.records().iter();
+        let mut listed = records
+            .flat_map(|(at, record)| record.gone_offers(at.group).map(|gone| (*gone, *at)))
+            .peekable();
+        if listed.peek().is_none() {
+            return;
         }
-        GoneOffers(offers)
+        if now >= self.started + GENERATION
+            || self.offers[0].len() >= MAX_OFFERS
+            || self.bytes >= MAX_BYTES
+        {
+            self.offers[1] = std::mem::take(&mut self.offers[0]);
+            (self.started, self.bytes) = (now, 0);
+        }
+        self.bytes += proven.extract().records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        self.offers[0].extend(listed.map(|(gone, at)| (gone.offer, (gone, at, proven.clone()))));
     }
 
     /// The proof that `action`, signed with this admit-by time, has not filled and cannot.
     pub fn doom(&self, action: &Action, admit_by: Millis) -> Option<GoneProof> {
-        let prove = |offer: &_| self.0.get(offer).filter(|(gone, ..)| gone.excludes(admit_by));
+        let prove = |offer: &_| {
+            self.offers
+                .iter()
+                .find_map(|offers| offers.get(offer))
+                .filter(|(gone, ..)| gone.excludes(admit_by))
+        };
         let mut proof = GoneProof { records: Vec::new(), evidence: Evidence::default() };
-        for &(_, at, proven) in action.doomed_by(prove)? {
-            proof.records.push(at);
+        for (_, at, proven) in action.doomed_by(prove)? {
+            proof.records.push(*at);
             proof.evidence.add(proven.clone());
         }
         proof.records.sort_unstable();

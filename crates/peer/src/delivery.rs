@@ -88,11 +88,16 @@ impl Peer {
         for extract in extracts {
             self.learn_lineage(&extract.header.lineage);
             let group = extract.header.header.group;
-            let in_its_name = [self.id.group(), group].contains(&from.group())
-                || (self.relayed(group).group == from.group() && lists_gone_offers(&extract));
-            let records: Vec<_> = extract.decoded().filter(|_| in_its_name).collect();
+            let in_its_name = [self.id.group(), group].contains(&from.group());
+            let mut records: Vec<_> = extract.decoded().collect();
+            let only_lists = records.iter().all(|(_, record)| matches!(record, Record::Gone(_)));
+            if !(in_its_name || only_lists && self.relayed(group).group == from.group()) {
+                records.clear();
+            }
             let source = Source::part(extract);
-            shelf.insert(now, source.clone(), Keep::Briefly);
+            if !only_lists {
+                shelf.insert(now, source.clone(), Keep::Briefly);
+            }
             news.push((source, records));
         }
         for (source, records) in &news {

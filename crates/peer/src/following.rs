@@ -12,6 +12,7 @@ use crate::watches::Askers;
 use harbourline_types::{Feed, GroupId, Micros, PeerId, Record, RecordRef, Request, Topic};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 const SECOND: Micros = 1_000_000;
 /// Following is paid for by the claims that it could spare, in credit of one for each offer heard
@@ -165,7 +166,7 @@ impl Peer {
     pub(crate) fn heard_of_gone(
         &mut self,
         from: PeerId,
-        source: &Source,
+        source: &Arc<Source>,
         records: &[(RecordRef, Record)],
     ) {
         let (now, group) = (self.now.monotonic, source.header().group);

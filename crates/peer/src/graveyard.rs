@@ -52,6 +52,17 @@ impl Grave {
     }
 }
 
+/// The records at `indices` alone.
+fn only(source: &Arc<Source>, indices: &[u32]) -> Option<Arc<Source>> {
+    if matches!(&**source, Source::Part(extract, _) if extract.records.len() == indices.len()) {
+        return Some(source.clone());
+    }
+    let mut extract = source.cut(indices)?;
+    // A slice would keep its whole commit in memory.
+    extract.records.iter_mut().for_each(|(_, bytes)| *bytes = Bytes::copy_from_slice(bytes));
+    Some(Source::part(extract))
+}
+
 impl Graveyard {
     /// Keeps the `Gone` records among `records`, which are all in `source` and need not have been
     /// verified. Gives the number of their offers.
@@ -59,7 +70,7 @@ impl Graveyard {
         &mut self,
         now: Micros,
         from: Option<PeerId>,
-        source: &Source,
+        source: &Arc<Source>,
         records: impl Iterator<Item = (u32, &'a Record)>,
     ) -> usize {
         let mut offers = 0;
@@ -71,9 +82,7 @@ impl Graveyard {
             _ => None,
         });
         let indices: Vec<_> = listed.collect();
-        let Some(mut extract) = (offers > 0).then(|| source.cut(&indices)).flatten() else {
-            return 0;
-        };
+        let Some(source) = (offers > 0).then(|| only(source, &indices)).flatten() else { return 0 };
         let newer = &self.generations[0];
         let is_full = newer.offers >= MAX_OFFERS || newer.bytes >= MAX_BYTES;
         if is_full || now >= self.started + GENERATION {
@@ -82,14 +91,11 @@ impl Graveyard {
         }
         let newer = &mut self.generations[0];
         newer.offers += offers;
-        newer.bytes += HEADER_BYTES * (1 + extract.header.lineage.len());
-        newer.bytes += size_of_val(&extract.proof[..]);
-        for (_, bytes) in &mut extract.records {
-            // A slice would keep its whole commit or frame in memory.
-            *bytes = Bytes::copy_from_slice(bytes);
-            newer.bytes += bytes.len();
-        }
-        newer.graves.push(Grave { source: Source::part(extract), from, is_forged: false });
+        let grave = Grave { source, from, is_forged: false };
+        let Extract { header, records, proof } = grave.extract();
+        newer.bytes += HEADER_BYTES * (1 + header.lineage.len()) + size_of_val(&proof[..]);
+        newer.bytes += records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        newer.graves.push(grave);
         offers
     }
 

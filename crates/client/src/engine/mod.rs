@@ -15,6 +15,7 @@ mod submit;
 
 pub use submit::admitting_group;
 
+use crate::gone::GoneOffers;
 use crate::{Config, Event, Options, Output, SubmitError, Ticket};
 use harbourline_types::{
     ActionId, Approval, BrokerMessage, ClientMessage, Fetch, Genesis, GroupId, MarketId, Match,
@@ -40,6 +41,7 @@ pub struct Core {
     searches: resolve::Searches,
     resting: late::Resting,
     feeds: feeds::Feeds,
+    gone: GoneOffers,
     inbox: Vec<(PeerId, BrokerMessage)>,
     events: Vec<Event>,
 }
@@ -86,6 +88,7 @@ impl Core {
             searches: Default::default(),
             resting: Default::default(),
             feeds: Default::default(),
+            gone: GoneOffers::default(),
             inbox: Vec::new(),
             events: Vec::new(),
             genesis,

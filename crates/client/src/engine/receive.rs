@@ -2,7 +2,6 @@
 
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
-use crate::gone::GoneOffers;
 use crate::{Event, Proven, Reply, Ticket, Unserved, history};
 use harbourline_types::{
     ActionId, BrokerMessage, Extract, GroupId, Handover, PeerId, Query, Reading, Reason, Record,
@@ -101,6 +100,7 @@ impl Core {
             self.clocks[signed.header.group.index()]
                 .reached(signed.header.time, self.now.monotonic);
             self.learn_epoch(signed.header.group, &signed.lineage);
+            self.gone.learn(self.now.monotonic, proven);
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));
         }
         for delivery in &deliveries {
@@ -116,15 +116,8 @@ impl Core {
                     .for_each(|proven| self.read_news(delivery.peer, proven, &at_hand)),
             }
         }
-        let is_stale = |(.., reason): &(_, _, Reason)| *reason == Reason::OfferGone;
-        let gone = rejections
-            .iter()
-            .any(is_stale)
-            .then(|| GoneOffers::among(deliveries.iter().flat_map(|delivery| &delivery.extracts)));
         for (peer, mut ids, reason) in rejections {
-            if let Some(gone) = gone.as_ref().filter(|_| reason == Reason::OfferGone) {
-                ids.retain(|id| !self.learn_gone(peer, *id, gone));
-            }
+            ids.retain(|id| reason != Reason::OfferGone || !self.learn_gone(peer, *id));
             self.rejected(peer, &ids, reason);
         }
         for (peer, token) in busy {

@@ -3,7 +3,6 @@
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use super::receive::AtHand;
-use crate::gone::GoneOffers;
 use crate::{
     Answer, Event, Evidence, Outcome, Proven, Reply, evidence::fetches, history::ACCOUNT_PAGE,
 };
@@ -152,15 +151,15 @@ impl Core {
         job.is_some_and(|job| matches!(job.work, Work::Request { refusable: true, .. }))
     }
 
-    /// Ends a claim if `gone` proves that it cannot fill. That took no commit, so it says nothing
+    /// Ends a claim if it is proved that it cannot fill. That took no commit, so it says nothing
     /// of the usual wait or of how well the broker serves.
-    pub(super) fn learn_gone(&mut self, peer: PeerId, id: ActionId, gone: &GoneOffers) -> bool {
+    pub(super) fn learn_gone(&mut self, peer: PeerId, id: ActionId) -> bool {
         self.jobs.debts.remove(&(peer, Subject::Action(id)));
         let Some(pending) = self.actions.get(&id) else { return false };
         let (Some(number), Some((signed, position))) = (pending.job(), &pending.request) else {
             return false;
         };
-        let proof = gone.doom(&signed.request.actions[*position].1, id.admit_by);
+        let proof = self.gone.doom(&signed.request.actions[*position].1, id.admit_by);
         let Some(proof) = proof.filter(|_| self.is_refusable(&id)) else { return false };
         if self.close_in_job(number, id, false) {
             self.jobs.remove(number);

@@ -1,7 +1,7 @@
 //! From a caller's action to a signed request (O1).
 
 use super::{Core, jobs::Work, resolve::Pending};
-use crate::{Options, SubmitError, Trader};
+use crate::{Options, Outcome, SubmitError, Trader};
 use harbourline_types::{
     Account, Action, ActionId, Genesis, GroupId, Limit, Millis, PeerId, PublicKey, Request,
     SignedRequest, io::Now, limits,
@@ -74,6 +74,10 @@ impl Core {
         let id = request.action_id(client_id);
         let pending = Pending::new(options.tag, options.client_id.is_none());
         self.actions.try_insert(id, pending).map_err(|_| SubmitError::Duplicate)?;
+        if let Some(proof) = self.gone.doom(&action, admit_by).filter(|_| !options.always_order) {
+            self.finish(id, Outcome::OfferGone(proof));
+            return Ok(id);
+        }
 
         let is_overloaded =
             self.jobs.overloaded_at.is_some_and(|at| now.monotonic < at + CANCELS_APART);

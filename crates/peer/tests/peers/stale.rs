@@ -4,11 +4,12 @@ use crate::*;
 use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{
-    BrokerMessage, Bytes, Digest, Extract, Feed, GoneOffer, Reason, Record, SweepLeg, codec,
-    fixture, io::Lie, remembering_signatures,
+    BrokerMessage, Bytes, ClientMessage, Digest, Extract, Feed, GoneOffer, Reason, Record, Request,
+    SignedRequest, SweepLeg, codec, fixture, io::Lie, remembering_signatures,
 };
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 
 const QUOTE: GroupId = GroupId(1);
 
@@ -22,13 +23,26 @@ fn dead_offer(net: &mut Net) -> ActionId {
     order
 }
 
+fn signed(net: &Net, trader: u64, action: Action) -> Arc<SignedRequest> {
+    let (key, admit_by) = (fixture::trader_key(trader), net.now().wall + 15_000);
+    let actions = vec![(net.elapsed, action)];
+    let request = Request { owner: key.public(), signer: None, group: QUOTE, admit_by, actions };
+    request.sign(net.genesis.id(), &key).into()
+}
+
+/// Sends a claim that was signed elsewhere, which the client never refuses by itself.
+fn send(net: &mut Net, trader: u64, action: Action, options: Options) -> ActionId {
+    net.client.submit_signed(net.now(), signed(net, trader, action), options).unwrap()[0]
+}
+
 fn outcome(net: &mut Net, action: Action, options: Options) -> Outcome {
     let id = net.submit(1, action, options);
     net.outcome(id).expect("every action ends").1
 }
 
 fn is_early(net: &mut Net, action: Action, options: Options) -> bool {
-    match outcome(net, action, options) {
+    let id = send(net, 1, action, options);
+    match net.outcome(id).expect("every action ends").1 {
         Outcome::OfferGone(_) => true,
         Outcome::Answered(_) => false,
         other => panic!("{other:?}"),
@@ -95,6 +109,18 @@ fn the_broker_refuses_takes_and_sweeps_of_cancelled_and_filled_offers_with_no_co
 }
 
 #[test]
+fn a_client_that_holds_the_proof_sends_nothing() {
+    let mut net = network();
+    let dead = warm(&mut net);
+    assert!(is_early(&mut net, take(dead), Options::default()));
+    let refused = counter(&net, BROKER, "stale_refused");
+    assert!(matches!(outcome(&mut net, take(dead), Options::default()), Outcome::OfferGone(_)));
+    assert_eq!(counter(&net, BROKER, "stale_refused"), refused);
+    let ordered = Options { always_order: true, ..Options::default() };
+    assert!(matches!(outcome(&mut net, take(dead), ordered), Outcome::Answered(_)));
+}
+
+#[test]
 fn in_a_large_network_a_relay_brings_the_broker_its_proofs() {
     // Groups 0 to 3 are one run, so 3 relays for the offers' group.
     let (broker, relay) = (PeerId(37), GroupId(3));
@@ -127,16 +153,8 @@ fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
     net.run(1_500);
     let (broker, before) = (PeerId(9), heights(&net));
     let session = net.connect(broker);
-    let owner = fixture::trader_key(1);
-    let request = harbourline_types::Request {
-        owner: owner.public(),
-        signer: None,
-        group: QUOTE,
-        admit_by: net.now().wall + 5_000,
-        actions: vec![(1, take(dead))],
-    };
-    let signed = request.sign(net.genesis.id(), &owner).into();
-    net.say(broker, session, &[harbourline_types::ClientMessage::Claim(signed)]);
+    let signed = signed(&net, 1, take(dead));
+    net.say(broker, session, &[ClientMessage::Claim(signed)]);
     net.run(100);
     let refused = |m: &_| matches!(m, BrokerMessage::Rejected { reason: Reason::OfferGone, .. });
     assert!(net.heard[&session].iter().any(refused));
@@ -215,7 +233,7 @@ fn a_lying_broker_cannot_pass_off_a_fill_as_a_refusal() {
     lie_about_a_fill(|net, truth| vec![signed_by(net, GroupId(2), unclaimed(truth.offer))]);
     lie_about_a_fill(|net, truth| {
         let mut forged = signed_by(net, BASE, unclaimed(truth.offer));
-        std::sync::Arc::make_mut(&mut forged.header).header.time += 1;
+        Arc::make_mut(&mut forged.header).header.time += 1;
         vec![forged]
     });
 }
@@ -264,8 +282,9 @@ fn p99(stale_claims: u64, stale: Options) -> Millis {
     for _ in 0..300 {
         live.push((net.elapsed, net.submit(1, buy.clone(), Options::default())));
         for step in 0..11 {
-            claims
-                .extend((step < stale_claims).then(|| net.submit(2 + step % 2, take(dead), stale)));
+            claims.extend(
+                (step < stale_claims).then(|| send(&mut net, 2 + step % 2, take(dead), stale)),
+            );
             net.run(1);
         }
     }
