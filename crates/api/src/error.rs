@@ -112,6 +112,7 @@ impl From<harbourline_client::Error> for Error {
         match error {
             Invalid(error) => error.into(),
             Unserved(error) => error.into(),
+            Nonsense => Error::senseless(),
             Timeout => Code::Timeout.because("the group did not answer in time"),
             Unresolved(_) => Code::Timeout.because(error),
             Forgotten(_) => Code::Forgotten.because(error),

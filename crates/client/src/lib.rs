@@ -7,6 +7,7 @@
 
 mod answer;
 mod call;
+pub mod chain;
 mod driver;
 mod engine;
 mod evidence;

@@ -3,12 +3,13 @@
 use super::certified;
 use crate::bundle::Bundle;
 use crate::call::{Call, malformed, parse};
-use crate::chain::{Cursor, Head, add_change, page_length};
+use crate::chain::{Head, add_change, page_length};
 use crate::error::{Error, Result};
 use crate::render::{Render, maybe, merge, text};
 use axum::response::Response;
 use futures_util::future::try_join_all;
 use harbourline_client::AccountCommit;
+use harbourline_client::chain::Cursor;
 use harbourline_types::{Account, Feed, FillStage, Query, Reading, Record, Topic};
 use serde_json::{Value, json};
 

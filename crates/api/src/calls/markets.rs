@@ -2,11 +2,12 @@
 
 use super::certified;
 use crate::call::{Call, malformed};
-use crate::chain::{Cursor, Delta, Head};
+use crate::chain::{Head, fetch_delta};
 use crate::error::{Error, Result};
 use crate::render::{Render, maybe};
 use crate::{bundle::Bundle, limits};
 use axum::response::Response;
+use harbourline_client::chain::{Cursor, Delta};
 use harbourline_types::{Feed, MarketId, Millis, Print, Query, Reading, RecordRef, Ticks, Topic};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -59,7 +60,7 @@ async fn walk(
     let started = Instant::now();
     for taken in 0..MOST_DELTAS {
         let Some(at) = next.filter(|_| started.elapsed() < limits::PAGE_TIME) else { break };
-        let delta = match Delta::fetch(&call.app, id, at).await {
+        let delta = match fetch_delta(&call.app, id, at).await {
             Ok(delta) if take(&delta) => delta,
             Err(error) if taken == 0 => return Err(error),
             _ => break,

@@ -2,11 +2,12 @@
 
 use super::{Outgoing, request::Wish};
 use crate::call::malformed;
-use crate::chain::{self, Cursor, Head, Link};
+use crate::chain::{self, Head};
 use crate::error::{Code, Error, Result};
 use crate::render::merge;
 use crate::{app::App, bundle::Bundle};
 use bytes::Bytes;
+use harbourline_client::chain::{End, Gap, Link};
 use harbourline_types::{Feed, Reading};
 use serde_json::{Value, json};
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -49,7 +50,7 @@ impl Subscription {
                 Ok(Some(proven)) => {
                     let Some(link) = Link::find(topic, proven) else { continue };
                     if link.sequence() > sent {
-                        self.catch_up(sent, link.sequence() - 1, link.previous()).await?;
+                        self.catch_up(sent, link.before()).await?;
                         self.update(&link).await?;
                         sent = link.sequence();
                         check_at = Instant::now() + CHECK_WHEN_QUIET;
@@ -86,40 +87,36 @@ impl Subscription {
             return Err(malformed(format!("after is past the latest update, {}", head.sequence)));
         }
         self.certify("resumed", after, &head, json!({ "latest": head.sequence })).await?;
-        self.catch_up(after, head.sequence, head.last).await?;
+        self.catch_up(after, (head.sequence, head.last)).await?;
         Ok(head.sequence)
     }
 
     /// Sends what a quiet feed has left out, and then the proof that there is no more.
     async fn check(&self, sent: u64) -> Result<u64> {
         let head = Head::read(&self.app, self.wish.topic, 0, None).await?;
-        self.catch_up(sent, head.sequence, head.last).await?;
+        self.catch_up(sent, (head.sequence, head.last)).await?;
         let sent = sent.max(head.sequence);
         self.certify("heartbeat", sent, &head, json!({})).await?;
         Ok(sent)
     }
 
-    /// Sends the updates after `sent`, up to the one numbered `last`, which is at `cursor`.
-    async fn catch_up(&self, sent: u64, last: u64, mut cursor: Option<Cursor>) -> Result<()> {
-        match last.saturating_sub(sent) {
-            0 => return Ok(()),
-            1..=MOST_MISSED => {}
-            _ => return Err(too_old()),
+    /// Sends the updates after `sent`, up to `last`.
+    async fn catch_up(&self, sent: u64, last: End) -> Result<()> {
+        let mut gap = Gap::new(sent, last, MOST_MISSED).map_err(|_| too_old())?;
+        if gap.rest()?.is_none() {
+            return Ok(());
         }
         let turn = self.app.history_turn().await?;
-        let (mut missed, mut bytes, mut wanted) = (Vec::new(), 0, last);
-        while wanted > sent {
-            let most = (wanted - sent).min(FETCH_BATCH) as u32;
-            let page = cursor.ok_or_else(Error::senseless)?.fetch(&self.app, self.wish.topic, most);
-            for link in page.await? {
+        let (mut missed, mut bytes) = (Vec::new(), 0);
+        while let Some((cursor, left)) = gap.rest()? {
+            let most = left.min(FETCH_BATCH) as u32;
+            for link in chain::fetch_links(&self.app, self.wish.topic, cursor, most).await? {
+                gap.fill(&link)?;
                 let weight = chain::weight(link.proven());
                 bytes += weight;
-                if link.sequence() != wanted {
-                    return Err(Error::senseless());
-                } else if bytes > MOST_MISSED_BYTES {
+                if bytes > MOST_MISSED_BYTES {
                     return Err(too_old());
                 }
-                (cursor, wanted) = (link.previous(), wanted - 1);
                 missed.push((link, self.app.set_aside(weight)?));
             }
         }
@@ -132,7 +129,10 @@ impl Subscription {
 
     async fn update(&self, link: &Link) -> Result<()> {
         let (render, mut bundle) = (&self.app.render, Bundle::default());
-        link.add_to(&mut bundle);
+        match link {
+            Link::Delta(delta) => bundle.add(delta.at, &delta.proven),
+            Link::Change(commit) => chain::add_change(commit, &mut bundle),
+        }
         let fields = match link {
             Link::Delta(delta) => render.delta(delta.at.group, delta.time(), &delta.depth),
             Link::Change(commit) => render.change(commit),

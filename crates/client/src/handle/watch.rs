@@ -4,11 +4,11 @@
 //! back along those pointers. A broker that falls silent or behind is found out by a certified
 //! read of the latest number, and is then replaced.
 
-use super::{Book, Certified, Client, Error};
+use super::{Book, Client, Error};
+use crate::chain::{Cursor, Delta, End, Gap, Link, end_of, end_query};
 use crate::{AccountCommit, Proven};
 use harbourline_types::{
-    Account, Depth, Feed, GroupId, Height, Level, Lots, MarketId, Print, Record, RecordRef, Side,
-    Ticks, Topic,
+    Account, Depth, Feed, GroupId, Level, Lots, MarketId, Print, Side, Ticks, Topic,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -30,53 +30,31 @@ const REPAIR_ATTEMPTS: u32 = 8;
 const FEED_BACKLOG: usize = 1024;
 const UNREAD_UPDATES: usize = 256;
 
-/// A numbered feed whose items point backward.
-trait Chain: Send + Sync {
-    type Item: Send;
-    type Place: Copy + Send;
-    /// The widest gap to repair.
-    const WIDEST_GAP: u64;
+/// The widest gaps to repair, in deltas and in an account's changes.
+const WIDEST_IN_BOOK: u64 = 600;
+const WIDEST_IN_ACCOUNT: u64 = 100_000;
 
-    fn topic(&self) -> Topic;
-    fn item(&self, records: Arc<Proven>) -> Option<Self::Item>;
-    /// An item's number, and where the one before it is.
-    fn link(item: &Self::Item) -> (u64, Option<Self::Place>);
-    /// The latest item's number and place, from a certified read.
-    fn head(
-        &self,
-        client: &Client,
-    ) -> impl Future<Output = Result<(u64, Option<Self::Place>), Error>> + Send;
-    /// From 1 to `most` items back from `place`, newest first.
-    fn back(
-        &self,
-        client: &Client,
-        place: Self::Place,
-        most: u64,
-    ) -> impl Future<Output = Result<Vec<Self::Item>, Error>> + Send;
-}
-
-struct Follower<C: Chain> {
+struct Follower {
     client: Client,
-    chain: C,
+    topic: Topic,
     feed: mpsc::Receiver<Arc<Proven>>,
     /// The number of the last item in `ready`, or else of the last one given out.
     reached: u64,
-    ready: VecDeque<C::Item>,
+    ready: VecDeque<Link>,
     /// A head that the feed should reach by `check_at`.
-    expected: Option<(u64, Option<C::Place>)>,
+    expected: Option<End>,
     check_at: Instant,
     checked_at: Instant,
 }
 
-impl<C: Chain> Follower<C> {
-    async fn new(client: Client, chain: C) -> Result<Follower<C>, Error> {
-        let topic = chain.topic();
+impl Follower {
+    async fn new(client: Client, topic: Topic) -> Result<Follower, Error> {
         let feed = client.feed(topic, FEED_BACKLOG).await?;
         let checked_at = Instant::now();
         let check_at = checked_at + CHECK_GAP;
         Ok(Follower {
             client,
-            chain,
+            topic,
             feed,
             reached: 0,
             ready: VecDeque::new(),
@@ -86,7 +64,7 @@ impl<C: Chain> Follower<C> {
         })
     }
 
-    async fn next(&mut self) -> Result<C::Item, Error> {
+    async fn next(&mut self) -> Result<Link, Error> {
         loop {
             if let Some(item) = self.ready.pop_front() {
                 if self.expected.is_none() {
@@ -110,10 +88,10 @@ impl<C: Chain> Follower<C> {
     }
 
     async fn take(&mut self, records: Arc<Proven>) -> Result<(), Error> {
-        let Some(item) = self.chain.item(records) else { return Ok(()) };
-        let (number, before) = C::link(&item);
+        let Some(item) = Link::find(self.topic, records) else { return Ok(()) };
+        let number = item.sequence();
         if number > self.reached {
-            self.catch_up(number - 1, before).await?;
+            self.catch_up(item.before()).await?;
             self.ready.push_back(item);
             self.reached = number;
         }
@@ -127,39 +105,50 @@ impl<C: Chain> Follower<C> {
                     let (now, core) = (hub.driver.now(), hub.driver.core());
                     core.feed_source().into_iter().for_each(|peer| core.report_stale(now, peer));
                 });
-                self.catch_up(number, place).await?;
+                self.catch_up((number, place)).await?;
             }
             self.checked_at = Instant::now();
             self.check_at = self.checked_at + CHECK_GAP;
         } else {
             // A group that is out of reach has nothing new for us either.
-            self.expected = self.chain.head(&self.client).await.ok();
+            self.expected = self.head().await.ok();
             self.check_at = Instant::now() + GRACE;
         }
         Ok(())
     }
 
-    /// Fetches the items up to `number`, which stands at `place`.
-    async fn catch_up(&mut self, number: u64, mut place: Option<C::Place>) -> Result<(), Error> {
-        if number.saturating_sub(self.reached) > C::WIDEST_GAP {
-            return Err(Error::TooFarBehind);
+    /// The latest item's number and place, from a certified read.
+    async fn head(&self) -> Result<End, Error> {
+        end_of(&self.client.read(self.topic.group, end_query(self.topic, 0)?).await?.value)
+    }
+
+    /// From 1 to `most` items back from `cursor`, newest first.
+    async fn back(&self, cursor: Cursor, most: u64) -> Result<Vec<Link>, Error> {
+        match (cursor, self.topic.feed) {
+            (Cursor::Delta(at), Feed::Market(market)) => {
+                let delta = Delta::new(market, at, &self.client.record(at).await?.proof);
+                Ok(vec![Link::Delta(delta.ok_or(Error::Nonsense)?)])
+            }
+            (Cursor::Change(height), Feed::Account(account)) => {
+                let most = most.try_into().unwrap_or(u32::MAX);
+                let page = self.client.history(self.topic.group, account, Some(height), most);
+                Ok(page.await?.commits.into_iter().map(Link::Change).collect())
+            }
+            _ => Err(Error::Nonsense),
         }
-        let (mut wanted, mut missed, mut failures) = (number, Vec::new(), 0);
-        while wanted > self.reached {
-            match self
-                .chain
-                .back(&self.client, place.ok_or(Error::Nonsense)?, wanted - self.reached)
-                .await
-            {
+    }
+
+    /// Fetches the items up to `last`.
+    async fn catch_up(&mut self, last: End) -> Result<(), Error> {
+        let is_book = matches!(self.topic.feed, Feed::Market(_));
+        let widest = if is_book { WIDEST_IN_BOOK } else { WIDEST_IN_ACCOUNT };
+        let (mut gap, mut missed, mut failures) =
+            (Gap::new(self.reached, last, widest)?, Vec::new(), 0);
+        while let Some((cursor, left)) = gap.rest()? {
+            match self.back(cursor, left).await {
                 Ok(items) => {
-                    for item in items {
-                        let (found, before) = C::link(&item);
-                        if found != wanted {
-                            return Err(Error::Nonsense);
-                        }
-                        (wanted, place) = (wanted - 1, before);
-                        missed.push(item);
-                    }
+                    items.iter().try_for_each(|item| gap.fill(item))?;
+                    missed.extend(items);
                 }
                 Err(Error::Timeout | Error::Unserved(_)) if failures < REPAIR_ATTEMPTS => {
                     failures += 1;
@@ -169,93 +158,8 @@ impl<C: Chain> Follower<C> {
             }
         }
         self.ready.extend(missed.into_iter().rev());
-        self.reached = self.reached.max(number);
+        self.reached = self.reached.max(last.0);
         Ok(())
-    }
-}
-
-struct AccountChain(GroupId, Account);
-
-impl Chain for AccountChain {
-    type Item = AccountCommit;
-    type Place = Height;
-    const WIDEST_GAP: u64 = 100_000;
-
-    fn topic(&self) -> Topic {
-        Topic { group: self.0, feed: Feed::Account(self.1) }
-    }
-
-    fn item(&self, records: Arc<Proven>) -> Option<AccountCommit> {
-        AccountCommit::new(records, &self.1)
-    }
-
-    fn link(item: &AccountCommit) -> (u64, Option<Height>) {
-        (item.change.sequence, Some(item.change.previous).filter(|height| *height > 0))
-    }
-
-    async fn head(&self, client: &Client) -> Result<(u64, Option<Height>), Error> {
-        let balance = client.balance(self.0, self.1).await?.value;
-        Ok((balance.sequence, Some(balance.height).filter(|height| *height > 0)))
-    }
-
-    async fn back(
-        &self,
-        client: &Client,
-        height: Height,
-        most: u64,
-    ) -> Result<Vec<AccountCommit>, Error> {
-        Ok(client
-            .history(self.0, self.1, Some(height), most.try_into().unwrap_or(u32::MAX))
-            .await?
-            .commits)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct HalfChain {
-    market: MarketId,
-    side: Side,
-    group: GroupId,
-}
-
-impl Chain for HalfChain {
-    type Item = Certified<Depth>;
-    type Place = RecordRef;
-    const WIDEST_GAP: u64 = 600;
-
-    fn topic(&self) -> Topic {
-        Topic { group: self.group, feed: Feed::Market(self.market) }
-    }
-
-    fn item(&self, proof: Arc<Proven>) -> Option<Certified<Depth>> {
-        let value = proof.records().iter().rev().find_map(|(_, record)| match record {
-            Record::Depth(depth) if depth.market == self.market => Some(depth.clone()),
-            _ => None,
-        })?;
-        Some(Certified { value, proof })
-    }
-
-    fn link(item: &Certified<Depth>) -> (u64, Option<RecordRef>) {
-        (item.value.sequence, item.value.previous)
-    }
-
-    async fn head(&self, client: &Client) -> Result<(u64, Option<RecordRef>), Error> {
-        let page = client.half_book(self.market, self.side, 0).await?.pop();
-        page.map(|page| (page.value.sequence, page.value.last)).ok_or(Error::Nonsense)
-    }
-
-    async fn back(
-        &self,
-        client: &Client,
-        at: RecordRef,
-        _: u64,
-    ) -> Result<Vec<Certified<Depth>>, Error> {
-        match client.record(at).await? {
-            Certified { value: Record::Depth(value), proof } => {
-                Ok(vec![Certified { value, proof }])
-            }
-            _ => Err(Error::Nonsense),
-        }
     }
 }
 
@@ -327,11 +231,12 @@ impl BookWatch {
 /// Sends a snapshot of one side and then its deltas, until they cannot be followed.
 async fn follow_half(
     client: &Client,
-    chain: HalfChain,
+    (market, side, group): (MarketId, Side, GroupId),
     out: &mpsc::Sender<BookUpdate>,
 ) -> Result<(), Error> {
-    let (side, mut follower) = (chain.side, Follower::new(client.clone(), chain).await?);
-    let pages = client.half_book(chain.market, side, u32::MAX).await?;
+    let topic = Topic { group, feed: Feed::Market(market) };
+    let mut follower = Follower::new(client.clone(), topic).await?;
+    let pages = client.half_book(market, side, u32::MAX).await?;
     let first = pages.first().ok_or(Error::Nonsense)?;
     let (sequence, proof) = (first.value.sequence, first.proof.clone());
     follower.reached = sequence;
@@ -346,8 +251,10 @@ async fn follow_half(
     };
     loop {
         out.send(update).await.map_err(|_| Error::Closed)?;
-        let Certified { value: Depth { sequence, mut levels, trades, .. }, proof } =
-            follower.next().await?;
+        let Link::Delta(Delta { depth, proven: proof, .. }) = follower.next().await? else {
+            return Err(Error::Nonsense);
+        };
+        let Depth { sequence, mut levels, trades, .. } = depth;
         levels.retain(|level| read_at(level.price) < sequence);
         update = BookUpdate { side, sequence, is_snapshot: false, levels, trades, proof };
     }
@@ -359,10 +266,10 @@ impl Client {
         let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
         let mut tasks = JoinSet::new();
         for side in [Side::Buy, Side::Sell] {
-            let chain = HalfChain { market, side, group: self.holder(market, side)? };
+            let half = (market, side, self.holder(market, side)?);
             let (client, sender) = (self.clone(), sender.clone());
             tasks.spawn(async move {
-                while !matches!(follow_half(&client, chain, &sender).await, Err(Error::Closed)) {
+                while !matches!(follow_half(&client, half, &sender).await, Err(Error::Closed)) {
                     sleep(RETRY_GAP).await;
                 }
             });
@@ -378,14 +285,18 @@ impl Client {
         account: Account,
         after: Option<u64>,
     ) -> Result<AccountWatch, Error> {
-        let mut follower = Follower::new(self.clone(), AccountChain(asset, account)).await?;
-        let (head, place) = follower.chain.head(self).await?;
-        follower.reached = after.unwrap_or(head);
-        follower.catch_up(head, place).await?;
+        let topic = Topic { group: asset, feed: Feed::Account(account) };
+        let mut follower = Follower::new(self.clone(), topic).await?;
+        let head = follower.head().await?;
+        follower.reached = after.unwrap_or(head.0);
+        follower.catch_up(head).await?;
         let ((sender, commits), mut task) = (mpsc::channel(UNREAD_UPDATES), JoinSet::new());
         task.spawn(async move {
             loop {
-                let next = follower.next().await;
+                let next = follower.next().await.and_then(|link| match link {
+                    Link::Change(commit) => Ok(commit),
+                    Link::Delta(_) => Err(Error::Nonsense),
+                });
                 let has_ended = next.is_err();
                 if sender.send(next).await.is_err() || has_ended {
                     return;

@@ -1,0 +1,141 @@
+//! The two kinds of chain in which each record names the one before: a half-book's deltas (M4),
+//! and an account's changes. A gap in either is repaired by fetching back along it.
+
+use crate::{AccountCommit, Error, Proven};
+use harbourline_types::{
+    Depth, Feed, Height, MarketId, Millis, Query, Reading, Record, RecordRef, Topic,
+};
+use std::sync::Arc;
+
+/// Where a link is.
+#[derive(Clone, Copy)]
+pub enum Cursor {
+    Delta(RecordRef),
+    Change(Height),
+}
+
+pub enum Link {
+    Delta(Delta),
+    Change(AccountCommit),
+}
+
+pub struct Delta {
+    pub depth: Depth,
+    pub at: RecordRef,
+    pub proven: Arc<Proven>,
+}
+
+/// A link's number and place. An empty chain ends at number 0, which has no place.
+pub type End = (u64, Option<Cursor>);
+
+/// The read that gives the end of `topic`'s chain, with this many `levels` if it is a book's.
+pub fn end_query(topic: Topic, levels: u32) -> Result<Query, Error> {
+    match topic.feed {
+        Feed::Market(market) => Ok(Query::Book { market, after: None, levels }),
+        Feed::Account(account) => Ok(Query::Balances(vec![account])),
+        Feed::Gone | Feed::GoneInRun => Err(Error::Nonsense),
+    }
+}
+
+/// The end of a chain, from the answer to [`end_query`].
+pub fn end_of(reading: &Reading) -> Result<End, Error> {
+    match reading {
+        Reading::Book { sequence, last, .. } => Ok((*sequence, last.map(Cursor::Delta))),
+        Reading::Balances(one) if one.len() == 1 => {
+            Ok((one[0].sequence, Cursor::change(one[0].height)))
+        }
+        _ => Err(Error::Nonsense),
+    }
+}
+
+impl Cursor {
+    fn change(height: Height) -> Option<Cursor> {
+        (height > 0).then_some(Cursor::Change(height))
+    }
+}
+
+impl Delta {
+    /// The record `at` of `proven`, if it is a delta of `market`.
+    pub fn new(market: MarketId, at: RecordRef, proven: &Arc<Proven>) -> Option<Delta> {
+        match proven.get(at)? {
+            Record::Depth(depth) if depth.market == market => {
+                Some(Delta { depth: depth.clone(), at, proven: proven.clone() })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn time(&self) -> Millis {
+        self.proven.header().time
+    }
+}
+
+impl Link {
+    /// The newest link of `topic` in an extract, if it is there whole.
+    pub fn find(topic: Topic, proven: Arc<Proven>) -> Option<Link> {
+        let market = match topic.feed {
+            Feed::Account(account) => {
+                return AccountCommit::new(proven, &account).map(Link::Change);
+            }
+            Feed::Market(market) => market,
+            Feed::Gone | Feed::GoneInRun => return None,
+        };
+        let mut newest_first = proven.records().iter().rev();
+        newest_first.find_map(|(at, _)| Delta::new(market, *at, &proven)).map(Link::Delta)
+    }
+
+    pub fn sequence(&self) -> u64 {
+        match self {
+            Link::Delta(delta) => delta.depth.sequence,
+            Link::Change(commit) => commit.change.sequence,
+        }
+    }
+
+    /// The end of the chain without this link.
+    pub fn before(&self) -> End {
+        let place = match self {
+            Link::Delta(delta) => delta.depth.previous.map(Cursor::Delta),
+            Link::Change(commit) => Cursor::change(commit.change.previous),
+        };
+        (self.sequence().saturating_sub(1), place)
+    }
+
+    pub fn proven(&self) -> &Arc<Proven> {
+        match self {
+            Link::Delta(Delta { proven, .. }) | Link::Change(AccountCommit { proven, .. }) => {
+                proven
+            }
+        }
+    }
+}
+
+/// The links that a follower has missed, which are fetched newest first.
+pub struct Gap {
+    reached: u64,
+    wanted: End,
+}
+
+impl Gap {
+    /// All after the link numbered `reached` up to `last`, if they are no more than `widest`.
+    pub fn new(reached: u64, last: End, widest: u64) -> Result<Gap, Error> {
+        let fits = last.0.saturating_sub(reached) <= widest;
+        fits.then_some(Gap { reached, wanted: last }).ok_or(Error::TooFarBehind)
+    }
+
+    /// Where to fetch from next and how many links are left, unless none are.
+    pub fn rest(&self) -> Result<Option<(Cursor, u64)>, Error> {
+        match self.wanted.0.saturating_sub(self.reached) {
+            0 => Ok(None),
+            left => Ok(Some((self.wanted.1.ok_or(Error::Nonsense)?, left))),
+        }
+    }
+
+    /// Takes the next link that was fetched, which must be the newest of those left.
+    pub fn fill(&mut self, link: &Link) -> Result<(), Error> {
+        if link.sequence() != self.wanted.0 || self.wanted.0 <= self.reached {
+            return Err(Error::Nonsense);
+        }
+        self.wanted = link.before();
+        Ok(())
+    }
+}
