@@ -139,6 +139,20 @@ async def test_a_stale_take_is_refused_early_but_never_one_that_filled(trader: N
     assert await taker.submit(winner) == [won]
 
 
+async def test_the_claims_on_an_offer_span_pages_and_a_match_is_answered(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.2", 1000)
+    assert await taker.fetch_claims(offer.id) == []
+    bid = hl.OrderRequest(MARKET, "buy", "0.001", 1000, "IOC")
+    for _ in range(3):
+        await taker.create_orders([bid] * 60)
+    claims = await taker.fetch_claims(offer.id)
+    assert [claim.place for claim in claims] == list(range(1, 181))
+    assert all(isinstance(claim.result, records.Reserved) for claim in claims)
+    low = await taker.create_order(MARKET, "limit", "buy", "0.001", 500)
+    assert await taker.match(MARKET, low.id, offer.id) is False
+
+
 async def test_a_trading_key_and_the_dead_mans_switch(dev: Dev, trader: NewTrader) -> None:
     owner, key = await trader(), hl.Key.generate()
     await owner.grant_key(key.public, ["EUR"])

@@ -117,14 +117,18 @@ class Brokers:
         return parse_answer(text)
 
     async def read(
-        self, path: str, query: Mapping[str, str | int], use: Callable[["Read"], T]
+        self,
+        path: str,
+        query: Mapping[str, str | int],
+        use: Callable[["Read"], T],
+        body: object = None,
     ) -> T:
         """What `use` makes of the first answer for which it does not raise `Forged`."""
 
         async def attempt(url: str) -> T:
             nonce, asked = os.urandom(16), _monotonic_ms()
-            evidence = self.verify(await self.call(url, path, {**query, "nonce": nonce.hex()}))
-            read = Read(evidence, nonce)
+            answer = await self.call(url, path, {**query, "nonce": nonce.hex()}, body)
+            read = Read(self.verify(answer), nonce)
             result, now = use(read), _monotonic_ms()
             for group, said in read.times.items():
                 self._offsets[group] = min(self._offsets.get(group, said - now), said - asked)

@@ -12,7 +12,7 @@ from . import views
 from .books import MOST_LEVELS, read_book, watch_book
 from .brokers import Brokers, Read
 from .chains import AccountChain, DepthChain
-from .errors import BadRequest
+from .errors import BadRequest, Forged
 from .fills import certify
 from .keys import parse_key
 from .network import Asset, Market, Network
@@ -22,6 +22,7 @@ from .wire import Id, Ref, Side
 
 T = TypeVar("T", Trade, PublicTrade)
 _ORDERS_PAGE = 1000
+_CLAIMS_PAGE = 100
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 
 
@@ -128,6 +129,46 @@ class Reader:
             f"/v1/actions/{action}",
             {},
             lambda read: read.reading(action.group, r.FateQuery(action), r.FateReading).fate,
+        )
+
+    async def fetch_claims(self, offer: str) -> list[r.Claimed]:
+        """Every result of a claim on an offer, oldest first (C1); none once it is gone."""
+        id = self._action_id(offer)
+        fate, claims = await self.fetch_fate(offer), list[r.Claimed]()
+        at = fate.open.last_claim if isinstance(fate, r.Answered) and fate.open else None
+
+        def use(first: Ref, read: Read) -> list[r.Claimed]:
+            page, at = [read.evidence.get(first, r.Claimed)], first
+            while (before := page[-1].previous) is not None:
+                if (before.height, before.index) >= (at.height, at.index):
+                    raise Forged("the claims do not lead backward")
+                if (at := before) not in read.evidence.records:
+                    break
+                page.append(read.evidence.get(at, r.Claimed))
+            if any(claim.offer != id for claim in page):
+                raise Forged("a claim is on another offer")
+            return page
+
+        while at is not None:
+            # The offer may go meanwhile, and the broker then searches down from this height.
+            query = {"height": at.height, "limit": _CLAIMS_PAGE}
+            claims += await self._brokers.read(f"/v1/offers/{id}/claims", query, partial(use, at))
+            at = claims[-1].previous
+        return claims[::-1]
+
+    async def match(self, symbol: str, buy: str, sell: str) -> bool:
+        """Hints that two resting offers cross (M1), and says whether that opened a fill."""
+        market = self.network.market(symbol)
+        home, query = (
+            min(market.base.group, market.quote.group),
+            r.BookQuery(market.number, None, 0),
+        )
+        offers = {"buy": str(self._action_id(buy)), "sell": str(self._action_id(sell))}
+        return await self._brokers.read(
+            "/v1/matches",
+            {},
+            lambda read: read.reading(home, query, r.MatchReading).opened,
+            {"market": market.symbol, **offers},
         )
 
     async def fetch_fill(self, place: str) -> FillCertificate:
