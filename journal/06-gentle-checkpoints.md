@@ -46,3 +46,4 @@ restoring took a third of that, as [the ledger's own figures](39-the-ledgers-tab
 14 MB a second. So a member with 100 MB of state may replay for some 45 s, where it took 7. That is an estimate;
 we did not run so long a replay. It also reads up to 1.2 GB of log into memory first, and a member with an empty
 disk has as much more log to fetch after the checkpoint. Its group has no fault to spare for that time.
+[28](28-restart-time.md) measures this.

@@ -19,6 +19,8 @@ Never doing so lets a rolled-back member sign twice. K2 waits for the third answ
 suspect the disk looks, and for ever if it is proven old. A member that guesses wrong signs twice, as the group's one
 fault, which the commit rule tolerates.
 
+The waits have since changed: see [26](26-never-signing-twice.md).
+
 ## Checkpoints
 
 - Members ask for a checkpoint in their blocks. A fixed interval would have to be the same everywhere, and could start

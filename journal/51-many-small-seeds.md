@@ -56,4 +56,5 @@ such excuse, and the planted bugs in G3 and K1 are still found.
 
 The stall check began with a flat 250 ms. Two seeds with slow networks exceeded it with no timeout involved: in one
 the spare needed about 17 round trips of 22 ms, because the simulator's log segments are tiny. The limit is now
-250 ms or 40 message delays, whichever is more. Every 2 s stall would still fail it.
+250 ms or 40 message delays, whichever is more. Every 2 s stall would still fail it. That was less strict, and
+the stalls were real: [27](27-a-flat-stall-limit.md) restores the flat limit.

@@ -127,6 +127,8 @@ pub struct Checkpoints {
     pub ordered_bytes: u64,
     /// The size of the last checkpoint.
     pub state_bytes: u64,
+    /// After which checkpoint this member last asked for the next one early, and when.
+    pub early: Option<(u64, Micros)>,
 }
 
 impl Checkpoints {

@@ -21,7 +21,9 @@ pub type Place = (u64, u32);
 
 #[derive(Debug)]
 pub struct Log {
-    index: VecDeque<(Logged, Place)>,
+    /// Each entry, with the bytes of those before it.
+    index: VecDeque<(Logged, Place, u64)>,
+    bytes: u64,
     next: Place,
     segment_bytes: u64,
     segment_limit: u64,
@@ -32,7 +34,14 @@ pub struct Log {
 impl Log {
     /// A log that goes on in the new segment `segment`.
     pub fn new(segment: u64, segment_limit: u64, base: Position) -> Log {
-        Log { index: VecDeque::new(), next: (segment, 0), segment_bytes: 0, segment_limit, base }
+        Log {
+            index: VecDeque::new(),
+            bytes: 0,
+            next: (segment, 0),
+            segment_bytes: 0,
+            segment_limit,
+            base,
+        }
     }
 
     pub fn base(&self) -> &Position {
@@ -40,8 +49,9 @@ impl Log {
     }
 
     /// Indexes an entry that is on disk already.
-    pub fn note(&mut self, logged: Logged, place: Place) {
-        self.index.push_back((logged, place));
+    pub fn note(&mut self, logged: Logged, place: Place, bytes: usize) {
+        self.index.push_back((logged, place, self.bytes));
+        self.bytes += bytes as u64;
     }
 
     pub fn append(&mut self, logged: Logged, bytes: Bytes) -> impl Iterator<Item = DiskOp> + use<> {
@@ -50,31 +60,34 @@ impl Log {
             self.next = (self.next.0 + 1, 0);
             self.segment_bytes = 0;
         }
-        self.note(logged, self.next);
+        self.note(logged, self.next, bytes.len());
         self.next.1 += 1;
         self.segment_bytes += bytes.len() as u64;
         full.then_some(DiskOp::StartSegment(self.next.0)).into_iter().chain([DiskOp::Append(bytes)])
     }
 
-    pub fn first(&self, wanted: impl Fn(&Logged) -> bool) -> Option<Place> {
-        self.index.iter().find(|(logged, _)| wanted(logged)).map(|(_, place)| *place)
+    /// The first entry that is `wanted`, and the bytes from there to the end.
+    pub fn first(&self, wanted: impl Fn(&Logged) -> bool) -> Option<(Place, u64)> {
+        let (_, place, before) = self.index.iter().find(|(logged, ..)| wanted(logged))?;
+        Some((*place, self.bytes - before))
     }
 
-    /// The first segment that a member at `base` has any use for.
-    pub fn first_segment_after(&self, base: &Position) -> u64 {
+    /// The first segment that a member at `base` has any use for, and the bytes that it needs.
+    pub fn after(&self, base: &Position) -> (u64, u64) {
         let needed = |logged: &Logged| match logged {
             Logged::Block(epoch, id) => {
                 *epoch > base.epoch() || (*epoch == base.epoch() && !base.frontier.is_obsolete(id))
             }
             Logged::Certificate(height) => *height > base.height,
         };
-        self.first(needed).unwrap_or(self.next).0
+        let ((segment, _), bytes) = self.first(needed).unwrap_or((self.next, 0));
+        (segment, bytes)
     }
 
     /// Drops the segments that a member at `base` has no use for (K3).
     pub fn prune(&mut self, base: Position) -> DiskOp {
-        let keep = self.first_segment_after(&base);
-        self.index.retain(|(_, (segment, _))| *segment >= keep);
+        let (keep, _) = self.after(&base);
+        self.index.retain(|(_, (segment, _), _)| *segment >= keep);
         self.base = base;
         DiskOp::Prune(keep)
     }

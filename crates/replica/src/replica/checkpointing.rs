@@ -23,6 +23,8 @@ const OFFER_WAIT: Micros = 300_000;
 const BYTES_PER_PAUSE: u64 = 50;
 /// A step of encoding is about this fraction of the least log between checkpoints.
 const STEPS: u64 = 32;
+/// The least time between checkpoints that are asked for early, since a liar can feign the need.
+const EARLY_GAP: Micros = 300_000_000;
 
 /// The result of a background job.
 enum Finished<M> {
@@ -83,7 +85,7 @@ impl<M: Machine> Replica<M> {
                     id: fetched.offer.manifest.number(),
                     manifest: codec::encode(&fetched.offer).into(),
                     chunks: std::mem::take(&mut fetched.chunks),
-                    log_from: self.log.first_segment_after(&fetched.offer.manifest.position),
+                    log_from: self.log.after(&fetched.offer.manifest.position).0,
                 }));
                 self.catchup = Catchup::Saving(fetched, machine);
             }
@@ -110,7 +112,25 @@ impl<M: Machine> Replica<M> {
     pub(super) fn wants_checkpoint(&self) -> bool {
         let (checkpoints, settings) = (&self.checkpoints, &self.settings);
         let share = checkpoints.state_bytes.saturating_mul(settings.checkpoint_ratio);
-        checkpoints.can_begin() && checkpoints.ordered_bytes >= settings.checkpoint_bytes.max(share)
+        let is_early = checkpoints.early.is_some_and(|(last, _)| last == self.position.checkpoint);
+        checkpoints.can_begin()
+            && (is_early || checkpoints.ordered_bytes >= settings.checkpoint_bytes.max(share))
+    }
+
+    /// About as much log as is quicker to fetch and execute than a checkpoint is.
+    pub(super) fn log_worth_a_checkpoint(&self) -> u64 {
+        self.settings.checkpoint_bytes.max(self.checkpoints.state_bytes)
+    }
+
+    /// Another member lacks `bytes` of the log. If the last checkpoint would leave it much of that,
+    /// the next is asked for now.
+    pub(super) fn hasten_checkpoint(&mut self, bytes: u64) {
+        let now = self.now.monotonic;
+        if bytes.min(self.checkpoints.ordered_bytes) / 2 > self.log_worth_a_checkpoint()
+            && self.checkpoints.early.is_none_or(|(_, at)| now >= at + EARLY_GAP)
+        {
+            self.checkpoints.early = Some((self.position.checkpoint, now));
+        }
     }
 
     /// Freezes the state and encodes it in the background. A member whose job or disk is still busy
@@ -200,7 +220,7 @@ impl<M: Machine> Replica<M> {
             self.disk(DiskOp::SaveStaged {
                 id: own.checkpoint,
                 manifest: codec::encode(&offer).into(),
-                log_from: self.log.first_segment_after(&offer.manifest.position),
+                log_from: self.log.after(&offer.manifest.position).0,
             });
             self.checkpoints.progress = Progress::Saving(Box::new(offer));
         }

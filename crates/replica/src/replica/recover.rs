@@ -170,7 +170,7 @@ impl<M: Machine> Replica<M> {
                 Some((Entry::Certificate(height, signatures), _))
                     if self.certifier.adopt(height, &signatures, true) =>
                 {
-                    self.log.note(Logged::Certificate(height), place);
+                    self.log.note(Logged::Certificate(height), place, bytes.len());
                     while let Some((certified, _)) = self.certifier.pop() {
                         self.report_certified(certified);
                     }
@@ -197,7 +197,7 @@ impl<M: Machine> Replica<M> {
             && self.epoch.dag.get(&id).is_none();
         if new && self.has_ancestors(&block) {
             block.unpack();
-            self.log.note(Logged::Block(epoch, id), place);
+            self.log.note(Logged::Block(epoch, id), place, block.bytes.len());
             self.insert(block);
             self.commit_decided_rounds();
         }

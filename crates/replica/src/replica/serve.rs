@@ -9,6 +9,7 @@ use harbourline_types::{Machine, Micros, SEATS};
 use super::Replica;
 use super::rest::SPARE;
 use crate::block::{Block, Entry};
+use crate::checkpoint::Offer;
 use crate::log::Logged;
 use crate::message::{Body, Fetch, MAX_ENTRIES, Purpose, SUPPLY_BYTES, Standing, Supply};
 use crate::order::BlockRef;
@@ -105,12 +106,22 @@ impl<M: Machine> Replica<M> {
             return self.supply(to, &fetch, entries, complete);
         }
         let base = self.log.base();
-        if (fetch.at() < base.at() || fetch.certified < base.height)
-            && let Some(offer) = &self.checkpoints.saved
+        let in_reach = fetch.at() >= base.at() && fetch.certified >= base.height;
+        let first = self.log.first(|logged| needs(&fetch, logged));
+        let lacks = if in_reach { first.map_or(0, |(_, bytes)| bytes) } else { u64::MAX };
+        if fetch.purpose != Purpose::Certificates {
+            self.hasten_checkpoint(lacks);
+        }
+        let saves_much = |offer: &Offer| {
+            let position = &offer.manifest.position;
+            position.at() > fetch.at()
+                && lacks.saturating_sub(self.log.after(position).1) > self.log_worth_a_checkpoint()
+        };
+        if let Some(offer) = self.checkpoints.saved.as_ref().filter(|o| !in_reach || saves_much(o))
         {
             return self.send(to, Body::Offer(Box::new(offer.clone())));
         }
-        let Some((segment, from)) = self.log.first(|logged| needs(&fetch, logged)) else {
+        let Some(((segment, from), _)) = first else {
             return self.supply(to, &fetch, Vec::new(), true);
         };
         self.members[to].requests.reading = Some(Request::Fetch(fetch));

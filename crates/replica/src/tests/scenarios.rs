@@ -215,6 +215,25 @@ fn k3_the_log_stays_bounded_and_a_member_back_from_long_away_fetches_a_checkpoin
 }
 
 #[test]
+fn k3_a_member_that_lacks_a_long_log_gets_a_fresh_checkpoint_but_not_again_and_again() {
+    let settings =
+        Settings { checkpoint_bytes: 40_000, checkpoint_ratio: 1_000_000, ..Settings::default() };
+    let mut world =
+        World::running(1, Conditions { settings, delay: 10 * MS, ..Conditions::default() });
+    for (checkpoint, from_log) in [(2, false), (2, true)] {
+        world.crash(3);
+        world.processes[3].disk = MemoryDisk::default();
+        world.load(&SOUND, 100, 15 * SECOND);
+        world.start(3);
+        world.load(&SOUND, 100, 3 * SECOND);
+        world.settle(&ALL, false);
+        let status = world.replica(3).status();
+        assert_eq!((status.phase, status.checkpoint), (Phase::Active, checkpoint));
+        assert_eq!(status.counters.inputs_ordered > 1_000, from_log);
+    }
+}
+
+#[test]
 fn k3_a_transfer_survives_forged_chunks_and_lost_links() {
     let mut world = with_frequent_checkpoints();
     world.crash(3);

@@ -63,7 +63,7 @@ impl World<'_> {
         tuning.ordering.checkpoint_bytes = self.plan.conditions.checkpoint_bytes;
         // Half of the members execute every commit on their second thread.
         tuning.ordering.large_commit_bytes *= index % 2;
-        tuning.ordering.checkpoint_ratio = 1;
+        tuning.ordering.checkpoint_ratio = if self.plan.seed.is_multiple_of(4) { 6 } else { 1 };
         let (genesis, opening) = (network.genesis.clone(), network.opening.clone());
         let setup = Setup { genesis, opening, id, key: self.processes[index].key.clone(), tuning };
         (self.processes[index].run, self.processes[index].born) = (self.fresh(), self.now);
