@@ -74,7 +74,7 @@ impl Exchange {
     fn crossing(&self, market: MarketId) -> impl Iterator<Item = Slot> {
         let is_home = self.group < self.half(market).1;
         let is_idle = is_home && self.core.crosses.get(&market).is_some_and(|c| c.open.is_none());
-        let free = is_idle.then(|| self.offers.book(market).free.values().copied());
+        let free = is_idle.then(|| self.offers.free(market));
         let crosses = |slot: &Slot| {
             let offer = &self.offers[*slot];
             offer.is_live(self.core.now) && self.crosses(&offer.limit(0))

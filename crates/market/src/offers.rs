@@ -1,11 +1,11 @@
 //! The table of open offers, and the indexes that follow from it.
 
 use crate::accounts::AccountNo;
-use crate::book::{Book, Levels};
+use crate::book::{Book, Levels, Placed};
 use crate::offer::{NEVER, Offer, Slot, Standing};
 use crate::owners::Owners;
 use crate::short::{Key, Mark};
-use crate::tables::{Index, Paged};
+use crate::tables::{Index, Links, Paged, merge};
 use harbourline_types::{MarketId, Millis};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
@@ -32,6 +32,8 @@ pub struct Offers {
     /// Only offers that are not yet closing.
     by_expiry: BTreeMap<(Millis, Mark), Slot>,
     books: Vec<Book>,
+    /// What joins the offers at one price.
+    queued: Links,
     /// The markets that need a look before the commit ends.
     pub touched: BTreeSet<MarketId>,
 }
@@ -45,10 +47,18 @@ impl Offers {
             by_owner: Owners::default(),
             by_expiry: BTreeMap::new(),
             books: std::iter::repeat_with(Book::default).take(markets).collect(),
+            queued: Links::default(),
             touched: BTreeSet::new(),
         };
         stored.table.iter().for_each(|(position, offer)| offers.index(Slot(position), offer));
-        offers.touched.clear();
+        let place = |(at, offer): (u32, &Offer)| {
+            (offer.market, (offer.priority(), Slot(at)), offer.standing())
+        };
+        let mut places: Vec<_> = stored.table.iter().map(place).collect();
+        places.sort_unstable_by_key(|(market, placed, _)| (*market, *placed));
+        for (market, placed, standing) in places {
+            offers.books[market.index()].add(&mut offers.queued, placed, standing);
+        }
         offers.books.iter_mut().for_each(|book| book.published.clear());
         published.into_iter().for_each(|(market, old)| offers.book_mut(market).published = old);
         offers
@@ -71,6 +81,20 @@ impl Offers {
 
     pub fn book_mut(&mut self, market: MarketId) -> &mut Book {
         &mut self.books[market.index()]
+    }
+
+    fn placed_free(&self, market: MarketId) -> impl Iterator<Item = Placed> {
+        self.book(market).free(&self.queued, |slot| self[slot].priority())
+    }
+
+    /// The offers that a new claim could take from, in order of priority.
+    pub fn free(&self, market: MarketId) -> impl Iterator<Item = Slot> {
+        self.placed_free(market).map(|(_, slot)| slot)
+    }
+
+    /// Every offer, free or held, in order of priority.
+    pub fn all(&self, market: MarketId) -> impl Iterator<Item = Slot> {
+        merge(self.placed_free(market), self.book(market).held()).map(|(_, slot)| slot)
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Offer> {
@@ -105,6 +129,7 @@ impl Offers {
         owner.into_iter().for_each(|owner| self.by_owner.warm_list(owner));
         if let Some(slot) = slot {
             self.by_owner.warm_link(slot);
+            self.queued.warm(slot.0);
             self.stored
                 .table
                 .warm(slot.0, |offer| _ = black_box((offer.key, offer.price, offer.market)));
@@ -119,6 +144,9 @@ impl Offers {
     pub fn insert(&mut self, offer: Offer) -> Slot {
         let slot = self.stored.vacant.pop().unwrap_or_else(|| Slot(self.stored.table.push(None)));
         self.index(slot, &offer);
+        self.touched.insert(offer.market);
+        let book = &mut self.books[offer.market.index()];
+        book.add(&mut self.queued, (offer.priority(), slot), offer.standing());
         *self.stored.table.cell(slot.0) = Some(offer);
         slot
     }
@@ -129,9 +157,6 @@ impl Offers {
         if offer.expires_at != NEVER && offer.activity().closing.is_none() {
             self.by_expiry.insert((offer.expires_at, offer.receipt), slot);
         }
-        self.touched.insert(offer.market);
-        let (before, after) = (Standing::default(), offer.standing());
-        self.book_mut(offer.market).restand(offer.priority(), slot, before, after);
     }
 
     /// Changes an offer's activity, and keeps its book in step.
@@ -142,7 +167,12 @@ impl Offers {
         let after = offer.standing();
         if before != after {
             self.touched.insert(offer.market);
-            self.books[offer.market.index()].restand(offer.priority(), slot, before, after);
+            self.books[offer.market.index()].restand(
+                &mut self.queued,
+                (offer.priority(), slot),
+                before,
+                after,
+            );
         }
         if offer.activity().closing.is_some() {
             self.by_expiry.remove(&(offer.expires_at, offer.receipt));
@@ -160,7 +190,12 @@ impl Offers {
         }
         self.touched.insert(offer.market);
         let (before, after) = (offer.standing(), Standing::default());
-        self.book_mut(offer.market).restand(offer.priority(), slot, before, after);
+        self.books[offer.market.index()].restand(
+            &mut self.queued,
+            (offer.priority(), slot),
+            before,
+            after,
+        );
         offer
     }
 }

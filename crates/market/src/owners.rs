@@ -4,74 +4,38 @@
 use crate::accounts::AccountNo;
 use crate::offer::Slot;
 use crate::short::Key;
+use crate::tables::{Links, List, merge};
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::ops::Bound;
 
 /// The offers in one account's list. Any more are kept in order.
 const LISTED: u32 = 32;
-const END: u32 = u32::MAX;
-
-#[derive(Clone, Copy)]
-struct List {
-    first: u32,
-    length: u32,
-}
-
-/// An offer's neighbours in its owner's list.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Link {
-    before: u32,
-    after: u32,
-}
-
-const NO_OFFERS: List = List { first: END, length: 0 };
-/// No offer has one neighbour on both sides.
-const UNLISTED: Link = Link { before: 0, after: 0 };
 
 #[derive(Default)]
 pub struct Owners {
-    /// By account, and by slot.
+    /// By account.
     lists: Vec<List>,
-    links: Vec<Link>,
+    links: Links,
     unlisted: BTreeMap<(AccountNo, Key), Slot>,
-}
-
-fn entry<T: Copy>(table: &mut Vec<T>, position: u32, blank: T) -> &mut T {
-    table.resize(table.len().max(position as usize + 1), blank);
-    &mut table[position as usize]
 }
 
 impl Owners {
     pub fn insert(&mut self, owner: AccountNo, key: Key, slot: Slot) {
-        let list = entry(&mut self.lists, owner.0, NO_OFFERS);
-        let link = entry(&mut self.links, slot.0, UNLISTED);
-        if list.length == LISTED {
-            *link = UNLISTED;
+        self.lists.resize(self.lists.len().max(owner.0 as usize + 1), List::default());
+        let list = &mut self.lists[owner.0 as usize];
+        if list.length() < LISTED {
+            self.links.push(list, slot.0);
+        } else {
             self.unlisted.insert((owner, key), slot);
-            return;
         }
-        *link = Link { before: END, after: list.first };
-        if list.first != END {
-            self.links[list.first as usize].before = slot.0;
-        }
-        *list = List { first: slot.0, length: list.length + 1 };
     }
 
     pub fn remove(&mut self, owner: AccountNo, key: Key, slot: Slot) {
-        let link @ Link { before, after } = self.links[slot.0 as usize];
-        if link == UNLISTED {
+        if self.links.is_listed(slot.0) {
+            self.links.remove(&mut self.lists[owner.0 as usize], slot.0);
+        } else {
             self.unlisted.remove(&(owner, key));
-            return;
-        }
-        let list = &mut self.lists[owner.0 as usize];
-        list.length -= 1;
-        match before {
-            END => list.first = after,
-            _ => self.links[before as usize].after = after,
-        }
-        if after != END {
-            self.links[after as usize].before = before;
         }
     }
 
@@ -82,21 +46,14 @@ impl Owners {
         after: Option<Key>,
         key_of: impl Fn(Slot) -> Key,
     ) -> impl Iterator<Item = (Key, Slot)> {
-        let first = self.lists.get(owner.0 as usize).map_or(END, |list| list.first);
-        let next = |at: &u32| (*at != END).then(|| self.links[*at as usize].after);
-        let slots = std::iter::successors(Some(first), next).filter(|at| *at != END).map(Slot);
-        let keyed = slots.map(|slot| (key_of(slot), slot));
+        let list = self.lists.get(owner.0 as usize).copied().unwrap_or_default();
+        let keyed = self.links.iter(list).map(|at| (key_of(Slot(at)), Slot(at)));
         let mut listed: Vec<_> = keyed.filter(|(key, _)| Some(*key) > after).collect();
-        listed.sort_unstable_by(|a, b| b.cmp(a));
+        listed.sort_unstable();
         let from =
             after.map_or(Bound::Included((owner, Key::FIRST)), |k| Bound::Excluded((owner, k)));
         let range = self.unlisted.range((from, Bound::Included((owner, Key::LAST))));
-        let mut unlisted = range.map(|((_, key), slot)| (*key, *slot)).peekable();
-        std::iter::from_fn(move || {
-            unlisted
-                .next_if(|next| listed.last().is_none_or(|last| next < last))
-                .or_else(|| listed.pop())
-        })
+        merge(listed.into_iter(), range.map(|((_, key), slot)| (*key, *slot)))
     }
 
     pub fn warm_list(&self, owner: AccountNo) {
@@ -104,7 +61,7 @@ impl Owners {
     }
 
     pub fn warm_link(&self, slot: Slot) {
-        black_box(self.links.get(slot.0 as usize).copied());
+        self.links.warm(slot.0);
     }
 }
 

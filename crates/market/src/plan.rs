@@ -93,7 +93,7 @@ impl<'a> Planner<'a> {
         let mut otherwise = Decision::Refuse(Reason::NotEnoughOffered);
         for (position, leg) in self.legs() {
             let is_named = !leg.offers.is_empty();
-            let free = self.exchange.offers.book(leg.limit.market).free.values().copied();
+            let free = self.exchange.offers.free(leg.limit.market);
             let found =
                 if is_named { self.named(position, leg) } else { self.walk(position, leg, free) };
             match found {
@@ -112,10 +112,10 @@ impl<'a> Planner<'a> {
     fn all_or_none(&mut self, with_held: bool) -> Decision {
         let mut decision = Decision::Grant;
         for (position, leg) in self.legs() {
-            let book = self.exchange.offers.book(leg.limit.market);
+            let (offers, market) = (&self.exchange.offers, leg.limit.market);
             let found = match (leg.offers.is_empty(), with_held) {
-                (true, true) => self.walk(position, leg, book.all()),
-                (true, false) => self.walk(position, leg, book.free.values().copied()),
+                (true, true) => self.walk(position, leg, offers.all(market)),
+                (true, false) => self.walk(position, leg, offers.free(market)),
                 (false, _) => self.named(position, leg),
             };
             match found {

@@ -3,8 +3,10 @@
 
 mod expiring;
 mod index;
+mod lists;
 mod paged;
 
 pub use expiring::{Expiring, Keyed};
 pub use index::Index;
+pub use lists::{Links, List, merge};
 pub use paged::Paged;
