@@ -354,6 +354,9 @@ impl Peer {
             let pacing = self.scale_waits(self.tuning.ordering.pacing);
             self.replica.set_pacing(self.tempo.pacing(pacing));
             self.outbox.links.set_gaps(self.tempo.link_gaps());
+            let distance = self.replica.round_trip().saturating_sub(self.replica.queueing_delay());
+            let is_spread = distance > self.tuning.links.far_us;
+            self.routes.prefer(self.replica.nearest_regular().filter(|_| is_spread));
         }
         self.run_replica();
         self.take_pulse();

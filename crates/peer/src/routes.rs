@@ -38,6 +38,11 @@ pub fn usual_seat(a: GroupId, b: GroupId) -> Seat {
     route_after(Seat(0), a.index() + b.index())
 }
 
+/// The route that `me` shares with the rest of its group.
+fn shared_seat(me: PeerId, to: GroupId) -> Seat {
+    if to == me.group() { route_after(me.seat(), 0) } else { usual_seat(me.group(), to) }
+}
+
 /// What an input was answered with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -74,6 +79,7 @@ struct Route {
 }
 
 pub struct Routes {
+    me: PeerId,
     routes: Vec<Route>,
     outstanding: Map<ActionId, Outstanding>,
     overall: Patience,
@@ -86,11 +92,7 @@ pub struct Routes {
 impl Routes {
     pub fn new(me: PeerId, groups: impl Iterator<Item = GroupId>, least_wait: Micros) -> Routes {
         let route = |group| {
-            let usual = if group == me.group() {
-                route_after(me.seat(), 0)
-            } else {
-                usual_seat(me.group(), group)
-            };
+            let usual = shared_seat(me, group);
             let (patience, queue) = Default::default();
             Route {
                 usual,
@@ -105,7 +107,18 @@ impl Routes {
         };
         let routes = groups.map(route).collect();
         let (outstanding, overall, hedges) = Default::default();
-        Routes { routes, outstanding, overall, least_wait, hedges, due: None, moves: 0 }
+        Routes { me, routes, outstanding, overall, least_wait, hedges, due: None, moves: 0 }
+    }
+
+    /// Makes the `nearest` gateway the usual way to every group, or with `None` the shared ones.
+    /// Sharing saves packets, but a gateway at another site costs a long hop each way.
+    pub fn prefer(&mut self, nearest: Option<Seat>) {
+        for (group, route) in (0..).map(GroupId).zip(&mut self.routes) {
+            let usual = nearest.unwrap_or_else(|| shared_seat(self.me, group));
+            if route.seat == std::mem::replace(&mut route.usual, usual) {
+                route.seat = usual;
+            }
+        }
     }
 
     /// The median time that answers take, counted as fills.
@@ -372,6 +385,17 @@ mod tests {
         assert_eq!(routes.overdue(100_000 + LEAST, &mut open()).len(), 2);
         assert_eq!(routes.seat(200_000, FAR, &open()), Seat(2));
         assert_eq!(routes.seat(200_000 + SHUN_FOR, FAR, &open()), Seat(1));
+    }
+
+    #[test]
+    fn the_nearest_gateway_takes_over_all_but_a_route_that_has_moved() {
+        let mut routes = warm();
+        routes.prefer(Some(Seat(0)));
+        assert_eq!(routes.seat(10_000, FAR, &open()), Seat(0));
+        routes.fail(10_000, FAR, Seat(1));
+        routes.prefer(None);
+        assert_eq!(routes.seat(10_000, FAR, &open()), Seat(2));
+        assert_eq!(routes.seat(20_000 + SHUN_FOR, FAR, &open()), Seat(1));
     }
 
     #[test]

@@ -93,11 +93,18 @@ pub struct LinkTuning {
     pub tick_us: Micros,
     /// The least wait before a request or a stream is sent by another route.
     pub least_patience_us: Micros,
+    /// In a group with a longer round trip than this, a broker uses the nearest gateway.
+    pub far_us: Micros,
 }
 
 impl Default for LinkTuning {
     fn default() -> LinkTuning {
-        LinkTuning { idle_wait_us: 200_000, tick_us: 2_000, least_patience_us: 80_000 }
+        LinkTuning {
+            idle_wait_us: 200_000,
+            tick_us: 2_000,
+            least_patience_us: 80_000,
+            far_us: 20_000,
+        }
     }
 }
 

@@ -43,6 +43,12 @@ impl RoundTrips {
         })
     }
 
+    /// The one of `seats` with the least round trip, if any has been timed.
+    pub fn nearest(&self, seats: Seats) -> Option<usize> {
+        let timed = seats.iter().filter(|seat| self.0[*seat].window_ends > 0);
+        timed.min_by_key(|seat| self.0[*seat].least.into_iter().min())
+    }
+
     /// No single member can raise this.
     fn second_highest(&self, seats: Seats, measure: impl Fn(&Path) -> Micros) -> Micros {
         let mut values: [Micros; SEATS] =

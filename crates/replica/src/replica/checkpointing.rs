@@ -21,6 +21,8 @@ const OFFER_WAIT: Micros = 300_000;
 /// Encoding pauses a microsecond for each this many bytes, which keeps it to a fifth of a core.
 /// Slower would leave the ledger longer to copy the pages that it shares with the frozen state.
 const BYTES_PER_PAUSE: u64 = 50;
+/// It pauses up to this much longer while the member works off a burst.
+const PAUSE_WHEN_BEHIND: Micros = 100_000;
 /// A step of encoding is about this fraction of the least log between checkpoints.
 const STEPS: u64 = 32;
 /// The least time between checkpoints that are asked for early, since a liar can feign the need.
@@ -166,8 +168,10 @@ impl<M: Machine> Replica<M> {
     }
 
     fn resume_encoding(&mut self) {
+        let is_behind = self.queue.overflows() || self.execution.is_full();
+        let extra = if is_behind { PAUSE_WHEN_BEHIND } else { 0 };
         match std::mem::take(&mut self.checkpoints.progress) {
-            Progress::Pausing(encoder, until) if self.is_due(until) => self.encode(encoder),
+            Progress::Pausing(encoder, until) if self.is_due(until + extra) => self.encode(encoder),
             other => self.checkpoints.progress = other,
         }
     }

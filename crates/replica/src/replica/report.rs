@@ -89,6 +89,12 @@ impl<M: Machine> Replica<M> {
         self.round_trips.typical(self.others())
     }
 
+    /// This member, or for the spare the nearest of the other three.
+    pub fn nearest_regular(&self) -> Option<Seat> {
+        let nearest = || self.round_trips.nearest(self.others()).map(Seat::wrapping);
+        if self.me.index() == SPARE { nearest() } else { Some(self.me) }
+    }
+
     /// How far the round trip to the working members is above its least in the last 15 to 30 s. No
     /// single member can raise it.
     pub fn queueing_delay(&self) -> Micros {
