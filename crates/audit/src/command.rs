@@ -1,6 +1,7 @@
 //! `harbourline audit`.
 
 use crate::{DiskHistory, Network, Report, Scope, Witness, audit, audit_url};
+use anstream::{eprintln, println};
 use anyhow::Context;
 use harbourline_types::Genesis;
 use std::path::{Path, PathBuf};

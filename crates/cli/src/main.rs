@@ -2,6 +2,7 @@
 
 mod trader;
 
+use anstream::eprintln;
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 

@@ -93,6 +93,22 @@ fn the_demonstration_shows_a_verified_trade_and_stops() {
 }
 
 #[test]
+fn a_command_whose_reader_has_gone_ends_as_it_would_have() {
+    let run = Run::new();
+    let [dir, report] = ["dir", "report"].map(|name| run.path(name).display().to_string());
+    let status = |arguments: &[&str]| {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = harbourline();
+        command.args(arguments).stdout(closed.try_clone().unwrap()).stderr(closed);
+        command.status().unwrap().code()
+    };
+    assert_eq!(status(&["audit", &dir]), Some(1));
+    assert_eq!(status(&["dev", "--demo"]), Some(0));
+    assert_eq!(status(&["replay", EXAMPLE, "--dir", &dir, "--report", &report]), Some(0));
+    assert_eq!(status(&["audit", &dir]), Some(0));
+}
+
+#[test]
 fn dev_stops_its_peers_on_ctrl_c() {
     let run = Run::new();
     let dev = harbourline().args(["dev", "--dir"]).arg(run.path("dir")).spawn().unwrap();

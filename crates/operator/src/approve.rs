@@ -2,6 +2,7 @@
 
 use crate::descriptor::Descriptor;
 use crate::{check, remote};
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use harbourline_link::keyfile;
 use harbourline_node::{Config, load_genesis, parse_seat, seat_name};

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::Context;
 use harbourline_client::{SavedCertificate, Trader};
 use harbourline_link::keyfile;

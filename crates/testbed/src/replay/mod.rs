@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::{eprintln, println};
 use anyhow::{Context, anyhow, bail};
 use harbourline_audit::{self as audit, Scope};
 use harbourline_trace::Source;
