@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -10,7 +11,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use harbourline_trace::{self as trace, Fault, FaultKind};
 use harbourline_types::{GroupId, PeerId, QUORUM, SEATS, io::Lie};
-use std::ops::Range;
 
 use super::plan::Plan;
 use crate::network::{Conditions, Network, data_dir, disk};
