@@ -11,16 +11,23 @@ use crate::{GROUP_SIZE, Lines, Setup, Timed, WARMUP};
 /// The member of each group that only follows while the other three are well.
 pub const RESTING_SEAT: usize = 3;
 
-/// The traders that send more than one in 25 of the first actions after the warm-up.
-pub fn big_traders(lines: Lines) -> anyhow::Result<Vec<u32>> {
+/// Reads the warm-up and the first actions after it. Returns those lines, and the traders that
+/// send more than one in 25 of those actions.
+pub fn big_traders(lines: &mut Lines) -> anyhow::Result<(Vec<Timed>, Vec<u32>)> {
     const SAMPLE: usize = 20_000;
-    let mut sent = BTreeMap::<u32, usize>::new();
-    let is_warm_up = |line: &Timed| line.tag.as_deref() == Some(WARMUP);
-    for line in lines.filter(|line| !line.as_ref().is_ok_and(is_warm_up)).take(SAMPLE) {
-        line?.op.trader().into_iter().for_each(|trader| *sent.entry(trader).or_default() += 1);
+    let (mut read, mut sampled, mut sent) = (Vec::new(), 0, BTreeMap::<u32, usize>::new());
+    while sampled < SAMPLE
+        && let Some(line) = lines.next().transpose()?
+    {
+        if line.tag.as_deref() != Some(WARMUP) {
+            sampled += 1;
+            line.op.trader().into_iter().for_each(|trader| *sent.entry(trader).or_default() += 1);
+        }
+        read.push(line);
     }
     let total: usize = sent.values().sum();
-    Ok(sent.into_iter().filter(|(_, count)| count * 25 > total).map(|(trader, _)| trader).collect())
+    let big = sent.into_iter().filter(|(_, count)| count * 25 > total).map(|(trader, _)| trader);
+    Ok((read, big.collect()))
 }
 
 /// The machine of each peer. Machines get equal numbers of peers, and with four or more, none gets
@@ -72,8 +79,8 @@ fn seat(hosted: &mut [Vec<usize>], machine: usize, mut peer: usize) {
     hosted[machine].push(peer);
 }
 
-/// A guess: the more markets an asset is on, and then the earlier it
-/// is listed, the busier its group. A little noise keeps groups from sharing the same machines.
+/// A guess: the more markets an asset is on, and then the earlier it is listed, the busier its
+/// group. A little noise keeps groups from sharing the same machines.
 fn expected_loads(setup: &Setup, big_traders: &[u32]) -> Vec<u64> {
     let mut markets = vec![0; setup.assets.len()];
     for asset in setup.markets.iter().flat_map(|market| [market.base, market.quote]) {

@@ -94,11 +94,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut hosts = Hosts::new(&args.hosts, args.host_index.unwrap_or(0))?;
     let reads_balances = hosts.is_first() && args.balances.is_some();
-    let plan =
-        Plan::read(&args.trace, hosts.index, hosts.count(), args.sites.get(), reads_balances)?;
+    let setup = plan::setup(&args.trace)?;
+    // A trace is read on one core, so the others derive the traders' keys meanwhile.
+    let (plan, opening) = rayon::join(
+        || Plan::read(&args.trace, hosts.index, hosts.count(), args.sites.get(), reads_balances),
+        || network::opening(&setup),
+    );
+    let plan = plan?;
     let (dir, _lock) = network::clear_folder(&args.dir)?;
     let report_file = hosts.is_first().then(|| create(&args.report)).transpose()?;
-    let opening = network::opening(&plan.setup);
     hosts.meet(args.meeting_port)?;
 
     let (mut replay, _ports) = Replay::launch(&args, &plan, hosts, &dir, opening)?;

@@ -44,6 +44,14 @@ pub struct Plan {
     foreign_offers: HashMap<u64, NamedOffer>,
 }
 
+/// The network of a trace, if a replay can run it.
+pub fn setup(source: &Source) -> anyhow::Result<Setup> {
+    let setup = source.open()?.setup().clone();
+    ensure!(setup.assets.len() <= MAX_GROUPS, "a network has at most {MAX_GROUPS} assets");
+    ensure!(setup.traders <= MAX_TRADERS, "a replay has at most {MAX_TRADERS} traders");
+    Ok(setup)
+}
+
 impl Plan {
     /// Reads the trace for host `index` of `count`, which sends for the traders whose first broker
     /// it runs. It reads it again only if they claim other hosts' offers by name.
@@ -56,16 +64,15 @@ impl Plan {
     ) -> anyhow::Result<Plan> {
         let mut lines = source.open()?;
         let setup = lines.setup().clone();
-        ensure!(setup.assets.len() <= MAX_GROUPS, "a network has at most {MAX_GROUPS} assets");
-        ensure!(setup.traders <= MAX_TRADERS, "a replay has at most {MAX_TRADERS} traders");
-        let big_traders = if count > 1 { big_traders(source.open()?)? } else { Vec::new() };
+        let (first_lines, big_traders) =
+            if count > 1 { big_traders(&mut lines)? } else { Default::default() };
         let machine_of = placement(&setup, &big_traders, count, sites);
         let is_ours = |trader| machine_of[setup.broker_of(trader)] == index;
         let mut plan = Plan::empty(setup.clone(), machine_of.clone());
         let (mut offers, mut cancels_ahead) = (IdSet::default(), false);
         let mut hasher = DefaultHasher::new();
         let mut holders = list_holders.then(|| Holders::new(&setup));
-        for line in lines.by_ref() {
+        for line in first_lines.into_iter().map(Ok).chain(&mut lines) {
             let line = line?;
             (line.at_us, line.op.trader()).hash(&mut hasher);
             plan.end_us = plan.end_us.max(line.at_us);

@@ -5,7 +5,8 @@ use std::ops::Range;
 use rand::Rng;
 
 use super::{Random, Spec, Stream, Victims, exponential};
-use crate::{Fault, FaultKind, GROUP_SIZE, Op, RESTING_SEAT, Setup, Timed, placement};
+use crate::placement::{RESTING_SEAT, placement};
+use crate::{Fault, FaultKind, GROUP_SIZE, Op, Setup, Timed};
 
 pub(super) const SECOND: u64 = 1_000_000;
 /// One slot in each second, chosen at random, runs at ten times the mean rate.
