@@ -1,7 +1,8 @@
 //! The commands that write and check certificates and statements.
 
 use super::options::{Assets, Offline, Online, Signer};
-use super::show::{self, Report};
+use super::report::Report;
+use super::show;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbourline_client::{Answer, SavedCertificate, statement};

@@ -2,7 +2,8 @@
 
 use super::files::Save;
 use super::options::{Assets, Offline, Online, Signer};
-use super::show::{self, Report};
+use super::report::Report;
+use super::show;
 use anyhow::Result;
 use clap::Args;
 use harbourline_types::{ActionId, ClaimResult, Level, Limit, Side};

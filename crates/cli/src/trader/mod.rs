@@ -2,8 +2,10 @@
 
 mod act;
 mod files;
+mod keys;
 mod look;
 mod options;
+mod report;
 mod show;
 
 use clap::Subcommand;
@@ -13,7 +15,7 @@ use harbourline_types::Side;
 pub enum Command {
     /// Make a trader's key, show its account, or grant and revoke trading keys
     #[command(subcommand)]
-    Key(act::Key),
+    Key(keys::Key),
     /// List the markets, with their size and price steps
     Markets(look::Markets),
     /// Place an order to buy

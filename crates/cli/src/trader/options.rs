@@ -1,6 +1,6 @@
 //! The options that several commands share.
 
-use super::show::Report;
+use super::report::Report;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_client::{Client, Config, PerGroup, Trader};

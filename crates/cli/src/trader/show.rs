@@ -1,5 +1,6 @@
-//! Results as text and as JSON.
+//! What each kind of answer looks like.
 
+use super::report::Report;
 use harbourline_client::statement::Statement;
 use harbourline_client::{Answer, Error, Proved, Standing, time_text};
 use harbourline_types::{
@@ -7,70 +8,6 @@ use harbourline_types::{
 };
 use serde_json::{Value, json};
 use std::collections::HashMap;
-use std::io::Write;
-
-/// One result in both forms.
-pub struct Report {
-    text: String,
-    json: Value,
-}
-
-impl Report {
-    pub fn new(text: impl ToString, json: Value) -> Report {
-        Report { text: text.to_string(), json }
-    }
-
-    /// Aligned columns, or a list of objects.
-    pub fn table<const N: usize>(
-        columns: [&str; N],
-        rows: impl Iterator<Item = [String; N]>,
-    ) -> Report {
-        let rows: Vec<_> = [columns.map(str::to_uppercase)].into_iter().chain(rows).collect();
-        let widths: [_; N] =
-            std::array::from_fn(|n| rows.iter().map(|row| row[n].chars().count()).max());
-        let line = |row: &[String; N]| {
-            let cells = row
-                .iter()
-                .zip(widths)
-                .map(|(cell, width)| format!("{cell:0$}  ", width.unwrap_or(0)));
-            cells.collect::<String>().trim_end().to_owned()
-        };
-        let object = |row: &[String; N]| {
-            let value = |cell: &String| if cell.is_empty() { Value::Null } else { json!(cell) };
-            columns.into_iter().zip(row.iter().map(value)).collect::<Value>()
-        };
-        let text = rows.iter().map(line).collect::<Vec<_>>().join("\n");
-        Report { text, json: rows[1..].iter().map(object).collect() }
-    }
-
-    /// Adds a part: its lines below, and its JSON under `key`.
-    fn with(mut self, key: &str, part: Report) -> Report {
-        self.json[key] = part.json;
-        if !part.text.is_empty() {
-            self.text = format!("{}\n{}", self.text, part.text);
-        }
-        self
-    }
-
-    fn list(parts: impl Iterator<Item = Report>) -> Report {
-        let (lines, values): (Vec<_>, Vec<_>) = parts.map(|part| (part.text, part.json)).unzip();
-        Report::new(lines.join("\n"), values.into())
-    }
-
-    pub fn print(self, as_json: bool) -> anyhow::Result<()> {
-        // A name in a genesis file must not be able to command the terminal.
-        let is_plain = |c: &char| !c.is_control() || *c == '\n';
-        let text = if as_json {
-            self.json.to_string()
-        } else {
-            self.text.chars().filter(is_plain).collect()
-        };
-        if !text.is_empty() {
-            writeln!(std::io::stdout(), "{text}")?;
-        }
-        Ok(())
-    }
-}
 
 /// Turns markets, lots and ticks into what people read.
 pub struct Names<'a> {

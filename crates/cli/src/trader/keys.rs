@@ -1,0 +1,69 @@
+//! The commands for key files and trading keys.
+
+use super::options::{Assets, Online, Signer};
+use super::report::Report;
+use super::show;
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use harbourline_link::keyfile;
+use harbourline_types::PublicKey;
+use serde_json::json;
+
+#[derive(Subcommand)]
+pub enum Key {
+    /// Make a key file that only you can read. Whoever has it controls the account
+    New(KeyFile),
+    /// Print the key's account
+    Show(KeyFile),
+    /// Let another key place and cancel for you. It cannot transfer
+    Grant(TradingKey),
+    /// Withdraw a grant
+    Revoke(TradingKey),
+}
+
+#[derive(Args)]
+pub struct KeyFile {
+    /// The key file
+    #[arg(long, value_name = "FILE", env = "HARBOURLINE_KEY", default_value = "trader.key")]
+    key: std::path::PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct TradingKey {
+    /// The trading key, as `harbourline key show` prints it
+    #[arg(value_name = "PUBLIC_KEY")]
+    trading_key: PublicKey,
+    #[command(flatten)]
+    assets: Assets,
+    #[command(flatten)]
+    signer: Signer,
+    #[command(flatten)]
+    online: Online,
+}
+
+impl Key {
+    pub async fn run(self) -> Result<()> {
+        let (key, json) = match self {
+            Key::New(file) => (keyfile::create(&file.key)?, file.json),
+            Key::Show(file) => (keyfile::load(&file.key)?, file.json),
+            Key::Grant(args) => return args.run(true).await,
+            Key::Revoke(args) => return args.run(false).await,
+        };
+        Report::new(key.public(), json!({ "account": key.public() })).print(json)
+    }
+}
+
+impl TradingKey {
+    async fn run(self, grant: bool) -> Result<()> {
+        let ((client, genesis), trader) = (self.online.connect()?, self.signer.trader()?);
+        let groups = self.assets.groups(&genesis)?;
+        let (done, results) = match grant {
+            true => ("granted", client.grant_key(&trader, &groups, self.trading_key).await),
+            false => ("revoked", client.revoke_key(&trader, &groups, self.trading_key).await),
+        };
+        self.online.print_each(&genesis, results, |answers| show::done_in(&genesis, done, answers))
+    }
+}
