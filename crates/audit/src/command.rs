@@ -1,9 +1,8 @@
 //! `harbourline audit`.
 
-use crate::{DiskHistory, Network, Report, Scope, Witness, audit, audit_url};
+use crate::{DiskHistory, Network, Report, Scope, audit, disk::load_genesis, remote::audit_url};
 use anstream::{eprintln, println};
 use anyhow::Context;
-use harbourline_types::Genesis;
 use std::path::{Path, PathBuf};
 
 /// Check every promise from a network's genesis file and signed records.
@@ -20,20 +19,16 @@ pub struct Args {
     pub genesis: Option<PathBuf>,
 }
 
-/// Audits the network under `dir`, and the headers that its clients verified.
-pub fn audit_dir(dir: &Path, witnesses: &[Witness]) -> anyhow::Result<Report> {
+/// Audits the network under `dir`.
+pub fn audit_dir(dir: &Path) -> anyhow::Result<Report> {
     let (network, history) = (Network::load(dir)?, DiskHistory::new(dir));
-    let mut report = audit(&network, &history, witnesses, &Scope::default());
+    let mut report = audit(&network, &history, &[], &Scope::default());
     history.report_damage(&mut report);
     Ok(report)
 }
 
 fn audit_live(url: &str, genesis: Option<&Path>) -> anyhow::Result<Report> {
-    let load = |path: &Path| {
-        let text = std::fs::read_to_string(path);
-        anyhow::Ok(Genesis::from_json(&text.with_context(|| format!("cannot read {path:?}"))?)?)
-    };
-    let (network, report) = audit_url(url, genesis.map(load).transpose()?)?;
+    let (network, report) = audit_url(url, genesis.map(load_genesis).transpose()?)?;
     println!("network {:?}, id {}", network.genesis.name, network.genesis.id());
     Ok(report)
 }
@@ -42,7 +37,7 @@ fn audit_live(url: &str, genesis: Option<&Path>) -> anyhow::Result<Report> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let report = match &args.from {
         Some(url) => audit_live(url, args.genesis.as_deref())?,
-        None => audit_dir(&args.dir.context("give a folder or --from")?, &[])?,
+        None => audit_dir(&args.dir.context("give a folder or --from")?)?,
     };
     let commits: u64 = report.groups.iter().map(|group| group.height).sum();
     let records: u64 = report.groups.iter().map(|group| group.records).sum();

@@ -20,13 +20,19 @@ pub struct Network {
     pub opening: Arc<Opening>,
 }
 
+fn cannot_read(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+pub(crate) fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
+    Ok(Genesis::from_json(&fs::read_to_string(path).with_context(|| cannot_read(path))?)?)
+}
+
 impl Network {
     /// Reads `genesis.json` and the opening balances in `dir`.
     pub fn load(dir: &Path) -> anyhow::Result<Network> {
-        let cannot_read = |name: &str| format!("cannot read {}", dir.join(name).display());
-        let text = fs::read_to_string(dir.join("genesis.json"));
-        let genesis = Genesis::from_json(&text.with_context(|| cannot_read("genesis.json"))?)?;
-        let bytes = fs::read(dir.join(OPENING_FILE)).with_context(|| cannot_read(OPENING_FILE))?;
+        let (genesis, path) = (load_genesis(&dir.join("genesis.json"))?, dir.join(OPENING_FILE));
+        let bytes = fs::read(&path).with_context(|| cannot_read(&path))?;
         let opening = Opening::from_bytes(&bytes, &genesis)?;
         Ok(Network { genesis: Arc::new(genesis), opening: Arc::new(opening) })
     }

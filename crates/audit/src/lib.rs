@@ -20,7 +20,6 @@ pub use chain::{Commits, History};
 pub use combine::{Scope, combine};
 pub use command::{Args, audit_dir, run};
 pub use disk::{DiskHistory, Network};
-pub use remote::audit_url;
 pub use report::{GroupReport, Hold, Report};
 pub use summary::{GroupSummary, Witness};
 pub use violation::{Promise, Violation};

@@ -103,7 +103,7 @@ fn a_folder_is_audited_and_a_damaged_or_missing_group_is_named() {
         }
         history.sync().unwrap();
     }
-    let report = audit_dir(dir.path(), &[]).unwrap();
+    let report = audit_dir(dir.path()).unwrap();
     assert_eq!((&*report.verdict(), report.fills), ("ok", 2));
 
     let file =
@@ -112,7 +112,7 @@ fn a_folder_is_audited_and_a_damaged_or_missing_group_is_named() {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(file, bytes).unwrap();
-    let report = audit_dir(dir.path(), &[]).unwrap();
+    let report = audit_dir(dir.path()).unwrap();
     assert_eq!(report.damaged, [PeerId(1)]);
     assert!(
         report
@@ -122,5 +122,5 @@ fn a_folder_is_audited_and_a_damaged_or_missing_group_is_named() {
     );
 
     fs::remove_dir_all(dir.path().join("peers/1")).unwrap();
-    names(audit_dir(dir.path(), &[]).unwrap(), Promise::NothingLost, 1);
+    names(audit_dir(dir.path()).unwrap(), Promise::NothingLost, 1);
 }
