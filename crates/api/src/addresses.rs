@@ -2,8 +2,9 @@
 
 use crate::Limits;
 use crate::error::{Code, Result};
+use harbourline_link::address::subscriber;
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -32,14 +33,6 @@ pub struct Addresses {
 pub struct Visitor {
     addresses: Arc<Addresses>,
     address: IpAddr,
-}
-
-/// One subscriber usually has a whole IPv6 /64.
-fn subscriber(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(v6) if !v6.is_loopback() => Ipv6Addr::from(v6.to_bits() >> 64 << 64).into(),
-        other => other,
-    }
 }
 
 impl Addresses {

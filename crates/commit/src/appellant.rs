@@ -45,7 +45,6 @@ pub(crate) struct Appellant {
     agreed: Places,
     /// For each place that refused this ballot, the number that it has promised.
     outbid: [Option<u64>; PANEL_SIZE],
-
     /// Once set, the group may not concede (F5).
     pub proposed_commit: bool,
     /// The other groups' certified acceptances of this ballot's proposal to commit.
@@ -63,7 +62,6 @@ impl Appellant {
             asked: 0,
             agreed: 0,
             outbid: Default::default(),
-
             proposed_commit: false,
             acceptances: Vec::new(),
         }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here needs a runtime. A tokio client passes [`tls::client_config`] to `tokio-rustls`.
 
+pub mod address;
 pub mod blocking;
 pub mod frame;
 pub mod keyfile;

@@ -1,6 +1,6 @@
 //! Shows what a genesis file says, and what in it is unwise.
 
-use crate::descriptor::host;
+use crate::{descriptor::host, files};
 use anyhow::{Result, ensure};
 use harbourline_node::{load_genesis, load_opening};
 use harbourline_types::{Asset, Digest, Genesis, Member, OPENING_FILE, Opening};
@@ -49,8 +49,7 @@ pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
     });
     lines.extend(warnings(genesis, opening).iter().map(|warning| format!("warning: {warning}")));
     lines.push(format!("hash {}", genesis.id()));
-    // The file's names are other people's text, which must not drive the terminal.
-    lines.iter().map(|line| line.replace(char::is_control, "?") + "\n").collect()
+    files::plain_text(&lines)
 }
 
 fn warnings(genesis: &Genesis, opening: Option<&Opening>) -> Vec<String> {

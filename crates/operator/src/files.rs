@@ -29,6 +29,11 @@ pub fn create(path: &Path, contents: &[u8]) -> Result<()> {
     if path.exists() { Ok(()) } else { write().with_context(|| path.display().to_string()) }
 }
 
+/// Joins lines that quote other people's text, which must not drive the terminal.
+pub fn plain_text(lines: &[String]) -> String {
+    lines.iter().map(|line| line.replace(char::is_control, "?") + "\n").collect()
+}
+
 /// Writes to standard output. A reader that has seen enough is no error.
 pub fn print(text: &str) -> Result<()> {
     match writeln!(io::stdout(), "{}", text.trim_end()) {

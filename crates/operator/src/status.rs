@@ -170,5 +170,5 @@ fn table(groups: &[Group]) -> String {
             problem.map(|why| format!("{seat} ({}, {}): {why}", member.firm, member.address)),
         );
     }
-    lines.iter().map(|line| line.replace(char::is_control, "?") + "\n").collect()
+    files::plain_text(&lines)
 }

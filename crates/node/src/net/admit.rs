@@ -2,12 +2,12 @@
 //! handshake, so a full house of clients never keeps a peer out.
 
 use super::{HANDSHAKE_TIME, Id, Network, Role, Stream, Timer};
-use harbourline_link::{rustls::ServerConnection, tls};
+use harbourline_link::{address::subscriber, rustls::ServerConnection, tls};
 use hashbrown::HashMap;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 /// Connections that are in their handshake or on their way out.
@@ -25,19 +25,11 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into()))
 }
 
-/// What limits count by. One IPv6 customer has a whole /64.
-fn source(address: SocketAddr) -> IpAddr {
-    match address.ip().to_canonical() {
-        IpAddr::V6(ip) if !ip.is_loopback() => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    }
-}
-
 impl Network {
     pub(super) fn accept(&mut self) {
         let accepted = (0..ACCEPTS_PER_TURN).try_for_each(|_| {
             let (socket, address) = self.listener.accept()?;
-            self.admit(socket, source(address))
+            self.admit(socket, subscriber(address.ip()))
         });
         let wait = match accepted {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return,
