@@ -70,9 +70,10 @@ pub enum Event {
     },
     /// A request of one action was signed.
     Signed(Request),
-    /// It was posted.
+    /// It was posted. `early` says that the client allowed an early refusal.
     Posted {
         id: Id,
+        early: bool,
         call: Call,
     },
     Read {
@@ -105,6 +106,11 @@ pub enum Event {
     Problem(String),
     /// The final state is all there.
     End,
+    /// An ioc was sent for the only offer of its market, which failing sweeps were tying up.
+    Siege {
+        offer: Id,
+        ioc: Id,
+    },
 }
 
 /// Appends events to a file, from any thread.

@@ -3,6 +3,7 @@
 use harbourline_checker::check::check;
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{self, Call, Event, Outage, Reply};
+use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::{
     Action, Cause, Claim, FillId, Id, Message, Query, Reading, Reason, Record, Request, Stage, Step,
 };
@@ -344,4 +345,104 @@ fn a_group_that_falls_silent_is_caught() {
     });
     last.unwrap().back_us += 11_000_000;
     assert!(forgery.breaks("groups keep working"));
+}
+
+#[test]
+fn an_early_refusal_without_proof_or_consent_is_caught() {
+    let mut forgery = Forgery::new();
+    for event in &mut forgery.0 {
+        if let Event::Posted { early, .. } = event {
+            *early = false;
+        }
+    }
+    assert!(forgery.breaks("answers are proven"));
+    let unbounded = change!(Certified { record: Record::Gone(listed), .. } => listed.iter_mut().for_each(|it| it.1 = u64::MAX));
+    assert!(Forgery::new().edit_answer(unbounded).breaks("answers are proven"));
+}
+
+#[test]
+fn a_false_listing_as_gone_is_caught() {
+    let report = |edit: fn(&mut Certified)| {
+        let mut forgery = Forgery::new();
+        forgery.answers().filter(|it| matches!(it.record, Record::Gone(_))).for_each(edit);
+        check(&forgery.0).unwrap().to_string()
+    };
+    assert!(report(|it| it.at.height -= 1).contains("which was still open"));
+    let forgetful = report(|it| {
+        let Record::Gone(listed) = &mut it.record else { unreachable!() };
+        listed.iter_mut().for_each(|entry| entry.1 = 0);
+    });
+    assert!(forgetful.contains("which it filled"), "{forgetful}");
+}
+
+#[test]
+fn a_take_that_filled_and_was_refused_early_is_caught() {
+    let mut forgery = Forgery::new();
+    let trades: Vec<_> = (forgery.lists().flatten())
+        .filter_map(|it| match &it.record {
+            Record::Filled { terms, stage: Stage::Settled, .. } => Some(terms.trades[0].clone()),
+            _ => None,
+        })
+        .collect();
+    let takes: Vec<_> = (forgery.requests())
+        .filter(|request| matches!(request.actions[0].1, Action::Take { .. }))
+        .map(|request| action_id(request))
+        .collect();
+    let trade = trades.iter().find(|trade| takes.contains(&trade.claimant.order)).unwrap();
+    let mut call = forgery.calls().find(|call| !call.records().is_empty()).unwrap().clone();
+    let mut lie = call.records()[0].clone();
+    (lie.at.group, lie.record) =
+        (trade.offer.order.group, Record::Gone(vec![(trade.offer.order, 0)]));
+    call.reply = Reply::Answer(vec![lie]);
+    let forgery = forgery.with(Event::Posted { id: trade.claimant.order, early: true, call });
+    assert!(check(&forgery.0).unwrap().to_string().contains("was refused early, and filled"));
+}
+
+/// The first siege is rewritten, so that the test does not depend on how hard the real one was.
+#[test]
+fn an_ioc_that_failing_sweeps_starve_is_caught_once_the_market_is_sheltered() {
+    let starved = |ties: u64| {
+        let mut forgery = Forgery::new();
+        let siege = |it: &Event| {
+            if let Event::Siege { offer, ioc } = it { Some((*offer, *ioc)) } else { None }
+        };
+        let (offer, ioc) = forgery.0.iter().find_map(siege).unwrap();
+        let now = ioc.admit_by;
+        for event in &mut forgery.0 {
+            match event {
+                Event::Posted { id, call, .. } if *id == ioc => {
+                    (call.sent_us, call.back_us) = (now * 1000, (now + 30) * 1000);
+                }
+                Event::Claims { offer: on, records } if *on == offer => {
+                    let claim = |step: u64| {
+                        let result = [Claim::Reserved(1), Claim::Refused(Reason::Contended)]
+                            [step as usize % 2];
+                        let fill = FillId { home: 1, sequence: step };
+                        let record = Record::Claimed {
+                            offer,
+                            place: step as u32,
+                            previous: None,
+                            fill,
+                            result,
+                        };
+                        Certified {
+                            time: now - 50 * (2 * ties - step),
+                            record,
+                            ..records[0].clone()
+                        }
+                    };
+                    *records = (0..2 * ties).map(claim).collect();
+                }
+                _ => {}
+            }
+        }
+        for found in forgery.answers().filter(|it| it.record.answers() == Some(ioc)) {
+            if let Record::Completed { filled, .. } = &mut found.record {
+                *filled = 0;
+            }
+        }
+        forgery.breaks("markets are sheltered")
+    };
+    assert!(starved(10));
+    assert!(!starved(3));
 }

@@ -1,7 +1,7 @@
 //! Answers have proof, agree with each other, and follow from what was signed.
 
 use super::view::{Act, View, subject};
-use super::{Tally, require};
+use super::{Tally, gone, require};
 use crate::evidence::Certified;
 use crate::log::{Event, Reply};
 use crate::signing::{Domain, encode, hash, message};
@@ -21,13 +21,14 @@ pub fn proven(view: &View, tally: &mut Tally) {
         );
     }
     for event in view.events {
-        let Event::Posted { id, call } = event else { continue };
+        let Event::Posted { id, early, call } = event else { continue };
         let Reply::Answer(records) = &call.reply else { continue };
         let about = |it: &&Certified| it.record.answers().or(it.record.never_ran()) == Some(*id);
         let answer = records.iter().filter(about).find(|it| it.at.group == id.group);
+        let refused_early = || view.acts.get(id).is_some_and(|act| gone::excludes(records, act));
         require!(
             tally,
-            answer.is_some(),
+            answer.is_some() || *early && refused_early(),
             "broker {} answered {id:?} with no record of it",
             call.broker
         );

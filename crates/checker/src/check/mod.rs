@@ -3,9 +3,11 @@
 mod answers;
 mod claims;
 mod fills;
+mod gone;
 mod money;
 mod orders;
 mod reads;
+mod shelter;
 mod summary;
 mod timing;
 mod view;
@@ -38,13 +40,20 @@ use require;
 
 type Check = fn(&View, &mut Tally);
 
+const GONE: &str = "gone means gone";
+const SHELTER: &str = "markets are sheltered";
+/// No peer has to refuse early, and a siege may be too weak. So a sound record may have nothing for these.
+const OCCASIONAL: [&str; 2] = [GONE, SHELTER];
+
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 18] = [
+const CHECKS: [(&str, Check); 20] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
     ("no receipt lost", orders::no_receipt_lost),
     ("offers stay fillable", orders::stay_fillable),
+    (GONE, gone::truly_gone),
+    (SHELTER, shelter::sheltered),
     ("assets conserved", money::conserved),
     ("no double spend", money::no_double_spend),
     ("no overfill", fills::no_overfill),
@@ -72,7 +81,7 @@ pub fn check(events: &[Event]) -> anyhow::Result<Report> {
     let run = |(name, check): (&'static str, Check)| {
         let mut tally = Tally::default();
         check(&view, &mut tally);
-        if tally.checked == 0 {
+        if tally.checked == 0 && !OCCASIONAL.contains(&name) {
             tally.breaches.push("the record has nothing to check this on".into());
         }
         (name, tally)
@@ -90,10 +99,10 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.summary)?;
         for (name, Tally { checked, breaches }) in &self.checks {
-            let verdict = if breaches.is_empty() {
-                "ok".into()
-            } else {
-                format!("BROKEN {} times", breaches.len())
+            let verdict = match (checked, breaches.len()) {
+                (0, 0) => "did not arise".into(),
+                (_, 0) => "ok".into(),
+                (_, times) => format!("BROKEN {times} times"),
             };
             writeln!(f, "{name:<24} {checked:>9} checked  {verdict}")?;
             breaches.iter().take(SHOWN).try_for_each(|breach| writeln!(f, "    {breach}"))?;

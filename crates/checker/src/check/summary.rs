@@ -1,6 +1,6 @@
 //! What a run held, so that a reader can tell a hard one from an idle one.
 
-use super::view::View;
+use super::{gone, view::View};
 use crate::log::Event;
 use crate::wire::Record;
 use std::collections::{BTreeMap, HashSet};
@@ -21,6 +21,9 @@ pub fn of(view: &View) -> String {
         let outcome = match first.map(|(_, found)| &found.record) {
             Some(Record::Refused { reason, .. }) => format!("{reason:?}"),
             Some(_) => "ran".into(),
+            None if act.calls.iter().any(|call| gone::excludes(call.records(), act)) => {
+                "refused early".into()
+            }
             None if never() => "never ran".into(),
             None => "unknown".into(),
         };

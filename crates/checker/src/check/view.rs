@@ -156,7 +156,7 @@ impl<'a> View<'a> {
                     Act { request, action: &request.actions[0].1, calls, story, trades },
                 );
             }
-            Event::Posted { id, call } => {
+            Event::Posted { id, call, .. } => {
                 self.acts.get_mut(id).into_iter().for_each(|act| act.calls.push(call))
             }
             Event::History { account, group, records } => {

@@ -152,15 +152,22 @@ impl<'a> Brokers<'a> {
     }
 
     /// Posts through one broker after another. Gives the answer, unless the action never ran or nobody can say.
+    /// Half of all posts allow an early refusal, which is no answer either.
     pub fn post(&self, signed: &Signed) -> Option<Record> {
+        self.post_as(signed, rand::random())
+    }
+
+    /// Posts, and allows an early refusal or not.
+    pub fn post_as(&self, signed: &Signed, early: bool) -> Option<Record> {
         let id = signed.id;
+        let path = format!("/v1/requests?wait_ms=2500{}", if early { "&early=true" } else { "" });
         loop {
-            let (call, _) = self.call("/v1/requests?wait_ms=2500", Some(&signed.body), 3);
+            let (call, _) = self.call(&path, Some(&signed.body), 3);
             let answer =
                 call.records().iter().find(|found| found.record.answers() == Some(id)).cloned();
             let over =
                 matches!(call.reply, Reply::Answer(_)) || now_ms() > id.admit_by + FATE_KEPT_MS;
-            self.log.write(&Event::Posted { id, call });
+            self.log.write(&Event::Posted { id, early, call });
             if over {
                 return answer.map(|found| found.record);
             }

@@ -3,10 +3,11 @@
 mod brokers;
 mod closing;
 mod scenes;
+mod siege;
 
 pub use brokers::{Brokers, Http, Signed, persist};
 
-use crate::log::{Event, Log, now_us};
+use crate::log::{Event, Log, now_ms, now_us};
 use crate::signing::Signer;
 use crate::wire::{Action, Query, Record};
 use anyhow::{Context, Result, bail, ensure};
@@ -53,6 +54,10 @@ struct Cast {
     traders: Vec<Signer>,
     /// Accounts that hold only what a scene gives them.
     paupers: Vec<Signer>,
+    /// Accounts whose sweeps are meant to fail.
+    raiders: Vec<Signer>,
+    /// The market that is kept for sieges. A replay's network has none.
+    quiet: Option<u16>,
     groups: Vec<u16>,
     /// Each market, with its middle price.
     markets: Vec<(u16, u64)>,
@@ -71,13 +76,16 @@ impl Cast {
                 markets.push((number, persist(180, || brokers.middle(number))?.unwrap_or(1000)));
             }
         }
+        let last = brokers.genesis().markets.len() as u16 - 1;
+        let quiet = markets.pop_if(|it| !load.beside_replay && it.0 == last).map(|it| it.0);
+        let raiders = signers("raider", if quiet.is_some() { 16 } else { 0 });
         ensure!(!markets.is_empty(), "the first {groups} assets have no market between them");
         let (traders, paupers) = (signers("trader", load.traders), signers("pauper", 8));
-        Ok(Self { traders, paupers, groups: (0..groups).collect(), markets })
+        Ok(Self { traders, paupers, raiders, quiet, groups: (0..groups).collect(), markets })
     }
 
     fn everyone(&self) -> impl Iterator<Item = &Signer> {
-        self.traders.iter().chain(&self.paupers)
+        self.traders.iter().chain(&self.paupers).chain(&self.raiders)
     }
 }
 
@@ -144,6 +152,7 @@ fn fund(brokers: &Brokers, cast: &Cast, funder: &Signer) -> Result<()> {
     let gifts: Vec<_> = cast
         .traders
         .iter()
+        .chain(&cast.raiders)
         .flat_map(|one| cast.groups.iter().map(|group| (one.key, *group)))
         .collect();
     let failure = Mutex::new(Ok(()));
@@ -185,6 +194,8 @@ fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce() + S
         || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) };
     scope(|threads| {
         threads.spawn(trouble);
+        let besieger = scene();
+        threads.spawn(|| besieger.besiege(now_ms() + load.seconds * 1000));
         let mut due = Instant::now();
         for _ in 0..load.seconds * u64::from(load.rate) {
             due += Duration::from_secs(1) / load.rate;

@@ -24,12 +24,12 @@ pub struct Scene<'a> {
     pub rng: ChaCha8Rng,
 }
 
-fn order(limit: Limit, tif: Tif) -> Order {
+pub fn order(limit: Limit, tif: Tif) -> Order {
     Order { limit, tif, expires_at: None, replaces: None, fee: None }
 }
 
 impl Offer {
-    fn against(self, lots: u64) -> Limit {
+    pub fn against(self, lots: u64) -> Limit {
         Limit { side: self.limit.side.opposite(), lots, ..self.limit }
     }
 
@@ -41,6 +41,9 @@ impl Offer {
 impl<'a> Scene<'a> {
     /// Plays a random scene.
     pub fn play(mut self) {
+        if self.rng.random_bool(0.06) {
+            return self.haunt();
+        }
         match self.rng.random_range(0..100) {
             0..25 => self.quote(),
             25..45 => self.cross(),
@@ -94,11 +97,11 @@ impl<'a> Scene<'a> {
         self.brokers.sign(trader.key, trader, group, action)
     }
 
-    fn act(&self, trader: &Signer, action: Action) -> Option<Record> {
+    pub fn act(&self, trader: &Signer, action: Action) -> Option<Record> {
         self.brokers.post(&self.sign(trader, action))
     }
 
-    fn place(&self, trader: &Signer, order: Order) -> Option<Offer> {
+    pub fn place(&self, trader: &Signer, order: Order) -> Option<Offer> {
         match self.act(trader, Action::Place(order))? {
             Record::Escrowed { id, .. } | Record::Completed { id, resting: 1.., .. } => {
                 Some(Offer { id, limit: order.limit })
@@ -248,6 +251,42 @@ impl<'a> Scene<'a> {
         if let Some(offer) = offer {
             self.act(taker, offer.take(2));
         }
+    }
+
+    /// An offer is taken or cancelled. Late claims then chase it, among repeats of the claim that had it.
+    fn haunt(&mut self) {
+        let Some((maker, offer)) = self.distant_offer() else { return };
+        let Some((_, other)) = self.distant_offer() else { return };
+        let claim = |scene: &mut Self, lots| {
+            let action = match scene.rng.random_range(0..4) {
+                0 => {
+                    let legs = [(offer, lots), (other, 1)];
+                    let legs = legs.map(|(it, lots)| (it.against(lots), vec![it.id])).into();
+                    Action::Sweep { legs, fee: None }
+                }
+                _ => offer.take(lots),
+            };
+            let taker = scene.trader();
+            scene.sign(taker, action)
+        };
+        // The older claim goes second, so the last to be served does not have the latest admit-by time.
+        let older = claim(self, 1);
+        sleep(Duration::from_millis(2));
+        let lots = self.rng.random_range(1..=offer.limit.lots);
+        let winners = [claim(self, lots), older];
+        let repeat =
+            |brokers: &Brokers| winners.iter().for_each(|it| drop(brokers.post_as(it, true)));
+        repeat(self.brokers);
+        self.act(maker, Action::Cancel { order: offer.id });
+        for _ in 0..3 {
+            self.nap(800);
+            let late = claim(self, 1);
+            self.brokers.post_as(&late, true);
+            if self.rng.random_bool(0.3) {
+                self.brokers.post(&late);
+            }
+        }
+        repeat(self.brokers);
     }
 
     /// An offer is replaced while someone takes it.

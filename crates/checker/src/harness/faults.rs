@@ -26,14 +26,21 @@ enum OfMember {
     PartialCut,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum OfGroup {
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum OfGroup {
     GroupCut,
     OneWayGroupCut,
     GroupHalved,
     TwoGroupsParted,
     GroupKilled,
     AllKilled,
+    GroupFaded,
+}
+
+impl OfGroup {
+    pub fn cuts_routes(self) -> bool {
+        !matches!(self, Self::GroupKilled | Self::AllKilled | Self::GroupFaded)
+    }
 }
 
 /// Deals every card once, in a random order, before any comes again.
@@ -59,6 +66,9 @@ pub struct Severity {
     /// Only one member of each group ever lies or loses its disk. Without this, members take turns
     #[arg(long, conflicts_with = "calm")]
     pub one_liar: bool,
+    /// Fail whole groups in this way only
+    #[arg(long, conflicts_with = "calm")]
+    pub group_fault: Option<OfGroup>,
 }
 
 /// Applies faults until a set time.
@@ -67,7 +77,7 @@ pub struct Trouble<'a> {
     pub log: &'a Log,
     pub seed: u64,
     pub until_ms: u64,
-    pub one_liar: bool,
+    pub severity: Severity,
 }
 
 impl Trouble<'_> {
@@ -132,7 +142,7 @@ impl Trouble<'_> {
             // A new disk does not fetch old history. Two seats keep theirs, so every quorum has one that does.
             let choice = if matches!(kind, OfMember::LostDisk | OfMember::OldDisk) { 2 } else { 4 };
             let drawn = rng.random_range(0..choice);
-            let fixed = self.one_liar
+            let fixed = self.severity.one_liar
                 && matches!(kind, OfMember::Lie(_) | OfMember::LostDisk | OfMember::OldDisk);
             let peer = seats[if fixed { 0 } else { drawn }];
             let result =
@@ -192,10 +202,9 @@ impl Trouble<'_> {
 
     fn harry_groups(&self) {
         use OfGroup::*;
-        let mut kinds = vec![GroupKilled, AllKilled];
-        if self.peers.wired {
-            kinds.extend([GroupCut, OneWayGroupCut, GroupHalved, TwoGroupsParted]);
-        }
+        let mut kinds = <OfGroup as clap::ValueEnum>::value_variants().to_vec();
+        kinds.retain(|kind| self.peers.wired || !kind.cuts_routes());
+        let kinds = self.severity.group_fault.map_or(kinds, |kind| vec![kind]);
         let mut rng = self.rng(1);
         for kind in deal(kinds, self.rng(2)) {
             thread::sleep(Duration::from_secs(3));
@@ -203,7 +212,7 @@ impl Trouble<'_> {
                 return;
             }
             let (group, from_ms) = (rng.random_range(0..self.groups()), now_ms());
-            let result = self.hit_group(kind, group);
+            let result = self.hit_group(kind, group, &mut rng);
             let groups = if matches!(kind, AllKilled) { Vec::new() } else { vec![group as u16] };
             // Two groups that are parted still reach a panel, so they have no excuse.
             if !matches!(kind, TwoGroupsParted) {
@@ -217,18 +226,43 @@ impl Trouble<'_> {
         }
     }
 
-    fn hit_group(&self, kind: OfGroup, group: usize) -> Result<()> {
+    fn hit_group(&self, kind: OfGroup, group: usize, rng: &mut ChaCha8Rng) -> Result<()> {
         let (own, others) = (members(group), self.all_but(&members(group)));
         let cut = match kind {
             OfGroup::GroupKilled => return self.peers.black_out(&own, LONG),
             OfGroup::AllKilled => {
                 return self.peers.black_out(&self.all_but(&[]), Duration::from_secs(2));
             }
+            OfGroup::GroupFaded => return (0..3).try_for_each(|_| self.fade(group, rng)),
             OfGroup::GroupCut => Cut::between(own, others),
             OfGroup::OneWayGroupCut => Cut(vec![(own, others)]),
             OfGroup::GroupHalved => Cut::between(own[..2].to_vec(), self.all_but(&own[..2])),
             OfGroup::TwoGroupsParted => Cut::between(members(0), members(group.max(1))),
         };
         self.cut(&cut, 4 * self.groups(), LONG)
+    }
+
+    /// A group goes deaf, so its partners are Ready for fills that it will give up. It falls silent before it can tell
+    /// them, and comes back at about the time of their appeals. The peers' own filter does this, since TCP that is cut
+    /// one way soon stops both ways.
+    fn fade(&self, group: usize, rng: &mut ChaCha8Rng) -> Result<()> {
+        let others = self.all_but(&members(group));
+        let steps = [
+            (json!({"deaf_to": others}), 1500),
+            (json!({"deaf_to": others, "mute_to": others}), rng.random_range(1000..3000)),
+            (json!({}), 1500),
+        ];
+        let fade = |peer| {
+            steps.iter().try_for_each(|(filter, ms)| {
+                self.peers.inject(peer, &json!({"filter": filter}))?;
+                thread::sleep(Duration::from_millis(*ms));
+                Ok(())
+            })
+        };
+        thread::scope(|threads| {
+            let fading: Vec<_> =
+                members(group).into_iter().map(|peer| threads.spawn(move || fade(peer))).collect();
+            fading.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+        })
     }
 }

@@ -101,7 +101,7 @@ impl Layout {
         Ok(folder.join("member.json"))
     }
 
-    /// Every asset trades against the first, and against its neighbour.
+    /// Every asset trades against the first, and against its neighbour. The last market is for sieges.
     fn spec_and_balances(&self) -> (String, String) {
         let mut spec = String::from("name = \"check\"\ntest_network = true\n");
         let mut balances = String::from("account,asset,amount\n");
@@ -111,7 +111,8 @@ impl Layout {
         }
         let markets = (1..self.plan.assets)
             .map(|base| (base, 0))
-            .chain((2..self.plan.assets).map(|quote| (quote - 1, quote)));
+            .chain((2..self.plan.assets).map(|quote| (quote - 1, quote)))
+            .chain([(3, 1)]);
         for (base, quote) in markets {
             spec += &format!("[[market]]\nbase = \"A{base}\"\nquote = \"A{quote}\"\n");
             spec += "size_step = \"70\"\nprice_step = \"0.1\"\n";

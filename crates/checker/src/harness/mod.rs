@@ -38,6 +38,10 @@ pub fn run(plan: Plan, load: &Load, record: &Path, severity: Severity, wired: bo
         "{} holds a network already",
         plan.dir.display()
     );
+    ensure!(
+        wired || severity.group_fault.is_none_or(|kind| !kind.cuts_routes()),
+        "that fault needs root's right to make namespaces"
+    );
     let count = plan.peers();
     let hosts = if wired {
         ensure!(std::process::id() == 1, "--wired is only for the checker's own namespaces");
@@ -49,12 +53,11 @@ pub fn run(plan: Plan, load: &Load, record: &Path, severity: Severity, wired: bo
     let peers = &peers::Peers::launch(Layout { plan, hosts }, wired)?;
     let log = &Log::create(record)?;
     clients::record(&peers.layout.url(0), load, log, || {
-        let Severity { calm, one_liar } = severity;
-        if !calm {
+        if !severity.calm {
             faults::Trouble {
                 peers,
                 log,
-                one_liar,
+                severity,
                 seed: load.seed,
                 until_ms: now_ms() + load.seconds * 1000,
             }

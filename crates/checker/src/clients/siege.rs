@@ -1,0 +1,63 @@
+//! Sweeps that cannot fill tie up the only offer of a quiet market, and an ioc then tries to get it.
+
+use super::scenes::{Scene, order};
+use super::{Signed, together};
+use crate::log::{Event, now_ms};
+use crate::wire::{Action, Id, Limit, Side, Tif};
+use rand::seq::IndexedRandom;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+/// Sweeps under way at once.
+const WIDTH: usize = 6;
+/// How long they go on before the ioc is sent.
+const HEAD_START: Duration = Duration::from_millis(900);
+/// Lets the raiders' abort budgets drain.
+const REST: Duration = Duration::from_secs(5);
+
+impl Scene<'_> {
+    /// Lays one siege after another to the quiet market, if there is one.
+    pub fn besiege(mut self, until_ms: u64) {
+        let Some(market) = self.cast.quiet else { return };
+        while now_ms() < until_ms {
+            self.siege(Limit { market, side: Side::Sell, price: 1000, lots: 1 });
+            sleep(REST);
+        }
+    }
+
+    fn siege(&mut self, limit: Limit) {
+        let (maker, taker) = (&self.cast.traders[0], &self.cast.traders[1]);
+        let Some(offer) = self.place(maker, order(limit, Tif::Gtc)) else { return };
+        let legs = vec![(offer.against(1), vec![offer.id]), self.hopeless_leg(offer.id)];
+        let (over, scene) = (&AtomicBool::new(false), &*self);
+        let raid = || -> Signed {
+            let raider = scene.cast.raiders.choose(&mut rand::rng()).expect("there are raiders");
+            scene.sign(raider, Action::Sweep { legs: legs.clone(), fee: None })
+        };
+        scope(|threads| {
+            threads.spawn(|| {
+                together(&[(); WIDTH], WIDTH, |()| {
+                    while !over.load(Relaxed) {
+                        scene.brokers.post(&raid());
+                    }
+                })
+            });
+            sleep(HEAD_START);
+            let ioc = scene.sign(taker, Action::Place(order(offer.against(1), Tif::Ioc)));
+            scene.brokers.log.write(&Event::Siege { offer: offer.id, ioc: ioc.id });
+            scene.brokers.post(&ioc);
+            over.store(true, Relaxed);
+        });
+        // Claims are fetched for offers that traded, and the next siege needs an empty book.
+        self.act(taker, offer.take(1));
+        self.act(maker, Action::Cancel { order: offer.id });
+    }
+
+    /// A leg between two other groups, for an offer that never existed.
+    fn hopeless_leg(&self, like: Id) -> (Limit, Vec<Id>) {
+        let market = 1;
+        let group = self.brokers.genesis().payer(market, Side::Sell);
+        (Limit { market, side: Side::Buy, price: 1, lots: 1 }, vec![Id { group, ..like }])
+    }
+}
