@@ -446,3 +446,45 @@ fn an_ioc_that_failing_sweeps_starve_is_caught_once_the_market_is_sheltered() {
     assert!(starved(10));
     assert!(!starved(3));
 }
+
+#[test]
+fn a_lock_that_outlasts_an_early_refusal_is_caught() {
+    let released_after = |ms: Option<u64>| {
+        let mut forgery = Forgery::new();
+        let refused = forgery.0.iter().find_map(|event| match event {
+            Event::Posted { id, call, .. } => {
+                let only_proof =
+                    call.records().iter().all(|it| matches!(it.record, Record::Gone(_)));
+                call.records().first().filter(|_| only_proof).map(|proof| (*id, proof.clone()))
+            }
+            _ => None,
+        });
+        let (id, mut found) = refused.unwrap();
+        let owner = forgery.requests().find(|it| action_id(it) == id).unwrap().owner;
+        forgery.0.retain(|event| {
+            !matches!(event, Event::Posted { id: of, call, .. }
+                if *of == id && call.records().iter().any(|it| it.record.answers() == Some(id)))
+        });
+        (found.at.group, found.at.height) = (id.group, u64::MAX);
+        found.record = Record::Escrowed { id, owner, amount: 1, offer: None, claiming: true };
+        let mut lock = vec![found.clone()];
+        if let Some(ms) = ms {
+            (found.at.index, found.time) = (found.at.index + 1, found.time + ms);
+            lock.push(Certified {
+                record: Record::Released { order: id, owner, amount: 1 },
+                ..found
+            });
+        }
+        for event in &mut forgery.0 {
+            if let Event::History { account, group, records } = event
+                && (*account, *group) == (owner, id.group)
+            {
+                records.retain(|it| !matches!(it.record,
+                    Record::Escrowed { id: of, .. } | Record::Released { order: of, .. } if of == id));
+                records.append(&mut lock);
+            }
+        }
+        forgery.breaks("pending at most 10 s")
+    };
+    assert_eq!([Some(50), Some(10_001), None].map(released_after), [false, true, true]);
+}

@@ -25,10 +25,15 @@ pub fn excludes(records: &[Certified], act: &Act) -> bool {
     act.legs().iter().any(|(_, offers)| !offers.is_empty() && offers.iter().all(excluded))
 }
 
+/// Whether some call for the action came back with such records.
+pub fn refused_early(act: &Act) -> bool {
+    act.calls.iter().any(|call| excludes(call.records(), act))
+}
+
 /// An offer is listed once, after its end, with a bound that covers each named claim that had some of it.
 pub fn truly_gone(view: &View, tally: &mut Tally) {
     for (id, act) in &view.acts {
-        if act.calls.iter().any(|call| excludes(call.records(), act)) {
+        if refused_early(act) {
             require!(tally, act.filled() == 0, "{id:?} was refused early, and filled");
         }
     }

@@ -21,9 +21,7 @@ pub fn of(view: &View) -> String {
         let outcome = match first.map(|(_, found)| &found.record) {
             Some(Record::Refused { reason, .. }) => format!("{reason:?}"),
             Some(_) => "ran".into(),
-            None if act.calls.iter().any(|call| gone::excludes(call.records(), act)) => {
-                "refused early".into()
-            }
+            None if gone::refused_early(act) => "refused early".into(),
             None if never() => "never ran".into(),
             None => "unknown".into(),
         };

@@ -1,9 +1,10 @@
 //! Nothing stays locked or in doubt for more than 10 s in a group that is not cut off.
 
 use super::view::View;
-use super::{Tally, reads, require};
+use super::{Tally, gone, reads, require};
+use crate::evidence::Certified;
 use crate::log::{Event, Outage};
-use crate::wire::{Query, Reading, Record};
+use crate::wire::{Id, Query, Reading, Record};
 use std::collections::BTreeMap;
 
 const LIMIT_MS: u64 = 10_000;
@@ -62,7 +63,8 @@ pub fn pending(view: &View, tally: &mut Tally) {
         {
             let end = act
                 .find(|record| record.answers() == Some(*id))
-                .or(act.answers(*id).next().map(|it| it.1));
+                .or(act.answers(*id).next().map(|it| it.1))
+                .or_else(|| release_after_early_refusal(view, *id));
             time(id, id.group, start.time, end.map(|it| it.time));
         }
         if let Some(start) = act.find(|record| matches!(record, Record::Closing { .. })) {
@@ -74,6 +76,14 @@ pub fn pending(view: &View, tally: &mut Tally) {
             );
         }
     }
+}
+
+/// A copy of a claim that was refused early may still reach the ledger. Nobody waits for its `Refused`, and histories
+/// leave that out, so the lock is timed to its release.
+fn release_after_early_refusal<'a>(view: &View<'a>, id: Id) -> Option<&'a Certified> {
+    let act = view.acts.get(&id).filter(|act| gone::refused_early(act))?;
+    let history = view.histories.get(&(act.request.owner, id.group))?;
+    history.iter().rfind(|it| matches!(it.record, Record::Released { order, .. } if order == id))
 }
 
 /// No fill is listed as in doubt by readings more than 10 s apart, counted from the healing if there was an outage.

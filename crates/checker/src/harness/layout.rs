@@ -122,7 +122,7 @@ impl Layout {
 
     fn configure(&self, peer: usize) -> Result<()> {
         let _ = fs::remove_file(self.folder(peer).join("node.toml"));
-        let listen = if self.host(peer) == "127.0.0.1" { "127.0.0.1" } else { "0.0.0.0" };
+        let listen = if self.host(peer).starts_with("127.") { self.host(peer) } else { "0.0.0.0" };
         let mut config = Command::new(&self.plan.binary);
         config
             .args(["member", "config"])
