@@ -357,7 +357,9 @@ fn an_early_refusal_without_proof_or_consent_is_caught() {
     }
     assert!(forgery.breaks("answers are proven"));
     let unbounded = change!(Certified { record: Record::Gone(listed), .. } => listed.iter_mut().for_each(|it| it.1 = u64::MAX));
-    assert!(Forgery::new().edit_answer(unbounded).breaks("answers are proven"));
+    let mut forgery = Forgery::new();
+    assert!(forgery.answers().map(unbounded).filter(|fits| *fits).count() > 0);
+    assert!(forgery.breaks("answers are proven"));
 }
 
 #[test]

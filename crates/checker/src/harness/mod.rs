@@ -13,7 +13,7 @@ use crate::log::{Event, Log, now_ms};
 use anyhow::{Context, Result, ensure};
 use layout::Layout;
 use std::os::unix::process::CommandExt;
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, thread::sleep, time::Duration};
 
 /// Replaces this process with the same command and `--wired`, in namespaces of its own.
 /// It returns only if this user may not make them.
@@ -81,9 +81,17 @@ pub fn host(plan: Plan, hosts: Vec<String>, index: usize) -> Result<()> {
     layout.found(&own)?;
     // A power cut must not take the folders that hold the peers' data.
     rustix::fs::syncfs(fs::File::open(&layout.plan.dir)?)?;
-    for peer in own {
-        let process = layout.node(peer, &[])?.spawn()?.id();
-        println!("peer {peer} is process {process}, at {}", layout.url(peer));
+    let start = |peer: &usize| Ok(layout.node(*peer, &[])?.spawn()?);
+    let children = own.iter().map(start).collect::<Result<Vec<_>>>()?;
+    // Time for a peer to find that its port or its disk is taken.
+    sleep(Duration::from_millis(500));
+    let mut stopped = Vec::new();
+    for (peer, mut child) in own.into_iter().zip(children) {
+        match child.try_wait()? {
+            None => println!("peer {peer} is process {}, at {}", child.id(), layout.url(peer)),
+            Some(_) => stopped.push(layout.folder(peer).join("node.log")),
+        }
     }
+    ensure!(stopped.is_empty(), "some peers were running already, or failed: see {stopped:?}");
     Ok(())
 }
