@@ -3,7 +3,7 @@
 use harbourline_types::io::DiskOp;
 use harbourline_types::{Digest, Machine, Micros, QUORUM, SEATS};
 
-use super::Replica;
+use super::{LARGE_COMMIT, Replica};
 
 use crate::block::{Block, Entry, Halves, Head};
 use crate::log::Logged;
@@ -15,6 +15,8 @@ use crate::queue::Batch;
 /// waits for every slot holder, twice as long every second round, up to [`LONGEST_SLOT_WAIT`].
 const PATIENCE_ROUNDS: Round = 8;
 const LONGEST_SLOT_WAIT: Micros = 2_000_000;
+/// The longest first wait in a group with small commits, unless its links are long.
+const LIGHT_SLOT_WAIT: Micros = 90_000;
 
 /// While a round is executed, blocks are made this far beyond it: its votes, and the next wave.
 const PIPELINE_ROUNDS: Round = 3;
@@ -99,9 +101,12 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn slot_wait(&self) -> Micros {
         let pacing = &self.settings.pacing;
-        pacing.slot_wait
-            + self.round_trip()
-            + (4 * self.queueing_delay() + self.allowance_for_work()).min(pacing.max_round_trip)
+        let least = pacing.slot_wait + self.round_trip();
+        let wait = least
+            + (4 * self.queueing_delay() + self.allowance_for_work()).min(pacing.max_round_trip);
+        // Giving up too soon costs a light group little, so it does not allow for the worst.
+        let is_light = self.commit_size < LARGE_COMMIT;
+        if is_light { wait.min(LIGHT_SLOT_WAIT.max(least + self.round_trip())) } else { wait }
     }
 
     /// In a burst each member fills its pipeline, and the slowest is late by that many executions.
