@@ -19,15 +19,14 @@ const KEPT_BLOCKS: usize = 96;
 
 impl<M: Machine> Replica<M> {
     pub(super) fn commit_decided_rounds(&mut self) {
-        while (self.replay.is_some() || !self.must_pause())
-            && let Some(decision) = decide_round(
-                &self.epoch.dag,
-                self.position.frontier.decided + 1,
-                self.position.holders(),
-            )
-        {
-            self.commit_round(decision);
-        }
+        while (self.replay.is_some() || !self.must_pause()) && self.commit_next_round() {}
+    }
+
+    /// Returns whether the round was decided.
+    pub(super) fn commit_next_round(&mut self) -> bool {
+        let round = self.position.frontier.decided + 1;
+        let decision = decide_round(&self.epoch.dag, round, self.position.holders());
+        decision.map(|decision| self.commit_round(decision)).is_some()
     }
 
     /// Whether decided rounds have to wait before they are executed.

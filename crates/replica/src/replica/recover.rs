@@ -152,7 +152,7 @@ impl<M: Machine> Replica<M> {
                 self.wake_at(self.now.monotonic);
                 if read.is_empty() {
                     self.replay = None;
-                    self.others().iter().for_each(|seat| self.fetcher.link_up(seat));
+                    return self.others().iter().for_each(|seat| self.fetcher.link_up(seat));
                 }
             }
         }
@@ -167,17 +167,19 @@ impl<M: Machine> Replica<M> {
                         place,
                     );
                 }
-                Some((Entry::Certificate(height, signatures), _))
-                    if self.certifier.adopt(height, &signatures, true) =>
-                {
-                    self.log.note(Logged::Certificate(height), place, bytes.len());
+                Some((Entry::Certificate(height, signatures), _)) => {
+                    while self.position.height < height && self.commit_next_round() {}
+                    if self.certifier.adopt(height, &signatures, true) {
+                        self.log.note(Logged::Certificate(height), place, bytes.len());
+                    }
                     while let Some((certified, _)) = self.certifier.pop() {
                         self.report_certified(certified);
                     }
                 }
-                _ => {}
+                None => {}
             }
         }
+        self.commit_decided_rounds();
     }
 
     fn is_foreign(&mut self, signed: &SignedHead) -> bool {
@@ -187,10 +189,15 @@ impl<M: Machine> Replica<M> {
     }
 
     /// K4: a block whose ancestor was lost to damage is left out, and fetched again.
+    ///
+    /// Rounds are executed as late as may be, since later blocks spare them signature checks (G1).
     fn replay_block(&mut self, mut block: Block, place: Place) {
         let (id, epoch) = (block.id(), block.head().epoch);
         if id.author == self.me.index() {
             self.signed = self.signed.max(block.head().at());
+        }
+        if epoch != self.position.epoch() || !self.has_ancestors(&block) {
+            self.commit_decided_rounds();
         }
         let new = epoch == self.position.epoch()
             && !self.position.frontier.is_obsolete(&id)
@@ -199,7 +206,6 @@ impl<M: Machine> Replica<M> {
             block.unpack();
             self.log.note(Logged::Block(epoch, id), place, block.bytes.len());
             self.insert(block);
-            self.commit_decided_rounds();
         }
     }
 }
