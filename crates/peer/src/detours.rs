@@ -127,6 +127,16 @@ impl Peer {
     pub(crate) fn has_lied(&self, seat: Seat) -> bool {
         let caught = self.replica.last_caught(seat).filter(|_| seat != self.id.seat());
         caught.is_some_and(|at| self.now.monotonic < at + BAN)
+            || self.is_shunned(PeerId::new(self.id.group(), seat))
+    }
+
+    /// Whether `peer`'s own group holds it to be faulty.
+    pub(crate) fn is_in_disgrace(&self, peer: PeerId) -> bool {
+        let Warning { seat, until } = self.detours.warnings[peer.group().index()];
+        match peer.group() == self.id.group() {
+            true => self.has_lied(peer.seat()),
+            false => seat == Some(peer.seat()) && self.now.monotonic < until,
+        }
     }
 
     /// Notes that `peer` sent an extract that does not verify. Only a member of another group is

@@ -4,8 +4,9 @@
 //! for an honest peer with a backlog. One that passes a limit again and again is no such peer, since
 //! honest peers keep to the limits as they send. It is shunned.
 
+use crate::outbox::Asker;
 use crate::peer::Peer;
-use crate::quota::{Rates, price_for_peers};
+use crate::quota::{Bucket, KINDS, Rates, Traffic, price_for_peers};
 use crate::wire::{PeerMessage, decode_frame};
 use harbourline_types::io::Effect;
 use harbourline_types::{Input, Micros, PeerId};
@@ -24,6 +25,10 @@ const SPELL: Micros = 10_000;
 const OFFENCES: u64 = 16;
 const FORGET_ONE: Micros = 500_000;
 const SHUN_FOR: Micros = 30_000_000;
+/// A peer in disgrace gets one part in this many of its rate of reads.
+const RATION: u64 = 20;
+/// The refusals a second that such a peer is told of.
+const REFUSAL_RATE: u64 = 100;
 
 /// What another peer and this one have sent each other.
 #[derive(Clone, Copy, Default)]
@@ -34,10 +39,15 @@ pub struct Conduct {
     spell_ends: Micros,
     forgiven_at: Micros,
     shunned_until: Micros,
+    /// The traffic that it offended with is dropped. The rest still passes, since a route that died
+    /// without a word would cost its users more than the flood does.
+    barred_until: [Micros; KINDS],
+    refusals: Bucket,
+    ration: Bucket,
 }
 
 impl Conduct {
-    pub fn is_shunned(&self, now: Micros) -> bool {
+    fn is_shunned(&self, now: Micros) -> bool {
         now < self.shunned_until
     }
 
@@ -74,21 +84,47 @@ impl Peer {
         self.conduct[peer.index()].is_shunned(self.now.monotonic)
     }
 
-    /// The messages of a frame that are to be handled. A shunned member keeps its part in the order,
-    /// which has budgets of its own. Its inputs go on to be charged, and are then dropped.
-    pub(crate) fn open_frame(&mut self, from: PeerId, frame: &[u8]) -> Vec<PeerMessage> {
-        if self.genesis.member(from).is_none() {
+    /// Whether a peer's input is within its rate. One in disgrace gets few reads, which anyone can
+    /// make up. It has not been told so, and passing that rate is no offence.
+    pub(crate) fn charge_input(&mut self, peer: PeerId, input: &Input) -> bool {
+        let (now, (traffic, cost)) = (self.now.monotonic, price_for_peers(input));
+        if !self.charge(Asker::Peer(peer), traffic, cost) {
+            self.offended(peer, Some(traffic));
+            return false;
+        }
+        let is_rationed = matches!(traffic, Traffic::Questions) && self.is_in_disgrace(peer);
+        let (conduct, rate) = (&mut self.conduct[peer.index()], self.tuning.limits.peer_rate);
+        now >= conduct.barred_until[traffic as usize]
+            && (!is_rationed || conduct.ration.take(now, cost, rate / RATION))
+    }
+
+    /// Whether to tell `asker` of a refusal. A peer that is shunned or in disgrace hears of few.
+    pub(crate) fn deserves_reply(&mut self, asker: Asker) -> bool {
+        let (now, Asker::Peer(peer)) = (self.now.monotonic, asker) else { return true };
+        !(self.is_shunned(peer) || self.is_in_disgrace(peer))
+            || self.conduct[peer.index()].refusals.take(now, 1, REFUSAL_RATE)
+    }
+
+    /// Charges for a frame, and gives its messages.
+    pub(crate) fn open_frame(&mut self, peer: PeerId, frame: &[u8]) -> Vec<PeerMessage> {
+        if self.genesis.member(peer).is_none() {
             self.counters.malformed += 1;
             return Vec::new();
         }
-        let mut messages = decode_frame(frame).unwrap_or_else(|_| {
+        let messages = decode_frame(frame).unwrap_or_else(|_| {
             self.counters.malformed += 1;
-            self.offended(from);
+            self.offended(peer, None);
             Vec::new()
         });
-        self.charge_frame(from, frame.len(), messages.len());
-        if self.is_shunned(from) {
-            messages.retain(|m| matches!(m, PeerMessage::Replica(_) | PeerMessage::Input(_)));
+        let (now, conduct) = (self.now.monotonic, &mut self.conduct[peer.index()]);
+        if peer != self.id
+            && let Some(micros) = conduct.read(now, frame.len(), messages.len())
+        {
+            self.effects.push(Effect::Rest { peer, micros });
+            // At the higher price, even honest traffic could keep it shunned for good.
+            if !conduct.is_shunned(now) {
+                self.offended(peer, None);
+            }
         }
         messages
     }
@@ -96,34 +132,19 @@ impl Peer {
     /// Whether `to` will take `input` within its rate, with a little to spare for jitter.
     pub(crate) fn may_send(&mut self, to: PeerId, input: &Input) -> bool {
         let ((traffic, cost), rate) = (price_for_peers(input), self.tuning.limits.peer_rate);
-        self.conduct[to.index()].sent[traffic as usize].take(
-            self.now.monotonic,
-            cost,
-            rate - rate / 16,
-        )
+        let sent = &mut self.conduct[to.index()].sent[traffic as usize];
+        sent.take(self.now.monotonic, cost, rate - rate / 16)
     }
 
-    fn charge_frame(&mut self, peer: PeerId, bytes: usize, messages: usize) {
-        let conduct = &mut self.conduct[peer.index()];
-        if peer != self.id
-            && let Some(micros) = conduct.read(self.now.monotonic, bytes, messages)
-        {
-            self.effects.push(Effect::Rest { peer, micros });
-            // At the higher price, even honest traffic could keep it shunned for good.
-            if !self.is_shunned(peer) {
-                self.offended(peer);
-            }
-        }
-    }
-
-    /// Notes that `peer` has sent what an honest peer would not.
-    pub(crate) fn offended(&mut self, peer: PeerId) {
-        let (now, was_shunned) = (self.now.monotonic, self.is_shunned(peer));
-        if peer == self.id || !self.conduct[peer.index()].offend(now) {
+    /// Notes that `peer` has sent what an honest peer would not, such as too much of `traffic`.
+    fn offended(&mut self, peer: PeerId, traffic: Option<Traffic>) {
+        let (now, conduct) = (self.now.monotonic, &mut self.conduct[peer.index()]);
+        let was_shunned = conduct.is_shunned(now);
+        if peer == self.id || !conduct.offend(now) {
             return;
         }
-        if self.depends_on(peer) {
-            self.pulse.ban(now, peer, now + SHUN_FOR);
+        if let Some(traffic) = traffic {
+            conduct.barred_until[traffic as usize] = conduct.shunned_until;
         }
         if !was_shunned {
             tracing::warn!(%peer, "shunning a peer that floods");

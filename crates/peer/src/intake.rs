@@ -4,7 +4,7 @@ use crate::courier::on_a_fills_path;
 use crate::links::Haste;
 use crate::outbox::Asker;
 use crate::peer::Peer;
-use crate::quota::{Traffic, only_cancels, price_for_peers, weight};
+use crate::quota::{Traffic, only_cancels, weight};
 use crate::routes::ROUTES;
 use crate::wire::PeerMessage;
 use harbourline_replica::Urgency;
@@ -77,23 +77,19 @@ impl Peer {
     }
 
     pub(crate) fn screen(&mut self, from: Asker, input: &Input) -> Result<(), Reason> {
-        let (traffic, cost) = match (from, input) {
+        let is_within_rate = match (from, input) {
             (Asker::Peer(peer), Input::Stream(extract)) => {
                 match self.repeats.is_new(peer, &extract.header.header) {
-                    true => (Traffic::Streams, weight(input)),
-                    false => (Traffic::RepeatedStreams, REPEAT_FACTOR * weight(input)),
+                    true => self.charge(from, Traffic::Streams, weight(input)),
+                    false => {
+                        self.charge(from, Traffic::RepeatedStreams, REPEAT_FACTOR * weight(input))
+                    }
                 }
             }
-            (Asker::Peer(_), _) => price_for_peers(input),
-            _ => (Traffic::Inputs, weight(input)),
+            (Asker::Peer(peer), _) => self.charge_input(peer, input),
+            _ => self.charge(from, Traffic::Inputs, weight(input)),
         };
-        if !self.charge(from, traffic, cost) {
-            if let (Asker::Peer(peer), Traffic::Inputs | Traffic::Questions) = (from, traffic) {
-                self.offended(peer);
-            }
-            return Err(Reason::RateLimited);
-        }
-        if matches!(from, Asker::Peer(peer) if self.is_shunned(peer)) {
+        if !is_within_rate {
             return Err(Reason::RateLimited);
         }
         let destination = self.destination(input).ok_or(Reason::WrongGroup)?;
@@ -141,7 +137,7 @@ impl Peer {
 
     pub(crate) fn turn_away(&mut self, from: Asker, input: &Input, reason: Reason) {
         self.counters.rejected += 1;
-        if matches!(from, Asker::Peer(peer) if self.is_shunned(peer)) {
+        if !self.deserves_reply(from) {
             return;
         }
         let ids = ids(input);

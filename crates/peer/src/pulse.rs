@@ -189,7 +189,8 @@ impl Pulse {
         self.asked(now, peer);
         let Watch { state, due, .. } = self.watches[&peer];
         if let State::Asked { since } = state {
-            self.enter(peer, state, due.min(since + self.allowance.least(now) / 2));
+            let wait = (self.allowance.least(now) / 2).max(self.allowance.setting / 3);
+            self.enter(peer, state, due.min(since + wait));
         }
     }
 

@@ -28,7 +28,8 @@ pub enum Traffic {
     Upkeep,
 }
 
-pub type Rates = [Bucket; 7];
+pub const KINDS: usize = Traffic::Upkeep as usize + 1;
+pub type Rates = [Bucket; KINDS];
 
 /// The rate that a peer's input counts against, unless it is a stream's, and its cost.
 pub fn price_for_peers(input: &Input) -> (Traffic, u64) {

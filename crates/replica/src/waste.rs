@@ -4,6 +4,7 @@ use bytes::Bytes;
 use harbourline_types::{Height, Micros};
 
 use crate::block::{Entry, EpochRound};
+use crate::order::Round;
 
 /// Each wasted check runs up this much debt, which is paid off as time passes: 200 checks a second.
 const PRICE: Micros = 5_000;
@@ -11,6 +12,11 @@ const PRICE: Micros = 5_000;
 const CREDIT: Micros = 1_000_000;
 /// What a member is given a second time counts as one wasted check for this many bytes: 2 MB a second.
 const REPEATED_BYTES: usize = 10_000;
+/// So do this many entries, in an answer with nothing new.
+const ENTRIES_IN_VAIN: usize = 4;
+/// A block from far ahead counts as this many: 50 a second. A gap of this length ends a run of them.
+const FAR_CHECKS: usize = 4;
+const FAR_SPELL: Micros = 200_000;
 /// How often a member may start afresh, as one does that has lost its disk.
 const FRESH_START_GAP: Micros = 20_000_000;
 
@@ -35,6 +41,31 @@ impl Waste {
 
     pub fn is_exhausted(self, now: Micros) -> bool {
         self.exhausted_until() > now
+    }
+}
+
+/// A member's blocks for rounds far ahead of the group's.
+#[derive(Debug, Default)]
+pub struct FarBlocks {
+    checks: Waste,
+    /// The round at which they began to be dropped, and when the last was.
+    dropping: Option<(Round, Micros)>,
+}
+
+impl FarBlocks {
+    /// Whether to check one more. None is while they keep coming past the budget.
+    pub fn allow(&mut self, now: Micros) -> bool {
+        self.dropping.take_if(|(_, last)| now > *last + FAR_SPELL);
+        let allowed = self.dropping.is_none() && !self.checks.is_exhausted(now);
+        self.checks.charge_many(if allowed { FAR_CHECKS } else { 0 }, now);
+        allowed
+    }
+
+    /// Notes one that was dropped, and gives the rounds for which that has gone on.
+    pub fn dropped(&mut self, now: Micros, decided: Round) -> Round {
+        let since = self.dropping.map_or(decided, |(since, _)| since);
+        self.dropping = Some((since, now));
+        decided.saturating_sub(since)
     }
 }
 
@@ -74,8 +105,9 @@ impl Supplied {
             None => true,
         };
         let repeated: usize = entries.iter().filter(is_repeat).map(Bytes::len).sum();
-        let in_vain = if before == (self.block, self.certificate) { read } else { 0 };
-        self.repeats.charge_many(repeated.max(in_vain) / REPEATED_BYTES, now);
+        let work = (read / REPEATED_BYTES).max(entries.len() / ENTRIES_IN_VAIN);
+        let in_vain = if before == (self.block, self.certificate) { work } else { 0 };
+        self.repeats.charge_many(in_vain.max(repeated / REPEATED_BYTES), now);
     }
 
     /// Notes a chunk that was looked up for it. One that does not exist counts as a small repeat.

@@ -52,12 +52,16 @@ impl<M: Machine> Replica<M> {
         if self.last_near_round().is_none_or(|near| signed.head.round <= near) {
             return true;
         }
-        let (now, far) = (self.now.monotonic, &mut self.members[from].far_blocks);
-        let is_in_budget = !far.is_exhausted(now);
-        if is_in_budget {
-            far.charge(now);
+        let (now, member) = (self.now.monotonic, &mut self.members[from]);
+        if member.far_blocks.allow(now) {
+            return true;
         }
-        is_in_budget
+        // An honest member is far ahead only while this one is stuck, or is catching up.
+        let rounds = member.far_blocks.dropped(now, self.position.frontier.decided);
+        if rounds > 2 * NEAR_ROUNDS && !self.fetcher.is_catching_up(now) {
+            member.last_caught = Some(now);
+        }
+        false
     }
 
     /// The last round that a member which has kept up may soon need.

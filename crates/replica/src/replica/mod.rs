@@ -44,7 +44,7 @@ use crate::position::Position;
 use crate::queue::InputQueue;
 use crate::round_trips::RoundTrips;
 use crate::waiting::Waiting;
-use crate::waste::Waste;
+use crate::waste::{FarBlocks, Waste};
 use crate::{Counters, Event, Evidence, Message, Pacing, Settings, Stages, SubmitError, Urgency};
 
 /// Records in a commit that takes long enough to be worth an extra packet.
@@ -175,7 +175,7 @@ struct Remote {
     withheld: Option<BlockRef>,
     requests: Requests,
     waste: Waste,
-    far_blocks: Waste,
+    far_blocks: FarBlocks,
 }
 
 impl<M: Machine> Replica<M> {
