@@ -28,6 +28,7 @@ const LONGEST_TURN: Micros = 600_000;
 /// How long a stand-in carries a stream at least. It doubles each time that it is needed again.
 const FIRST_DUTY: Micros = 500_000;
 const LONGEST_DUTY: Micros = 60_000_000;
+const LONGEST_OVERLAP: Micros = 1_500_000;
 
 /// One commit's records for one group.
 struct Parcel {
@@ -51,6 +52,8 @@ struct Stream {
     progressed: Micros,
     /// While this member stands in: the earliest that it may stop.
     duty_until: Option<Micros>,
+    /// Since when it has carried the stream because the usual route is closed.
+    detour_since: Option<Micros>,
     last_duty: Micros,
     stood_down: Micros,
     /// Until then the counterpart is standing in, so acknowledgements must go its way too.
@@ -183,7 +186,10 @@ impl Courier {
         }
         for (to, mut parcel) in parcels {
             let is_first = self.is_on_duty(now, to, detours);
+            let is_usual = self.me.seat() == usual_seat(self.me.group(), to);
+            let is_detour = !is_usual && self.turn(now, to, detours) == 0;
             let stream = self.streams.entry(to).or_default();
+            stream.overlap(now, is_detour);
             let bare_ack = parcel.last_sequence == 0;
             let echoes = bare_ack && now < stream.echo_until;
             if is_first || parcel.is_rescue || stream.duty_until.is_some() || echoes {
@@ -288,6 +294,15 @@ impl Courier {
 }
 
 impl Stream {
+    /// Keeps a detour on duty past the reopening of the usual route, which not all see at once. It
+    /// stays as long again as it has served, so a false alarm costs little.
+    fn overlap(&mut self, now: Micros, is_detour: bool) {
+        self.detour_since = is_detour.then(|| self.detour_since.unwrap_or(now));
+        if let Some(since) = self.detour_since {
+            self.duty_until = self.duty_until.max(Some(now + (now - since).min(LONGEST_OVERLAP)));
+        }
+    }
+
     fn stand_in(&mut self, now: Micros, counterpart: PeerId, links: &mut Links) {
         let relapse = now < self.stood_down + 4 * self.last_duty;
         self.last_duty = if relapse { (self.last_duty * 4).min(LONGEST_DUTY) } else { FIRST_DUTY };

@@ -7,7 +7,7 @@ const MAX_WAIT: Micros = 3_000_000;
 /// A quick network's waits are never cut below this share of their settings.
 const LEAST_PERMILLE: u64 = 50;
 /// Fills that take this long, at the median, leave the waits at their settings.
-const SLOW_FILL: Micros = 180_000;
+const SLOW_FILL: Micros = 240_000;
 
 /// The share of each fixed wait that the network's speed calls for. Quick fills mean idle machines,
 /// where a false alarm is cheap and a long wait stands out. Slow ones mean the opposite.

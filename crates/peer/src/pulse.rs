@@ -177,7 +177,7 @@ impl Pulse {
             let wait = (usual * self.percent / 100).min(LONGEST_SILENCE);
             let wait = match now < self.alert_until {
                 true => wait / ALERTNESS,
-                false => self.allowance.scale.times(2).of(wait),
+                false => self.allowance.scale.of(wait).max(wait / ALERTNESS),
             };
             self.enter(peer, State::Asked { since: now }, now + wait);
         }

@@ -141,8 +141,9 @@ impl Routes {
         seats.find(|seat| !closed[seat.index()]).unwrap_or(route.seat)
     }
 
-    /// The route to use as well as `seat`, if that is a detour which has yet to prove itself. It
-    /// may end at the other faulty member, and the third route is then sure to be sound.
+    /// The route to use as well as `seat`, if that has yet to prove itself. A detour may end at the
+    /// other faulty member, and the third route is then sure to be sound. A usual route that has
+    /// just reopened is backed by its detour.
     pub fn hedge(
         &mut self,
         now: Micros,
@@ -151,11 +152,16 @@ impl Routes {
         detours: &Detours,
     ) -> Option<Seat> {
         let route = &self.routes[group.index()];
-        let heard = route.heard[seat.index()];
-        if seat == route.usual || (heard > 0 && now < heard + PROVEN_FOR) {
+        let heard = |seat: &Seat| route.heard[seat.index()];
+        if heard(&seat) > 0 && now < heard(&seat) + PROVEN_FOR {
             return None;
         }
-        let third = (0..ROUTES).map(Seat::wrapping).find(|s| ![seat, route.usual].contains(s))?;
+        let mut others =
+            (0..ROUTES).map(Seat::wrapping).filter(|s| ![seat, route.usual].contains(s));
+        let third = match seat == route.usual {
+            true => others.max_by_key(heard).filter(|detour| heard(detour) > heard(&seat))?,
+            false => others.next()?,
+        };
         let is_open = !detours.closed(now, group)[third.index()];
         (is_open && self.hedges.take(now, 1, HEDGE_RATE)).then_some(third)
     }
