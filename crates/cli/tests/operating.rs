@@ -187,6 +187,22 @@ fn all_who_assemble_get_one_hash_and_weak_groups_are_named() {
 }
 
 #[test]
+fn unusual_timers_are_shown_and_impossible_ones_refused() {
+    let network = Network::found(17405);
+    let spec = fs::read_to_string(network.path("network.toml")).unwrap();
+    let assemble = |timer: &str| {
+        fs::write(network.path("network.toml"), format!("{spec}[timings]\n{timer}")).unwrap();
+        network.assemble(founders().collect(), "timed")
+    };
+    for timer in ["admit_window_ms = 0", "appeal_after_ms = 9223372036854775807"] {
+        assert!(assemble(timer).unwrap_err().contains("must be from 1 to 86400000"), "{timer}");
+    }
+    let report = assemble("retry_for_ms = 0").unwrap();
+    let timers: Vec<_> = report.lines().filter(|line| line.starts_with("timer")).collect();
+    assert_eq!(timers, ["timer retry_for_ms: 0, in place of 3000"]);
+}
+
+#[test]
 fn a_member_is_replaced_while_trading_goes_on() {
     let mut network = Network::found(17402);
     network.start_all();

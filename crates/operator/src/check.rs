@@ -3,7 +3,8 @@
 use crate::{descriptor::host, files};
 use anyhow::{Result, ensure};
 use harbourline_node::{load_genesis, load_opening};
-use harbourline_types::{Asset, Digest, Genesis, Member, OPENING_FILE, Opening};
+use harbourline_types::{Asset, Digest, Genesis, Member, OPENING_FILE, Opening, Timings};
+use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
@@ -43,6 +44,7 @@ pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
         let (name, size, price) = (&market.name, scales.size.format(1), scales.price.format(1));
         lines.push(format!("market {name}: size step {size}, price step {price}"));
     }
+    lines.extend(unusual_timings(genesis));
     lines.push(match opening {
         Some(opening) => format!("accounts with opening balances: {}", opening.accounts.len()),
         None => format!("{OPENING_FILE} is not here, so the balances were not checked"),
@@ -50,6 +52,12 @@ pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
     lines.extend(warnings(genesis, opening).iter().map(|warning| format!("warning: {warning}")));
     lines.push(format!("hash {}", genesis.id()));
     files::plain_text(&lines)
+}
+
+fn unusual_timings(genesis: &Genesis) -> Vec<String> {
+    let [ours, usual] = [&genesis.timings, &Timings::default()].map(|timings| json!(timings));
+    let differing = ours.as_object().into_iter().flatten().filter(|(name, ms)| usual[name] != **ms);
+    differing.map(|(name, ms)| format!("timer {name}: {ms}, in place of {}", usual[name])).collect()
 }
 
 fn warnings(genesis: &Genesis, opening: Option<&Opening>) -> Vec<String> {

@@ -7,6 +7,9 @@ use harbourline_types::{
 };
 use serde::Deserialize;
 
+const LONGEST_MS: i64 = 86_400_000;
+const NEVER_ZERO: [&str; 3] = ["admit_window_ms", "fill_deadline_ms", "appeal_after_ms"];
+
 /// The contents of `network.toml`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,15 +48,13 @@ impl Spec {
     /// The network with no balances yet. Seats go by key, so the descriptors' order is no matter.
     pub fn unfunded(&self, descriptors: &[Descriptor]) -> Result<Genesis> {
         let assets = self.assets.iter().map(|asset| asset.seated(descriptors));
-        let mut timings = toml::Table::try_from(Timings::default())?;
-        timings.extend(self.timings.clone());
         let mut file = GenesisFile {
             version: codec::FORMAT_VERSION,
             name: self.name.clone(),
             test_network: self.test_network,
             assets: assets.collect::<Result<_>>()?,
             markets: Vec::new(),
-            timings: timings.try_into().context("[timings]")?,
+            timings: self.timings().context("[timings]")?,
             opening: Digest::ZERO,
         };
         let assets = Genesis::new(file.clone())?;
@@ -65,6 +66,19 @@ impl Spec {
             file.markets.push(market.in_atoms(&assets).with_context(name)?);
         }
         Ok(Genesis::new(file)?)
+    }
+
+    /// They can never be changed, so those that would stop every trade or every peer are refused.
+    fn timings(&self) -> Result<Timings> {
+        let mut table = toml::Table::try_from(Timings::default())?;
+        table.extend(self.timings.clone());
+        let timings = table.try_into()?;
+        for (name, value) in &self.timings {
+            let least = i64::from(NEVER_ZERO.contains(&name.as_str()));
+            let fits = value.as_integer().is_some_and(|ms| (least..=LONGEST_MS).contains(&ms));
+            ensure!(fits, "{name} must be from {least} to {LONGEST_MS}, which is a day");
+        }
+        Ok(timings)
     }
 }
 
