@@ -4,8 +4,8 @@ use crate::call::{malformed, parse};
 use crate::error::{Code, Result};
 use harbourline_client::admitting_group;
 use harbourline_types::{
-    Account, Action, ActionId, Fee, Genesis, GroupId, Limit, Millis, Order, PublicKey, Request,
-    Side, SweepLeg, TimeInForce, limits,
+    Account, Action, ActionId, Fee, Genesis, GroupId, Millis, Order, PublicKey, Request, Side,
+    SweepLeg, TimeInForce, limits,
 };
 use serde::Deserialize;
 
@@ -87,17 +87,6 @@ struct DraftLeg {
     offers: Vec<String>,
 }
 
-fn limit(genesis: &Genesis, market: &str, side: Side, price: &str, size: &str) -> Result<Limit> {
-    let (id, market) = genesis.find_market(market)?;
-    let scales = genesis.scales(market);
-    Ok(Limit {
-        market: id,
-        side,
-        price: scales.price.parse(price)?,
-        lots: scales.size.parse(size)?,
-    })
-}
-
 fn needs_asset() -> crate::error::Error {
     malformed("these actions do not imply an asset, so the request needs `asset`")
 }
@@ -105,7 +94,7 @@ fn needs_asset() -> crate::error::Error {
 impl DraftLeg {
     fn build(&self, genesis: &Genesis) -> Result<SweepLeg> {
         let offers = self.offers.iter().map(|offer| parse::<ActionId>("offers", offer));
-        let limit = limit(genesis, &self.market, self.side, &self.price, &self.size)?;
+        let limit = genesis.parse_limit(&self.market, self.side, &self.size, &self.price)?;
         Ok(SweepLeg { limit, offers: offers.collect::<Result<_>>()? })
     }
 }
@@ -123,7 +112,7 @@ impl DraftAction {
         Ok(match self {
             Self::Place { market, side, price, size, tif, expires_at, replaces, fee } => {
                 Action::Place(Order {
-                    limit: limit(genesis, market, *side, price, size)?,
+                    limit: genesis.parse_limit(market, *side, size, price)?,
                     tif: tif.unwrap_or(TimeInForce::Gtc),
                     expires_at: *expires_at,
                     replaces: replaces.as_ref().map(|id| parse("replaces", id)).transpose()?,
@@ -132,7 +121,7 @@ impl DraftAction {
             }
             Self::Cancel { order } => Action::Cancel { order: parse("order", order)? },
             Self::Take { market, side, price, size, offer, fee } => {
-                let limit = limit(genesis, market, *side, price, size)?;
+                let limit = genesis.parse_limit(market, *side, size, price)?;
                 Action::Take { limit, offer: parse("offer", offer)?, fee: *fee }
             }
             Self::Sweep { legs, fee } => {
@@ -199,7 +188,7 @@ impl Draft {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbourline_types::{MarketId, fixture};
+    use harbourline_types::{Limit, MarketId, fixture};
     use serde_json::{Value, json};
 
     fn build(asset: Option<&str>, actions: Value) -> std::result::Result<Request, Code> {

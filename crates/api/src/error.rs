@@ -82,7 +82,10 @@ impl IntoResponse for Error {
 
 impl From<DecimalError> for Error {
     fn from(error: DecimalError) -> Error {
-        Code::BadAmount.because(error)
+        match error {
+            DecimalError::Unknown(name) => name.into(),
+            _ => Code::BadAmount.because(error),
+        }
     }
 }
 

@@ -66,6 +66,10 @@ fn claimed(claimed: &Claimed) -> Value {
     merge(claim, result)
 }
 
+fn gone(gone: &GoneOffer) -> Value {
+    json!({ "offer": text(gone.offer), "named_until": text(gone.named_until) })
+}
+
 fn places(places: &[RecordRef]) -> Value {
     places.iter().map(text).collect()
 }
@@ -206,8 +210,7 @@ impl Render {
                 json!({ "type": "pair_aborted", "fill": text(fill), "with": self.symbol(*with) })
             }
             Record::Gone(offers) => {
-                let entry = |gone: &GoneOffer| json!({ "offer": text(gone.offer), "named_until": text(gone.named_until) });
-                json!({ "type": "gone", "offers": offers.iter().map(entry).collect::<Value>() })
+                json!({ "type": "gone", "offers": offers.iter().map(gone).collect::<Value>() })
             }
             Record::Released { order, owner, amount: atoms } => json!({
                 "type": "released", "order": text(order), "owner": owner, "amount": amount(atoms),
