@@ -149,7 +149,8 @@ fn root(commit: &StoredCommit) -> Option<Digest> {
 fn decode(commit: &StoredCommit) -> Result<Commit, Violation> {
     let header = commit.header.header;
     let records = commit.records.iter().enumerate().map(|(index, bytes)| {
-        codec::decode(bytes).map_err(|e| fault!(TrueRecords, "{e}").at(place(&header, index)))
+        let unknown = |e| fault!(TrueRecords, "{e}, unless the peers are newer than this auditor");
+        codec::decode(bytes).map_err(|e| unknown(e).at(place(&header, index)))
     });
     Ok(Commit { header, records: records.collect::<Result<_, _>>()? })
 }
