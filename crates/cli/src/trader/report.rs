@@ -59,7 +59,8 @@ impl Report {
             self.text.chars().filter(is_plain).collect()
         };
         if !text.is_empty() {
-            writeln!(std::io::stdout(), "{text}")?;
+            // In one write, which a reader such as `head` cannot cut short.
+            std::io::stdout().write_all((text + "\n").as_bytes())?;
         }
         Ok(())
     }
