@@ -61,3 +61,7 @@ If a disk loses only blocks that one member heard, and that member is silent, th
 past without them. A power cut after which one member never returns looks exactly the same, and there the member must
 sign. Telling two members before each block would close it, at a round trip for every round. We left it: the member is
 then the group's one fault, which the commit rule tolerates. The simulator's check makes no exception for this case.
+
+It met it once in 8,000 seeds of `--only relapse,split,power-cut,loss`, where it was avoidable. The third member was there,
+but had dropped the request during its own replay, and the wait was 0.1 s. A request now outlasts the replay. The wait is
+0.5 s, or 3 s if the third is connected. Only a group that has already stopped pays for that.

@@ -8,10 +8,11 @@ use crate::block::{EpochRound, SignedHead};
 use crate::message::{Standing, Testimony};
 use crate::order::{Round, Seats};
 
-/// How long two answers wait for the third, when the disk looks whole ...
-const TRUSTING_WAIT: Micros = 100_000;
-/// ... and when it is empty in a group that has a history. A member that has lost data waits this
-/// long after the third, for the others to pass its fence.
+/// How long two answers wait for the third: in a new group, when the disk looks whole ...
+const FOUNDING_WAIT: Micros = 100_000;
+const TRUSTING_WAIT: Micros = 500_000;
+/// ... and when it is empty, or the third is there. A member that has lost data waits this long after
+/// the third, for the others to pass its fence.
 const WARY_WAIT: Micros = 3_000_000;
 /// How often a member that has lost data asks the others to pass its fence.
 const PROD: Micros = 100_000;
@@ -20,6 +21,8 @@ const PROD: Micros = 100_000;
 #[derive(Default)]
 pub(super) struct Joining {
     empty_disk: bool,
+    /// Members that have connected or sent anything.
+    present: Seats,
     /// Members that have given all that they had.
     answered: Seats,
     testimonies: [Option<Testimony>; SEATS],
@@ -41,6 +44,12 @@ impl<M: Machine> Replica<M> {
         let highest = &mut self.members[signed.head.author.index()].highest;
         if highest.as_ref().is_none_or(|known| known.head.at() < signed.head.at()) {
             *highest = Some(signed.clone());
+        }
+    }
+
+    pub(super) fn saw_sign_of(&mut self, seat: usize) {
+        if let Some(joining) = &mut self.joining {
+            joining.present = joining.present.with(seat);
         }
     }
 
@@ -132,7 +141,9 @@ impl<M: Machine> Replica<M> {
             (true, true) => Some(*joining.all_testified_at.get_or_insert(now) + WARY_WAIT),
             (true, false) => None,
             (false, true) => Some(now),
-            (false, false) if joining.empty_disk && highest > (0, 1) => Some(since + WARY_WAIT),
+            (false, false) if joining.present.count() >= QUORUM => Some(since + WARY_WAIT),
+            (false, false) if highest <= (0, 1) => Some(since + FOUNDING_WAIT),
+            (false, false) if joining.empty_disk => Some(since + WARY_WAIT),
             (false, false) => Some(since + TRUSTING_WAIT),
         };
         if decided.1 > self.fence() || until.is_some_and(|until| self.is_due(until)) {

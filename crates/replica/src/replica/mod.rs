@@ -198,8 +198,9 @@ impl<M: Machine> Replica<M> {
         }
         let own = message.signatures().0.take(MAX_ENTRIES).filter(|s| s.head.author == from);
         own.for_each(|signed| self.note_signed(&signed));
-        // Whatever is dropped during the replay is fetched after it.
-        if self.replay.is_some() {
+        self.saw_sign_of(from.index());
+        // A fetch waits for the end of the replay. Whatever else is dropped is fetched after it.
+        if self.replay.is_some() && !matches!(message.0, Body::Fetch(_)) {
             return;
         }
         let from = from.index();
@@ -225,6 +226,7 @@ impl<M: Machine> Replica<M> {
         self.touch(now);
         if seat != self.me && seat.index() < SEATS {
             self.members[seat.index()].stamp = None;
+            self.saw_sign_of(seat.index());
             self.fetcher.link_up(seat.index());
             self.catchup.link_up(seat.index());
         }

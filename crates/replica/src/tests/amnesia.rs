@@ -109,6 +109,24 @@ fn a_second_restart_does_not_make_a_lost_disk_look_whole() {
     }
 }
 
+/// Its disk lacks only a block that seat 2 alone has, so it looks whole to the other two.
+#[test]
+fn a_third_member_that_is_there_is_waited_for() {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    let old = world.processes[1].disk.clone();
+    [(1, 0), (1, 3), (2, 0), (2, 1), (2, 3)].into_iter().for_each(|(a, b)| world.cut(a, b));
+    world.submit(1, Urgency::Urgent);
+    world.run_for(5 * MS);
+    crash(&mut world, 1, Fate::Old, &old);
+    world.heal();
+    world.processes[2].paused_until = world.now + 2 * SECOND;
+    world.start(1);
+    world.run_for(3 * SECOND);
+    assert!(blocks_made(&world, 1) > 0 && world.checker.equivocators.is_empty());
+}
+
 /// Nobody can tell it of a block that is still on its way.
 #[test]
 fn a_block_in_flight_is_not_signed_again_and_a_quiet_group_soon_takes_the_member_back() {
