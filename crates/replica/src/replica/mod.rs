@@ -74,6 +74,7 @@ pub struct Replica<M: Machine> {
     certificates: Vec<(usize, Height, Signatures)>,
 
     queue: InputQueue,
+    loaded_until: Micros,
     pacer: Pacer,
     clock: Clock,
     /// The last round that this member is known to have signed.
@@ -187,6 +188,9 @@ impl<M: Machine> Replica<M> {
         now: Now,
     ) -> Result<(), SubmitError> {
         self.touch(now);
+        if self.queue.overflows() {
+            self.loaded_until = now.monotonic + propose::LOADED_FOR;
+        }
         self.queue.push(input.into_inner(), urgency, &self.settings, now.monotonic)
     }
 

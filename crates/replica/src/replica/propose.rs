@@ -21,6 +21,10 @@ const LIGHT_SLOT_WAIT: Micros = 90_000;
 /// While a round is executed, blocks are made this far beyond it: its votes, and the next wave.
 const PIPELINE_ROUNDS: Round = 3;
 
+/// For this long after more than a block's worth of inputs has waited, members may be this much later.
+pub(super) const LOADED_FOR: Micros = 2_000_000;
+const LOADED_ALLOWANCE: Micros = 40_000;
+
 type Links = [Option<BlockRef>; SEATS];
 
 impl<M: Machine> Replica<M> {
@@ -103,7 +107,8 @@ impl<M: Machine> Replica<M> {
         let pacing = &self.settings.pacing;
         let least = pacing.slot_wait + self.round_trip();
         let wait = least
-            + (4 * self.queueing_delay() + self.allowance_for_work()).min(pacing.max_round_trip);
+            + (4 * self.queueing_delay() + self.allowance_for_work() + self.allowance_for_load())
+                .min(pacing.max_round_trip);
         // Giving up too soon costs a light group little, so it does not allow for the worst.
         let is_light = self.commit_size < LARGE_COMMIT;
         if is_light { wait.min(LIGHT_SLOT_WAIT.max(least + self.round_trip())) } else { wait }
@@ -111,7 +116,13 @@ impl<M: Machine> Replica<M> {
 
     /// In a burst each member fills its pipeline, and the slowest is late by that many executions.
     fn allowance_for_work(&self) -> Micros {
-        PIPELINE_ROUNDS * self.longest_execution
+        PIPELINE_ROUNDS * self.longest_execution + self.allowance_for_load()
+    }
+
+    /// Near the group's limit some member is always the slowest. Taking its slot would only move
+    /// its routes to the others, and have its clients send everything twice.
+    fn allowance_for_load(&self) -> Micros {
+        if self.now.monotonic < self.loaded_until { LOADED_ALLOWANCE } else { 0 }
     }
 
     pub(super) fn tolerated_lateness(&self) -> Micros {

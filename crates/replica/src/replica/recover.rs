@@ -91,6 +91,7 @@ impl<M: Machine> Replica<M> {
             origin,
             execution: Execution::new(peer.group(), machine, position.height),
             longest_execution: 0,
+            loaded_until: 0,
             committee,
             checkpoints,
             now,
