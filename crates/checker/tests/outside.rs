@@ -490,3 +490,15 @@ fn a_lock_that_outlasts_an_early_refusal_is_caught() {
     };
     assert_eq!([Some(50), Some(10_001), None].map(released_after), [false, true, true]);
 }
+
+#[test]
+fn a_book_that_stays_crossed_is_caught() {
+    let mut forgery = Forgery::new().resign(|action| {
+        if let Action::Place(order) = action {
+            order.limit.price = 1000;
+        }
+    });
+    let closes = forgery.lists().flatten().filter(|it| matches!(it.record, Record::Closed { .. }));
+    closes.for_each(|it| it.time += 11_000);
+    assert!(forgery.breaks("crossed books clear"));
+}

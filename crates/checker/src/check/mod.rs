@@ -46,7 +46,7 @@ const SHELTER: &str = "markets are sheltered";
 const OCCASIONAL: [&str; 2] = [GONE, SHELTER];
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 20] = [
+const CHECKS: [(&str, Check); 21] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
@@ -65,6 +65,7 @@ const CHECKS: [(&str, Check); 20] = [
     ("no stale read", reads::current),
     ("pending at most 10 s", timing::pending),
     ("no lasting doubt", timing::doubt),
+    ("crossed books clear", timing::crosses_clear),
     ("groups keep working", timing::groups_work),
     ("the network recovers", timing::recovers),
 ];

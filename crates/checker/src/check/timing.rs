@@ -4,7 +4,7 @@ use super::view::View;
 use super::{Tally, gone, reads, require};
 use crate::evidence::Certified;
 use crate::log::{Event, Outage};
-use crate::wire::{Id, Query, Reading, Record};
+use crate::wire::{Id, Query, Reading, Record, Side};
 use std::collections::BTreeMap;
 
 const LIMIT_MS: u64 = 10_000;
@@ -105,6 +105,50 @@ pub fn doubt(view: &View, tally: &mut Tally) {
             clear <= LIMIT_MS,
             "fill {fill:?} was in doubt in group {group} from {from} to {to}, {clear} ms with no outage"
         );
+    }
+}
+
+/// No bid and ask rest across each other for 10 s in which no group is cut off or parted from another (M2).
+pub fn crosses_clear(view: &View, tally: &mut Tally) {
+    let outage = |event: &Event| match event {
+        Event::Outage(it) => Some((it.from_ms, it.to_ms)),
+        Event::Fault { peers, from_ms, to_ms, .. } if peers.len() > 1 => Some((*from_ms, *to_ms)),
+        _ => None,
+    };
+    let outages = view.events.iter().filter_map(outage);
+    let mut outages: Vec<_> =
+        outages.map(|(from_ms, to_ms)| Outage { from_ms, to_ms, groups: Vec::new() }).collect();
+    outages.sort_by_key(|outage| outage.from_ms);
+    let outages = Outages(outages.iter().collect());
+    let mut lasting = BTreeMap::<u16, [Vec<_>; 2]>::new();
+    for (id, act) in &view.acts {
+        let (Some(order), Some(receipt)) = (act.resting(), act.receipt()) else { continue };
+        let closed = act.find(|it| matches!(it, Record::Closing { .. } | Record::Closed { .. }));
+        let Some(end) = closed.or(act.trades.last().map(|paid| view.last[&paid.at])) else {
+            continue;
+        };
+        tally.checked += 1;
+        if end.time > receipt.time + LIMIT_MS {
+            let book = lasting.entry(order.limit.market).or_default();
+            book[usize::from(order.limit.side == Side::Sell)].push((
+                id,
+                order.limit.price,
+                receipt.time,
+                end.time,
+            ));
+        }
+    }
+    for [bids, asks] in lasting.values() {
+        for (bid, price, from, to) in bids {
+            for (ask, _, since, until) in asks.iter().filter(|ask| ask.1 <= *price) {
+                let clear = outages.longest_clear(bid.group, *from.max(since), *to.min(until));
+                require!(
+                    tally,
+                    clear <= LIMIT_MS,
+                    "{bid:?} and {ask:?} crossed for {clear} ms with no outage"
+                );
+            }
+        }
     }
 }
 

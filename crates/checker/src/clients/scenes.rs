@@ -193,7 +193,7 @@ impl<'a> Scene<'a> {
         self.post_all(&actions);
     }
 
-    fn post_all(&self, actions: &[super::Signed]) {
+    pub fn post_all(&self, actions: &[super::Signed]) {
         together(actions, actions.len(), |signed| drop(self.brokers.post(signed)));
     }
 

@@ -21,8 +21,28 @@ impl Scene<'_> {
     pub fn besiege(mut self, until_ms: u64) {
         let Some(market) = self.cast.quiet else { return };
         while now_ms() < until_ms {
-            self.siege(Limit { market, side: Side::Sell, price: 1000, lots: 1 });
-            sleep(REST);
+            let limit = Limit { market, side: Side::Sell, price: 1000, lots: 1 };
+            self.siege(limit);
+            self.cross_at_rest(limit);
+        }
+    }
+
+    /// A bid and an ask arrive at once, so both may rest. Nobody else trades here, so only a match clears them.
+    fn cross_at_rest(&self, ask: Limit) {
+        let limits = [ask, Limit { side: Side::Buy, ..ask }];
+        let pair = self.cast.traders.iter().zip(limits);
+        let (traders, orders): (Vec<_>, Vec<_>) = pair
+            .map(|(trader, limit)| {
+                (trader, self.sign(trader, Action::Place(order(limit, Tif::Gtc))))
+            })
+            .unzip();
+        self.post_all(&orders);
+        sleep(REST);
+        if matches!(self.brokers.middle(ask.market), Ok(Some(_))) {
+            sleep(Duration::from_secs(6));
+        }
+        for (trader, order) in traders.into_iter().zip(orders) {
+            self.act(trader, Action::Cancel { order: order.id });
         }
     }
 

@@ -233,7 +233,7 @@ impl Trouble<'_> {
             OfGroup::AllKilled => {
                 return self.peers.black_out(&self.all_but(&[]), Duration::from_secs(2));
             }
-            OfGroup::GroupFaded => return (0..3).try_for_each(|_| self.fade(group, rng)),
+            OfGroup::GroupFaded => return (0..2).try_for_each(|_| self.fade(group, rng)),
             OfGroup::GroupCut => Cut::between(own, others),
             OfGroup::OneWayGroupCut => Cut(vec![(own, others)]),
             OfGroup::GroupHalved => Cut::between(own[..2].to_vec(), self.all_but(&own[..2])),
@@ -243,14 +243,16 @@ impl Trouble<'_> {
     }
 
     /// A group goes deaf, so its partners are Ready for fills that it will give up. It falls silent before it can tell
-    /// them, and comes back at about the time of their appeals. The peers' own filter does this, since TCP that is cut
-    /// one way soon stops both ways.
+    /// them, and comes back at about the time of their appeals, to one partner later than to the panel. The peers' own
+    /// filter does this, since TCP that is cut one way soon stops both ways.
     fn fade(&self, group: usize, rng: &mut ChaCha8Rng) -> Result<()> {
         let others = self.all_but(&members(group));
+        let partner = members(usize::from(group == 0));
         let steps = [
             (json!({"deaf_to": others}), 1500),
             (json!({"deaf_to": others, "mute_to": others}), rng.random_range(1000..3000)),
-            (json!({}), 1500),
+            (json!({"deaf_to": partner, "mute_to": partner}), 2000),
+            (json!({}), 1000),
         ];
         let fade = |peer| {
             steps.iter().try_for_each(|(filter, ms)| {
