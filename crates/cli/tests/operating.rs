@@ -104,6 +104,18 @@ impl Network {
         self.run(arguments).unwrap_or_else(|error| panic!("{arguments}: {error}"))
     }
 
+    /// As [`Network::ok`], just after groups have restarted. Each refuses fills with another until
+    /// what it sent before the stop is acknowledged (F6), and must be over that within 10 s.
+    fn ok_once_in_reach(&self, arguments: &str, ready_at: Instant) {
+        while let Err(error) = self.run(arguments) {
+            let is_early = ready_at.elapsed() < Duration::from_secs(10);
+            assert!(
+                is_early && error.contains("refused: the other group is out of reach"),
+                "{error}"
+            );
+        }
+    }
+
     fn json(&self, arguments: &str) -> Value {
         serde_json::from_str(&self.ok(arguments)).unwrap()
     }
@@ -266,6 +278,7 @@ fn what_the_first_release_stored_opens_whole_and_trading_goes_on() {
     let _turn = eventually("another run to end", || UdpSocket::bind("127.0.0.1:17404").ok());
     let mut network = Network::released("0.1.0");
     network.start_all();
+    let ready_at = Instant::now();
     let has = |trader: &str, rows: Value| {
         let row = |row: &Value| json!([row["asset"], row["free"], row["escrowed"]]);
         eventually(&format!("{trader} to have {rows}"), || {
@@ -282,7 +295,7 @@ fn what_the_first_release_stored_opens_whole_and_trading_goes_on() {
 
     // The offer at 60000, the bid and the agent's grant are in checkpoints, and the rest in logs.
     let offer = |price| fs::read_to_string(network.path(&format!("offer-{price}"))).unwrap();
-    network.ok(&format!("take {} 0.06 --key buyer", offer(60000).trim()));
+    network.ok_once_in_reach(&format!("take {} 0.06 --key buyer", offer(60000).trim()), ready_at);
     network.ok("buy BTC/EUR 0.01 50000 --tif fok --key buyer");
     network.ok(&format!("cancel {} --key seller", offer(50000).trim()));
     let seller = network.ok("key show --key seller");
