@@ -91,7 +91,7 @@ pub struct LinkTuning {
     pub idle_wait_us: Micros,
     /// Waits end on multiples of this, so that one wake-up serves many links.
     pub tick_us: Micros,
-    /// The least wait before a request or a stream is sent by another route.
+    /// The least wait before a request or a stream is sent by another route. A quick network cuts it.
     pub least_patience_us: Micros,
     /// In a group with a longer round trip than this, a broker uses the nearest gateway.
     pub far_us: Micros,

@@ -234,6 +234,30 @@ fn junk_for_a_far_round_is_forgotten_before_that_round_comes() {
 }
 
 #[test]
+fn a_member_that_keeps_sending_far_blocks_is_caught_and_one_with_a_backlog_is_not() {
+    let mut alone = Alone::new();
+    alone.join();
+    let far = |author| {
+        let parents = [1, 2, 3].map(|seat| block(999, seat, &[], &[]));
+        (1_000..1_100).map(move |round| block(round, author, &parents.each_ref(), &[]))
+    };
+    alone.give(2, &far(2).take(60).collect::<Vec<_>>().iter().collect::<Vec<_>>());
+    let (junk, mut last): (Vec<_>, Vec<Made>) = (far(3).map(|m| m.entry).collect(), Vec::new());
+    for round in 1..=30 {
+        let parents: Vec<_> = last.iter().collect();
+        last = (1..4).map(|author| block(round, author, &parents, &[])).collect();
+        for made in &last {
+            let entries = junk.iter().chain([&last[2].entry]).cloned().collect();
+            let news = Message(Body::News(News { entries, ..News::default() }));
+            alone.replica.handle_message(Seat(3), news, alone.now);
+            alone.give(made.head.author.0, &[made]);
+        }
+    }
+    let caught = [1, 2, 3].map(|seat| alone.replica.last_caught(Seat(seat)).is_some());
+    assert_eq!(caught, [false, false, true]);
+}
+
+#[test]
 fn g1_a_block_with_a_forged_request_in_either_half_is_void() {
     let (owner, actions) =
         (fixture::trader_key(0).public(), vec![(1, Action::CancelAll { market: None })]);
