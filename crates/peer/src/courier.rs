@@ -111,7 +111,8 @@ impl Courier {
     /// The seats whose turn toward `group` comes before this member's.
     fn ahead(&self, group: GroupId) -> impl Iterator<Item = Seat> + use<> {
         let (first, mine) = (usual_seat(self.me.group(), group), self.me.seat());
-        (0..ROUTES).map(move |step| route_after(first, step)).take_while(move |s| *s != mine)
+        let pair = (self.me.group(), group);
+        (0..ROUTES).map(move |step| route_after(pair, first, step)).take_while(move |s| *s != mine)
     }
 
     /// How many open routes to `group` come before this member's. A closed one comes last.
@@ -127,7 +128,9 @@ impl Courier {
     /// end at the other faulty member, so the third route carries the stream too.
     fn is_on_duty(&self, now: Micros, group: GroupId, detours: &Detours) -> bool {
         let (usual, closed) = (usual_seat(self.me.group(), group), detours.closed(now, group));
-        let is_proven = |stream: &Stream| now < stream.proven_until[route_after(usual, 1).index()];
+        let is_proven = |stream: &Stream| {
+            now < stream.proven_until[route_after((self.me.group(), group), usual, 1).index()]
+        };
         self.turn(now, group, detours) == 0
             || (closed[usual.index()]
                 && !closed[self.me.seat().index()]

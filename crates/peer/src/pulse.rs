@@ -9,10 +9,10 @@ use harbourline_types::{Micros, PeerId};
 use std::collections::BTreeMap;
 
 /// A silence is unusual at some multiple of its link's mean. Each needless ping raises the
-/// multiple by an eighth and time lowers it, which holds such pings to about five a second.
+/// multiple by an eighth and time lowers it, which holds such pings to about three a second.
 const LEAST_PERCENT: u64 = 200;
-const MOST_PERCENT: u64 = 1_600;
-const EASE_EVERY: Micros = 200_000;
+const MOST_PERCENT: u64 = 6_400;
+const EASE_EVERY: Micros = 300_000;
 /// Faults come together. For this long after one, a silence of a quarter the length is unusual.
 const ALERT_FOR: Micros = 2_000_000;
 const ALERTNESS: u64 = 4;
@@ -190,7 +190,7 @@ impl Pulse {
         let Watch { state, due, .. } = self.watches[&peer];
         if let State::Asked { since } = state {
             let wait = (self.allowance.least(now) / 2).max(self.allowance.setting / 3);
-            self.enter(peer, state, due.min(since + wait));
+            self.enter(peer, state, due.min(since + wait * self.percent / LEAST_PERCENT));
         }
     }
 

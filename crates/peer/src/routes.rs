@@ -28,19 +28,25 @@ const HEDGE_RATE: u64 = 50;
 /// The seats that serve as routes. The last seat of each group rests.
 pub const ROUTES: usize = SEATS - 1;
 
-/// The route that comes `steps` after `seat`.
-pub fn route_after(seat: Seat, steps: usize) -> Seat {
-    Seat::wrapping((seat.index() + steps) % ROUTES)
-}
-
 /// The seat that joins two groups while nothing is wrong.
 pub fn usual_seat(a: GroupId, b: GroupId) -> Seat {
-    route_after(Seat(0), a.index() + b.index())
+    Seat::wrapping((a.index() + b.index()) % ROUTES)
+}
+
+/// The route between two groups that comes `steps` after `seat`. Half the pairs that share a usual
+/// seat count the other way round, so that its load is split when it fails.
+pub fn route_after((a, b): (GroupId, GroupId), seat: Seat, steps: usize) -> Seat {
+    let stride = 1 + (a.index() + b.index()) / ROUTES % 2;
+    Seat::wrapping((seat.index() + stride * steps) % ROUTES)
 }
 
 /// The route that `me` shares with the rest of its group.
 fn shared_seat(me: PeerId, to: GroupId) -> Seat {
-    if to == me.group() { route_after(me.seat(), 0) } else { usual_seat(me.group(), to) }
+    if to == me.group() {
+        Seat::wrapping(me.seat().index() % ROUTES)
+    } else {
+        usual_seat(me.group(), to)
+    }
 }
 
 /// What an input was answered with.
@@ -137,7 +143,8 @@ impl Routes {
         if now > route.moved + SHUN_FOR {
             route.seat = route.usual;
         }
-        let mut seats = (0..ROUTES).map(|step| route_after(route.seat, step));
+        let mut seats =
+            (0..ROUTES).map(|step| route_after((self.me.group(), group), route.seat, step));
         seats.find(|seat| !closed[seat.index()]).unwrap_or(route.seat)
     }
 
@@ -259,7 +266,7 @@ impl Routes {
     /// Moves the route for `group` to the seat after `failed`.
     pub fn fail(&mut self, now: Micros, group: GroupId, failed: Seat) {
         let route = &mut self.routes[group.index()];
-        (route.seat, route.moved) = (route_after(failed, 1), now);
+        (route.seat, route.moved) = (route_after((self.me.group(), group), failed, 1), now);
         self.moves += 1;
     }
 
@@ -380,6 +387,16 @@ mod tests {
         let id = send(&mut routes, 0, 0);
         assert_eq!(routes.answered(5_000, &id, Answer::Reading, Seat(1)), Some(0));
         routes
+    }
+
+    #[test]
+    fn a_failed_seats_routes_are_split_between_the_other_two() {
+        let (ours, mut detours) = (GroupId(0), Detours::new(GroupId(0), 61));
+        let mut routes = Routes::new(PeerId(3), (0..61).map(GroupId), LEAST);
+        detours.set_down(0, PeerId::new(ours, Seat(1)), true);
+        let mut load = [0; ROUTES];
+        (1..61).for_each(|group| load[routes.seat(1, GroupId(group), &detours).index()] += 1);
+        assert_eq!(load, [30, 0, 30]);
     }
 
     #[test]

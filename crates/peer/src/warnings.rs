@@ -53,7 +53,9 @@ impl Peer {
         let (ours, mine) = (self.id.group(), self.id.seat());
         let is_mine_to_tell = |group: &GroupId| {
             let usual = usual_seat(ours, *group);
-            *group != ours && (usual == seat || (usual == mine && route_after(usual, 1) == seat))
+            *group != ours
+                && (usual == seat
+                    || (usual == mine && route_after((ours, *group), usual, 1) == seat))
         };
         let warning = PeerMessage::Warning { member: PeerId::new(ours, seat), holds };
         for group in self.genesis.groups().filter(is_mine_to_tell).filter(|_| mine.index() < ROUTES)
