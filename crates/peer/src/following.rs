@@ -148,9 +148,10 @@ impl Peer {
         topics
     }
 
-    /// Sends one who is about to subscribe to `topic` the offers that went lately.
+    /// Sends a peer that is about to subscribe to `topic` the offers that went lately. A client gets
+    /// none, since it could subscribe anew thousands of times a second.
     pub(crate) fn backfill(&mut self, to: Asker, topic: Topic) {
-        let Some(groups) = self.sources(topic) else { return };
+        let (Asker::Peer(_), Some(groups)) = (to, self.sources(topic)) else { return };
         if !self.is_wanted(&topic) {
             self.start_relaying(topic);
         }

@@ -7,12 +7,16 @@ use crate::graveyard::{Graveyard, Proofs};
 use crate::links::Haste;
 use crate::outbox::Asker;
 use crate::peer::Peer;
+use crate::quota::Traffic;
 use crate::shelf::{Bundle, Source};
 use crate::trust::Trust;
 use crate::wire::PeerMessage;
 use harbourline_types::{
     ActionId, Extract, Input, Micros, Millis, PeerId, Reason, Request, Verifier, io::Lie, limits,
 };
+
+/// What each record of a refusal costs against its receiver's rate, in actions.
+const PROOF_COST: u64 = 2;
 
 /// The client checks every proof. A peer checks some as it uses them, to find who passes on forgeries.
 fn spot_check(
@@ -39,6 +43,10 @@ impl Peer {
         if let Input::Request { request, .. } = &input {
             self.count_claims(from, &request.request);
             if let Some(proofs) = self.doom(&request.request) {
+                // A small sweep can call for hundreds of extracts.
+                if !self.charge(from, Traffic::Inputs, proofs.len() as u64 * PROOF_COST) {
+                    return self.turn_away(from, &input, Reason::RateLimited);
+                }
                 return self.refuse_stale(from, &request.request, &proofs);
             }
             self.refusable.extend(request.request.identified().map(|(id, _)| id).next());

@@ -63,7 +63,7 @@ pub enum Feed {
     Market(MarketId),
     /// The records that concern the account.
     Account(Account),
-    /// The group's [`crate::Record::Gone`] records, starting with those of the last few seconds.
+    /// The group's [`crate::Record::Gone`] records.
     Gone,
     /// The same for all the groups that this one relays for. Only peers can follow it.
     GoneInRun,

@@ -5,7 +5,7 @@ use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{
     BrokerMessage, Bytes, ClientMessage, Digest, Extract, Feed, GoneOffer, Reason, Record, Request,
-    SignedRequest, SweepLeg, codec, fixture, io::Lie, remembering_signatures,
+    SignedRequest, SweepLeg, Topic, codec, fixture, io::Lie, remembering_signatures,
 };
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -118,6 +118,32 @@ fn a_client_that_holds_the_proof_sends_nothing() {
     assert_eq!(counter(&net, BROKER, "stale_refused"), refused);
     let ordered = Options { always_order: true, ..Options::default() };
     assert!(matches!(outcome(&mut net, take(dead), ordered), Outcome::Answered(_)));
+}
+
+#[test]
+fn a_client_that_subscribes_over_and_over_draws_only_what_is_new() {
+    let mut net = network();
+    warm(&mut net);
+    let (session, topic) = (net.connect(BROKER), Topic { group: BASE, feed: Feed::Gone });
+    let again = [ClientMessage::Unsubscribe(topic), ClientMessage::Subscribe(topic)];
+    // The broker's own subscription brings the last few seconds once.
+    net.say(BROKER, session, &again);
+    net.run(600);
+    net.heard.clear();
+    for _ in 0..100 {
+        net.say(BROKER, session, &again);
+        net.run(1);
+    }
+    let offer = dead_offer(&mut net);
+    net.run(600);
+    let mut listed = Vec::new();
+    for message in &net.heard[&session] {
+        let BrokerMessage::Extracts(extracts) = message else { continue };
+        for (_, record) in extracts.iter().flat_map(Extract::decoded) {
+            listed.extend(record.gone_offers(BASE).map(|gone| gone.offer));
+        }
+    }
+    assert_eq!(listed, [offer]);
 }
 
 #[test]
