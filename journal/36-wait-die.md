@@ -37,4 +37,4 @@ kept for each ordering member apart, since a lying member can name any broker.
 
 The budget is kept at the home. A trader with many keys and many brokers can still keep some offers reserved for
 much of the time, for the price of funding them. A budget for each market would stop that, but would let the same
-trader shut honest sweeps out of the market. We did not build it.
+trader shut honest sweeps out of the market. [Sheltering](59-sheltering-a-market.md) does it without refusing anyone.

@@ -15,7 +15,7 @@ other, had 482 and 281 ms. In that row the peers' CPU went from 38.5 to 58.7 s f
 230 µs each, summed over all peers. Where CPU is the limit, ten times the requests cannot be nearly free, since each
 is signed, ordered and answered with a certificate.
 
-Options, none of them built:
+Options as we saw them then. [The first](58-refusing-stale-claims-early.md) was built later, with a proof.
 
 - **The broker refuses**, as first designed. The client would have only the broker's word, and would ask the next
   one. The ledger's `is_gone`, written for this, was removed.
