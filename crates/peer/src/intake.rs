@@ -325,10 +325,10 @@ impl Peer {
             || self.admission.admits(self.now.monotonic, (from, input), pressure, has_funds)
     }
 
-    /// How long inputs wait for a block, as a percentage of the most that they should.
-    fn pressure(&self) -> u64 {
-        let (backlog, limit) = (self.replica.backlog(), self.tuning.limits.overload_after_ms);
-        if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros / 10 / limit.max(1) }
+    fn pressure(&mut self) -> u64 {
+        let backlog = self.replica.backlog();
+        let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
+        self.admission.pressure(self.now.monotonic, wait, self.tuning.limits.overload_after_ms)
     }
 
     fn order(&mut self, from: Asker, input: Verified<Input>) {

@@ -2,12 +2,17 @@
 
 use crate::Map;
 use crate::outbox::Asker;
-use harbourline_types::{Account, Action, Input, Micros, Query};
+use harbourline_types::{Account, Action, Input, Micros, Millis, Query};
 use std::hash::Hash;
 
 const SECOND: Micros = 1_000_000;
 /// The least pressure, in percent, at which anything is turned away.
 const FIRST_TO_GIVE_WAY: u64 = 40;
+/// A queue stands once the pressure has not been under [`CALM`] for this long. Its wait then counts
+/// several times over.
+const STANDING: Micros = 3 * SECOND / 2;
+const CALM: u64 = 10;
+const STANDING_FACTOR: u64 = 3;
 
 /// What checking an extract's header costs against a rate, in actions.
 pub const HEADER_COST: u64 = 25;
@@ -118,9 +123,23 @@ impl<K: Hash + Eq> Usage<K> {
 
 /// A member's admission control.
 #[derive(Default)]
-pub struct Admission(Usage<Asker>);
+pub struct Admission {
+    usage: Usage<Asker>,
+    /// When inputs last waited for next to nothing.
+    calm_at: Micros,
+}
 
 impl Admission {
+    /// The `wait` for a block, as a percentage of the most that it should be. A burst drains by
+    /// itself, so it may queue. A queue that stands gains nothing by being long.
+    pub fn pressure(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> u64 {
+        let percent = wait / 10 / limit_ms.max(1);
+        if percent < CALM {
+            self.calm_at = now;
+        }
+        if now > self.calm_at + STANDING { percent * STANDING_FACTOR } else { percent }
+    }
+
     /// Whether to order `input` when inputs wait for `percent` of the time that they should at
     /// most. What anyone can send for nothing gives way first, then new orders, and cancels last,
     /// because an offer binds its owner until it is cancelled. In each class the heaviest senders
@@ -132,17 +151,17 @@ impl Admission {
         percent: u64,
         has_funds: impl Fn(&Account) -> bool,
     ) -> bool {
-        let used = self.0.add(now, from, weight(input));
+        let used = self.usage.add(now, from, weight(input));
         if percent < FIRST_TO_GIVE_WAY {
             return true;
         }
-        let heavy = used > 2 * self.0.mean();
+        let heavy = used > 2 * self.usage.mean();
         let is_paid_for =
             matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
         let limit = match (is_paid_for, only_cancels(input), heavy) {
-            (false, ..) if heavy || 2 * used > self.0.total => FIRST_TO_GIVE_WAY,
+            (false, ..) if heavy || 2 * used > self.usage.total => FIRST_TO_GIVE_WAY,
             (false, ..) | (true, false, true) => 100,
-            (true, true, true) if 2 * used > self.0.total => 140,
+            (true, true, true) if 2 * used > self.usage.total => 140,
             (true, true, true) => 300,
             (true, false, false) => 150,
             (true, true, false) => 400,
@@ -180,6 +199,14 @@ mod tests {
         let mut bucket = Bucket::default();
         assert_eq!((0..150).filter(|_| bucket.take(5, 1, 100)).count(), 100);
         assert_eq!((0..150).filter(|_| bucket.take(500_005, 1, 100)).count(), 50);
+    }
+
+    #[test]
+    fn a_burst_may_queue_for_longer_than_lasting_overload() {
+        let mut admission = Admission::default();
+        let waits = [(10, 0), (11, 150), (12, 150), (13, 20), (14, 150)];
+        let pressures = waits.map(|(at, wait)| admission.pressure(at * SECOND, wait * 1000, 300));
+        assert_eq!(pressures, [0, 50, 150, 6, 50]);
     }
 
     #[test]
