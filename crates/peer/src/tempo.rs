@@ -12,6 +12,8 @@ use harbourline_types::Micros;
 const ADJUST_EVERY: Micros = 100_000;
 /// The most that the first fill after a quiet spell counts for.
 const FIRST_STEP: Micros = 150_000;
+/// More slow fills in a row than this are more than one broker sees of a burst.
+const SLOW_RUN: u64 = 4;
 /// Queueing beyond this means that a machine is near its limit.
 const CONGESTED: Micros = 5_000;
 /// A fill crosses between sites eleven times, and waits about a round trip for rounds to start. A
@@ -21,6 +23,8 @@ const ROUND_TRIPS_IN_A_FILL: u64 = 6;
 pub struct Tempo {
     tuning: TempoTuning,
     beat: Micros,
+    /// Whether it was far too short when it was last adjusted, and when that was.
+    is_short: bool,
     adjusted: Micros,
     /// Stream extracts ordered since then, and their smoothed rate a second.
     extracts: u64,
@@ -28,6 +32,7 @@ pub struct Tempo {
     /// A running median of the wait for a fill, and when one was last seen.
     fill_wait: Micros,
     last_fill: Micros,
+    slow_fills: u64,
 }
 
 impl Tempo {
@@ -35,11 +40,13 @@ impl Tempo {
         Tempo {
             beat: tuning.least_beat_us,
             tuning,
+            is_short: false,
             adjusted: 0,
             extracts: 0,
             extract_rate: 0,
             fill_wait: 0,
             last_fill: 0,
+            slow_fills: 0,
         }
     }
 
@@ -51,9 +58,12 @@ impl Tempo {
         self.extracts += 1;
     }
 
-    /// Takes a small step toward `took`, so that a few slow fills change nothing.
+    /// Takes a small step toward `took`, so that a few slow fills change nothing. A run of fills that
+    /// take twice the median takes large ones.
     pub fn saw_fill(&mut self, now: Micros, took: Micros) {
-        let step = if self.fill_wait == 0 { FIRST_STEP } else { self.fill_wait / 16 + 500 };
+        self.slow_fills = if took > 2 * self.fill_wait { self.slow_fills + 1 } else { 0 };
+        let share = if self.slow_fills > SLOW_RUN { 3 } else { 16 };
+        let step = if self.fill_wait == 0 { FIRST_STEP } else { self.fill_wait / share + 500 };
         self.fill_wait = took.clamp(self.fill_wait.saturating_sub(step), self.fill_wait + step);
         self.last_fill = now;
     }
@@ -71,13 +81,16 @@ impl Tempo {
             self.fill_wait /= 2;
         }
         let distance = ROUND_TRIPS_IN_A_FILL * round_trip.saturating_sub(queueing);
-        let unavoidable = distance + self.tuning.calm_fill_us;
         let for_fills =
-            self.fill_wait.saturating_sub(unavoidable) * self.tuning.fill_wait_percent / 100;
+            self.fill_wait.saturating_sub(distance) * self.tuning.fill_wait_percent / 100;
         let busy =
             (least_beat_us + gain * queueing).max(for_fills).min(busy_beat_us.max(least_beat_us));
         let target = (busy + congestion).max(for_fills * 2 / 3).min(most_beat_us);
-        self.beat = (self.beat * 3 + target) / 4;
+        // A burst is over by the next look. A rise in load is not, and the packets of a beat that
+        // is far too short build a backlog that takes seconds to clear.
+        let is_short = target > self.beat * 3 / 2;
+        let was_short = std::mem::replace(&mut self.is_short, is_short);
+        self.beat = if is_short && was_short { target } else { (self.beat * 3 + target) / 4 };
         self.extract_rate = (self.extract_rate * 3 + self.extracts * 1_000_000 / elapsed) / 4;
         (self.adjusted, self.extracts) = (now, 0);
         true
@@ -130,6 +143,26 @@ mod tests {
             tempo.adjust(turn * ADJUST_EVERY, 0, 0);
         }
         assert!((49_000..52_000).contains(&tempo.beat()), "{}", tempo.beat());
+    }
+
+    #[test]
+    fn a_lasting_rise_moves_the_beat_at_once_and_a_burst_does_not() {
+        let beats = |queueing: [Micros; 3]| {
+            let mut tempo = Tempo::new(TempoTuning::default());
+            (1..).zip(queueing).for_each(|(n, q)| assert!(tempo.adjust(n * ADJUST_EVERY, q, q)));
+            tempo.beat()
+        };
+        assert_eq!([[0, 4_000, 4_000], [0, 4_000, 0]].map(beats), [38_000, 12_000]);
+    }
+
+    #[test]
+    fn distance_does_not_lengthen_the_beat() {
+        let mut tempo = Tempo::new(TempoTuning::default());
+        for turn in 1..300 {
+            tempo.saw_fill(turn * ADJUST_EVERY, 480_000);
+            tempo.adjust(turn * ADJUST_EVERY, 80_000, 0);
+        }
+        assert_eq!(tempo.beat(), TempoTuning::default().least_beat_us);
     }
 
     #[test]

@@ -41,11 +41,10 @@ pub struct TempoTuning {
     pub gain: u64,
     /// The same for queueing beyond 5 ms, up to the longest beat.
     pub congestion_gain: u64,
-    /// The beat is at least this share of the time that the peer's clients wait for a fill, up to
-    /// the busy beat, and two thirds of this share beyond.
+    /// The beat is at least this share of the time that the peer's clients wait for a fill, less
+    /// what distance explains, up to the busy beat,
+    /// and two thirds of this share beyond.
     pub fill_wait_percent: u64,
-    /// The part of that wait that does not count, beside what distance explains.
-    pub calm_fill_us: Micros,
     /// A group that orders this many extracts from others is a hub.
     pub hub_extracts_per_second: u64,
     /// The gap between a hub's waves.
@@ -71,7 +70,6 @@ impl Default for TempoTuning {
             gain: 8,
             congestion_gain: 2,
             fill_wait_percent: 32,
-            calm_fill_us: 0,
             hub_extracts_per_second: 400,
             hub_wave_percent: 50,
             hub_check_percent: 20,
