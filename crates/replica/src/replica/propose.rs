@@ -146,9 +146,12 @@ impl<M: Machine> Replica<M> {
             |&seat: &usize| !excused.contains(seat) && epoch.attendance.latest(seat) < parent_round;
         let wait = (self.slot_wait() << (overdue / 2).min(16))
             .min(LONGEST_SLOT_WAIT.max(self.slot_wait()));
+        // One that has waited in vain for a quorum does not wait as long again for the rest.
+        let own = epoch.dag.slot(parent_round, self.me.index()).next();
+        let own = own.filter(|_| overdue == 0 && self.has_called_spare());
         (
             self.position.holders().without(self.me.index()).iter().filter(missing).collect(),
-            epoch.opened.1 + wait,
+            own.map_or(epoch.opened.1, |own| epoch.opened.1.min(own.seen_at + wait / 2)) + wait,
         )
     }
 

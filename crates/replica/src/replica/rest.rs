@@ -72,10 +72,14 @@ impl<M: Machine> Replica<M> {
         self.epoch.attendance.accused().without(SPARE).without(self.me.index()) != Seats::NONE
     }
 
+    pub(super) fn has_called_spare(&self) -> bool {
+        self.now.monotonic < self.rest.calling_until
+    }
+
     fn is_calling(&self) -> bool {
         let has_own_work =
             || self.returning || !self.queue.is_empty() || !self.epoch.own_unordered.is_empty();
-        self.now.monotonic < self.rest.calling_until
+        self.has_called_spare()
             || if self.is_spare() { has_own_work() } else { self.doubts_a_regular() }
     }
 
