@@ -32,6 +32,9 @@ Groups whose second-longest wait was over 200 ms, with faults of one member only
 | The eighth (`aefff57`) | 20,000 | 5 | 0 | 236 ms |
 | The ninth (`d48d1a1`; without `liars`, and with other changes to pacing) | 8,000 | 0 | 0 | 180 ms |
 
+A later run of 176,000 seeds had one wait of 263 ms. A member waited for a quorum, called the spare, and then waited as
+long again for the silent member's slot. The second wait now ends at most half a wait after the first.
+
 ## Choices
 
 - Reading on through several segments of log in one answer was the first idea. It would have kept the disk on the path, at
