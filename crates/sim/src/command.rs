@@ -1,6 +1,7 @@
 //! `harbourline sim`.
 
 use crate::{Kind, simulate};
+use anstream::println;
 use anyhow::bail;
 use std::{
     cell::Cell,

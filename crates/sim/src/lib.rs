@@ -15,6 +15,7 @@ pub use command::{Args, Seeds, run};
 pub use plan::Kind;
 pub use soak::{Away, Footprint, soak};
 
+use anstream::println;
 use harbourline_types::Micros;
 use std::collections::BTreeMap;
 

@@ -11,6 +11,7 @@ pub use liveness::settle;
 pub use signatures::Signatures;
 
 use crate::world::World;
+use anstream::println;
 use anyhow::{Result, ensure};
 use harbourline_audit::{Commits, History, Scope, audit};
 use harbourline_types::{

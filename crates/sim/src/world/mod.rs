@@ -15,6 +15,7 @@ use crate::{
     check::Signatures,
     plan::{CLIENTS, Call, EPOCH, Plan},
 };
+use anstream::println;
 use anyhow::{Result, ensure};
 use harbourline_types::{
     Bytes, Micros, PeerId, fixture,
