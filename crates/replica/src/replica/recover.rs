@@ -157,6 +157,7 @@ impl<M: Machine> Replica<M> {
                 }
             }
         }
+        let mut last = None;
         for (place, bytes) in read {
             match Entry::parse(&bytes) {
                 Some((Entry::Block(signed), _)) if self.is_foreign(&signed) => {
@@ -174,11 +175,20 @@ impl<M: Machine> Replica<M> {
                         self.log.note(Logged::Certificate(height), place, bytes.len());
                     }
                     while let Some((certified, _)) = self.certifier.pop() {
+                        last = Some(certified.commit.stored.header.clone());
                         self.report_certified(certified);
                     }
                 }
                 None => {}
             }
+        }
+        // Headers chain, so the last one's certificate vouches for them all.
+        if let Some(last) = last.filter(|last| !self.verifier.all_valid([last])) {
+            self.events.clear();
+            let height = last.header.height;
+            return self.halt(format!(
+                "replaying the log gives another ledger than the group certified, at height {height} or before"
+            ));
         }
         self.commit_decided_rounds();
     }

@@ -294,25 +294,50 @@ fn a_member_that_wastes_signature_checks_is_ignored_for_a_while() {
     assert_eq!(alone.replica.status().counters.entries_refused, 202);
 }
 
+/// Why a replica does not get through its replay. It must not have reported a commit by then.
+fn refusal(genesis: Arc<Genesis>, disk: &mut MemoryDisk) -> Option<String> {
+    let mut replica = match open(genesis, disk, Settings::default()) {
+        Ok(replica) => replica,
+        Err(error) => return Some(error.to_string()),
+    };
+    for _ in 0..10 {
+        replica.tick(Now::default());
+        while let Some(event) = replica.poll_event() {
+            match event {
+                Event::Halt(reason) => return Some(reason),
+                Event::Certified(_) => return None,
+                Event::Disk(op) => disk
+                    .apply(op)
+                    .into_iter()
+                    .for_each(|reply| replica.handle_disk(reply, Now::default())),
+                _ => {}
+            }
+        }
+    }
+    None
+}
+
 #[test]
 fn another_networks_disk_is_refused() {
     for mut world in [healthy(), with_frequent_checkpoints()] {
         world.load(&[0], 100, SECOND);
-        let (disk, now) = (&mut world.processes[0].disk, Now::default());
-        let refusal = match open(fixture::small_network(1, 2, 1).0, disk, Settings::default()) {
-            Err(error) => Some(error.to_string()),
-            Ok(mut replica) => (0..10).find_map(|_| {
-                replica.tick(now);
-                match replica.poll_event()? {
-                    Event::Halt(reason) => return Some(reason),
-                    Event::Disk(op) => replica.handle_disk(disk.apply(op)?, now),
-                    _ => {}
-                }
-                None
-            }),
-        };
+        let refusal = refusal(fixture::small_network(1, 2, 1).0, &mut world.processes[0].disk);
         assert_eq!(refusal, Some(OpenError::ForeignDisk.to_string()));
     }
+}
+
+#[test]
+fn k4_a_replay_that_departs_from_the_certified_ledger_halts() {
+    let mut world = healthy();
+    world.load(&[0], 100, SECOND);
+    let disk = &mut world.processes[0].disk;
+    assert_eq!(refusal(genesis(), &mut disk.clone()), None);
+    // The replay trusts a block's inputs, so one that is altered changes the ledger.
+    let first = codec::encode(&toy::input(3));
+    let entry = disk.segments.values_mut().flatten().find(|entry| entry.ends_with(&first)).unwrap();
+    let other = codec::encode(&toy::input(9_999));
+    *entry = [&entry[..entry.len() - first.len()], &other].concat().into();
+    assert!(refusal(genesis(), disk).unwrap().contains("another ledger"));
 }
 
 #[test]
