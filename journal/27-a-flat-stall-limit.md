@@ -33,7 +33,8 @@ Groups whose second-longest wait was over 200 ms, with faults of one member only
 | The ninth (`d48d1a1`; without `liars`, and with other changes to pacing) | 8,000 | 0 | 0 | 180 ms |
 
 A later run of 176,000 seeds had one wait of 263 ms. A member waited for a quorum, called the spare, and then waited as
-long again for the silent member's slot. The second wait now ends at most half a wait after the first.
+long again for the silent member's slot. The second wait now ends at most half a wait after the first. The first
+try had no floor, and cost slots on long links before their round trip was known; a test caught that.
 
 ## Choices
 

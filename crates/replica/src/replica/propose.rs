@@ -149,9 +149,11 @@ impl<M: Machine> Replica<M> {
         // One that has waited in vain for a quorum does not wait as long again for the rest.
         let own = epoch.dag.slot(parent_round, self.me.index()).next();
         let own = own.filter(|_| overdue == 0 && self.has_called_spare());
+        let opened = epoch.opened.1;
+        let ends = own.map_or(opened, |own| opened.min(own.seen_at + wait / 2)) + wait;
         (
             self.position.holders().without(self.me.index()).iter().filter(missing).collect(),
-            own.map_or(epoch.opened.1, |own| epoch.opened.1.min(own.seen_at + wait / 2)) + wait,
+            ends.max(opened + self.settings.pacing.slot_wait),
         )
     }
 
