@@ -451,7 +451,7 @@ fn an_ioc_that_failing_sweeps_starve_is_caught_once_the_market_is_sheltered() {
 
 #[test]
 fn a_lock_that_outlasts_an_early_refusal_is_caught() {
-    let released_after = |ms: Option<u64>| {
+    let released_after = |release: Option<(u64, u64)>| {
         let mut forgery = Forgery::new();
         let refused = forgery.0.iter().find_map(|event| match event {
             Event::Posted { id, call, .. } => {
@@ -468,14 +468,11 @@ fn a_lock_that_outlasts_an_early_refusal_is_caught() {
                 if *of == id && call.records().iter().any(|it| it.record.answers() == Some(id)))
         });
         (found.at.group, found.at.height) = (id.group, u64::MAX);
-        found.record = Record::Escrowed { id, owner, amount: 1, offer: None, claiming: true };
+        found.record = Record::Escrowed { id, owner, amount: 2, offer: None, claiming: true };
         let mut lock = vec![found.clone()];
-        if let Some(ms) = ms {
+        if let Some((ms, amount)) = release {
             (found.at.index, found.time) = (found.at.index + 1, found.time + ms);
-            lock.push(Certified {
-                record: Record::Released { order: id, owner, amount: 1 },
-                ..found
-            });
+            lock.push(Certified { record: Record::Released { order: id, owner, amount }, ..found });
         }
         for event in &mut forgery.0 {
             if let Event::History { account, group, records } = event
@@ -488,7 +485,8 @@ fn a_lock_that_outlasts_an_early_refusal_is_caught() {
         }
         forgery.breaks("pending at most 10 s")
     };
-    assert_eq!([Some(50), Some(10_001), None].map(released_after), [false, true, true]);
+    let releases = [Some((50, 2)), Some((50, 1)), Some((10_001, 2)), None];
+    assert_eq!(releases.map(released_after), [false, true, true, true]);
 }
 
 #[test]

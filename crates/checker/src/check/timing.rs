@@ -79,11 +79,17 @@ pub fn pending(view: &View, tally: &mut Tally) {
 }
 
 /// A copy of a claim that was refused early may still reach the ledger. Nobody waits for its `Refused`, and histories
-/// leave that out, so the lock is timed to its release.
+/// leave that out, so the lock is timed to the release of all that was escrowed.
 fn release_after_early_refusal<'a>(view: &View<'a>, id: Id) -> Option<&'a Certified> {
     let act = view.acts.get(&id).filter(|act| gone::refused_early(act))?;
     let history = view.histories.get(&(act.request.owner, id.group))?;
-    history.iter().rfind(|it| matches!(it.record, Record::Released { order, .. } if order == id))
+    let escrowed = history.iter().find_map(|it| match it.record {
+        Record::Escrowed { id: of, amount, .. } if of == id => Some(amount),
+        _ => None,
+    })?;
+    history.iter().rfind(|it| {
+        matches!(it.record, Record::Released { order, amount, .. } if (order, amount) == (id, escrowed))
+    })
 }
 
 /// No fill is listed as in doubt by readings more than 10 s apart, counted from the healing if there was an outage.
