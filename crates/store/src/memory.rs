@@ -27,8 +27,7 @@ impl MemoryDisk {
     pub fn apply(&mut self, op: DiskOp) -> Option<DiskReply> {
         match op {
             DiskOp::Append(entry) => {
-                let last = self.segments.keys().next_back().copied().unwrap_or(0);
-                self.segments.entry(last).or_default().push(entry);
+                self.segments.values_mut().next_back().expect("a segment was started").push(entry);
                 self.unsynced += 1;
             }
             DiskOp::Sync(token) => {

@@ -294,7 +294,7 @@ fn a_member_that_wastes_signature_checks_is_ignored_for_a_while() {
     assert_eq!(alone.replica.status().counters.entries_refused, 202);
 }
 
-/// Why a replica does not get through its replay. It must not have reported a commit by then.
+/// Why a replica does not get through its replay. It must not have reported a commit or spoken.
 fn refusal(genesis: Arc<Genesis>, disk: &mut MemoryDisk) -> Option<String> {
     let mut replica = match open(genesis, disk, Settings::default()) {
         Ok(replica) => replica,
@@ -305,7 +305,7 @@ fn refusal(genesis: Arc<Genesis>, disk: &mut MemoryDisk) -> Option<String> {
         while let Some(event) = replica.poll_event() {
             match event {
                 Event::Halt(reason) => return Some(reason),
-                Event::Certified(_) => return None,
+                Event::Certified(_) | Event::Send { .. } => return None,
                 Event::Disk(op) => disk
                     .apply(op)
                     .into_iter()
@@ -321,8 +321,11 @@ fn refusal(genesis: Arc<Genesis>, disk: &mut MemoryDisk) -> Option<String> {
 fn another_networks_disk_is_refused() {
     for mut world in [healthy(), with_frequent_checkpoints()] {
         world.load(&[0], 100, SECOND);
-        let refusal = refusal(fixture::small_network(1, 2, 1).0, &mut world.processes[0].disk);
+        let disk = &mut world.processes[0].disk;
+        let before = (disk.working_bytes(), disk.recover().damaged);
+        let refusal = refusal(fixture::small_network(1, 2, 1).0, disk);
         assert_eq!(refusal, Some(OpenError::ForeignDisk.to_string()));
+        assert_eq!((disk.working_bytes(), disk.recover().damaged), before);
     }
 }
 

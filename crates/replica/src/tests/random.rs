@@ -73,7 +73,8 @@ fn byzantine_fault(world: &mut World, p: usize, old_disk: &mut MemoryDisk) {
             match kind {
                 1 => world.processes[p].disk = MemoryDisk::default(),
                 2 => world.processes[p].disk = old_disk.clone(),
-                _ => world.processes[p].disk.corrupt(&mut world.rng),
+                // Twice, so that a disk may lose both its checkpoint and some of its log.
+                _ => (0..2).for_each(|_| world.processes[p].disk.corrupt(&mut world.rng)),
             }
             world.crash(p);
             world.start(p);
