@@ -57,6 +57,8 @@ pub struct Process {
     background_free_at: Micros,
     /// Log operations that have been asked for but have not taken effect.
     log_queue: VecDeque<DiskOp>,
+    /// Background work keeps its order, even if a pause is cut short and its deliveries do not.
+    background: VecDeque<Background>,
 }
 
 impl Process {
@@ -76,6 +78,10 @@ enum Delivery {
     Message { from: usize, connection: u64, bytes: Vec<u8> },
     LinkUp(Seat),
     Log,
+    Background,
+}
+
+enum Background {
     Checkpoint(DiskOp),
     Job(Job),
 }
@@ -152,6 +158,7 @@ impl World {
             disk_free_at,
             background_free_at,
             log_queue: VecDeque::new(),
+            background: VecDeque::new(),
         };
         self.processes.push(process);
         self.processes.len() - 1
@@ -188,6 +195,7 @@ impl World {
         let process = &mut self.processes[p];
         (process.replica, process.paused_until) = (None, 0);
         process.run += 1;
+        process.background.clear();
         process.log_queue.truncate(self.rng.random_range(0..=process.log_queue.len()));
         while process.run_log_queue().is_some() {}
         process.disk.crash(&mut self.rng);
@@ -304,10 +312,14 @@ impl World {
                 let reply = process.run_log_queue().unwrap();
                 process.replica.as_mut().unwrap().handle_disk(reply, now)
             }
-            Delivery::Checkpoint(op) => {
-                process.disk.apply(op).into_iter().for_each(|reply| replica.handle_disk(reply, now))
-            }
-            Delivery::Job(job) => replica.handle_job(job(), now),
+            Delivery::Background => match process.background.pop_front().unwrap() {
+                Background::Checkpoint(op) => process
+                    .disk
+                    .apply(op)
+                    .into_iter()
+                    .for_each(|reply| replica.handle_disk(reply, now)),
+                Background::Job(job) => replica.handle_job(job(), now),
+            },
         }
     }
 
@@ -323,11 +335,13 @@ impl World {
                     | DiskOp::SaveCheckpoint(_)
                     | DiskOp::ReadChunk { .. }),
                 ) => {
-                    self.in_background(p, Delivery::Checkpoint(op));
+                    self.in_background(p, Background::Checkpoint(op));
                 }
                 Event::Disk(op @ DiskOp::Doubt(_)) => drop(self.processes[p].disk.apply(op)),
                 Event::Disk(op) => self.write(p, op),
-                Event::Job(job) | Event::Execute(job) => self.in_background(p, Delivery::Job(job)),
+                Event::Job(job) | Event::Execute(job) => {
+                    self.in_background(p, Background::Job(job))
+                }
                 Event::Certified(certified) => {
                     self.checker.certified(&mut self.verifier, &certified);
                     let own = |number: &u64| self.submitted[*number as usize].1 == p;
@@ -351,10 +365,11 @@ impl World {
         }
     }
 
-    fn in_background(&mut self, p: usize, delivery: Delivery) {
+    fn in_background(&mut self, p: usize, work: Background) {
+        self.processes[p].background.push_back(work);
         let free_at = &mut self.processes[p].background_free_at;
         *free_at = (*free_at).max(self.now) + self.rng.random_range(1..8 * MS);
-        self.schedule(p, self.processes[p].background_free_at, delivery);
+        self.schedule(p, self.processes[p].background_free_at, Delivery::Background);
     }
 
     fn send(&mut self, from: usize, seat: Seat, message: &Message) {
