@@ -12,6 +12,8 @@ use harbourline_types::Micros;
 const ADJUST_EVERY: Micros = 100_000;
 /// The most that the first fill after a quiet spell counts for.
 const FIRST_STEP: Micros = 150_000;
+/// Adjustments in a row that tell a rise in load.
+const LASTING: u64 = 3;
 /// More slow fills in a row than this are more than one broker sees of a burst.
 const SLOW_RUN: u64 = 4;
 /// Queueing beyond this means that a machine is near its limit.
@@ -23,8 +25,8 @@ const ROUND_TRIPS_IN_A_FILL: u64 = 6;
 pub struct Tempo {
     tuning: TempoTuning,
     beat: Micros,
-    /// Whether it was far too short when it was last adjusted, and when that was.
-    is_short: bool,
+    /// How many adjustments in a row have found it far too short, and when the last was.
+    too_short: u64,
     adjusted: Micros,
     /// Stream extracts ordered since then, and their smoothed rate a second.
     extracts: u64,
@@ -40,7 +42,7 @@ impl Tempo {
         Tempo {
             beat: tuning.least_beat_us,
             tuning,
-            is_short: false,
+            too_short: 0,
             adjusted: 0,
             extracts: 0,
             extract_rate: 0,
@@ -86,11 +88,10 @@ impl Tempo {
         let busy =
             (least_beat_us + gain * queueing).max(for_fills).min(busy_beat_us.max(least_beat_us));
         let target = (busy + congestion).max(for_fills * 2 / 3).min(most_beat_us);
-        // A burst is over by the next look. A rise in load is not, and the packets of a beat that
+        // A burst or a hitch is soon over. A rise in load is not, and the packets of a beat that
         // is far too short build a backlog that takes seconds to clear.
-        let is_short = target > self.beat * 3 / 2;
-        let was_short = std::mem::replace(&mut self.is_short, is_short);
-        self.beat = if is_short && was_short { target } else { (self.beat * 3 + target) / 4 };
+        self.too_short = if target > self.beat * 3 / 2 { self.too_short + 1 } else { 0 };
+        self.beat = if self.too_short >= LASTING { target } else { (self.beat * 3 + target) / 4 };
         self.extract_rate = (self.extract_rate * 3 + self.extracts * 1_000_000 / elapsed) / 4;
         (self.adjusted, self.extracts) = (now, 0);
         true
@@ -152,7 +153,7 @@ mod tests {
             (1..).zip(queueing).for_each(|(n, q)| assert!(tempo.adjust(n * ADJUST_EVERY, q, q)));
             tempo.beat()
         };
-        assert_eq!([[0, 4_000, 4_000], [0, 4_000, 0]].map(beats), [38_000, 12_000]);
+        assert_eq!([[4_000; 3], [4_000, 4_000, 0]].map(beats), [38_000, 16_500]);
     }
 
     #[test]
