@@ -100,7 +100,7 @@ impl Peer {
         let least_wait = (scale.times(3).of(setting) + hitch).min(setting);
         self.routes.set_least_wait(least_wait);
         self.courier.set_least_wait(least_wait);
-        let slot_wait = scale.times(2).of(pacing.slot_wait).max(hitch).min(pacing.slot_wait);
+        let slot_wait = scale.times(4).of(pacing.slot_wait).max(hitch).min(pacing.slot_wait);
         Pacing { slot_wait, ..pacing }
     }
 
