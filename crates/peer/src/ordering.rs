@@ -2,7 +2,7 @@
 
 use crate::outbox::Asker;
 use crate::peer::Peer;
-use crate::quota::only_cancels;
+use crate::urgency::may_overtake;
 use harbourline_replica::Urgency;
 use harbourline_types::{Input, Reason, Verified};
 
@@ -42,7 +42,7 @@ impl Peer {
         }
         // A fill has waited its turn once, as an order, and holds others' funds until it ends.
         let passes = self.replica.backlog().inputs >= SHORT_QUEUE
-            && (is_stream || (only_cancels(&input) && self.pressure() >= CANCELS_FIRST));
+            && (is_stream || (may_overtake(&input) && self.pressure() >= CANCELS_FIRST));
         let urgency = match (self.is_urgent(from, &input), passes) {
             (_, true) => Urgency::Foremost,
             (true, false) => Urgency::Urgent,

@@ -5,6 +5,13 @@ use crate::outbox::Asker;
 use crate::peer::Peer;
 use harbourline_types::{Action, Input, Message, PeerId, Record, Request, TimeInForce};
 
+/// Whether `input` may pass its owner's earlier orders. A cancel that does so bars its order (O5),
+/// but a cancel-all would leave them to rest.
+pub(crate) fn may_overtake(input: &Input) -> bool {
+    let Input::Request { request, .. } = input else { return false };
+    request.request.actions.iter().all(|(_, action)| matches!(action, Action::Cancel { .. }))
+}
+
 /// Whether `action` can only take, and never rests.
 pub(crate) fn takes(action: &Action) -> bool {
     match action {
@@ -44,5 +51,27 @@ impl Peer {
         let may_cross =
             |action: &Action| matches!(action, Action::Place(o) if o.tif == TimeInForce::Gtc);
         request.actions.iter().any(|(_, action)| takes(action) || may_cross(action))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{ActionId, Digest, GroupId, fixture};
+
+    #[test]
+    fn a_cancel_all_keeps_its_place_behind_its_owners_orders() {
+        let (key, group) = (fixture::trader_key(0), GroupId(0));
+        let overtakes = |actions: &[&Action]| {
+            let actions = (1..).zip(actions.iter().copied().cloned()).collect();
+            let request =
+                Request { owner: key.public(), signer: None, group, admit_by: 1, actions };
+            let request = request.sign(&Digest::ZERO, &key).into();
+            may_overtake(&Input::Request { request, broker: PeerId(0) })
+        };
+        let one = Action::Cancel { order: ActionId::new(group, 1, &key.public(), 9) };
+        let all = Action::CancelAll { market: None };
+        assert!(overtakes(&[&one, &one]));
+        assert!(!overtakes(&[&all]) && !overtakes(&[&one, &all]));
     }
 }
