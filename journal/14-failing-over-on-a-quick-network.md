@@ -53,3 +53,10 @@ replay. Seeds 27884, 30658 and 27842. Takers' p99 in ms, in the 10 s window and 
 With `--contests`, every count was exact under a pause, a censor, a delayer, a forger and a flooder. Lone sweeps and races for 100
 stayed within 1.9 times the takers' p99. Races for one offer did not: 104 to 197 ms, or 1.6 to 2.9 times. One race in ten starts at the
 very moment of failure, which is the likely cause; it was not traced.
+
+## On 40 small machines
+
+Those machines stall for 20 ms now and then, which one large machine does not. With the scaled waits, a slot holder's wait ran out
+179, 215 and 174 times in 30 s of sound peak load on three sets, against 19, 26 and 94 before. Each time woke a spare. On the calmest set
+the taker's p99 was 95 ms against 74 before, and 81 with the slot's wait set back by hand; on the other two, noise hid any difference.
+So that one wait now has its full length once fills take 60 ms (`bbcc0f2`).

@@ -15,6 +15,14 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 07 [Where the processor's time goes](07-where-the-cpu-goes.md)
 - 08 [Free-running or paced rounds](08-the-beat.md)
 - 09 [The hot group](09-the-hot-group.md)
+- 13 [What a flooder costs](13-floods.md)
+- 14 [Failing over when a fill takes 17 ms](14-failing-over-on-a-quick-network.md)
+- 15 [Copies on a starved machine, and timeouts that add up](15-copies-and-timeouts-that-add-up.md)
+- 16 [What a paused member of the hot group costs](16-a-paused-hot-member.md)
+- 17 [The first touch of memory](17-first-touch-of-memory.md)
+- 18 [Toward ten times the load](18-ten-times-the-load.md)
+- 19 [The ledger's cache misses, and hashing in lanes](19-the-ledgers-cache-misses.md)
+- 48 [Long links](48-long-links.md)
 
 ## Load and measurement
 
@@ -30,6 +38,9 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 23 [Group time](23-group-time.md)
 - 24 [Recovery](24-recovery.md)
 - 25 [Who checks traders' signatures](25-who-checks-signatures.md)
+- 26 [Never signing twice](26-never-signing-twice.md)
+- 27 [A flat stall limit](27-a-flat-stall-limit.md)
+- 28 [Restart time](28-restart-time.md)
 
 ## Fills and the ledger
 
@@ -43,6 +54,10 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 37 [Running each action once, with no nonces](37-exactly-once.md)
 - 38 [When a group tells the other its best price](38-telling-the-best-price.md)
 - 39 [The ledger's tables, and what they cost](39-the-ledgers-tables.md)
+- 58 [Refusing stale claims early](58-refusing-stale-claims-early.md)
+- 59 [Sheltering a market from claims built to fail](59-sheltering-a-market.md)
+- 64 [Changing the ledger's rules under old logs](64-changing-the-ledgers-rules.md)
+- 65 [Racers when a member fails](65-racers-when-a-member-fails.md)
 
 ## The process and its disk
 
@@ -78,3 +93,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 ## From outside
 
 - 70 [A check from outside](70-a-check-from-outside.md)
+- 71 [Checking early refusals, shelters and rare races](71-checking-refusals-and-rare-races.md)
