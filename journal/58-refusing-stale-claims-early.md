@@ -76,3 +76,11 @@ in the others. We did not trace the second miss.
 A claim on an offer that died within the last few hundred milliseconds still costs three commits, as do most losers of a race. A
 refused claim is not a fill, so it never fed the beat; one that a peer knows to be stale now also travels at the pace of a quote.
 The command line asks for its own group's record, since one claim gains nothing by speed and `--save` should name the action.
+
+## Races set it off
+
+On 40 small machines at peak, races and sweeps then cost far more than before: peers sent 27 GB in a minute against 7, and the takers'
+p99 was 234 ms against about 100 (`9a0f135`). A race gives every broker a named claim or two a second, which paid for following. Each start
+brought 4 to 8 s of the hot group's gone offers, and kept a gateway subscribed for 5 s more. None of it spared a claim, since a race's losers are
+not excluded by the record. No smaller test showed it, because it needs both races and a busy book. A broker now starts only when one of its claims has
+proved stale.

@@ -50,14 +50,18 @@ impl Interest {
 }
 
 impl Interests {
-    /// Counts a claim that `topic` might have spared; true if it should now be followed.
-    fn earn(&mut self, now: Micros, topic: Topic) -> bool {
+    /// Counts a claim that `topic` might have spared.
+    fn earn(&mut self, now: Micros, topic: Topic) {
         let interest = self.0.entry(topic).or_default();
         interest.spend(now, 0);
         interest.credit = (interest.credit + CLAIM_EARNS).min(MOST_CREDIT);
-        let starts = !interest.is_following && interest.credit >= TO_START;
-        interest.is_following |= starts;
-        starts
+    }
+
+    /// Begins to follow `topic` if claims have paid for that; true if it did.
+    fn start(&mut self, topic: &Topic) -> bool {
+        let is_due =
+            |interest: &&mut Interest| !interest.is_following && interest.credit >= TO_START;
+        self.0.get_mut(topic).filter(is_due).map(|interest| interest.is_following = true).is_some()
     }
 
     fn spend(&mut self, now: Micros, topic: &Topic, offers: usize) {
@@ -107,20 +111,38 @@ impl Peer {
         self.is_wanted(&direct(group)) || self.is_wanted(&self.relayed(group))
     }
 
-    /// Starts to follow the groups whose offers are being named. A gateway leaves that to its brokers.
-    pub(crate) fn count_claims(&mut self, from: Asker, request: &Request) {
+    /// What would spare the claims in `request`. A gateway leaves that to its brokers.
+    fn topics_for(&self, from: Asker, request: &Request) -> Vec<Topic> {
         let is_member = matches!(from, Asker::Peer(_));
         if is_member && request.group != self.id.group() {
-            return;
+            return Vec::new();
         }
         let lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
-        for group in lists.map(|offers| offers[0].group) {
+        let groups =
+            lists.map(|offers| offers[0].group).filter(|g| self.genesis.asset(*g).is_some());
+        let topic = |group| {
             let has_it =
                 group == self.id.group() || self.upstream.interests.follows(&direct(group));
-            let topic = if is_member || has_it { direct(group) } else { self.relayed(group) };
-            if self.genesis.asset(group).is_some()
-                && self.upstream.interests.earn(self.now.monotonic, topic)
-            {
+            if is_member || has_it { direct(group) } else { self.relayed(group) }
+        };
+        groups.map(topic).collect()
+    }
+
+    /// Credits the groups whose offers are being named. Only the paying group follows them on that
+    /// alone: a race reaches every broker, and its losers cannot be refused early.
+    pub(crate) fn count_claims(&mut self, from: Asker, request: &Request) {
+        for topic in self.topics_for(from, request) {
+            self.upstream.interests.earn(self.now.monotonic, topic);
+        }
+        if request.group == self.id.group() {
+            self.follow_for(from, request);
+        }
+    }
+
+    /// Starts to follow what would spare such requests, if enough of them have come.
+    pub(crate) fn follow_for(&mut self, from: Asker, request: &Request) {
+        for topic in self.topics_for(from, request) {
+            if self.upstream.interests.start(&topic) {
                 self.follow(topic);
                 self.start_relaying(topic);
             }

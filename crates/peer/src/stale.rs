@@ -72,6 +72,7 @@ impl Peer {
         let fill = |bundle: &mut Bundle| proofs.iter().for_each(|(s, at)| bundle.add(s, *at));
         match to {
             Asker::Client(session) => {
+                self.follow_for(to, request);
                 self.outbox.reject(now, to, ids, Reason::OfferGone);
                 self.outbox.sessions.bundle(session).map(fill);
             }

@@ -49,10 +49,12 @@ fn is_early(net: &mut Net, action: Action, options: Options) -> bool {
     }
 }
 
-/// Sends enough stale claims that the broker follows [`BASE`].
+/// Sends enough stale claims that the paying group follows [`BASE`], and then the broker.
 fn warm(net: &mut Net) -> ActionId {
     let dead = dead_offer(net);
     (0..5).for_each(|_| _ = net.submit(2, take(dead), Options::default()));
+    net.run(300);
+    assert!(is_early(net, take(dead), Options::default()));
     net.run(300);
     dead
 }
@@ -169,6 +171,27 @@ fn in_a_large_network_a_relay_brings_the_broker_its_proofs() {
     let before = counter(&net, broker, "brokered");
     assert!([older, newer].iter().all(|dead| is_early(&mut net, take(*dead), Options::default())));
     assert_eq!(counter(&net, broker, "brokered"), before);
+}
+
+#[test]
+fn a_race_does_not_make_a_broker_follow() {
+    let broker = PeerId(37);
+    let mut net = Net::new(10, &[broker], &Tuning::default());
+    let offer = rest(&mut net, 0, Side::Sell, 9, 1);
+    let heard = Rc::new(Cell::new(false));
+    let seen = heard.clone();
+    net.tap = Box::new(move |wire, frame| {
+        let is_ours = matches!(wire, Wire::Peers { to, .. } if to.group() == broker.group());
+        seen.set(seen.get() || is_ours && decode_frame(&frame).unwrap().iter().any(is_about_gone));
+        vec![frame]
+    });
+    (0..20).for_each(|_| _ = net.submit(1, take(offer), Options::default()));
+    net.run(1_000);
+    dead_offer(&mut net);
+    net.run(1_000);
+    assert!(!heard.get());
+    warm(&mut net);
+    assert!(heard.get(), "claims that prove stale do");
 }
 
 #[test]
