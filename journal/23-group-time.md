@@ -22,6 +22,20 @@ its author's credit to the present, and half the outage was then added again. Gr
 (`b3ac028`). A liar's zero reading could still trigger the lift. Credits are now lifted only when two members' own
 clocks have gone back, so that no sound member's credit passes its clock otherwise (`1d93b41`).
 
+## Clocks that go back, and then mend
+
+The outside checker saw two liars in turn throw a group's time 899,561,389 s ahead. We first set that aside as past the
+promise. But the figure is half the time since 1970, so it was the credit for a step from a zero reading, and that needs
+no liar. Four sound members whose clocks went back ten minutes and were then mended ended 260 s ahead. Machines that boot
+in 1970 after a power cut and then find a time server ended 28 years ahead, and such a group never admits an order again.
+
+| Fix | Verdict |
+|---|---|
+| Limit the credit for one step | It would cover the former liar too. But it changes an ordered rule, so a released log could replay to other headers. |
+| A member never reads behind the group (chosen) | Readings are each member's own business, so no rule changes. It reads on from group time at half speed, which cannot pass a sound clock. |
+
+Two members that lie within one commit of each other can still do it.
+
 ## Quiet spells
 
 After a quiet hour, all ordered readings are an hour old. If a round commits only two blocks and one has a bad clock,

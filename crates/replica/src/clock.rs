@@ -14,14 +14,28 @@ pub struct Clock {
     doubted_since: Option<Micros>,
     /// A group time, and when this member saw it committed.
     anchor: (Millis, Micros),
+    /// No reading is below this group time plus half of what has passed since this moment.
+    floor: (Millis, Micros),
 }
 
 impl Clock {
     pub fn new(now: Now) -> Clock {
-        Clock { trusted: now, doubted_since: None, anchor: (0, now.monotonic) }
+        let start = (0, now.monotonic);
+        Clock { trusted: now, doubted_since: None, anchor: start, floor: start }
     }
 
-    pub fn read(&mut self, now: Now) -> Millis {
+    /// The reading for this member's next block. It is never behind `group_time`: the step from
+    /// such a reading back to the truth would count as time that had passed.
+    pub fn read(&mut self, now: Now, group_time: Millis) -> Millis {
+        let (time, since) = self.floor;
+        let floor = time.saturating_add(now.monotonic.saturating_sub(since) / 2_000);
+        if group_time > floor {
+            self.floor = (group_time, now.monotonic);
+        }
+        self.wall(now).max(floor).max(group_time)
+    }
+
+    fn wall(&mut self, now: Now) -> Millis {
         let expected = self
             .trusted
             .wall
@@ -51,13 +65,25 @@ impl Clock {
 mod tests {
     use super::*;
 
+    fn at(seconds: u64, wall: Millis) -> Now {
+        Now { monotonic: seconds * 1_000_000, wall }
+    }
+
     #[test]
     fn a_leap_forward_is_believed_only_if_it_lasts() {
-        let at = |seconds: u64, wall| Now { monotonic: seconds * 1_000_000, wall };
         let mut clock = Clock::new(at(0, 5_000));
-        assert_eq!(clock.read(at(1, 900_000)), 6_000);
-        assert_eq!(clock.read(at(2, 7_000)), 7_000);
-        assert_eq!(clock.read(at(3, 902_000)), 8_000);
-        assert_eq!(clock.read(at(33, 932_000)), 932_000);
+        assert_eq!(clock.read(at(1, 900_000), 0), 6_000);
+        assert_eq!(clock.read(at(2, 7_000), 0), 7_000);
+        assert_eq!(clock.read(at(3, 902_000), 0), 8_000);
+        assert_eq!(clock.read(at(33, 932_000), 0), 932_000);
+    }
+
+    #[test]
+    fn a_clock_behind_the_group_reads_on_from_group_time_at_half_speed() {
+        let mut clock = Clock::new(at(0, 0));
+        assert_eq!(clock.read(at(1, 1_000), 60_000), 60_000);
+        assert_eq!(clock.read(at(5, 5_000), 61_000), 62_000);
+        assert_eq!(clock.read(at(7, 7_000), 66_000), 66_000);
+        assert_eq!(clock.read(at(127, 127_000), 66_000), 127_000);
     }
 }

@@ -204,7 +204,7 @@ impl<M: Machine> Replica<M> {
                 link.and_then(|id| self.epoch.dag.get(&id))
                     .map_or(Halves::NONE, |block| block.valid)
             }),
-            clock: self.clock.read(self.now),
+            clock: self.clock.read(self.now, self.position.time.now()),
             complaints: self.complaints(),
             wants_checkpoint: if self.wants_checkpoint() {
                 self.position.checkpoint + 1

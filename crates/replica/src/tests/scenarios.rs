@@ -168,6 +168,26 @@ fn g5_timers_fire_after_the_whole_group_jumps_forward_and_back() {
 }
 
 #[test]
+fn g5_clocks_that_go_back_and_mend_do_not_put_time_ahead() {
+    for (back, restart) in [(600_000, false), (START as i64, false), (START as i64, true)] {
+        let mut world = healthy();
+        world.load(&ALL, 20, SECOND);
+        for skew in [-back, 0] {
+            world.processes.iter_mut().for_each(|process| process.skew = skew);
+            if restart {
+                ALL.into_iter().for_each(|p| world.crash(p));
+                ALL.into_iter().for_each(|p| world.start(p));
+            }
+            let before = world.replica(0).group_time();
+            world.load(&ALL, 20, 40 * SECOND);
+            assert!(world.replica(0).group_time() > before + 15_000, "time must run on");
+        }
+        let (time, wall) = (world.replica(0).group_time(), START + world.now / MS);
+        assert!((wall - 1_000..=wall).contains(&time), "{back} {restart}: {time} at {wall}");
+    }
+}
+
+#[test]
 fn k1_a_member_alone_neither_signs_nor_answers() {
     let mut world = healthy();
     [1, 2, 3].into_iter().for_each(|p| world.crash(p));
