@@ -1,10 +1,10 @@
 //! Balances in the group's asset (G6). Every move here keeps their sum.
 
 use crate::bounds::MAX_ACCOUNTS;
-use crate::opening::OpeningIndex;
+use crate::directory::{Directory, Entry, Name, Names};
 use crate::settings::Settings;
-use crate::tables::{Index, Paged};
-use harbourline_types::{Account, AccountChange, Atoms, Balance, Output, Reason, Record};
+use crate::tables::Paged;
+use harbourline_types::{Account, AccountChange, Atoms, Balance, Millis, Output, Reason, Record};
 use serde::{Deserialize, Serialize};
 use std::hint::black_box;
 
@@ -13,20 +13,29 @@ use std::hint::black_box;
 pub struct AccountNo(pub u32);
 
 /// An account that something has happened to.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Holder {
-    pub account: Account,
-    balance: Balance,
+    name: Name,
     pub open_orders: u32,
-    pub settings: Option<Box<Settings>>,
+    balance: Balance,
+}
+
+/// An account as a snapshot holds it.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    account: Account,
+    balance: Balance,
+    open_orders: u32,
+    settings: Option<Box<Settings>>,
 }
 
 pub struct Accounts {
     table: Paged<Holder>,
-    index: Index<32>,
+    /// By account, for the few that have any.
+    settings: Paged<Box<Settings>>,
+    directory: Directory,
     /// Guesses at the numbers of accounts changed of late, which spare a trip to the large index.
     recent: Vec<u32>,
-    opening: OpeningIndex,
 }
 
 const RECENT: usize = 4096;
@@ -40,14 +49,39 @@ fn add(to: &mut Atoms, amount: Atoms) {
 }
 
 impl Accounts {
-    pub fn new(opening: OpeningIndex, table: Paged<Holder>) -> Accounts {
-        let mut index = Index::default();
-        table.iter().for_each(|(position, holder)| index.insert(&holder.account, position));
-        Accounts { table, index, recent: vec![0; RECENT], opening }
+    pub fn new(directory: Directory) -> Accounts {
+        let (table, settings) = Default::default();
+        Accounts { table, settings, directory, recent: vec![0; RECENT] }
     }
 
-    pub fn table(&self) -> &Paged<Holder> {
-        &self.table
+    /// The accounts as they are now, in order of their numbers.
+    pub fn freeze(&self) -> impl ExactSizeIterator<Item = Option<Saved>> + use<> {
+        let names = self.directory.names().clone();
+        let save = move |(holder, settings): (Option<Holder>, _)| {
+            let Holder { name, open_orders, balance } = holder?;
+            Some(Saved { account: names[name], balance, open_orders, settings })
+        };
+        self.table.clone().into_cells().zip(self.settings.clone().into_cells()).map(save)
+    }
+
+    /// Gives an account the next number.
+    pub fn push(&mut self, saved: Saved) -> AccountNo {
+        let Saved { account, balance, open_orders, settings } = saved;
+        let name = self.directory.file(&account, AccountNo(self.len()));
+        self.settings.push(settings);
+        AccountNo(self.table.push(Some(Holder { name, open_orders, balance })))
+    }
+
+    pub fn len(&self) -> u32 {
+        self.table.len()
+    }
+
+    fn names(&self) -> &Names {
+        self.directory.names()
+    }
+
+    pub fn key(&self, number: AccountNo) -> &Account {
+        &self.names()[self.get(number).name]
     }
 
     pub fn get(&self, number: AccountNo) -> &Holder {
@@ -56,60 +90,69 @@ impl Accounts {
 
     pub fn get_mut(&mut self, number: AccountNo) -> &mut Holder {
         let holder = self.table.cell(number.0).as_mut().expect("accounts are never removed");
-        self.recent[recent(&holder.account)] = number.0;
+        self.recent[recent(&self.directory.names()[holder.name])] = number.0;
         holder
     }
 
+    pub fn settings(&self, number: AccountNo) -> Option<&Settings> {
+        self.settings.get(number.0).map(Box::as_ref)
+    }
+
+    pub fn settings_mut(&mut self, number: AccountNo) -> &mut Settings {
+        self.settings.cell(number.0).get_or_insert_default()
+    }
+
+    /// The armed dead man's switches, and when each fires.
+    pub fn switches(&self) -> impl Iterator<Item = (Millis, AccountNo)> {
+        self.settings.iter().filter_map(|(at, settings)| Some((settings.switch?, AccountNo(at))))
+    }
+
     pub fn find(&self, account: &Account) -> Option<AccountNo> {
-        self.index.find(account, |at| self.get(AccountNo(at)).account == *account).map(AccountNo)
+        let mut numbers = self.directory.candidates(account).filter_map(Entry::number);
+        numbers.find(|number| self.key(*number) == account)
     }
 
     pub fn warm_index(&self, account: &Account) {
-        self.index.warm(account);
+        self.directory.warm(account);
     }
 
-    /// Nearly always what [`Accounts::find`] gives, without reading the table.
-    pub fn guess(&self, account: &Account) -> Option<AccountNo> {
-        self.index.candidates(account).next().map(AccountNo)
+    /// Nearly always the account's own entry, without reading the table.
+    pub fn guess(&self, account: &Account) -> Option<Entry> {
+        self.directory.candidates(account).next()
     }
 
-    /// Starts to bring in the account's entry, or the way to its opening balance if it has none.
-    pub fn warm(&self, account: &Account, number: Option<AccountNo>) {
-        let read = |holder: &Holder| _ = black_box((holder.account.0[0], holder.balance));
-        match number {
-            Some(number) => self.table.warm(number.0, read),
-            None => self.opening.warm_index(account),
-        }
+    pub fn warm(&self, number: AccountNo) {
+        self.table.warm(number.0, |holder| _ = black_box((holder.name, holder.balance)));
     }
 
-    pub fn warm_opening(&self, account: &Account) {
-        self.opening.warm(account);
+    pub fn warm_key(&self, entry: Entry) {
+        black_box(match entry {
+            Entry::Numbered(number) => *self.key(number),
+            Entry::Unused(name) => self.names()[name],
+        });
     }
 
     fn create(&mut self, account: &Account, free: Atoms) -> AccountNo {
         let balance = Balance { free, ..Balance::default() };
-        let holder = Holder { account: *account, balance, open_orders: 0, settings: None };
-        let position = self.table.push(Some(holder));
-        self.index.insert(account, position);
-        AccountNo(position)
+        self.push(Saved { account: *account, balance, open_orders: 0, settings: None })
     }
 
     /// The account's number, which it gets now if it has none.
     pub fn enter(&mut self, account: &Account) -> AccountNo {
-        self.find(account).unwrap_or_else(|| self.create(account, self.opening.balance(account)))
+        let found = self.find(account);
+        found.unwrap_or_else(|| self.create(account, self.directory.opening_balance(account)))
     }
 
     /// As [`Accounts::enter`], for an account whose balance has probably just changed.
     fn enter_recent(&mut self, account: &Account) -> AccountNo {
-        let guess = self.recent[recent(account)];
-        let is_right = self.table.get(guess).is_some_and(|holder| holder.account == *account);
-        if is_right { AccountNo(guess) } else { self.enter(account) }
+        let guess = AccountNo(self.recent[recent(account)]);
+        if guess.0 < self.len() && self.key(guess) == account { guess } else { self.enter(account) }
     }
 
     /// As [`Accounts::enter`], for requests that cost their sender nothing.
     pub fn enter_if_room(&mut self, account: &Account) -> Result<AccountNo, Reason> {
         match self.find(account) {
-            None if self.table.len() >= MAX_ACCOUNTS => Err(Reason::Overloaded),
+            None if self.len() >= MAX_ACCOUNTS => Err(Reason::Overloaded),
             _ => Ok(self.enter(account)),
         }
     }
@@ -118,7 +161,7 @@ impl Accounts {
     pub fn funded(&mut self, account: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
         let number = match self.find(account) {
             Some(number) => (self.get(number).balance.free >= amount).then_some(number),
-            None => Some(self.opening.balance(account))
+            None => Some(self.directory.opening_balance(account))
                 .filter(|free| *free >= amount)
                 .map(|free| self.create(account, free)),
         };
@@ -128,7 +171,7 @@ impl Accounts {
     pub fn balance(&self, account: &Account) -> Balance {
         match self.find(account) {
             Some(number) => self.get(number).balance,
-            None => Balance { free: self.opening.balance(account), ..Balance::default() },
+            None => Balance { free: self.directory.opening_balance(account), ..Balance::default() },
         }
     }
 
@@ -164,10 +207,11 @@ impl Accounts {
         mentions.sort_unstable();
         mentions.dedup();
         for run in mentions.chunk_by(|a, b| a.0 == b.0) {
-            let Holder { account, balance, .. } = self.get_mut(run[0].0);
+            let account = *self.key(run[0].0);
+            let balance = &mut self.get_mut(run[0].0).balance;
             balance.sequence += 1;
             out.push(Record::Account(AccountChange {
-                account: *account,
+                account,
                 sequence: balance.sequence,
                 previous: std::mem::replace(&mut balance.height, out.height()),
                 records: run.len() as u32,

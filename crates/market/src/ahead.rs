@@ -3,6 +3,7 @@
 //! Nothing here changes the state.
 
 use crate::Exchange;
+use crate::directory::Entry;
 use crate::short::Key;
 use harbourline_types::{Account, Action, ActionId, GroupId, Input, Request};
 
@@ -70,10 +71,10 @@ fn warm(Exchange { accounts, offers, memory, .. }: &Exchange, window: &[Coming])
     for (Coming { owner, closes, .. }, found) in window.iter().zip(&mut found) {
         *found = (accounts.guess(owner), closes.and_then(|key| offers.guess(&key)));
     }
-    for (Coming { owner, .. }, (number, slot)) in window.iter().zip(found) {
-        accounts.warm(owner, number);
+    for (entry, slot) in found {
+        let number = entry.and_then(Entry::number);
+        number.into_iter().for_each(|number| accounts.warm(number));
         offers.warm(number, slot);
     }
-    let newcomers = window.iter().zip(found).filter(|(_, (number, _))| number.is_none());
-    newcomers.for_each(|(coming, _)| accounts.warm_opening(coming.owner));
+    found.iter().filter_map(|(entry, _)| *entry).for_each(|entry| accounts.warm_key(entry));
 }

@@ -33,7 +33,7 @@ impl Exchange {
         let Some(source) = taker.source.filter(|_| !network_failed) else { return };
         let now = self.core.now;
         let cost = FAILURE_MS + 2 * (now - taker.open.legs[0].escrowed_at);
-        let trader = &mut self.settings_mut(taker.owner).debt_until;
+        let trader = &mut self.accounts.settings_mut(taker.owner).debt_until;
         let owed = trader.saturating_sub(now);
         *trader = now + owed + cost;
         // One trader's burst, admitted before any of it failed, must not shut out its neighbours.

@@ -97,7 +97,7 @@ impl Exchange {
             self.core.purges.entry(owner).or_default().push(purge);
         } else if let Some(order) = purge.id {
             self.core.waiting.remove(&order);
-            let party = Party { order, owner: self.accounts.get(owner).account };
+            let party = Party { order, owner: *self.accounts.key(owner) };
             self.acknowledge(party, purge.closed, out);
         }
     }

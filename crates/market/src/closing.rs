@@ -22,7 +22,7 @@ impl Exchange {
             self.nothing_to_cancel(party, order, out);
             return Ok(());
         };
-        if self.accounts.get(owner).account != party.owner {
+        if *self.accounts.key(owner) != party.owner {
             return Err(Reason::NotAuthorised);
         }
         if let Some(slot) = slot.filter(|slot| self.offers[*slot].activity().closing.is_none()) {

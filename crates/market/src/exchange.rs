@@ -196,7 +196,7 @@ impl Machine for Exchange {
     type Origin = Origin;
 
     fn new(origin: &Origin) -> Exchange {
-        Parts::default().assemble(origin)
+        Parts::new(origin).assemble(origin)
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {

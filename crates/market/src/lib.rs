@@ -14,6 +14,7 @@ mod cancel_all;
 mod claims;
 mod closing;
 mod depth;
+mod directory;
 mod exchange;
 mod gone;
 mod handover;

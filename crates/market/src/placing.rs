@@ -94,7 +94,7 @@ impl Exchange {
             return Err(Reason::NothingToReplace);
         };
         let offer = &self.offers[slot];
-        if self.accounts.get(offer.owner).account != party.owner {
+        if *self.accounts.key(offer.owner) != party.owner {
             return Err(Reason::NotAuthorised);
         }
         if offer.is_live(self.core.now) { Ok(slot) } else { Err(Reason::NothingToReplace) }
@@ -156,6 +156,6 @@ impl Exchange {
     /// An offer's id and owner.
     pub(crate) fn party(&self, slot: Slot) -> Party {
         let offer = &self.offers[slot];
-        Party { order: offer.key.id(self.group), owner: self.accounts.get(offer.owner).account }
+        Party { order: offer.key.id(self.group), owner: *self.accounts.key(offer.owner) }
     }
 }

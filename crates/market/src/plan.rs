@@ -172,7 +172,7 @@ impl<'a> Planner<'a> {
 
     /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
     fn gives_way(&mut self, leg: &Leg, slot: Slot, offer: &Offer) -> Result<bool, Decision> {
-        let is_own = self.exchange.accounts.get(offer.owner).account == leg.claimant.owner;
+        let is_own = *self.exchange.accounts.key(offer.owner) == leg.claimant.owner;
         let cause = match (self.is_newer(leg, offer), is_own) {
             _ if !offer.is_live(self.exchange.core.now) => None,
             _ if self.seen.get(&slot) == Some(&None) => return Ok(true),

@@ -78,7 +78,7 @@ impl Exchange {
     /// Takes time in proportion to the fills in flight.
     pub fn counts(&self) -> Counts {
         Counts {
-            accounts: self.accounts.table().len().into(),
+            accounts: self.accounts.len().into(),
             open_orders: self.offers.len().into(),
             queued_claims: self.core.holds.values().filter(|hold| hold.owes_grant).count() as u64,
             remembered_actions: self.memory.prompt.len() + self.memory.late.len(),

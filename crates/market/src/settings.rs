@@ -4,7 +4,6 @@
 //! refused if a request with a later admit-by time has already changed the same setting.
 
 use crate::Exchange;
-use crate::accounts::AccountNo;
 use crate::admission::Verdict;
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
 use harbourline_types::{Account, Action, Millis, Output, Party, PublicKey, Reason, Request};
@@ -30,11 +29,7 @@ pub struct Settings {
 
 impl Exchange {
     pub(crate) fn settings(&self, account: &Account) -> Option<&Settings> {
-        self.accounts.get(self.accounts.find(account)?).settings.as_deref()
-    }
-
-    pub(crate) fn settings_mut(&mut self, account: AccountNo) -> &mut Settings {
-        self.accounts.get_mut(account).settings.get_or_insert_default()
+        self.accounts.settings(self.accounts.find(account)?)
     }
 
     /// Checks that the request's signer may do `action` for the owner. A trading key may neither
@@ -52,7 +47,7 @@ impl Exchange {
 
     pub(crate) fn grant_key(&mut self, party: Party, key: &PublicKey, out: &mut Output) -> Verdict {
         let account = self.accounts.enter_if_room(&party.owner)?;
-        let (settings, as_of) = (self.settings_mut(account), party.order.admit_by);
+        let (settings, as_of) = (self.accounts.settings_mut(account), party.order.admit_by);
         let overtaken = |(time, revoked): &(Millis, PublicKey)| revoked == key && *time >= as_of;
         if as_of <= settings.no_grants_until || settings.revoked.iter().any(overtaken) {
             return Err(Reason::Superseded);
@@ -74,7 +69,7 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         let account = self.accounts.enter_if_room(&party.owner)?;
-        let settings = self.settings_mut(account);
+        let settings = self.accounts.settings_mut(account);
         settings.keys.retain(|granted| granted != key);
         settings.revoked.retain(|(time, _)| *time >= out.time());
         settings.revoked.push((party.order.admit_by, *key));
@@ -95,7 +90,7 @@ impl Exchange {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
         let account = self.accounts.enter_if_room(&party.owner)?;
-        let settings = self.settings_mut(account);
+        let settings = self.accounts.settings_mut(account);
         if party.order.admit_by < settings.switch_as_of {
             return Err(Reason::Superseded);
         }
@@ -113,7 +108,7 @@ impl Exchange {
             let due = self.switches.first().filter(|(due, _)| *due <= out.time());
             let Some(&(_, account)) = due.filter(|_| self.scratch.closes_left > 0) else { return };
             self.switches.pop_first();
-            self.settings_mut(account).switch = None;
+            self.accounts.settings_mut(account).switch = None;
             self.start_purge(account, None, None, out);
         }
     }

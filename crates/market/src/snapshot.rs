@@ -1,11 +1,11 @@
 //! The state as chunks of bytes, the same on every member (K3). Indexes are left out and rebuilt.
 
-use crate::accounts::{AccountNo, Accounts, Holder};
+use crate::accounts::Accounts;
 use crate::book::Levels;
+use crate::directory::Directory;
 use crate::exchange::{Core, Revised};
 use crate::memory::Memory;
 use crate::offers::{Offers, Stored};
-use crate::opening::OpeningIndex;
 use crate::tables::{Expiring, Keyed, Paged};
 use crate::{Exchange, Origin};
 use harbourline_commit::{Engine, State};
@@ -39,12 +39,11 @@ struct Head {
     published: Vec<(MarketId, Levels)>,
 }
 
-/// A ledger without its indexes.
-#[derive(Default)]
+/// A ledger that has yet to index its offers.
 pub struct Parts {
     head: Head,
     revised: Option<Revised>,
-    accounts: Paged<Holder>,
+    accounts: Accounts,
     offers: Stored,
     memory: Memory,
 }
@@ -54,9 +53,9 @@ pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
     let (core, engine) = (exchange.core.clone(), exchange.engine.state().clone());
     let chunks = whole(Section::Head, Some(Head { core, engine, published }))
         .chain(whole(Section::Revised, exchange.revised.clone()))
-        .chain(table(Section::Accounts, exchange.accounts.table().clone()))
-        .chain(table(Section::Offers, offers.table))
-        .chain(table(Section::Vacant, offers.vacant))
+        .chain(table(Section::Accounts, exchange.accounts.freeze()))
+        .chain(table(Section::Offers, offers.table.into_cells()))
+        .chain(table(Section::Vacant, offers.vacant.into_cells()))
         .chain(buckets(Section::Prompt, exchange.memory.prompt.freeze()))
         .chain(buckets(Section::Late, exchange.memory.late.freeze()))
         .chain(buckets(Section::Barred, exchange.memory.barred.freeze()));
@@ -70,20 +69,18 @@ fn whole(section: Section, value: Option<impl Serialize>) -> impl Iterator<Item 
     })
 }
 
-fn table<T: Clone + Serialize>(
+fn table<T: Serialize>(
     section: Section,
-    mut cells: Paged<T>,
+    mut cells: impl ExactSizeIterator<Item = Option<T>>,
 ) -> impl Iterator<Item = Bytes> {
-    let mut positions = 0..cells.len();
     std::iter::from_fn(move || {
-        let room = positions.len().saturating_mul(size_of::<T>()).min(1 << 20);
+        let room = cells.len().saturating_mul(size_of::<T>()).min(1 << 20);
         let mut chunk =
             (room > 0).then(|| codec::encode_onto(&section, Vec::with_capacity(room)))?;
         while chunk.len() < CHUNK_BYTES
-            && let Some(position) = positions.next()
+            && let Some(cell) = cells.next()
         {
-            cells.release_before(position);
-            chunk = codec::encode_onto(&cells.get(position), chunk);
+            chunk = codec::encode_onto(&cell, chunk);
         }
         Some(chunk.into())
     })
@@ -93,7 +90,7 @@ fn buckets<T: Clone + Serialize>(
     section: fn(Millis) -> Section,
     buckets: Vec<(Millis, Paged<T>)>,
 ) -> impl Iterator<Item = Bytes> {
-    buckets.into_iter().flat_map(move |(time, entries)| table(section(time), entries))
+    buckets.into_iter().flat_map(move |(time, entries)| table(section(time), entries.into_cells()))
 }
 
 fn read_cells<T: DeserializeOwned>(
@@ -115,6 +112,10 @@ where
     read_cells(bytes, |cell| _ = table.push(cell))
 }
 
+fn read_accounts(bytes: &[u8], accounts: &mut Accounts) -> Result<(), DecodeError> {
+    read_cells(bytes, |cell| cell.into_iter().for_each(|saved| _ = accounts.push(saved)))
+}
+
 fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
     bytes: &[u8],
     time: Millis,
@@ -124,13 +125,20 @@ fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
 }
 
 impl Parts {
+    /// The state at genesis.
+    pub fn new(origin: &Origin) -> Parts {
+        let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
+        let (head, revised, offers, memory) = Default::default();
+        Parts { head, revised, accounts, offers, memory }
+    }
+
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
-        let (mut parts, mut head, mut revised) = (Parts::default(), Vec::new(), Vec::new());
+        let (mut parts, mut head, mut revised) = (Parts::new(origin), Vec::new(), Vec::new());
         for chunk in chunks {
             match postcard::take_from_bytes(chunk)? {
                 (Section::Head, bytes) => head.extend_from_slice(bytes),
                 (Section::Revised, bytes) => revised.extend_from_slice(bytes),
-                (Section::Accounts, bytes) => read_table(bytes, &mut parts.accounts)?,
+                (Section::Accounts, bytes) => read_accounts(bytes, &mut parts.accounts)?,
                 (Section::Offers, bytes) => read_table(bytes, &mut parts.offers.table)?,
                 (Section::Vacant, bytes) => read_table(bytes, &mut parts.offers.vacant)?,
                 (Section::Prompt(at), bytes) => read_bucket(bytes, at, &mut parts.memory.prompt)?,
@@ -164,13 +172,11 @@ impl Parts {
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
-        let Origin { genesis, opening, group } = origin.clone();
-        let switch =
-            |(at, holder): (u32, &Holder)| Some((holder.settings.as_ref()?.switch?, AccountNo(at)));
+        let (genesis, group) = (origin.genesis.clone(), origin.group);
         Exchange {
             engine: Engine::restore(genesis.clone(), group, self.head.engine),
-            switches: self.accounts.iter().filter_map(switch).collect(),
-            accounts: Accounts::new(OpeningIndex::new(opening, group), self.accounts),
+            switches: self.accounts.switches().collect(),
+            accounts: self.accounts,
             offers: Offers::new(genesis.markets.len(), self.offers, self.head.published),
             memory: self.memory,
             core: self.head.core,

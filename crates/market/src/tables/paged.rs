@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-/// Small, because the first commits after a checkpoint copy every page that they touch.
-const PAGE: usize = 32;
+/// Small, because the first commits after a checkpoint copy every page that they touch. With its
+/// reference counts, a page of 32 would just pass a size that the allocator has, and waste a sixth.
+const PAGE: usize = 31;
 /// Pages on a shelf. A clone touches only the shelves.
-const SHELF: usize = 64;
+const SHELF: usize = 62;
 
 type Page<T> = Arc<[Option<T>; PAGE]>;
 type Shelf<T> = Arc<[Option<Page<T>>; SHELF]>;
@@ -57,14 +58,16 @@ impl<T: Clone> Paged<T> {
         &mut Arc::make_mut(shelf[at / PAGE % SHELF].get_or_insert_with(vacant))[at % PAGE]
     }
 
-    /// Adds a cell, and returns its position.
+    /// Adds a cell, and returns its position. A page takes no memory until one of its cells is full.
     pub fn push(&mut self, value: Option<T>) -> u32 {
         let position = self.len;
         if position as usize == self.shelves.len() * SHELF * PAGE {
             self.shelves.push(vacant());
         }
         self.len += 1;
-        *self.cell(position) = value;
+        if value.is_some() {
+            *self.cell(position) = value;
+        }
         position
     }
 
@@ -75,13 +78,16 @@ impl<T: Clone> Paged<T> {
         value
     }
 
-    /// Lets go of the shelf that ends before `position`, if one does; its cells then read as empty.
-    /// A frozen copy does so as it is read, so that the live one need not copy those pages.
-    pub fn release_before(&mut self, position: u32) {
-        let at = position as usize;
-        if at > 0 && at.is_multiple_of(PAGE * SHELF) {
-            self.shelves[at / PAGE / SHELF - 1] = vacant();
-        }
+    /// Every cell, in order. A frozen copy lets go of each shelf once it has been read, so that the
+    /// live one need not copy those pages.
+    pub fn into_cells(mut self) -> impl ExactSizeIterator<Item = Option<T>> {
+        (0..self.len).map(move |position| {
+            let at = position as usize;
+            if at > 0 && at.is_multiple_of(PAGE * SHELF) {
+                self.shelves[at / PAGE / SHELF - 1] = vacant();
+            }
+            self.get(position).cloned()
+        })
     }
 
     /// The full cells, in order.
@@ -98,11 +104,8 @@ mod tests {
     fn a_clone_that_is_released_as_it_is_read_is_whole_and_shares_nothing_behind_it() {
         let mut live = Paged::default();
         (0..5000).for_each(|value| _ = live.push(Some(value)));
-        let mut frozen = live.clone();
-        for position in 0..5000 {
-            frozen.release_before(position);
-            assert_eq!(frozen.get(position), Some(&position));
-        }
+        let mut frozen = live.clone().into_cells();
+        assert!(frozen.by_ref().eq((0..5000).map(Some)));
         assert!(live.shelves.iter().map(Arc::strong_count).eq([1, 1, 2]));
         assert!(live.iter().map(|(_, value)| *value).eq(0..5000));
     }
