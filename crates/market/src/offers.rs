@@ -50,14 +50,18 @@ impl Offers {
             queued: Links::default(),
             touched: BTreeSet::new(),
         };
-        stored.table.iter().for_each(|(position, offer)| offers.index(Slot(position), offer));
-        let place = |(at, offer): (u32, &Offer)| {
-            (offer.market, (offer.priority(), Slot(at)), offer.standing())
-        };
-        let mut places: Vec<_> = stored.table.iter().map(place).collect();
-        places.sort_unstable_by_key(|(market, placed, _)| (*market, *placed));
-        for (market, placed, standing) in places {
-            offers.books[market.index()].add(&mut offers.queued, placed, standing);
+        let mut by_market = vec![Vec::new(); markets];
+        for (position, offer) in stored.table.iter() {
+            offers.index(Slot(position), offer);
+            by_market[offer.market.index()].push(Slot(position));
+        }
+        for (market, slots) in by_market.into_iter().enumerate() {
+            let place = |slot| ((offers[slot].priority(), slot), offers[slot].standing());
+            let mut places: Vec<_> = slots.into_iter().map(place).collect();
+            places.sort_unstable_by_key(|(placed, _)| *placed);
+            for (placed, standing) in places {
+                offers.books[market].add(&mut offers.queued, placed, standing);
+            }
         }
         offers.books.iter_mut().for_each(|book| book.published.clear());
         published.into_iter().for_each(|(market, old)| offers.book_mut(market).published = old);

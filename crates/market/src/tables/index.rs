@@ -7,7 +7,7 @@ use std::hint::black_box;
 /// Finds an entry's position by its key. It is never iterated and never saved, so its random seed
 /// cannot reach a record or a snapshot.
 ///
-/// Each shard grows by itself, so one step rehashes only that fraction of the entries. A shard is
+/// Each shard grows and shrinks by itself, so one step rehashes only that fraction of the entries. A shard is
 /// probed in a line, so a lookup reads one cache line, and [`Index::warm`] knows which.
 #[derive(Debug)]
 pub struct Index<const SHARDS: usize> {
@@ -44,7 +44,7 @@ impl Shard {
         self.cells[free.expect("some cell is empty")] = cell;
     }
 
-    fn grow_to(&mut self, length: usize) {
+    fn resize(&mut self, length: usize) {
         let old = std::mem::replace(&mut self.cells, vec![EMPTY; length.max(FIRST_CELLS)]);
         old.into_iter().filter(|cell| *cell != EMPTY).for_each(|cell| self.put(cell));
     }
@@ -76,7 +76,7 @@ impl<const SHARDS: usize> Index<SHARDS> {
     pub fn with_capacity(entries: usize) -> Self {
         let mut index = Self::default();
         let length = (entries.div_ceil(SHARDS) * 4).div_ceil(3).next_power_of_two();
-        index.shards.iter_mut().for_each(|shard| shard.grow_to(length));
+        index.shards.iter_mut().for_each(|shard| shard.resize(length));
         index
     }
 
@@ -110,7 +110,7 @@ impl<const SHARDS: usize> Index<SHARDS> {
         let shard = &mut self.shards[shard];
         shard.full += 1;
         if shard.full * 4 > shard.cells.len() * 3 {
-            shard.grow_to(shard.cells.len() * 2);
+            shard.resize(shard.cells.len() * 2);
         }
         shard.put(Cell { short, position });
     }
@@ -121,6 +121,9 @@ impl<const SHARDS: usize> Index<SHARDS> {
         let last = shard.probe(short).find(|&at| [cell, EMPTY].contains(&shard.cells[at]));
         if let Some(at) = last.filter(|&at| shard.cells[at] == cell) {
             shard.vacate(at);
+            if shard.full * 4 < shard.cells.len() && shard.cells.len() > FIRST_CELLS {
+                shard.resize(shard.cells.len() / 2);
+            }
         }
     }
 }
@@ -130,6 +133,15 @@ mod tests {
     use super::*;
     use rand::{Rng, SeedableRng};
     use std::collections::BTreeSet;
+
+    #[test]
+    fn it_gives_back_the_room_of_entries_that_have_gone() {
+        let mut index = Index::<1>::default();
+        (0..5000u32).for_each(|key| index.insert(&key, key));
+        (10..5000u32).for_each(|key| index.remove(&key, key));
+        assert_eq!(index.shards[0].cells.len(), 32);
+        assert!((0..10u32).all(|key| index.find(&key, |at| at == key).is_some()));
+    }
 
     #[test]
     fn it_holds_what_a_set_would_through_growth_and_removals() {
