@@ -56,7 +56,7 @@ impl Proven {
         match indices.len() {
             0 => None,
             all if all == self.extract.records.len() => Some(self.extract.clone()),
-            _ => self.extract.clone().divisible()?.part(&indices),
+            _ => self.extract.part(&self.extract.tree()?, &indices),
         }
     }
 }

@@ -1,8 +1,9 @@
 //! All that the protocol sees of its surroundings. The engine and the model check both supply it.
 
 use crate::Event;
+use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    DivisibleExtract, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
+    Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
 };
 use std::cell::OnceCell;
 
@@ -24,12 +25,12 @@ pub(crate) trait World {
 /// An extract from which single records can be cut, to show to other groups.
 pub(crate) struct Source<'a> {
     extract: &'a Extract,
-    divisible: OnceCell<Option<DivisibleExtract>>,
+    tree: OnceCell<Option<PartialTree>>,
 }
 
 impl<'a> Source<'a> {
     pub fn new(extract: &'a Extract) -> Source<'a> {
-        Source { extract, divisible: OnceCell::new() }
+        Source { extract, tree: OnceCell::new() }
     }
 
     pub fn origin(&self, index: u32) -> Origin<'_> {
@@ -56,11 +57,11 @@ impl Origin<'_> {
 
     /// The certificate of this record alone; `None` for one of our own.
     pub fn witness(&self) -> Option<Extract> {
-        let Source { extract, divisible } = self.source?;
+        let Source { extract, tree } = self.source?;
         if extract.records.len() == 1 {
             return Some((*extract).clone());
         }
-        divisible.get_or_init(|| (*extract).clone().divisible()).as_ref()?.part(&[self.at.index])
+        extract.part(tree.get_or_init(|| extract.tree()).as_ref()?, &[self.at.index])
     }
 }
 

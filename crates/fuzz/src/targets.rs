@@ -190,7 +190,7 @@ impl Rig {
                 let extract: Extract = codec::decode(bytes).ok()?;
                 let indices: Vec<_> =
                     extract.decoded().map(|(at, _)| at.index).step_by(2).collect();
-                extract.clone().divisible()?.part(&indices);
+                extract.part(&extract.tree()?, &indices);
                 verifier.verify(extract).ok().map(drop)
             }
             Target::FillCertificate => {

@@ -41,18 +41,18 @@ impl Peer {
         if !self.replica.is_caught_up() {
             return;
         }
-        for (author, input) in &inputs {
+        for (author, input) in inputs {
             if let Input::Stream(extract) = input {
                 let from = extract.header.header.group;
                 self.tempo.count_extract();
-                let acked = acknowledged(extract, self.id.group());
+                let acked = acknowledged(&extract, self.id.group());
                 self.repeats.saw(&extract.header.header);
-                self.courier.ordered(now, from, *author, acked);
-                if self.courier.was_passed_over(now, from, *author, &self.detours) {
+                self.courier.ordered(now, from, author, acked);
+                if self.courier.was_passed_over(now, from, author, &self.detours) {
                     self.pulse.suspect(now, PeerId::new(from, self.id.seat()));
                 }
                 self.learn_lineage(&extract.header.lineage);
-                self.shelf.insert(now, Source::part(extract.clone()), Keep::ForAppeals);
+                self.shelf.insert(now, Source::part(extract), Keep::ForAppeals);
             }
         }
         let source = Source::whole(commit);

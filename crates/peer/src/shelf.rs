@@ -1,14 +1,15 @@
 //! Recent certified records, kept at hand so that an answer can carry what it refers to.
 
 use crate::Map;
+use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    Bytes, CertifiedCommit, DivisibleExtract, Extract, GroupId, Header, Height, Micros, Record,
-    RecordRef, codec,
+    Bytes, CertifiedCommit, Extract, GroupId, Header, Height, Micros, Record, RecordRef, codec,
 };
 use smallvec::SmallVec;
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 
+const BRIEFLY: Micros = 2_000_000;
 /// The oldest records of a kind leave early once there are this many.
 const MAX_RECORDS: usize = 400_000;
 /// Extracts of one commit that can be found. The first, often the whole commit, always stays.
@@ -23,7 +24,14 @@ const MAX_SEARCHED: usize = 256;
 /// Certified records from which extracts can be cut.
 pub enum Source {
     Whole(Arc<CertifiedCommit>),
-    Part(Extract, OnceLock<Option<DivisibleExtract>>),
+    Part(Extract, Mutex<Tree>),
+}
+
+/// An extract's inner hashes, if they have been worked out.
+type Tree = Option<Option<PartialTree>>;
+
+fn lock(tree: &Mutex<Tree>) -> MutexGuard<'_, Tree> {
+    tree.lock().expect("a panic stops the peer")
 }
 
 impl Source {
@@ -32,7 +40,7 @@ impl Source {
     }
 
     pub fn part(extract: Extract) -> Arc<Source> {
-        Arc::new(Source::Part(extract, OnceLock::new()))
+        Arc::new(Source::Part(extract, Mutex::default()))
     }
 
     pub fn header(&self) -> &Header {
@@ -62,7 +70,7 @@ impl Source {
             Source::Whole(commit) => Some(commit.extract(indices)),
             Source::Part(extract, _) if indices.len() == self.len() => Some(extract.clone()),
             Source::Part(extract, tree) => {
-                tree.get_or_init(|| extract.clone().divisible()).as_ref()?.part(indices)
+                extract.part(lock(tree).get_or_insert_with(|| extract.tree()).as_ref()?, indices)
             }
         }
     }
@@ -110,6 +118,22 @@ pub enum Keep {
 struct Row {
     by_age: VecDeque<(Micros, Arc<Source>)>,
     records: usize,
+    /// How many of the oldest have been thinned.
+    thinned: usize,
+}
+
+impl Row {
+    /// An extract's inner hashes are larger than its records, and are seldom needed for long.
+    fn thin(&mut self, now: Micros) {
+        while let Some((added, source)) = self.by_age.get(self.thinned)
+            && *added + BRIEFLY < now
+        {
+            if let Source::Part(_, tree) = &**source {
+                *lock(tree) = None;
+            }
+            self.thinned += 1;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -122,7 +146,7 @@ impl Shelf {
     pub fn insert(&mut self, now: Micros, source: Arc<Source>, keep: Keep) {
         let key = |source: &Source| (source.header().group, source.header().height);
         let (row, keep_for) = match keep {
-            Keep::Briefly => (&mut self.rows[0], 2_000_000),
+            Keep::Briefly => (&mut self.rows[0], BRIEFLY),
             Keep::ForAppeals => (&mut self.rows[1], 10_000_000),
         };
         while let Some((_, old)) = row
@@ -130,11 +154,13 @@ impl Shelf {
             .pop_front_if(|(added, _)| *added + keep_for < now || row.records > MAX_RECORDS)
         {
             row.records -= old.len();
+            row.thinned = row.thinned.saturating_sub(1);
             self.sources.entry(key(&old)).and_replace_entry_with(|_, mut held| {
                 held.retain(|other| !Arc::ptr_eq(other, &old));
                 (!held.is_empty()).then_some(held)
             });
         }
+        row.thin(now);
         let held = self.sources.entry(key(&source)).or_default();
         if held.len() == MAX_PER_COMMIT {
             held.remove(1);
@@ -170,6 +196,30 @@ impl Shelf {
                 && let Ok(record) = codec::decode::<Record>(bytes)
             {
                 self.follow(record.references(), depth - 1, budget, bundle);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{Digest, fixture};
+
+    #[test]
+    fn an_extract_that_has_been_thinned_gives_the_same_parts() {
+        let (genesis, _) = fixture::small_network(2, 1, 1);
+        let records = vec![Record::Gone(Vec::new()); 9];
+        let commit = fixture::certify(&genesis, (GroupId(1), 1, 0), Digest::ZERO, &records);
+        let mut shelf = Shelf::default();
+        let mut before = None;
+        for now in (0..20).map(|step| step * (BRIEFLY + 1)) {
+            let source = Source::part(commit.extract(&[1, 4, 8]));
+            assert_eq!(source.cut(&[4]), Some(commit.extract(&[4])));
+            shelf.insert(now, source.clone(), Keep::ForAppeals);
+            if let Some(old) = before.replace(source) {
+                assert!(matches!(&*old, Source::Part(_, tree) if lock(tree).is_none()));
+                assert_eq!(old.cut(&[1, 8]), Some(commit.extract(&[1, 8])));
             }
         }
     }

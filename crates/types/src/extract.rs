@@ -73,34 +73,24 @@ impl Extract {
         merkle::root(header.records, self.leaves(), &self.proof) == Some(header.root)
     }
 
-    /// Prepares to cut smaller extracts from this one; `None` if its proof is malformed.
-    pub fn divisible(self) -> Option<DivisibleExtract> {
-        let width = self.header.header.records;
-        let tree = merkle::PartialTree::new(width, self.leaves(), &self.proof)?;
-        Some(DivisibleExtract { whole: self, tree })
+    /// The inner hashes, which make it cheap to cut parts; `None` if the proof is malformed.
+    pub fn tree(&self) -> Option<merkle::PartialTree> {
+        merkle::PartialTree::new(self.header.header.records, self.leaves(), &self.proof)
+    }
+
+    /// The extract for `indices`, an ascending subset of this one's, whose `tree` is given.
+    pub fn part(&self, tree: &merkle::PartialTree, indices: &[u32]) -> Option<Extract> {
+        let record = |&index: &u32| Some((index, self.get(index)?.clone()));
+        Some(Extract {
+            header: self.header.clone(),
+            records: indices.iter().map(record).collect::<Option<_>>()?,
+            proof: tree.prove(indices)?,
+        })
     }
 
     /// The index and hash of each record.
     pub fn leaves(&self) -> Vec<(u32, Digest)> {
         let hashes = merkle::leaves(self.records.iter().map(|(_, bytes)| &bytes[..]));
         self.records.iter().map(|(index, _)| *index).zip(hashes).collect()
-    }
-}
-
-/// An extract whose inner hashes are known, so that cutting a part from it is cheap.
-pub struct DivisibleExtract {
-    pub whole: Extract,
-    tree: merkle::PartialTree,
-}
-
-impl DivisibleExtract {
-    /// The extract for `indices`, an ascending subset of the whole's.
-    pub fn part(&self, indices: &[u32]) -> Option<Extract> {
-        let record = |&index: &u32| Some((index, self.whole.get(index)?.clone()));
-        Some(Extract {
-            header: self.whole.header.clone(),
-            records: indices.iter().map(record).collect::<Option<_>>()?,
-            proof: self.tree.prove(indices)?,
-        })
     }
 }
