@@ -111,6 +111,16 @@ pub enum Event {
         offer: Id,
         ioc: Id,
     },
+    /// These claims were sent at once, for offers that nobody else wanted. Each offer is in another group.
+    Contest {
+        offers: Vec<Id>,
+        claims: Vec<Id>,
+    },
+    /// No member of this group was running, and each then started on a disk that held a checkpoint.
+    Restored {
+        group: u16,
+        at_ms: u64,
+    },
 }
 
 /// Appends events to a file, from any thread.

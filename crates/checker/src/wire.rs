@@ -90,7 +90,7 @@ formats! {
     }
     #[derive(Copy)] pub enum Tif { Gtc, Ioc, Fok, PostOnly }
     #[derive(Copy)] pub struct Limit { pub market: u16, pub side: Side, pub price: u64, pub lots: u64 }
-    #[derive(Copy)] pub enum Side { Buy, Sell }
+    #[derive(Copy, PartialOrd, Ord, Hash)] pub enum Side { Buy, Sell }
     #[derive(Copy)] pub struct Fee { pub to: Key, pub ppm: u32 }
 
     pub struct Extract {

@@ -5,7 +5,8 @@ use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{self, Call, Event, Outage, Reply};
 use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::{
-    Action, Cause, Claim, FillId, Id, Message, Query, Reading, Reason, Record, Request, Stage, Step,
+    Action, Cause, Claim, Fate, FillId, Id, Message, Query, Reading, Reason, Record, Request,
+    Stage, Step, Tif,
 };
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -33,6 +34,13 @@ fn every_promise_holds_under_seeded_faults() {
     let events = run("--seed 1 --seconds 30 --rate 8");
     assert!(events.iter().any(|event| matches!(event, Event::Outage(_))));
     assert!(events.iter().filter(|event| matches!(event, Event::Fault { .. })).count() > 4);
+}
+
+#[test]
+fn answers_outlive_a_restart_from_checkpoints() {
+    let events = run("--seed 3 --seconds 10 --rate 8 --group-fault all-killed --checkpoint-kib 16");
+    let report = check(&events).unwrap();
+    assert!(report.checks.iter().any(|it| it.0 == "answers outlive restarts" && it.1.checked > 0));
 }
 
 /// A record that passed, to be doctored.
@@ -499,4 +507,109 @@ fn a_book_that_stays_crossed_is_caught() {
     let closes = forgery.lists().flatten().filter(|it| matches!(it.record, Record::Closed { .. }));
     closes.for_each(|it| it.time += 11_000);
     assert!(forgery.breaks("crossed books clear"));
+}
+
+#[test]
+fn a_claim_that_passes_a_better_or_an_older_offer_is_caught() {
+    let report = |forgery: Forgery| check(&forgery.0).unwrap().to_string();
+    let upside_down = Forgery::new().resign(|action| {
+        if let Action::Place(order) = action {
+            order.limit.price = 5000 - order.limit.price;
+        }
+    });
+    assert!(report(upside_down).contains("and passed"));
+    let mut newest_first = Forgery::new();
+    for found in newest_first.lists().flatten() {
+        if let Record::Escrowed { .. } = found.record {
+            // All receipts move below the first commit, in the opposite order.
+            (found.at.height, found.at.index) =
+                (0, u32::MAX - (found.at.height as u32 * 1024 + found.at.index));
+        }
+    }
+    assert!(report(newest_first).contains("and passed"));
+}
+
+#[test]
+fn an_ioc_that_leaves_a_free_offer_is_caught() {
+    let forgery = Forgery::new().resign(|action| match action {
+        Action::Place(order) if order.tif == Tif::Ioc => order.limit.lots += 1,
+        _ => {}
+    });
+    assert!(check(&forgery.0).unwrap().to_string().contains("came up short"));
+}
+
+#[test]
+fn a_contest_without_a_winner_is_caught_unless_a_fault_explains_it() {
+    let all_lose = |reason, fault: bool| {
+        let mut forgery = Forgery::new();
+        let claims = forgery.0.iter().find_map(|event| match event {
+            Event::Contest { claims, .. } => Some(claims.clone()),
+            _ => None,
+        });
+        let claims = claims.unwrap();
+        // The real run may have been on a slow machine.
+        forgery.0.retain(|event| !matches!(event, Event::Read { query: Query::Health, .. }));
+        for found in forgery.answers() {
+            if let Record::Completed { id, owner, .. } | Record::Refused { id, owner, .. } =
+                found.record
+                && claims.contains(&id)
+            {
+                found.record = Record::Refused { id, owner, reason };
+            }
+        }
+        let to_ms = claims[0].admit_by;
+        forgery
+            .0
+            .extend(fault.then(|| Event::Outage(Outage { from_ms: 0, to_ms, groups: vec![] })));
+        let won = |it: &Certified| matches!(&it.record, Record::Filled { terms, .. } if claims.contains(&terms.trades[0].claimant.order));
+        forgery.without(won).breaks("one rival wins")
+    };
+    assert!(all_lose(Reason::Contended, false));
+    assert!(!all_lose(Reason::Contended, true));
+    assert!(all_lose(Reason::NotEnoughOffered, true));
+}
+
+#[test]
+fn sweeps_that_wait_for_each_other_are_caught() {
+    let second_wait_ends = |end: Claim| {
+        let mut forgery = Forgery::new();
+        let offers = forgery.0.iter().find_map(|event| match event {
+            Event::Contest { offers, claims } if claims.len() == 2 => Some(offers.clone()),
+            _ => None,
+        });
+        let (offers, timed_out) = (offers.unwrap(), Claim::Refused(Reason::Contended));
+        for event in &mut forgery.0 {
+            let Event::Claims { offer, records } = event else { continue };
+            let Some(turn) = offers.iter().position(|it| it == offer) else { continue };
+            let claim = |(sweep, result): (usize, Claim)| {
+                let (offer, fill) = (*offer, FillId { home: sweep as u16, sequence: 1 });
+                let record = Record::Claimed { offer, place: 0, previous: None, fill, result };
+                Certified { record, ..records[0].clone() }
+            };
+            let (other, end) = (1 - turn, [timed_out, end][turn]);
+            *records = [(turn, Claim::Reserved(1)), (other, Claim::Queued), (other, end)]
+                .map(claim)
+                .into();
+        }
+        forgery.breaks("no deadlock")
+    };
+    assert!(second_wait_ends(Claim::Refused(Reason::Contended)));
+    assert!(!second_wait_ends(Claim::Reserved(1)));
+}
+
+#[test]
+fn an_answer_that_a_restart_forgets_is_caught() {
+    let mut forgery = Forgery::new();
+    let at_ms = forgery.calls().map(|call| call.sent_us / 1000).min().unwrap() + 5000;
+    forgery.0.extend((0..4).map(|group| Event::Restored { group, at_ms }));
+    assert!(!forgery.breaks("answers outlive restarts"));
+    for call in forgery.calls().filter(|call| call.sent_us / 1000 > at_ms) {
+        let Reply::Answer(records) = &mut call.reply else { continue };
+        for found in records {
+            if let Record::Transferred { id, .. } = found.record {
+                found.record = Record::Skipped { id, fate: Fate::Never };
+            }
+        }
+    }
+    assert!(forgery.breaks("answers outlive restarts"));
 }

@@ -2,11 +2,14 @@
 
 mod answers;
 mod claims;
+mod contests;
 mod fills;
 mod gone;
 mod money;
 mod orders;
+mod priority;
 mod reads;
+mod restarts;
 mod shelter;
 mod summary;
 mod timing;
@@ -42,14 +45,18 @@ type Check = fn(&View, &mut Tally);
 
 const GONE: &str = "gone means gone";
 const SHELTER: &str = "markets are sheltered";
-/// No peer has to refuse early, and a siege may be too weak. So a sound record may have nothing for these.
-const OCCASIONAL: [&str; 2] = [GONE, SHELTER];
+const PRIORITY: &str = "best offer first";
+const RESTARTS: &str = "answers outlive restarts";
+/// No peer has to refuse early, a siege may be too weak, and a run may have no restart from a checkpoint. So a sound
+/// record may have nothing for these.
+const OCCASIONAL: [&str; 3] = [GONE, SHELTER, RESTARTS];
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 21] = [
+const CHECKS: [(&str, Check); 25] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
+    (RESTARTS, restarts::answers_kept),
     ("no receipt lost", orders::no_receipt_lost),
     ("offers stay fillable", orders::stay_fillable),
     (GONE, gone::truly_gone),
@@ -61,6 +68,9 @@ const CHECKS: [(&str, Check); 21] = [
     ("no fill undone", fills::none_undone),
     ("nothing after a cancel", orders::nothing_after_cancel),
     ("claims in order", claims::in_order),
+    (PRIORITY, priority::best_first),
+    ("one rival wins", contests::one_wins),
+    ("no deadlock", contests::no_deadlock),
     ("limits kept", fills::limits_kept),
     ("no stale read", reads::current),
     ("pending at most 10 s", timing::pending),
@@ -82,7 +92,9 @@ pub fn check(events: &[Event]) -> anyhow::Result<Report> {
     let run = |(name, check): (&'static str, Check)| {
         let mut tally = Tally::default();
         check(&view, &mut tally);
-        if tally.checked == 0 && !OCCASIONAL.contains(&name) {
+        // A replay's network has no market for ladders.
+        let optional = OCCASIONAL.contains(&name) || name == PRIORITY && !view.alone;
+        if tally.checked == 0 && !optional {
             tally.breaches.push("the record has nothing to check this on".into());
         }
         (name, tally)

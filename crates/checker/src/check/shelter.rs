@@ -44,11 +44,9 @@ fn least_owed(claims: &[Certified], now: u64) -> u64 {
 pub fn sheltered(view: &View, tally: &mut Tally) {
     for event in view.events {
         let Event::Siege { offer, ioc } = event else { continue };
-        let claims = view.events.iter().find_map(|event| match event {
-            Event::Claims { offer: on, records } if on == offer => Some(records),
-            _ => None,
-        });
-        let (Some(claims), Some(act)) = (claims, view.acts.get(ioc)) else { continue };
+        let (Some(claims), Some(act)) = (view.claims.get(offer), view.acts.get(ioc)) else {
+            continue;
+        };
         let Some((call, answer)) = act.answers(*ioc).next() else { continue };
         let Record::Completed { filled, .. } = answer.record else { continue };
         let sent = act.sent_us() / 1000;

@@ -1,6 +1,6 @@
 //! What a run held, so that a reader can tell a hard one from an idle one.
 
-use super::{gone, view::View};
+use super::{contests, gone, view::View};
 use crate::log::Event;
 use crate::wire::Record;
 use std::collections::{BTreeMap, HashSet};
@@ -42,6 +42,8 @@ pub fn of(view: &View) -> String {
     let fills = view.settled.keys().map(|(_, fill)| fill).collect::<HashSet<_>>().len();
     let (peers, actions, calls) =
         (4 * view.genesis.assets.len(), view.acts.len(), view.calls().count());
+    let won: Vec<_> = contests::all(view).map(|contest| contest.is_won()).collect();
+    let (contests, won) = (won.len(), won.iter().filter(|won| **won).count());
     let whole = view.histories.len() >= view.accounts.len()
         && !view.events.iter().any(|event| matches!(event, Event::Problem(_)));
     let warning = if whole {
@@ -51,7 +53,7 @@ pub fn of(view: &View) -> String {
     };
     format!(
         "{peers} peers, {actions} actions, {calls} calls, {fills} fills; waits p50 {} ms, p99 {} ms, longest {} ms\n\
-         outcomes: {}\nfaults: {}\n{warning}",
+         outcomes: {}\ncontests: {won} won of {contests}\nfaults: {}\n{warning}",
         wait(50),
         wait(99),
         wait(100),

@@ -39,6 +39,8 @@ pub struct View<'a> {
     pub alone: bool,
     pub acts: BTreeMap<Id, Act<'a>>,
     pub histories: BTreeMap<(Key, u16), &'a [Certified]>,
+    /// The claims on each offer that traded, up to its last trade.
+    pub claims: BTreeMap<Id, &'a [Certified]>,
     /// Every record of every history.
     pub last: BTreeMap<Ref, &'a Certified>,
     /// Each trade that a group settled, by group and fill.
@@ -139,9 +141,19 @@ impl<'a> View<'a> {
             bail!("the record has no start");
         };
         let (accounts, funder, alone) = (accounts.iter().copied().collect(), *funder, *alone);
-        let (acts, histories, last, settled) = Default::default();
-        let mut view =
-            Self { events, genesis, accounts, funder, alone, acts, histories, last, settled };
+        let (acts, histories, claims, last, settled) = Default::default();
+        let mut view = Self {
+            events,
+            genesis,
+            accounts,
+            funder,
+            alone,
+            acts,
+            histories,
+            claims,
+            last,
+            settled,
+        };
         events.iter().for_each(|event| view.add(event));
         view.last.clone().into_values().for_each(|found| view.attribute(found));
         Ok(view)
@@ -163,6 +175,7 @@ impl<'a> View<'a> {
                 self.histories.insert((*account, *group), records);
                 self.last.extend(records.iter().map(|found| (found.at, found)));
             }
+            Event::Claims { offer, records } => _ = self.claims.insert(*offer, records),
             _ => {}
         }
     }

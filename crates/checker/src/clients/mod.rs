@@ -2,6 +2,9 @@
 
 mod brokers;
 mod closing;
+mod contests;
+mod ladder;
+mod repeats;
 mod scenes;
 mod siege;
 
@@ -13,7 +16,7 @@ use crate::wire::{Action, Query, Record};
 use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scenes::Scene;
+use scenes::{Offer, Scene};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{scope, sleep};
@@ -23,6 +26,8 @@ use std::time::{Duration, Instant};
 const STAKE: u64 = 100_000_000_000;
 /// Scenes that may wait at once. Past this, new ones are left out.
 const MOST_SCENES: usize = 600;
+/// The time between contests, and between payments that are then repeated, whatever the rate of other scenes.
+const BEAT: Duration = Duration::from_millis(300);
 /// How many of the offers left resting are taken at the end, to show that they still fill.
 const LAST_TAKES: usize = 200;
 
@@ -58,6 +63,8 @@ struct Cast {
     raiders: Vec<Signer>,
     /// The market that is kept for sieges. A replay's network has none.
     quiet: Option<u16>,
+    /// The same for ladders.
+    ladder: Option<u16>,
     groups: Vec<u16>,
     /// Each market, with its middle price.
     markets: Vec<(u16, u64)>,
@@ -77,11 +84,21 @@ impl Cast {
             }
         }
         let last = brokers.genesis().markets.len() as u16 - 1;
-        let quiet = markets.pop_if(|it| !load.beside_replay && it.0 == last).map(|it| it.0);
+        let mut keep =
+            |number| markets.pop_if(|it| !load.beside_replay && it.0 == number).map(|it| it.0);
+        let (quiet, ladder) = (keep(last), keep(last.wrapping_sub(1)));
         let raiders = signers("raider", if quiet.is_some() { 16 } else { 0 });
         ensure!(!markets.is_empty(), "the first {groups} assets have no market between them");
         let (traders, paupers) = (signers("trader", load.traders), signers("pauper", 8));
-        Ok(Self { traders, paupers, raiders, quiet, groups: (0..groups).collect(), markets })
+        Ok(Self {
+            traders,
+            paupers,
+            raiders,
+            quiet,
+            ladder,
+            groups: (0..groups).collect(),
+            markets,
+        })
     }
 
     fn everyone(&self) -> impl Iterator<Item = &Signer> {
@@ -186,16 +203,42 @@ fn watch(brokers: &Brokers, group: u16, over: &AtomicBool) {
     });
 }
 
+/// Plays ladders, contests and repeats. They draw from a stream of their own, and so change no other scene's choices.
+fn play_steady_scenes(
+    brokers: &Brokers,
+    cast: &Cast,
+    left: &Mutex<Vec<Offer>>,
+    seed: u64,
+    until_ms: u64,
+) {
+    let mut seeds = ChaCha8Rng::seed_from_u64(seed);
+    seeds.set_stream(u64::MAX);
+    let mut scene =
+        || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) };
+    scope(|threads| {
+        let climber = scene();
+        threads.spawn(move || climber.climb(until_ms));
+        while now_ms() < until_ms {
+            let (rivals, nagger) = (scene(), scene());
+            threads.spawn(|| rivals.contest());
+            threads.spawn(move || nagger.nag(until_ms));
+            sleep(BEAT);
+        }
+    });
+}
+
 /// Starts scenes on time, whatever became of earlier ones. Then takes some of the offers that they left.
 fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce() + Send) {
     let (left, playing) = (&Mutex::new(Vec::new()), &AtomicUsize::new(0));
     let mut seeds = ChaCha8Rng::seed_from_u64(load.seed);
     let mut scene =
         || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) };
+    let until_ms = now_ms() + load.seconds * 1000;
     scope(|threads| {
         threads.spawn(trouble);
         let besieger = scene();
-        threads.spawn(|| besieger.besiege(now_ms() + load.seconds * 1000));
+        threads.spawn(move || besieger.besiege(until_ms));
+        threads.spawn(move || play_steady_scenes(brokers, cast, left, load.seed, until_ms));
         let mut due = Instant::now();
         for _ in 0..load.seconds * u64::from(load.rate) {
             due += Duration::from_secs(1) / load.rate;

@@ -63,7 +63,7 @@ impl<'a> Scene<'a> {
     }
 
     /// A random limit this many ticks behind the middle; a negative distance crosses.
-    fn limit(&mut self, behind: std::ops::Range<i64>) -> Limit {
+    pub fn limit(&mut self, behind: std::ops::Range<i64>) -> Limit {
         let &(market, middle) = self.cast.markets.choose(&mut self.rng).expect("there are markets");
         let behind = self.rng.random_range(behind);
         let (side, step) =
@@ -82,7 +82,7 @@ impl<'a> Scene<'a> {
         sleep(Duration::from_millis(self.rng.random_range(0..up_to_ms)));
     }
 
-    fn payer(&self, limit: Limit) -> u16 {
+    pub fn payer(&self, limit: Limit) -> u16 {
         self.brokers.genesis().payer(limit.market, limit.side)
     }
 

@@ -229,9 +229,9 @@ impl Trouble<'_> {
     fn hit_group(&self, kind: OfGroup, group: usize, rng: &mut ChaCha8Rng) -> Result<()> {
         let (own, others) = (members(group), self.all_but(&members(group)));
         let cut = match kind {
-            OfGroup::GroupKilled => return self.peers.black_out(&own, LONG),
+            OfGroup::GroupKilled => return self.black_out(&own, LONG),
             OfGroup::AllKilled => {
-                return self.peers.black_out(&self.all_but(&[]), Duration::from_secs(2));
+                return self.black_out(&self.all_but(&[]), Duration::from_secs(2));
             }
             OfGroup::GroupFaded => return (0..2).try_for_each(|_| self.fade(group, rng)),
             OfGroup::GroupCut => Cut::between(own, others),
@@ -240,6 +240,19 @@ impl Trouble<'_> {
             OfGroup::TwoGroupsParted => Cut::between(members(0), members(group.max(1))),
         };
         self.cut(&cut, 4 * self.groups(), LONG)
+    }
+
+    /// Kills whole groups, and notes those that will start from checkpoints.
+    fn black_out(&self, peers: &[usize], down: Duration) -> Result<()> {
+        self.peers.black_out(peers, || {
+            for members in peers.chunks(4) {
+                if members.iter().all(|peer| self.peers.layout.has_checkpoint(*peer)) {
+                    let group = (members[0] / 4) as u16;
+                    self.log.write(&Event::Restored { group, at_ms: now_ms() });
+                }
+            }
+            thread::sleep(down);
+        })
     }
 
     /// A group goes deaf, so its partners are Ready for fills that it will give up. It falls silent before it can tell

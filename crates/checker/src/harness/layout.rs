@@ -21,6 +21,9 @@ pub struct Plan {
     /// The first port. Each peer takes two
     #[arg(long, default_value_t = 12000, value_parser = clap::value_parser!(u16).range(1024..60000))]
     pub port: u16,
+    /// Make a checkpoint after so many KiB of log. A light run makes none with the peers' default
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub checkpoint_kib: Option<u32>,
 }
 
 /// A plan, laid out over hosts. Peer `p` is on host `p mod hosts`.
@@ -101,7 +104,7 @@ impl Layout {
         Ok(folder.join("member.json"))
     }
 
-    /// Every asset trades against the first, and against its neighbour. The last market is for sieges.
+    /// Every asset trades against the first, and against its neighbour. The last two markets are for ladders and sieges.
     fn spec_and_balances(&self) -> (String, String) {
         let mut spec = String::from("name = \"check\"\ntest_network = true\n");
         let mut balances = String::from("account,asset,amount\n");
@@ -112,7 +115,7 @@ impl Layout {
         let markets = (1..self.plan.assets)
             .map(|base| (base, 0))
             .chain((2..self.plan.assets).map(|quote| (quote - 1, quote)))
-            .chain([(3, 1)]);
+            .chain([(1, 3), (3, 1)]);
         for (base, quote) in markets {
             spec += &format!("[[market]]\nbase = \"A{base}\"\nquote = \"A{quote}\"\n");
             spec += "size_step = \"70\"\nprice_step = \"0.1\"\n";
@@ -129,7 +132,23 @@ impl Layout {
             .arg(self.folder(peer))
             .arg("--genesis")
             .arg(self.plan.dir.join("genesis.json"));
-        run(config.arg("--http").arg(format!("{listen}:{}", self.http_port(peer))))
+        run(config.arg("--http").arg(format!("{listen}:{}", self.http_port(peer))))?;
+        self.plan.checkpoint_kib.map_or(Ok(()), |kib| self.hasten_checkpoints(peer, kib))
+    }
+
+    fn hasten_checkpoints(&self, peer: usize, kib: u32) -> Result<()> {
+        const TABLE: &str = "[tuning.ordering]\n";
+        let path = self.folder(peer).join("node.toml");
+        let config = fs::read_to_string(&path)?;
+        ensure!(config.contains(TABLE), "{} has no {TABLE}", path.display());
+        let bytes = u64::from(kib) << 10;
+        let table = format!("{TABLE}checkpoint_bytes = {bytes}\ncheckpoint_ratio = 1\n");
+        Ok(fs::write(path, config.replace(TABLE, &table))?)
+    }
+
+    pub fn has_checkpoint(&self, peer: usize) -> bool {
+        let files = fs::read_dir(self.folder(peer).join("data/checkpoints"));
+        files.is_ok_and(|mut files| files.next().is_some())
     }
 
     /// The command that runs a peer, after the words of `prefix`. Its log goes to node.log in its folder.

@@ -66,8 +66,8 @@ impl Peers {
             .map_or(Ok(()), |child| Ok(kill_process(Pid::from_child(child), signal)?))
     }
 
-    /// Kills those of `peers` that run, all at once, and starts them again after `down`.
-    pub fn black_out(&self, peers: &[usize], down: Duration) -> Result<()> {
+    /// Kills those of `peers` that run, all at once, and starts them again once `while_down` returns.
+    pub fn black_out(&self, peers: &[usize], while_down: impl FnOnce()) -> Result<()> {
         let mut slots: Vec<_> = peers
             .iter()
             .map(|peer| (*peer, self.slot(*peer)))
@@ -77,7 +77,7 @@ impl Peers {
             kill_process(Pid::from_child(child), Signal::STOP)?;
         }
         slots.iter_mut().try_for_each(|(peer, slot)| stop(*peer, slot))?;
-        sleep(down);
+        while_down();
         for (peer, slot) in &mut slots {
             **slot = self.spawn(*peer)?;
         }

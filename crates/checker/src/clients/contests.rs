@@ -1,0 +1,62 @@
+//! Claims that only have each other to fear: a lone sweep, rival sweeps, or takers who race.
+
+use super::scenes::{Offer, Scene, order};
+use crate::log::Event;
+use crate::wire::{Action, Tif};
+use rand::Rng;
+use std::ops::Range;
+
+/// Ticks behind the middle. No other scene's limit reaches this far.
+const OUT_OF_REACH: Range<i64> = 400..500;
+const RACERS: usize = 12;
+/// Tries at finding a group for each offer. With too few groups, the contest is left out.
+const DRAWS: usize = 50;
+
+impl Scene<'_> {
+    /// Plays a random contest. Any two of its claims want the whole of some offer, so one can win.
+    pub fn contest(mut self) {
+        let wants: &[&[usize]] = match self.rng.random_range(0..6) {
+            0 => &[[0].as_slice(); RACERS],
+            1 => &[&[0, 1, 2]],
+            2 | 3 => &[&[0, 1], &[1, 0]],
+            4 => &[&[0, 1], &[1, 2], &[2, 0]],
+            _ => &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]],
+        };
+        let traders = &self.cast.traders;
+        let turn = self.rng.random_range(0..traders.len());
+        let maker = &traders[turn];
+        let mut others = traders.iter().cycle().skip(turn).filter(|it| it.key != maker.key);
+        let count = wants.iter().copied().flatten().max().map_or(0, |last| last + 1);
+        let mut offers: Vec<Offer> = Vec::new();
+        for _ in 0..DRAWS {
+            let limit = self.limit(OUT_OF_REACH);
+            if offers.len() < count && offers.iter().all(|it| it.id.group != self.payer(limit)) {
+                let Some(offer) = self.place(maker, order(limit, Tif::Gtc)) else { break };
+                offers.push(offer);
+            }
+        }
+        if offers.len() == count {
+            let claims = wants.iter().zip(&mut others);
+            let claims: Vec<_> =
+                claims.map(|(wanted, trader)| self.sign(trader, claim(&offers, wanted))).collect();
+            self.brokers.log.write(&Event::Contest {
+                offers: offers.iter().map(|offer| offer.id).collect(),
+                claims: claims.iter().map(|claim| claim.id).collect(),
+            });
+            self.post_all(&claims);
+        }
+        // Claims are fetched only for offers that traded.
+        for (offer, trader) in offers.iter().zip(others) {
+            self.act(trader, offer.take(offer.limit.lots));
+        }
+    }
+}
+
+fn claim(offers: &[Offer], wanted: &[usize]) -> Action {
+    if let [only] = wanted {
+        return offers[*only].take(offers[*only].limit.lots);
+    }
+    let legs = wanted.iter().map(|at| offers[*at]);
+    let legs = legs.map(|offer| (offer.against(offer.limit.lots), vec![offer.id])).collect();
+    Action::Sweep { legs, fee: None }
+}
