@@ -83,6 +83,7 @@ formats! {
         CancelAll { market: Option<u16> },
         CancelAllAfter { after_ms: Option<u64> },
         GrantKey { key: Key },
+        RevokeKey { key: Key },
     }
     #[derive(Copy)]
     pub struct Order {

@@ -613,3 +613,32 @@ fn an_answer_that_a_restart_forgets_is_caught() {
     }
     assert!(forgery.breaks("answers outlive restarts"));
 }
+
+#[test]
+fn an_order_by_a_revoked_key_is_caught() {
+    let mut forgery = Forgery::new();
+    let revoked = forgery.requests().find_map(|request| match request.actions[0].1 {
+        Action::RevokeKey { key } => Some(key),
+        _ => None,
+    });
+    let request = forgery.requests().find(|it| it.signer == revoked).unwrap();
+    let (id, owner) = (action_id(request), request.owner);
+    let mut found = forgery.answers().find(|it| it.record.answers() == Some(id)).unwrap().clone();
+    found.record = Record::Escrowed { id, owner, amount: 1, offer: None, claiming: false };
+    let history = Event::History { account: owner, group: id.group, records: vec![found] };
+    assert!(forgery.with(history).breaks("revoked means revoked"));
+}
+
+#[test]
+fn a_switch_that_fires_early_or_late_is_caught() {
+    let fired = |edit: fn(&mut Certified)| {
+        let mut forgery = Forgery::new();
+        let by_switch = |it: &&mut Certified| {
+            matches!(it.record, Record::Closed { cause: Cause::DeadMansSwitch, .. })
+        };
+        forgery.lists().flatten().filter(by_switch).for_each(edit);
+        forgery.breaks("the switch fires")
+    };
+    assert!(fired(|it| it.time -= 500));
+    assert!(fired(|it| it.at.height += 1_000_000));
+}

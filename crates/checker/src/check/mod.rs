@@ -5,6 +5,7 @@ mod claims;
 mod contests;
 mod fills;
 mod gone;
+mod guards;
 mod money;
 mod orders;
 mod priority;
@@ -52,7 +53,7 @@ const RESTARTS: &str = "answers outlive restarts";
 const OCCASIONAL: [&str; 3] = [GONE, SHELTER, RESTARTS];
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 25] = [
+const CHECKS: [(&str, Check); 27] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
@@ -67,6 +68,8 @@ const CHECKS: [(&str, Check); 25] = [
     ("all legs or none", fills::all_or_none),
     ("no fill undone", fills::none_undone),
     ("nothing after a cancel", orders::nothing_after_cancel),
+    ("revoked means revoked", guards::revoked_for_good),
+    ("the switch fires", guards::switch_fires),
     ("claims in order", claims::in_order),
     (PRIORITY, priority::best_first),
     ("one rival wins", contests::one_wins),

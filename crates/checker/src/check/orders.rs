@@ -3,7 +3,7 @@
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::wire::{Action, Cause, Id, Key, Order, Reason, Record, Tif};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// Each receipt, transfer and close that a client got is in the final history, and every lot of an offer is accounted for.
 pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
@@ -53,11 +53,13 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
 struct Enders<'a> {
     by_name: HashMap<Id, Vec<(Id, &'a Act<'a>)>>,
     all: HashMap<(Key, u16), u64>,
+    armed: HashSet<(Key, u16)>,
 }
 
 impl<'a> Enders<'a> {
     fn new(view: &'a View) -> Self {
         let (mut by_name, mut all) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+        let mut armed = HashSet::new();
         for (id, act) in &view.acts {
             match act.action {
                 Action::Cancel { order } | Action::Place(Order { replaces: Some(order), .. }) => {
@@ -66,10 +68,11 @@ impl<'a> Enders<'a> {
                 Action::CancelAll { .. } => {
                     _ = all.entry((act.request.owner, id.group)).or_insert(act.sent_us())
                 }
+                Action::CancelAllAfter { .. } => _ = armed.insert((act.request.owner, id.group)),
                 _ => {}
             }
         }
-        Self { by_name, all }
+        Self { by_name, all, armed }
     }
 
     fn naming(&self, order: Id) -> impl Iterator<Item = &(Id, &'a Act<'a>)> {
@@ -90,7 +93,7 @@ impl<'a> Enders<'a> {
             Cause::Expired => order.expires_at.is_some_and(|expiry| expiry <= time),
             Cause::WouldTake => order.tif == Tif::PostOnly,
             Cause::SelfTrade => true,
-            Cause::DeadMansSwitch => false,
+            Cause::DeadMansSwitch => self.armed.contains(&(act.request.owner, id.group)),
         }
     }
 }

@@ -1,13 +1,10 @@
 //! Claims that only have each other to fear: a lone sweep, rival sweeps, or takers who race.
 
-use super::scenes::{Offer, Scene, order};
+use super::scenes::{OUT_OF_REACH, Offer, Scene, order};
 use crate::log::Event;
 use crate::wire::{Action, Tif};
 use rand::Rng;
-use std::ops::Range;
 
-/// Ticks behind the middle. No other scene's limit reaches this far.
-const OUT_OF_REACH: Range<i64> = 400..500;
 const RACERS: usize = 12;
 /// Tries at finding a group for each offer. With too few groups, the contest is left out.
 const DRAWS: usize = 50;

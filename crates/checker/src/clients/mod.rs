@@ -3,6 +3,7 @@
 mod brokers;
 mod closing;
 mod contests;
+mod guards;
 mod ladder;
 mod repeats;
 mod scenes;
@@ -61,6 +62,8 @@ struct Cast {
     paupers: Vec<Signer>,
     /// Accounts whose sweeps are meant to fail.
     raiders: Vec<Signer>,
+    /// The account that arms a dead man's switch.
+    sentry: Signer,
     /// The market that is kept for sieges. A replay's network has none.
     quiet: Option<u16>,
     /// The same for ladders.
@@ -90,19 +93,12 @@ impl Cast {
         let raiders = signers("raider", if quiet.is_some() { 16 } else { 0 });
         ensure!(!markets.is_empty(), "the first {groups} assets have no market between them");
         let (traders, paupers) = (signers("trader", load.traders), signers("pauper", 8));
-        Ok(Self {
-            traders,
-            paupers,
-            raiders,
-            quiet,
-            ladder,
-            groups: (0..groups).collect(),
-            markets,
-        })
+        let (sentry, groups) = (Signer::named(&format!("{run} sentry")), (0..groups).collect());
+        Ok(Self { traders, paupers, raiders, sentry, quiet, ladder, groups, markets })
     }
 
     fn everyone(&self) -> impl Iterator<Item = &Signer> {
-        self.traders.iter().chain(&self.paupers).chain(&self.raiders)
+        self.traders.iter().chain(&self.paupers).chain(&self.raiders).chain([&self.sentry])
     }
 }
 
@@ -170,6 +166,7 @@ fn fund(brokers: &Brokers, cast: &Cast, funder: &Signer) -> Result<()> {
         .traders
         .iter()
         .chain(&cast.raiders)
+        .chain([&cast.sentry])
         .flat_map(|one| cast.groups.iter().map(|group| (one.key, *group)))
         .collect();
     let failure = Mutex::new(Ok(()));
@@ -203,7 +200,7 @@ fn watch(brokers: &Brokers, group: u16, over: &AtomicBool) {
     });
 }
 
-/// Plays ladders, contests and repeats. They draw from a stream of their own, and so change no other scene's choices.
+/// Plays ladders, safeguards, contests and repeats. They draw from their own stream, and change no other scene's choices.
 fn play_steady_scenes(
     brokers: &Brokers,
     cast: &Cast,
@@ -216,8 +213,9 @@ fn play_steady_scenes(
     let mut scene =
         || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) };
     scope(|threads| {
-        let climber = scene();
+        let (climber, sentry) = (scene(), scene());
         threads.spawn(move || climber.climb(until_ms));
+        threads.spawn(move || sentry.try_guards(until_ms));
         while now_ms() < until_ms {
             let (rivals, nagger) = (scene(), scene());
             threads.spawn(|| rivals.contest());

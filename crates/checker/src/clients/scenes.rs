@@ -6,7 +6,10 @@ use crate::signing::Signer;
 use crate::wire::{Action, Fee, Id, Limit, Order, Query, Record, Side, Tif};
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use std::{sync::Mutex, thread::sleep, time::Duration};
+use std::{ops::Range, sync::Mutex, thread::sleep, time::Duration};
+
+/// Ticks behind the middle, further than any book claim reaches.
+pub const OUT_OF_REACH: Range<i64> = 400..500;
 
 /// An offer whose receipt came back.
 #[derive(Clone, Copy)]
@@ -63,7 +66,7 @@ impl<'a> Scene<'a> {
     }
 
     /// A random limit this many ticks behind the middle; a negative distance crosses.
-    pub fn limit(&mut self, behind: std::ops::Range<i64>) -> Limit {
+    pub fn limit(&mut self, behind: Range<i64>) -> Limit {
         let &(market, middle) = self.cast.markets.choose(&mut self.rng).expect("there are markets");
         let behind = self.rng.random_range(behind);
         let (side, step) =
