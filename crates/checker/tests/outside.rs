@@ -642,3 +642,9 @@ fn a_switch_that_fires_early_or_late_is_caught() {
     assert!(fired(|it| it.time -= 500));
     assert!(fired(|it| it.at.height += 1_000_000));
 }
+
+#[test]
+fn a_group_whose_time_leaps_ahead_is_caught() {
+    let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += 5000);
+    assert!(Forgery::new().edit_answer(leap).breaks("time is not ahead"));
+}

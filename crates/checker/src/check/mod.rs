@@ -53,7 +53,7 @@ const RESTARTS: &str = "answers outlive restarts";
 const OCCASIONAL: [&str; 3] = [GONE, SHELTER, RESTARTS];
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 27] = [
+const CHECKS: [(&str, Check); 28] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
@@ -79,6 +79,7 @@ const CHECKS: [(&str, Check); 27] = [
     ("pending at most 10 s", timing::pending),
     ("no lasting doubt", timing::doubt),
     ("crossed books clear", timing::crosses_clear),
+    ("time is not ahead", timing::not_ahead),
     ("groups keep working", timing::groups_work),
     ("the network recovers", timing::recovers),
 ];

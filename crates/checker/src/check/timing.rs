@@ -8,6 +8,8 @@ use crate::wire::{Id, Query, Reading, Record, Side};
 use std::collections::BTreeMap;
 
 const LIMIT_MS: u64 = 10_000;
+/// How far the peers' sound clocks may be ahead of the clients'.
+const SKEW_MS: u64 = 2_000;
 
 /// The outages of a run, by their start.
 struct Outages<'a>(Vec<&'a Outage>);
@@ -155,6 +157,16 @@ pub fn crosses_clear(view: &View, tally: &mut Tally) {
                 );
             }
         }
+    }
+}
+
+/// No record is dated after the client had it (G5). A group that runs ahead calls every new request forgotten.
+pub fn not_ahead(view: &View, tally: &mut Tally) {
+    for call in view.calls() {
+        let Some(latest) = call.records().iter().max_by_key(|it| it.time) else { continue };
+        let (back, at) = (call.back_us / 1000, latest.at);
+        let ahead = latest.time.saturating_sub(back);
+        require!(tally, ahead <= SKEW_MS, "at {back}, {at:?} was dated {ahead} ms ahead");
     }
 }
 
