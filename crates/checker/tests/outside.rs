@@ -648,3 +648,15 @@ fn a_group_whose_time_leaps_ahead_is_caught() {
     let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += 5000);
     assert!(Forgery::new().edit_answer(leap).breaks("time is not ahead"));
 }
+
+#[test]
+fn a_self_trade_or_a_post_only_taker_is_caught() {
+    let own = change!(Record::Filled { terms, stage: Stage::Settled, .. } => terms.trades[0].offer.owner = terms.trades[0].claimant.owner);
+    assert!(Forgery::new().edit(own).breaks("no barred trade"));
+    let passive = Forgery::new().resign(|action| {
+        if let Action::Place(order) = action {
+            order.tif = Tif::PostOnly;
+        }
+    });
+    assert!(passive.breaks("no barred trade"));
+}

@@ -114,3 +114,15 @@ pub fn limits_kept(view: &View, tally: &mut Tally) {
         require!(tally, charged == due, "{id:?} paid {charged} in fees, and owed {due}");
     }
 }
+
+/// Nobody trades with themselves, and a post-only order is never the taker (O6).
+pub fn none_barred(view: &View, tally: &mut Tally) {
+    for (id, act) in &view.acts {
+        let post_only = act.resting().is_some_and(|order| order.tif == Tif::PostOnly);
+        for trade in act.trades.iter().map(|paid| paid.trade) {
+            let takes = (trade.offer.order == *id) == trade.offer_is_taker;
+            let barred = trade.claimant.owner == trade.offer.owner || post_only && takes;
+            require!(tally, !barred, "{id:?} may not have {trade:?}");
+        }
+    }
+}

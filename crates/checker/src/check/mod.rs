@@ -53,7 +53,7 @@ const RESTARTS: &str = "answers outlive restarts";
 const OCCASIONAL: [&str; 3] = [GONE, SHELTER, RESTARTS];
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 28] = [
+const CHECKS: [(&str, Check); 29] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
@@ -75,6 +75,7 @@ const CHECKS: [(&str, Check); 28] = [
     ("one rival wins", contests::one_wins),
     ("no deadlock", contests::no_deadlock),
     ("limits kept", fills::limits_kept),
+    ("no barred trade", fills::none_barred),
     ("no stale read", reads::current),
     ("pending at most 10 s", timing::pending),
     ("no lasting doubt", timing::doubt),
