@@ -31,7 +31,7 @@ One run each, seed 1: 5 to 25 s calm, or 40 to 55 s with faults. *Fades* is `--g
 | M3-never-match | Calm | crossed books clear: 2. Missed until that check was added. |
 | C2-worse-offer-first | Calm | markets are sheltered: 3, by luck. The iocs got nothing; priority itself is not checked. |
 
-These were missed. The reasons are guesses from the names and the protocol pages.
+These were missed. The reasons are guesses from the names and the protocol pages. K3 and C5 are [now caught](72-priority-rivals-and-restarts.md).
 
 | Planted bug | Likely reason |
 |---|---|

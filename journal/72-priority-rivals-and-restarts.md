@@ -1,0 +1,69 @@
+# Checking priority, rival sweeps and restarts
+
+## The problem
+
+[The checker](71-checking-refusals-and-rare-races.md) could not see price-time priority, and missed planted bugs in wait-die
+and in checkpoints. As before, the work was done from the manual alone, and patches were applied without being read.
+
+## Choices
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Judge priority from each offer's claims | Predicting the fills of a known ladder | An aborted claim holds size for seconds, so a prediction fails under faults. The claims give a lower bound on free size, in the busy markets too. |
+| Ladders in a market of their own as well | The busy markets alone | An offer in a market's home may be reserved for its own match, which no history shows. Only a book that never crosses tests that half. |
+| Look for a ring of waits in the claims | Only demanding a winner | With C5-nobody-dies all 50 contests still had a winner, after a timeout and a retry. A ring needs no clock and no calm. |
+| Demand a winner only in calm times | Always | With faults, 82 to 86% of the contests in a 150 s run have one. A fill that meets a cut-off group must abort. |
+| `--checkpoint-kib`, off by default | Small checkpoints in every run | The default runs stay as hard as they were, with the peers' own settings. |
+| New scenes on their own random stream | A share of the old scenes | A seed keeps its faults and its other scenes. A run has about 30% more actions. |
+
+The checker also gained key revocation, the dead man's switch, self-trades, post-only takers and group time. No planted
+bug tests those, so each has only its doctored record.
+
+## Planted bugs
+
+One run each, seed 1, on c0a91ad.
+
+| Planted bug | Run | Caught by |
+|---|---|---|
+| C2-worse-offer-first | 10 s, calm | best offer first: 41 |
+| C5-nobody-dies | 15 s, calm | no deadlock: 13 of 34 contests among rival sweeps |
+| K3-checkpoint-forgets-answers | 20 s, `--group-fault all-killed --checkpoint-kib 64` | answers outlive restarts: 28 of 31 repeats. Peers also halted, as their ledgers differed. |
+
+These were missed, in 60 s with every fault and `--checkpoint-kib 256`; P2 had 55 s of fades. The reasons are guesses.
+
+| Planted bug | Likely reason |
+|---|---|
+| R2-skip-a-lost-message | Appeals mend a lost step. All its 343 aborts and refusals for want of a group lay within 10 s of a group's fault, as a sound network's do. |
+| K1-sign-without-asking, K2-trust-any-disk | A member that signs a round twice is the group's one fault, and a client sees nothing. |
+| G2-skip-without-anchor, P2-break-a-promise | Each needs an exact order of blocks or ballots. |
+| F4-accept-any-terms | It needs an over-faulted group. |
+| R4-trust-a-members-block | It needs a lie that the peers' fault switches may not tell. |
+| G3-send-before-sync | It needs a power cut. |
+
+F5-concede-after-proposing, F7 and G2-commit-on-two-votes were not tried again. So each of the 25 has now had a run, and 14
+are caught from outside. The other 11 are left to the simulator.
+
+## What it found
+
+**Two mended clocks threw a group 140 s ahead.** In seed 7203 at c0a91ad, with `--one-liar`, one member's clock was 447 s back
+for 3 s. 16 s after it mended, another's went 292 s back, and the whole group was killed and restarted. The group then answered
+reads, and called every new request forgotten for minutes. No check named the cause, so "time is not ahead" was added.
+
+My first two guesses, one wrong clock across a restart and a recent liar beside it, moved no group in nine tries on eight groups.
+The two clocks in turn, with no liar, moved four groups of eight by 133 s, twice. 03f9cf2, which stops a member reading behind
+group time, was made meanwhile. With it the same steps moved none.
+
+## Runs
+
+20 peers with every kind of fault, for 150 s, on nine shared cores. Odd seeds had `--one-liar`.
+
+| Seeds | Peers' commit | Checkpoints | Result |
+|---|---|---|---|
+| 7200, with the old checker; 7204 | c0a91ad | Default | Pass |
+| 7201, 7202 | c0a91ad | 256 KiB | Pass |
+| 7203 | c0a91ad | Default | **The leap** |
+| 7203 | 046cc91 | Default | Pass, which proves little, since timing differs between runs |
+| 7205, 7207, 7209 | 046cc91 | 128 KiB | Pass |
+
+At 046cc91 it also passed on four `host`s of one machine, with one and then all of them killed, and beside a replay of 32 peers at
+600 actions a second with a pause. No new check has raised a false alarm.
