@@ -28,7 +28,7 @@ const SMALLEST: u64 = 128 << 10;
 const LARGEST: u64 = 16 << 20;
 const QUICKLY: Duration = Duration::from_secs(2);
 /// Entries that wait for a sync are written early past this many bytes.
-const MAX_UNSYNCED: usize = 8 << 20;
+const MAX_UNSYNCED: usize = 2 << 20;
 
 /// The file with the number below which missing batches are known of.
 const ACCEPTED: &str = "accepted";
