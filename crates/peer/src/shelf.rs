@@ -126,7 +126,7 @@ impl Row {
     /// An extract's inner hashes are larger than its records, and are seldom needed for long.
     fn thin(&mut self, now: Micros) {
         while let Some((added, source)) = self.by_age.get(self.thinned)
-            && *added + BRIEFLY < now
+            && now.saturating_sub(*added) > BRIEFLY
         {
             if let Source::Part(_, tree) = &**source {
                 *lock(tree) = None;
@@ -149,10 +149,9 @@ impl Shelf {
             Keep::Briefly => (&mut self.rows[0], BRIEFLY),
             Keep::ForAppeals => (&mut self.rows[1], 10_000_000),
         };
-        while let Some((_, old)) = row
-            .by_age
-            .pop_front_if(|(added, _)| *added + keep_for < now || row.records > MAX_RECORDS)
-        {
+        while let Some((_, old)) = row.by_age.pop_front_if(|(added, _)| {
+            now.saturating_sub(*added) > keep_for || row.records > MAX_RECORDS
+        }) {
             row.records -= old.len();
             row.thinned = row.thinned.saturating_sub(1);
             self.sources.entry(key(&old)).and_replace_entry_with(|_, mut held| {
