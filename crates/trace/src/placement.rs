@@ -33,7 +33,7 @@ pub fn big_traders(lines: &mut Lines) -> anyhow::Result<(Vec<Timed>, Vec<u32>)> 
 /// The machine of each peer. Machines get equal numbers of peers, and with four or more, none gets
 /// two of a group. Within those rules the busiest peers get the quietest neighbours.
 /// Machine `m` stands in site `m % sites`, and each group is spread over the sites.
-/// `big_traders` each send a large share of all actions, so their brokers are kept apart.
+/// `big_traders` each send a large share of all actions.
 pub fn placement(setup: &Setup, big_traders: &[u32], machines: usize, sites: usize) -> Vec<usize> {
     let peers = setup.peers();
     let mut machine_of: Vec<usize> = (0..peers).map(|peer| peer % machines).collect();
@@ -41,7 +41,6 @@ pub fn placement(setup: &Setup, big_traders: &[u32], machines: usize, sites: usi
         return machine_of;
     }
     let loads = expected_loads(setup, big_traders);
-    let is_big = |peer: usize| big_traders.iter().any(|&trader| setup.broker_of(trader) == peer);
     let mut busiest_first: Vec<usize> = (0..peers).collect();
     busiest_first.sort_by_key(|&peer| Reverse(loads[peer]));
     let mut hosted: Vec<Vec<usize>> = vec![Vec::new(); machines];
@@ -51,8 +50,7 @@ pub fn placement(setup: &Setup, big_traders: &[u32], machines: usize, sites: usi
         let (group, member) = (peer / GROUP_SIZE, peer % GROUP_SIZE);
         let site = if member == RESTING_SEAT { group } else { member } % sites;
         let best = (0..machines).filter(has_room).min_by_key(|&machine| {
-            let crowds = is_big(peer) && hosted[machine].iter().any(|&other| is_big(other));
-            (has_group(&hosted[machine], peer), machine % sites != site, crowds, load(machine))
+            (has_group(&hosted[machine], peer), machine % sites != site, load(machine))
         });
         seat(&mut hosted, best.expect("there is a place for every peer"), peer);
     }
@@ -144,18 +142,6 @@ mod tests {
         let generator = Generator::new(&"assets=60".parse().unwrap()).unwrap();
         for group in placement(generator.setup(), &[], 40, 3).chunks(GROUP_SIZE) {
             assert_eq!([group[0] % 3, group[1] % 3, group[2] % 3], [0, 1, 2]);
-        }
-    }
-
-    #[test]
-    fn no_machine_has_the_brokers_of_two_big_traders() {
-        let generator = Generator::new(&"assets=60,hot-split=4".parse().unwrap()).unwrap();
-        let (setup, mut rng) = (generator.setup(), ChaCha8Rng::seed_from_u64(1));
-        for _ in 0..100 {
-            let big: BTreeSet<u32> = (0..6).map(|_| rng.random_range(0..240)).collect();
-            let placed = placement(setup, &Vec::from_iter(big.clone()), 40, 1);
-            let machines: BTreeSet<_> = big.iter().map(|&t| placed[setup.broker_of(t)]).collect();
-            assert_eq!(machines.len(), big.len());
         }
     }
 
