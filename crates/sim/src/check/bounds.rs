@@ -11,12 +11,12 @@ const BOUND_MS: Millis = 10_000;
 /// The longest that one faulty member may keep the others' inputs waiting for a block.
 const STALL_MS: Millis = 250;
 
-/// G5: with no more than one wrong clock, a group's time is never ahead of the true time.
+/// G5: with no more than one fast clock, a group's time is never ahead of the true time.
 pub fn group_time(world: &World, commit: &[u8]) -> Result<()> {
     let header = codec::decode::<StoredCommit>(commit)?.header.header;
     let ahead = header.time.saturating_sub(EPOCH + world.now / MILLISECOND);
     let excused =
-        world.plan.has_wrong_time(header.group) || world.plan.over_faulted == Some(header.group);
+        world.plan.has_fast_time(header.group) || world.plan.over_faulted == Some(header.group);
     ensure!(
         excused || ahead <= 1,
         "group {}'s time is {ahead} ms ahead of every sound clock",

@@ -102,8 +102,20 @@ impl Plan {
 
     /// Whether all of `group`'s clocks may be wrong.
     pub fn has_wrong_time(&self, group: GroupId) -> bool {
-        self.faults.iter().any(|(_, _, fault)| {
-            matches!(fault, Fault::Clock(peers, _) if peers.len() > 1 && peers[0].group() == group)
+        self.clock_errors(group).next().is_some()
+    }
+
+    /// Whether all of them may be ahead.
+    pub fn has_fast_time(&self, group: GroupId) -> bool {
+        self.clock_errors(group).any(|error| error > 0)
+    }
+
+    fn clock_errors(&self, group: GroupId) -> impl Iterator<Item = i64> {
+        self.faults.iter().filter_map(move |(_, _, fault)| match fault {
+            Fault::Clock(peers, error) if peers.len() > 1 && peers[0].group() == group => {
+                Some(*error)
+            }
+            _ => None,
         })
     }
 
