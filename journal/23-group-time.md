@@ -34,6 +34,10 @@ in 1970 after a power cut and then find a time server ended 28 years ahead, and 
 | Limit the credit for one step | It would cover the former liar too. But it changes an ordered rule, so a released log could replay to other headers. |
 | A member never reads behind the group (chosen) | Readings are each member's own business, so no rule changes. It reads on from group time at half speed, which cannot pass a sound clock. |
 
+The simulator had excused every group whose clocks were wrong. It now excuses only fast ones, and at once showed the first
+fix to be short. Just after a quiet spell group time is old, so a reading could still fall to it and step up again, 73 ms past
+the truth. A reading now also stays at or above the member's last.
+
 Two members that lie within one commit of each other can still do it.
 
 ## Quiet spells

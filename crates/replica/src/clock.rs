@@ -3,6 +3,8 @@
 use harbourline_types::io::Now;
 use harbourline_types::{Micros, Millis};
 
+use crate::order::GroupTime;
+
 /// A wall clock that leaps forward by more than this is doubted ...
 const JUMP: Millis = 2_000;
 /// ... for this long. Group time can never undo a leap that most members believed.
@@ -14,7 +16,7 @@ pub struct Clock {
     doubted_since: Option<Micros>,
     /// A group time, and when this member saw it committed.
     anchor: (Millis, Micros),
-    /// No reading is below this group time plus half of what has passed since this moment.
+    /// No reading is below this time plus half of what has passed since this moment.
     floor: (Millis, Micros),
 }
 
@@ -24,15 +26,19 @@ impl Clock {
         Clock { trusted: now, doubted_since: None, anchor: start, floor: start }
     }
 
-    /// The reading for this member's next block. It is never behind `group_time`: the step from
-    /// such a reading back to the truth would count as time that had passed.
-    pub fn read(&mut self, now: Now, group_time: Millis) -> Millis {
+    /// The reading for this member's next block, after one that read `previous`. It does not fall,
+    /// nor lag behind group time: the step back to the truth would count as time that had passed.
+    /// Only a member whose reading the group has found too high starts afresh.
+    pub fn read(&mut self, now: Now, previous: Millis, group: &GroupTime, me: usize) -> Millis {
         let (time, since) = self.floor;
         let floor = time.saturating_add(now.monotonic.saturating_sub(since) / 2_000);
-        if group_time > floor {
-            self.floor = (group_time, now.monotonic);
+        let was_ahead = group.reading(me) > group.now().saturating_add(JUMP);
+        let least = if was_ahead { group.now() } else { group.now().max(previous) };
+        if was_ahead || least > floor {
+            self.floor = (least, now.monotonic);
+            return self.wall(now).max(least);
         }
-        self.wall(now).max(floor).max(group_time)
+        self.wall(now).max(floor)
     }
 
     fn wall(&mut self, now: Now) -> Millis {
@@ -69,21 +75,36 @@ mod tests {
         Now { monotonic: seconds * 1_000_000, wall }
     }
 
+    /// Group time after member 0 has read `own`, and two others `others`.
+    fn group(own: Millis, others: Millis) -> GroupTime {
+        let mut time = GroupTime::default();
+        time.advance([(0, own), (1, others), (2, others)]);
+        time
+    }
+
     #[test]
     fn a_leap_forward_is_believed_only_if_it_lasts() {
         let mut clock = Clock::new(at(0, 5_000));
-        assert_eq!(clock.read(at(1, 900_000), 0), 6_000);
-        assert_eq!(clock.read(at(2, 7_000), 0), 7_000);
-        assert_eq!(clock.read(at(3, 902_000), 0), 8_000);
-        assert_eq!(clock.read(at(33, 932_000), 0), 932_000);
+        assert_eq!(clock.wall(at(1, 900_000)), 6_000);
+        assert_eq!(clock.wall(at(2, 7_000)), 7_000);
+        assert_eq!(clock.wall(at(3, 902_000)), 8_000);
+        assert_eq!(clock.wall(at(33, 932_000)), 932_000);
     }
 
     #[test]
     fn a_clock_behind_the_group_reads_on_from_group_time_at_half_speed() {
         let mut clock = Clock::new(at(0, 0));
-        assert_eq!(clock.read(at(1, 1_000), 60_000), 60_000);
-        assert_eq!(clock.read(at(5, 5_000), 61_000), 62_000);
-        assert_eq!(clock.read(at(7, 7_000), 66_000), 66_000);
-        assert_eq!(clock.read(at(127, 127_000), 66_000), 127_000);
+        assert_eq!(clock.read(at(1, 1_000), 0, &group(0, 60_000), 0), 60_000);
+        assert_eq!(clock.read(at(5, 5_000), 60_000, &group(0, 61_000), 0), 62_000);
+        assert_eq!(clock.read(at(7, 7_000), 62_000, &group(0, 66_000), 0), 66_000);
+        assert_eq!(clock.read(at(127, 127_000), 66_000, &group(0, 66_000), 0), 127_000);
+    }
+
+    #[test]
+    fn a_reading_falls_only_once_the_group_has_found_it_too_high() {
+        let mut clock = Clock::new(at(0, 5_000));
+        assert_eq!(clock.read(at(0, 5_000), 900_000, &group(4_000, 4_000), 0), 900_000);
+        assert_eq!(clock.read(at(1, 6_000), 900_000, &group(900_000, 5_000), 0), 6_000);
+        assert_eq!(clock.read(at(2, 7_000), 6_000, &group(6_000, 6_000), 0), 7_000);
     }
 }

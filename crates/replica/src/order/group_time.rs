@@ -25,6 +25,11 @@ impl GroupTime {
         self.now
     }
 
+    /// The last ordered reading of the member in `seat`.
+    pub fn reading(&self, seat: usize) -> Millis {
+        self.readings[seat]
+    }
+
     /// Counts the `(author, reading)` of each block of one commit, in order.
     pub fn advance(&mut self, readings: impl IntoIterator<Item = (usize, Millis)>) {
         let mut heard = [false; SEATS];

@@ -194,6 +194,8 @@ impl<M: Machine> Replica<M> {
             self.stages.queue.record(batch.since, now);
         }
         let Batch { inputs, payload, .. } = batch.unwrap_or_default();
+        let previous = links[self.me.index()].and_then(|id| self.epoch.dag.get(&id));
+        let previous = previous.map_or(0, |block| block.head().clock);
         let head = Head {
             group: self.committee.group(),
             epoch: self.position.epoch(),
@@ -204,7 +206,7 @@ impl<M: Machine> Replica<M> {
                 link.and_then(|id| self.epoch.dag.get(&id))
                     .map_or(Halves::NONE, |block| block.valid)
             }),
-            clock: self.clock.read(self.now, self.position.time.now()),
+            clock: self.clock.read(self.now, previous, &self.position.time, self.me.index()),
             complaints: self.complaints(),
             wants_checkpoint: if self.wants_checkpoint() {
                 self.position.checkpoint + 1
