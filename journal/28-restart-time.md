@@ -62,3 +62,11 @@ without it. That was why [24](24-recovery.md) rejected checkpoints on demand. A 
 minutes. The price is memory, since the chunks and two states are held for a moment, and a longer gap in that member's history.
 
 A member on its own disk could jump in the same way. We did not do that: every restart would leave a gap in its history.
+
+## Sixty at once
+
+On 40 small machines at the peak, one member of every group came back empty at the same moment. The takers' p99 in the next 5 s was 216 ms in one run,
+and 675 in a slower build. A third run, on busier hosts, gave 1,956 with 5% of takers refused. We took it for the cost of serving checkpoints. But the hot
+group's commits went from 25 to 200 ms before its own member had connected. Every machine was starting a peer or two, each of which takes a whole
+core to load its opening balances and then to catch up. So it is a cost of sharing machines, and we left it. A process cannot take back a priority that it has given up,
+so only the loading could have been made gentle.
