@@ -65,6 +65,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 41 [The log](41-the-log.md)
 - 42 [History and checkpoints on disk](42-history-on-disk.md)
 - 43 [The allocator and page faults](43-memory.md)
+- 49 [Where the memory is](49-where-the-memory-is.md)
 - 44 [Founding a network](44-founding-a-network.md)
 
 ## Clients
