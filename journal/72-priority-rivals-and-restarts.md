@@ -12,7 +12,7 @@ and in checkpoints. As before, the work was done from the manual alone, and patc
 | Judge priority from each offer's claims | Predicting the fills of a known ladder | An aborted claim holds size for seconds, so a prediction fails under faults. The claims give a lower bound on free size, in the busy markets too. |
 | Ladders in a market of their own as well | The busy markets alone | An offer in a market's home may be reserved for its own match, which no history shows. Only a book that never crosses tests that half. |
 | Look for a ring of waits in the claims | Only demanding a winner | With C5-nobody-dies all 50 contests still had a winner, after a timeout and a retry. A ring needs no clock and no calm. |
-| Demand a winner only in calm times | Always | With faults, 82 to 86% of the contests in a 150 s run have one. A fill that meets a cut-off group must abort. |
+| Demand a winner only in calm times | Always | With faults, 82 to 90% of the contests in a 150 s run have one. A fill that meets a cut-off group must abort. |
 | `--checkpoint-kib`, off by default | Small checkpoints in every run | The default runs stay as hard as they were, with the peers' own settings. |
 | New scenes on their own random stream | A share of the old scenes | A seed keeps its faults and its other scenes. A run has about 30% more actions. |
 
@@ -64,6 +64,16 @@ group time, was made meanwhile. With it the same steps moved none.
 | 7203 | c0a91ad | Default | **The leap** |
 | 7203 | 046cc91 | Default | Pass, which proves little, since timing differs between runs |
 | 7205, 7207, 7209 | 046cc91 | 128 KiB | Pass |
+| 7210, 7212 | 046cc91 | 256 KiB | Pass |
+| 7214, 7216, 7218, 7221 | 7ccc780 | Default | Pass |
+| 7215, 7217; 7222 | 7ccc780 | 256 KiB; 64 KiB | Pass |
+| 7219 | 7ccc780 | 256 KiB | **Failed** "the network recovers", by my mistake |
+| 7220, calm for 90 s at `--rate 100` | 7ccc780 | Default | Pass; all 300 contests had a winner |
+| 7224 to 7227 | ac347d4 | 256 KiB | Pass |
+| 7228, 7232 | ac347d4 | Default | Pass |
+
+In 7219 a paused peer died of SIGHUP, in the second that the shell which had started the run ended. A stopped `sleep` dies in the
+same way, and a running one does not. Every other check passed, and the seed was not run again.
 
 At 046cc91 it also passed on four `host`s of one machine, with one and then all of them killed, and beside a replay of 32 peers at
 600 actions a second with a pause. No new check has raised a false alarm.
