@@ -71,6 +71,7 @@ group time, was made meanwhile. With it the same steps moved none.
 | 7220, calm for 90 s at `--rate 100` | 7ccc780 | Default | Pass; all 300 contests had a winner |
 | 7224 to 7227 | ac347d4 | 256 KiB | Pass |
 | 7228, 7232 | ac347d4 | Default | Pass |
+| 7233, 7236; 7234 | fc1e320 | 256 KiB; default | Pass |
 
 In 7219 a paused peer died of SIGHUP, in the second that the shell which had started the run ended. A stopped `sleep` dies in the
 same way, and a running one does not. Every other check passed, and the seed was not run again.
