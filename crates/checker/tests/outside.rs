@@ -316,6 +316,32 @@ fn a_long_lock_is_caught_unless_its_group_was_cut_off() {
 }
 
 #[test]
+fn a_lock_across_a_leap_of_group_time_is_timed_by_the_clients() {
+    const LEAP_MS: u64 = 30_000;
+    let clients_waited = |waited_ms: u64| {
+        let mut forgery = Forgery::new();
+        let start = forgery.answers().map(|it| it.time).min().unwrap();
+        let (at, leap) = forgery.pick(|it| {
+            let lock = matches!(it.record, Record::Filled { held_ms: 1..1000, .. });
+            (lock && (start + 4000..start + 8000).contains(&it.time)).then_some((it.at, it.time))
+        });
+        let redate = |it: &mut Certified| match &mut it.record {
+            Record::Filled { held_ms, .. } if it.at == at => *held_ms += LEAP_MS,
+            _ if it.at.group == at.group && it.time < leap => it.time -= LEAP_MS,
+            _ => {}
+        };
+        forgery.lists().flatten().for_each(redate);
+        forgery.answers().for_each(redate);
+        for call in forgery.calls().filter(|call| call.records().iter().any(|it| it.time >= leap)) {
+            call.back_us += waited_ms * 1000;
+        }
+        forgery.breaks("pending at most 10 s")
+    };
+    assert!(!clients_waited(0));
+    assert!(clients_waited(10_001));
+}
+
+#[test]
 fn a_claim_that_is_silently_lost_is_caught() {
     let mut forgery = Forgery::new();
     let lost: Id = forgery
@@ -571,7 +597,8 @@ fn a_contest_without_a_winner_is_caught_unless_a_fault_explains_it() {
 
 #[test]
 fn sweeps_that_wait_for_each_other_are_caught() {
-    let second_wait_ends = |end: Claim| {
+    // Sweep 1 queues at 100 ms and is refused at `refused_ms`. Sweep 0 queues behind it at 200 ms, and gets `end`.
+    let ring = |refused_ms: u64, end: Claim| {
         let mut forgery = Forgery::new();
         let offers = forgery.0.iter().find_map(|event| match event {
             Event::Contest { offers, claims } if claims.len() == 2 => Some(offers.clone()),
@@ -581,20 +608,28 @@ fn sweeps_that_wait_for_each_other_are_caught() {
         for event in &mut forgery.0 {
             let Event::Claims { offer, records } = event else { continue };
             let Some(turn) = offers.iter().position(|it| it == offer) else { continue };
-            let claim = |(sweep, result): (usize, Claim)| {
+            let claim = |(sweep, result, ms): (usize, Claim, u64)| {
                 let (offer, fill) = (*offer, FillId { home: sweep as u16, sequence: 1 });
                 let record = Record::Claimed { offer, place: 0, previous: None, fill, result };
-                Certified { record, ..records[0].clone() }
+                Certified { record, time: ms, ..records[0].clone() }
             };
-            let (other, end) = (1 - turn, [timed_out, end][turn]);
-            *records = [(turn, Claim::Reserved(1)), (other, Claim::Queued), (other, end)]
-                .map(claim)
-                .into();
+            let (other, (end, queued, ended)) =
+                (1 - turn, [(timed_out, 100, refused_ms), (end, 200, 1200)][turn]);
+            *records = [
+                (turn, Claim::Reserved(1), 0),
+                (other, Claim::Queued, queued),
+                (other, end, ended),
+            ]
+            .map(claim)
+            .into();
         }
         forgery.breaks("no deadlock")
     };
-    assert!(second_wait_ends(Claim::Refused(Reason::Contended)));
-    assert!(!second_wait_ends(Claim::Reserved(1)));
+    let refused = Claim::Refused(Reason::Contended);
+    assert!(ring(1100, refused));
+    assert!(ring(200, refused));
+    assert!(!ring(199, refused), "the holder had already failed");
+    assert!(!ring(1100, Claim::Reserved(1)));
 }
 
 #[test]

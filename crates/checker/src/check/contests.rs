@@ -86,20 +86,30 @@ pub fn one_wins(view: &View, tally: &mut Tally) {
     }
 }
 
-/// A sweep that never gets one of its offers is an obstacle for its whole life, and may queue only behind younger ones.
-/// So a ring of them breaks wait-die whatever their ages, and whatever the faults.
+/// A sweep that never gets one of its offers is an obstacle until it has failed, and may queue only behind younger ones.
+/// So a ring of them breaks wait-die whatever their ages, and whatever the faults. A sweep that some group has already
+/// refused waits for no offer, so a wait that begins behind it is in no ring.
 pub fn no_deadlock(view: &View, tally: &mut Tally) {
     for contest in all(view).filter(|it| it.offers.len() > 1 && it.claims.len() > 1) {
         let chains = contest.offers.iter().filter_map(|offer| view.claims.get(offer));
+        let failed_before = |holder: FillId, time: u64| {
+            chains.clone().flat_map(|chain| *chain).any(|it| {
+                it.time < time
+                    && matches!(it.record, Record::Claimed { fill, result: Claim::Refused(_), .. } if fill == holder)
+            })
+        };
         let mut waits = BTreeSet::new();
-        for chain in chains {
+        for chain in chains.clone() {
             // Each claim wants the whole offer, so the last to be served holds it.
             let (mut holder, mut behind) = (None, BTreeMap::new());
             for found in *chain {
                 let Record::Claimed { fill, result, .. } = found.record else { continue };
                 match result {
                     Claim::Reserved(_) => holder = Some(fill),
-                    Claim::Queued => behind.extend(holder.map(|holder| (fill, holder))),
+                    Claim::Queued => {
+                        let live = holder.filter(|holder| !failed_before(*holder, found.time));
+                        behind.extend(live.map(|holder| (fill, holder)));
+                    }
                     Claim::Refused(_) => waits.extend(behind.remove_entry(&fill)),
                 }
             }

@@ -3,7 +3,7 @@
 use super::view::View;
 use super::{Tally, gone, reads, require};
 use crate::evidence::Certified;
-use crate::log::{Event, Outage};
+use crate::log::{Call, Event, Outage};
 use crate::wire::{Id, Query, Reading, Record, Side};
 use std::collections::BTreeMap;
 
@@ -37,12 +37,30 @@ impl<'a> Outages<'a> {
     }
 }
 
+/// Two times on the clients' clock that enclose a group's commits dated `from` to `to`: the sending of a read that was
+/// answered by an earlier commit, and the return of one that was answered by a later commit.
+fn enclose(view: &View, group: u16, from: u64, to: u64) -> Option<(u64, u64)> {
+    let dated = |call: &Call, wanted: &dyn Fn(u64) -> bool| {
+        call.records().iter().any(|it| {
+            it.at.group == group && matches!(it.record, Record::Reading { .. }) && wanted(it.time)
+        })
+    };
+    let before = view.calls().filter(|call| dated(call, &|time| time < from));
+    let after = view.calls().filter(|call| dated(call, &|time| time > to));
+    let (sent, back) = (before.map(|it| it.sent_us).max()?, after.map(|it| it.back_us).min()?);
+    (sent <= back).then_some((sent / 1000, back.div_ceil(1000)))
+}
+
 /// Times a fill's locks, a claim from its receipt to its answer, and a cancel that waits for reserved size.
+/// Group time may leap (G5), so a lock that is too long by it still passes if the clients' clock proves it short enough.
 pub fn pending(view: &View, tally: &mut Tally) {
     let outages = Outages::of(view);
     let mut time = |what: &dyn std::fmt::Debug, group: u16, from: u64, to: Option<u64>| {
         let clear = to.map(|to| outages.longest_clear(group, from, to));
-        let within = clear.is_some_and(|clear| clear <= LIMIT_MS);
+        let within = clear.is_some_and(|clear| clear <= LIMIT_MS)
+            || to
+                .and_then(|to| enclose(view, group, from, to))
+                .is_some_and(|(from, to)| outages.longest_clear(group, from, to) <= LIMIT_MS);
         require!(
             tally,
             within,
