@@ -78,3 +78,25 @@ same way, and a running one does not. Every other check passed, and the seed was
 
 At 046cc91 it also passed on four `host`s of one machine, with one and then all of them killed, and beside a replay of 32 peers at
 600 actions a second with a pause. No new check has raised a false alarm.
+
+## The final code
+
+[The results](../docs/promises.md#results) are for fc1e320: three networks on 4 machines each, 240 peers at peak load with three
+faults, and 13 seeds on one machine. The last two passed. **The first failed two checks**, and both were false alarms.
+
+**A ring that was none.** 2 s after a power cut of all machines, two of three rival sweeps each queued behind the other, once in
+3,933 contests. A third group had refused one of them 28 ms before the second wait began. The peers let any claim queue behind a
+sweep that they know has failed, since it waits for nothing. C5 did not say so, and the check had followed C5.
+
+**Locks of 27.5 s that took under 1.2 s.** All four clocks of each group went 180 s back for 25 s. Members ignore the mending
+for 30 s, as they do any forward step, and then group time leapt under 20 locks. The check had taken group time for real time.
+The leap is real, and 7 calls around it were refused as `GroupUnreachable`.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Drop a wait whose holder has a refusal with an earlier date | Counting only waits that last the queue's full second | A true ring is caught however soon it ends. The dates come from two groups' clocks, so skew could hide a short ring or show a false one. |
+| Bound a long lock by the reads before and after it, on the clients' clock | 30 s more outage, with which the old check also passed | The bound is never less than the real time, so a stuck lock in those 30 s is still caught. |
+
+The same records then passed, with the same outages. Each change has a record doctored both ways. On one new record each, the old
+and new checks agree: C5-nobody-dies breaks "no deadlock" 11 times in 37, and F4-no-deadline breaks "pending at most 10 s" 7 times.
+The run with power cuts was not repeated.
