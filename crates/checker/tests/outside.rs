@@ -597,39 +597,40 @@ fn a_contest_without_a_winner_is_caught_unless_a_fault_explains_it() {
 
 #[test]
 fn sweeps_that_wait_for_each_other_are_caught() {
-    // Sweep 1 queues at 100 ms and is refused at `refused_ms`. Sweep 0 queues behind it at 200 ms, and gets `end`.
-    let ring = |refused_ms: u64, end: Claim| {
+    let (held, refused) = (Claim::Reserved(1), Claim::Refused(Reason::Contended));
+    // Each offer's claims, as a sweep, its result and the time.
+    let is_ring = |chains: &[&[(u16, Claim, u64)]]| {
         let mut forgery = Forgery::new();
-        let offers = forgery.0.iter().find_map(|event| match event {
-            Event::Contest { offers, claims } if claims.len() == 2 => Some(offers.clone()),
+        let model = forgery.pick(|it| Some(it.clone()));
+        let offers = forgery.0.iter_mut().find_map(|event| match event {
+            Event::Contest { offers, claims } if claims.len() == 2 => Some(offers),
             _ => None,
         });
-        let (offers, timed_out) = (offers.unwrap(), Claim::Refused(Reason::Contended));
-        for event in &mut forgery.0 {
-            let Event::Claims { offer, records } = event else { continue };
-            let Some(turn) = offers.iter().position(|it| it == offer) else { continue };
-            let claim = |(sweep, result, ms): (usize, Claim, u64)| {
-                let (offer, fill) = (*offer, FillId { home: sweep as u16, sequence: 1 });
+        let offers = offers.unwrap();
+        let mut third = offers[0];
+        third.tag.0[0] ^= 1;
+        offers.push(third);
+        for (offer, chain) in offers.clone().into_iter().zip(chains) {
+            let claim = |&(home, result, time): &(u16, Claim, u64)| {
+                let fill = FillId { home, sequence: 1 };
                 let record = Record::Claimed { offer, place: 0, previous: None, fill, result };
-                Certified { record, time: ms, ..records[0].clone() }
+                Certified { record, time, ..model.clone() }
             };
-            let (other, (end, queued, ended)) =
-                (1 - turn, [(timed_out, 100, refused_ms), (end, 200, 1200)][turn]);
-            *records = [
-                (turn, Claim::Reserved(1), 0),
-                (other, Claim::Queued, queued),
-                (other, end, ended),
-            ]
-            .map(claim)
-            .into();
+            forgery.0.push(Event::Claims { offer, records: chain.iter().map(claim).collect() });
         }
         forgery.breaks("no deadlock")
     };
-    let refused = Claim::Refused(Reason::Contended);
-    assert!(ring(1100, refused));
-    assert!(ring(200, refused));
-    assert!(!ring(199, refused), "the holder had already failed");
-    assert!(!ring(1100, Claim::Reserved(1)));
+    // One of sweeps 0 and 1 holds the offer, and the other queues from `from` until it gets `end` at `to`.
+    let wait = |sweep: u16, from, to, end| {
+        [(1 - sweep, held, 0), (sweep, Claim::Queued, from), (sweep, end, to)]
+    };
+    let (first, second) = (wait(1, 100, 1100, refused), wait(0, 200, 1200, refused));
+    assert!(is_ring(&[&first, &second]));
+    assert!(!is_ring(&[&first, &wait(0, 200, 1200, held)]));
+    assert!(is_ring(&[&wait(1, 100, 200, refused), &second]));
+    assert!(!is_ring(&[&wait(1, 100, 199, refused), &second]), "the holder had already failed");
+    assert!(is_ring(&[&first, &wait(0, 30_200, 31_200, refused)]), "one group's time lags");
+    assert!(is_ring(&[&first, &second, &[(1, refused, 50)]]), "the holder ignored its refusal");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use super::view::{Act, View};
 use super::{Tally, require};
+use crate::evidence::Certified;
 use crate::log::Event;
 use crate::wire::{Claim, FillId, Id, Query, Reason, Record};
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,7 +89,8 @@ pub fn one_wins(view: &View, tally: &mut Tally) {
 
 /// A sweep that never gets one of its offers is an obstacle until it has failed, and may queue only behind younger ones.
 /// So a ring of them breaks wait-die whatever their ages, and whatever the faults. A sweep that some group has already
-/// refused waits for no offer, so a wait that begins behind it is in no ring.
+/// refused waits for no offer, so a wait that begins behind it is in no ring. That excuse compares two groups' clocks, and
+/// does not hold for a sweep that itself queued until the timeout.
 pub fn no_deadlock(view: &View, tally: &mut Tally) {
     for contest in all(view).filter(|it| it.offers.len() > 1 && it.claims.len() > 1) {
         let chains = contest.offers.iter().filter_map(|offer| view.claims.get(offer));
@@ -98,6 +100,8 @@ pub fn no_deadlock(view: &View, tally: &mut Tally) {
                     && matches!(it.record, Record::Claimed { fill, result: Claim::Refused(_), .. } if fill == holder)
             })
         };
+        let limit = view.genesis.timings.claim_wait_ms;
+        let timed_out: BTreeSet<_> = chains.clone().flat_map(|it| timeouts(it, limit)).collect();
         let mut waits = BTreeSet::new();
         for chain in chains.clone() {
             // Each claim wants the whole offer, so the last to be served holds it.
@@ -107,7 +111,9 @@ pub fn no_deadlock(view: &View, tally: &mut Tally) {
                 match result {
                     Claim::Reserved(_) => holder = Some(fill),
                     Claim::Queued => {
-                        let live = holder.filter(|holder| !failed_before(*holder, found.time));
+                        let live = holder.filter(|holder| {
+                            timed_out.contains(holder) || !failed_before(*holder, found.time)
+                        });
                         behind.extend(live.map(|holder| (fill, holder)));
                     }
                     Claim::Refused(_) => waits.extend(behind.remove_entry(&fill)),
@@ -122,6 +128,21 @@ pub fn no_deadlock(view: &View, tally: &mut Tally) {
             contest.offers
         );
     }
+}
+
+/// The fills that queued on one offer for the whole `limit`, by that group's clock, and were then refused.
+fn timeouts(chain: &[Certified], limit: u64) -> impl Iterator<Item = FillId> {
+    let mut queued = BTreeMap::new();
+    chain.iter().filter_map(move |found| match found.record {
+        Record::Claimed { fill, result: Claim::Queued, .. } => {
+            queued.insert(fill, found.time);
+            None
+        }
+        Record::Claimed { fill, result: Claim::Refused(_), .. } => {
+            (found.time >= queued.remove(&fill)? + limit).then_some(fill)
+        }
+        _ => None,
+    })
 }
 
 /// What is left once every wait for a fill that does not itself wait is dropped.

@@ -3,7 +3,7 @@
 use super::view::View;
 use super::{Tally, gone, reads, require};
 use crate::evidence::Certified;
-use crate::log::{Call, Event, Outage};
+use crate::log::{Event, Outage};
 use crate::wire::{Id, Query, Reading, Record, Side};
 use std::collections::BTreeMap;
 
@@ -40,14 +40,17 @@ impl<'a> Outages<'a> {
 /// Two times on the clients' clock that enclose a group's commits dated `from` to `to`: the sending of a read that was
 /// answered by an earlier commit, and the return of one that was answered by a later commit.
 fn enclose(view: &View, group: u16, from: u64, to: u64) -> Option<(u64, u64)> {
-    let dated = |call: &Call, wanted: &dyn Fn(u64) -> bool| {
-        call.records().iter().any(|it| {
-            it.at.group == group && matches!(it.record, Record::Reading { .. }) && wanted(it.time)
-        })
-    };
-    let before = view.calls().filter(|call| dated(call, &|time| time < from));
-    let after = view.calls().filter(|call| dated(call, &|time| time > to));
-    let (sent, back) = (before.map(|it| it.sent_us).max()?, after.map(|it| it.back_us).min()?);
+    // A broker may add old records to its answer, so only the reading with the call's nonce counts.
+    let reads = view.events.iter().filter_map(|event| {
+        let Event::Read { nonce, call, .. } = event else { return None };
+        let own = call.records().iter().find(|it| {
+            it.at.group == group
+                && matches!(it.record, Record::Reading { id, .. } if id.tag == *nonce)
+        })?;
+        Some((call, own.time))
+    });
+    let sent = reads.clone().filter(|it| it.1 < from).map(|it| it.0.sent_us).max()?;
+    let back = reads.filter(|it| it.1 > to).map(|it| it.0.back_us).min()?;
     (sent <= back).then_some((sent / 1000, back.div_ceil(1000)))
 }
 
