@@ -94,9 +94,14 @@ The leap is real, and 7 calls around it were refused as `GroupUnreachable`.
 
 | Choice | Instead of | Why |
 |---|---|---|
-| Drop a wait whose holder has a refusal with an earlier date | Counting only waits that last the queue's full second | A true ring is caught however soon it ends. The dates come from two groups' clocks, so skew could hide a short ring or show a false one. |
+| Drop a wait whose holder has a refusal with an earlier date | Counting only waits that last the queue's full second | A short ring is caught too. The dates come from two groups' clocks, so skew could still hide a short ring or show a false one. |
 | Bound a long lock by the reads before and after it, on the clients' clock | 30 s more outage, with which the old check also passed | The bound is never less than the real time, so a stuck lock in those 30 s is still caught. |
 
 The same records then passed, with the same outages. Each change has a record doctored both ways. On one new record each, the old
 and new checks agree: C5-nobody-dies breaks "no deadlock" 11 times in 37, and F4-no-deadline breaks "pending at most 10 s" 7 times.
-The run with power cuts was not repeated.
+
+A second reader, a model that had not written the change, agreed that both old checks were wrong but found the new ones weaker. A
+ring of a full second passed if one group's time lagged, or if the holder ignored its refusal. And a broker could add an old
+reading to an answer. Now a holder that queued until the timeout excuses nothing, and only the reading with the call's nonce counts.
+Both rings have a doctored record. The six records from many machines pass this form too. It only excuses less, so the planted bugs
+were not run again. The run with power cuts was not repeated.
