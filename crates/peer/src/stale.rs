@@ -86,7 +86,7 @@ impl Peer {
     }
 
     /// Handles the next hop's refusal of the request whose first action is `id`. One that proves
-    /// nothing is no answer, so the broker's patience with that route runs out as usual.
+    /// nothing counts as a member that cannot serve, so the request goes by another route at once.
     pub(crate) fn stale_refused(&mut self, by: PeerId, id: ActionId, proofs: Vec<Extract>) {
         let (now, own) = (self.now.monotonic, self.id.group());
         let Some(askers) = self.watches.askers(&id).cloned() else { return };
@@ -111,7 +111,9 @@ impl Peer {
             shown.keep(now, Some(by), &Source::part(extract), records);
         }
         let passes = spot_check(now, &mut self.trust, self.replica.verifier());
-        let Some(proofs) = shown.doom(&request.request, id.admit_by, passes) else { return };
+        let Some(proofs) = shown.doom(&request.request, id.admit_by, passes) else {
+            return self.rejected(by, vec![id], Reason::CatchingUp);
+        };
         self.routes.withdraw(&id);
         for client in askers.into_iter().filter(|asker| matches!(asker, Asker::Client(_))) {
             self.refuse_stale(client, &request.request, &proofs);
