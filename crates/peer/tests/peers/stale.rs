@@ -239,6 +239,30 @@ fn take_twice(liar: Option<PeerId>) {
     }
 }
 
+#[test]
+fn a_members_false_refusal_costs_no_timeout() {
+    let wait_for_repeat = |lie| {
+        let mut net = network();
+        warm(&mut net);
+        let offer = rest(&mut net, 0, Side::Sell, 10, 1);
+        let request = signed(&net, 1, take(offer));
+        let mut took = 0;
+        for lie in [None, lie] {
+            net.peers[4].set_lie(lie).unwrap();
+            net.events.clear();
+            let sent = net.elapsed;
+            let ids = net.client.submit_signed(net.now(), request.clone(), Options::default());
+            let (at, ended) = net.outcome(ids.unwrap()[0]).unwrap();
+            assert!(matches!(ended, Outcome::Answered(_)), "{ended:?}");
+            took = at - sent;
+            net.run(600);
+        }
+        took
+    };
+    let (sound, lied_to) = (wait_for_repeat(None), wait_for_repeat(Some(Lie::StaleBook)));
+    assert!(lied_to < 2 * sound, "{lied_to} ms against {sound}");
+}
+
 /// The broker lets a take fill, withholds the answer, and refuses it with what `proof` makes.
 fn lie_about_a_fill(proof: impl Fn(&Net, GoneOffer) -> Vec<Extract>) {
     let mut net = network();
