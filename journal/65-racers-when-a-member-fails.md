@@ -20,3 +20,10 @@ exact counts and a clean audit. The table has the p99 as a multiple of the taker
 The first window begins and ends just as a race does. So a fifth of those racers meet the failover, against under one taker in a hundred,
 and the racers' p99 is the time of a failover: 60-130 ms. The second window tested that reading, and has no race on its edges.
 A race that falls on the moment of failure misses the aim.
+
+## A liar that refuses
+
+One lie cost racers more, wherever the window lay: 2.3 to 5.6 times a taker's p99 in seven runs with a `stale-book` liar. It refuses claims early with
+a proof that does not cover them. The broker ignored such a refusal, on the reasoning that it was no answer, and so waited out its patience. But it is an answer: that
+route will give no other. The broker now takes the next route at once (`77489be`). A repeated take then costs 16 ms in the peers' own test, against 74 before and 12 with no liar.
+On the three seeds with the lie all through, racers went from 2.8, 3.7 and 4.7 times to 1.6, 1.7 and 1.6.
