@@ -81,7 +81,7 @@ At 046cc91 it also passed on four `host`s of one machine, with one and then all 
 
 ## The final code
 
-[The results](../docs/promises.md#results) are for fc1e320: three networks on 4 machines each, 240 peers at peak load with three
+The first full check was at fc1e320, with 733,768 actions: three networks on 4 machines each, 240 peers at peak load with three
 faults, and 13 seeds on one machine. The last two passed. **The first failed two checks**, and both were false alarms.
 
 **A ring that was none.** 2 s after a power cut of all machines, two of three rival sweeps each queued behind the other, once in
@@ -105,3 +105,7 @@ ring of a full second passed if one group's time lagged, or if the holder ignore
 reading to an answer. Now a holder that queued until the timeout excuses nothing, and only the reading with the call's nonce counts.
 Both rings have a doctored record. The six records from many machines pass this form too. It only excuses less, so the planted bugs
 were not run again. The run with power cuts was not repeated.
+
+**All three runs were made again at 77489be**, after one more fix, with the same faults and kinds of outage; [the results](../docs/promises.md#results)
+are theirs. The two new checks passed, but **"one rival wins" failed once**: the same leap fell inside a contest and aborted all three sweeps.
+The manual counts a stepped clock as wrong for 30 s more, but only for time limits. No outage was widened, no check changed and no run repeated; the leap is still to be fixed.
