@@ -17,7 +17,7 @@ use crate::wire::{Action, Query, Record};
 use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scenes::{Offer, Scene};
+use scenes::Scene;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{scope, sleep};
@@ -200,18 +200,8 @@ fn watch(brokers: &Brokers, group: u16, over: &AtomicBool) {
     });
 }
 
-/// Plays ladders, safeguards, contests and repeats. They draw from their own stream, and change no other scene's choices.
-fn play_steady_scenes(
-    brokers: &Brokers,
-    cast: &Cast,
-    left: &Mutex<Vec<Offer>>,
-    seed: u64,
-    until_ms: u64,
-) {
-    let mut seeds = ChaCha8Rng::seed_from_u64(seed);
-    seeds.set_stream(u64::MAX);
-    let mut scene =
-        || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) };
+/// Plays ladders, safeguards, contests and repeats.
+fn play_steady_scenes<'a>(mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
     scope(|threads| {
         let (climber, sentry) = (scene(), scene());
         threads.spawn(move || climber.climb(until_ms));
@@ -228,15 +218,19 @@ fn play_steady_scenes(
 /// Starts scenes on time, whatever became of earlier ones. Then takes some of the offers that they left.
 fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce() + Send) {
     let (left, playing) = (&Mutex::new(Vec::new()), &AtomicUsize::new(0));
-    let mut seeds = ChaCha8Rng::seed_from_u64(load.seed);
-    let mut scene =
-        || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) };
+    let scenes = |stream| {
+        let mut seeds = ChaCha8Rng::seed_from_u64(load.seed);
+        seeds.set_stream(stream);
+        move || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) }
+    };
+    // The steady scenes draw from their own stream, and change no other scene's choices.
+    let (mut scene, steady) = (scenes(0), scenes(u64::MAX));
     let until_ms = now_ms() + load.seconds * 1000;
     scope(|threads| {
         threads.spawn(trouble);
         let besieger = scene();
         threads.spawn(move || besieger.besiege(until_ms));
-        threads.spawn(move || play_steady_scenes(brokers, cast, left, load.seed, until_ms));
+        threads.spawn(move || play_steady_scenes(steady, until_ms));
         let mut due = Instant::now();
         for _ in 0..load.seconds * u64::from(load.rate) {
             due += Duration::from_secs(1) / load.rate;
