@@ -121,6 +121,11 @@ pub enum Event {
         group: u16,
         at_ms: u64,
     },
+    /// Every peer's clock was put forward for good, and the clients' was not.
+    Stepped {
+        at_ms: u64,
+        by_ms: u64,
+    },
 }
 
 /// Appends events to a file, from any thread.

@@ -102,7 +102,7 @@ fn main() -> Result<()> {
                 harness::enter_namespaces()?;
             }
             let record = plan.dir.join("record");
-            harness::run(plan, &load, &record, severity, wired)?;
+            harness::run(plan, load, &record, severity, wired)?;
             check(&record, Vec::new())
         }
         Command::Host { plan, hosts, index } => harness::host(plan, hosts, index),

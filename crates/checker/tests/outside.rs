@@ -696,3 +696,38 @@ fn a_self_trade_or_a_post_only_taker_is_caught() {
     });
     assert!(passive.breaks("no barred trade"));
 }
+
+#[test]
+fn a_refusal_as_out_of_reach_is_caught_unless_a_fault_ended_within_10_s() {
+    let refused = |fault_ended_ms_before: u64| {
+        let mut forgery = Forgery::new();
+        // The real run may have been on a slow machine.
+        forgery.0.retain(|event| !matches!(event, Event::Read { query: Query::Health, .. }));
+        let completed = |it: &mut Certified| match it.record {
+            Record::Completed { id, owner, .. } => Some((id, owner)),
+            _ => None,
+        };
+        let (id, owner) = forgery.answers().find_map(completed).unwrap();
+        for found in forgery.answers().filter(|it| it.record.answers() == Some(id)) {
+            found.record = Record::Refused { id, owner, reason: Reason::GroupUnreachable };
+        }
+        let sent = forgery.0.iter().filter_map(|event| match event {
+            Event::Posted { id: of, call, .. } if *of == id => Some(call.sent_us / 1000),
+            _ => None,
+        });
+        let to_ms = sent.min().unwrap() - fault_ended_ms_before;
+        let outage = Outage { from_ms: to_ms - 25_000, to_ms, groups: Vec::new() };
+        forgery.with(Event::Outage(outage)).breaks("groups are in reach")
+    };
+    assert_eq!([10_000, 10_001, 30_000].map(refused), [false, true, true]);
+}
+
+#[test]
+fn time_may_be_ahead_only_by_a_step_that_all_clocks_have_taken() {
+    let ahead = |at_ms, by_ms| {
+        let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += 9000);
+        let forgery = Forgery::new().edit_answer(leap);
+        forgery.with(Event::Stepped { at_ms, by_ms }).breaks("time is not ahead")
+    };
+    assert_eq!([ahead(0, 8000), ahead(0, 4000), ahead(u64::MAX, 8000)], [false, true, true]);
+}

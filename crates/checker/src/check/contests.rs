@@ -1,16 +1,12 @@
 //! Claims that contend for the same offers do not all lose, and do not wait for each other in a ring (C3 to C5).
 
+use super::calm::Troubles;
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
 use crate::log::Event;
-use crate::wire::{Claim, FillId, Id, Query, Reason, Record};
+use crate::wire::{Claim, FillId, Id, Reason, Record};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// The time that groups have to recover from a fault.
-const RECOVERY_MS: u64 = 10_000;
-/// A health reading that takes longer shows a fault or a load that the record does not state.
-const PROMPT_MS: u64 = 1_000;
 
 /// One contest's claims.
 pub struct Contest<'a> {
@@ -52,27 +48,12 @@ impl Contest<'_> {
     }
 }
 
-/// The times that were not calm.
-fn troubles(view: &View) -> Vec<(u64, u64)> {
-    let trouble = |event: &Event| match event {
-        Event::Fault { from_ms, to_ms, .. } => Some((*from_ms, to_ms + RECOVERY_MS)),
-        Event::Outage(outage) => Some((outage.from_ms, outage.to_ms + RECOVERY_MS)),
-        Event::Read { query: Query::Health, call, .. } => {
-            let (from, to) = (call.sent_us / 1000, call.back_us / 1000);
-            (call.records().is_empty() || to - from > PROMPT_MS)
-                .then_some((from.saturating_sub(PROMPT_MS), to + PROMPT_MS))
-        }
-        _ => None,
-    };
-    view.events.iter().filter_map(trouble).collect()
-}
-
 /// In a calm time, some claim of each contest fills. At any time, none is told that the offers are gone unless one has.
 pub fn one_wins(view: &View, tally: &mut Tally) {
-    let troubles = troubles(view);
+    let troubles = Troubles::of(view);
     for contest in all(view) {
         let (refusals, (from, to)) = (contest.refusals(), contest.span());
-        let calm = troubles.iter().all(|&(start, end)| end < from || to < start);
+        let calm = troubles.is_calm(from, to);
         let in_debt = refusals.iter().all(|it| *it == Some(Reason::AbortBudget));
         let told_gone = refusals
             .iter()

@@ -1,6 +1,7 @@
 //! Holds a record against each promise.
 
 mod answers;
+mod calm;
 mod claims;
 mod contests;
 mod fills;
@@ -47,13 +48,14 @@ type Check = fn(&View, &mut Tally);
 const GONE: &str = "gone means gone";
 const SHELTER: &str = "markets are sheltered";
 const PRIORITY: &str = "best offer first";
+const REACH: &str = "groups are in reach";
 const RESTARTS: &str = "answers outlive restarts";
-/// No peer has to refuse early, a siege may be too weak, and a run may have no restart from a checkpoint. So a sound
-/// record may have nothing for these.
-const OCCASIONAL: [&str; 3] = [GONE, SHELTER, RESTARTS];
+/// No peer has to refuse early, a siege may be too weak, and a run may have no calm time or no restart from a
+/// checkpoint. So a sound record may have nothing for these.
+const OCCASIONAL: [&str; 4] = [GONE, SHELTER, REACH, RESTARTS];
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 29] = [
+const CHECKS: [(&str, Check); 30] = [
     ("answers are proven", answers::proven),
     ("one history", answers::one_history),
     ("once, as signed", answers::once_as_signed),
@@ -73,6 +75,7 @@ const CHECKS: [(&str, Check); 29] = [
     ("claims in order", claims::in_order),
     (PRIORITY, priority::best_first),
     ("one rival wins", contests::one_wins),
+    (REACH, calm::within_reach),
     ("no deadlock", contests::no_deadlock),
     ("limits kept", fills::limits_kept),
     ("no barred trade", fills::none_barred),

@@ -183,10 +183,15 @@ pub fn crosses_clear(view: &View, tally: &mut Tally) {
 
 /// No record is dated after the client had it (G5). A group that runs ahead calls every new request forgotten.
 pub fn not_ahead(view: &View, tally: &mut Tally) {
+    let step = view.events.iter().find_map(|event| match event {
+        Event::Stepped { at_ms, by_ms } => Some((*at_ms, *by_ms)),
+        _ => None,
+    });
     for call in view.calls() {
         let Some(latest) = call.records().iter().max_by_key(|it| it.time) else { continue };
         let (back, at) = (call.back_us / 1000, latest.at);
-        let ahead = latest.time.saturating_sub(back);
+        let stepped = step.filter(|(at_ms, _)| *at_ms <= back).map_or(0, |(_, by_ms)| by_ms);
+        let ahead = latest.time.saturating_sub(back + stepped);
         require!(tally, ahead <= SKEW_MS, "at {back}, {at:?} was dated {ahead} ms ahead");
     }
 }

@@ -5,6 +5,7 @@ mod closing;
 mod contests;
 mod guards;
 mod ladder;
+mod nibbles;
 mod repeats;
 mod scenes;
 mod siege;
@@ -47,6 +48,9 @@ pub struct Load {
     /// Funded traders
     #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u16).range(2..))]
     pub traders: u16,
+    /// Traders who take without a pause, so that a fault of an instant hits a fill. A step of the clocks brings 12 or more
+    #[arg(long, default_value_t = 0)]
+    pub nibblers: u16,
     /// Trade in the markets between the first so many assets
     #[arg(long, default_value_t = 10)]
     pub groups: u16,
@@ -223,7 +227,7 @@ fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce() + S
         seeds.set_stream(stream);
         move || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) }
     };
-    // The steady scenes draw from their own stream, and change no other scene's choices.
+    // The steady scenes and the nibblers draw from their own streams, and change no other scene's choices.
     let (mut scene, steady) = (scenes(0), scenes(u64::MAX));
     let until_ms = now_ms() + load.seconds * 1000;
     scope(|threads| {
@@ -231,6 +235,9 @@ fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce() + S
         let besieger = scene();
         threads.spawn(move || besieger.besiege(until_ms));
         threads.spawn(move || play_steady_scenes(steady, until_ms));
+        for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
+            threads.spawn(move || nibbler.nibble(until_ms));
+        }
         let mut due = Instant::now();
         for _ in 0..load.seconds * u64::from(load.rate) {
             due += Duration::from_secs(1) / load.rate;

@@ -1,5 +1,6 @@
 //! Seeded faults. Each group has one faulty member at a time, and on top of that whole groups fail.
 
+use super::clocks::{self, Step};
 use super::{peers::Peers, wiring::Cut};
 use crate::log::{Event, Log, Outage, now_ms};
 use anyhow::Result;
@@ -11,6 +12,8 @@ use std::{sync::Mutex, thread, time::Duration};
 
 /// Longer than the 10 s of the promise, so that a fill which waits for the healing is caught.
 const LONG: Duration = Duration::from_secs(13);
+/// The time before each fault of whole groups.
+const LEAD: Duration = Duration::from_secs(3);
 const LIES: [&str; 7] = ["equivocate", "censor", "delay", "forge", "replay", "stale-book", "flood"];
 
 #[derive(Clone, Copy, Debug)]
@@ -35,11 +38,32 @@ pub enum OfGroup {
     GroupKilled,
     AllKilled,
     GroupFaded,
+    GroupClocksBack,
+    AllClocksBack,
+    GroupClocksAhead,
+    AllClocksAhead,
+    AllClocksAheadForGood,
 }
 
 impl OfGroup {
     pub fn cuts_routes(self) -> bool {
-        !matches!(self, Self::GroupKilled | Self::AllKilled | Self::GroupFaded)
+        use OfGroup::*;
+        matches!(self, GroupCut | OneWayGroupCut | GroupHalved | TwoGroupsParted)
+    }
+
+    fn hits_all(self) -> bool {
+        use OfGroup::*;
+        matches!(self, AllKilled | AllClocksBack | AllClocksAhead | AllClocksAheadForGood)
+    }
+
+    /// What it does to the clocks. Such a fault comes only when asked for, and alone, since it is judged in calm times.
+    fn step(self) -> Option<Step> {
+        match self {
+            Self::GroupClocksBack | Self::AllClocksBack => Some(Step::Back),
+            Self::GroupClocksAhead | Self::AllClocksAhead => Some(Step::Ahead),
+            Self::AllClocksAheadForGood => Some(Step::AheadForGood),
+            _ => None,
+        }
     }
 }
 
@@ -66,9 +90,15 @@ pub struct Severity {
     /// Only one member of each group ever lies or loses its disk. Without this, members take turns
     #[arg(long, conflicts_with = "calm")]
     pub one_liar: bool,
-    /// Fail whole groups in this way only
+    /// Fail whole groups in this way only. A step of the clocks comes with no other fault
     #[arg(long, conflicts_with = "calm")]
     pub group_fault: Option<OfGroup>,
+}
+
+impl Severity {
+    pub fn steps_clocks(self) -> bool {
+        self.group_fault.and_then(OfGroup::step).is_some()
+    }
 }
 
 /// Applies faults until a set time.
@@ -84,6 +114,11 @@ impl Trouble<'_> {
     /// Returns once the last fault is undone.
     pub fn make(&self) {
         use OfMember::*;
+        if let Some(kind) = self.severity.group_fault
+            && let Some(step) = kind.step()
+        {
+            return self.harry_clocks(kind, step);
+        }
         let mut kinds = vec![Kill, Kill, Pause, LostDisk, OldDisk, ClockJump];
         kinds.extend(LIES.map(Lie));
         if self.peers.wired {
@@ -156,11 +191,6 @@ impl Trouble<'_> {
     fn hit_member(&self, kind: OfMember, peer: usize, rng: &mut ChaCha8Rng) -> Result<()> {
         let (peers, length) = (self.peers, Duration::from_millis(rng.random_range(500..7000)));
         let mut others = self.all_but(&[peer]);
-        let inject = |on, off| {
-            peers.inject(peer, &on)?;
-            thread::sleep(length);
-            peers.inject(peer, &off)
-        };
         match kind {
             OfMember::Kill | OfMember::LostDisk | OfMember::OldDisk => {
                 self.restart(kind, peer, length / 2)
@@ -171,10 +201,15 @@ impl Trouble<'_> {
                 peers.signal(peer, Signal::CONT)
             }
             OfMember::ClockJump => {
-                let ms = rng.random_range(-600_000..600_000);
-                inject(json!({"clock_offset": {"ms": ms}}), json!({"clock_offset": {"ms": 0}}))
+                peers.set_clock(peer, rng.random_range(-600_000i32..600_000).into())?;
+                thread::sleep(length);
+                peers.set_clock(peer, 0)
             }
-            OfMember::Lie(how) => inject(json!({"lie": how}), json!({"lie": null})),
+            OfMember::Lie(how) => {
+                peers.inject(peer, &json!({"lie": how}))?;
+                thread::sleep(length);
+                peers.inject(peer, &json!({"lie": null}))
+            }
             OfMember::Cut => self.cut(&Cut::between(vec![peer], others), peer, length),
             OfMember::OneWayCut if rng.random() => {
                 self.cut(&Cut(vec![(vec![peer], others)]), peer, length)
@@ -201,29 +236,48 @@ impl Trouble<'_> {
     }
 
     fn harry_groups(&self) {
-        use OfGroup::*;
         let mut kinds = <OfGroup as clap::ValueEnum>::value_variants().to_vec();
-        kinds.retain(|kind| self.peers.wired || !kind.cuts_routes());
+        kinds.retain(|kind| kind.step().is_none() && (self.peers.wired || !kind.cuts_routes()));
         let kinds = self.severity.group_fault.map_or(kinds, |kind| vec![kind]);
         let mut rng = self.rng(1);
         for kind in deal(kinds, self.rng(2)) {
-            thread::sleep(Duration::from_secs(3));
-            if now_ms() >= self.until_ms {
-                return;
-            }
-            let (group, from_ms) = (rng.random_range(0..self.groups()), now_ms());
-            let result = self.hit_group(kind, group, &mut rng);
-            let groups = if matches!(kind, AllKilled) { Vec::new() } else { vec![group as u16] };
-            // Two groups that are parted still reach a panel, so they have no excuse.
-            if !matches!(kind, TwoGroupsParted) {
-                self.log.write(&Event::Outage(Outage { from_ms, to_ms: now_ms(), groups }));
-            }
-            if !self.note(format!("{kind:?}"), members(group), from_ms, result) {
+            thread::sleep(LEAD);
+            if now_ms() >= self.until_ms || !self.fail_group(kind, &mut rng) {
                 return;
             }
             // The promise gives the groups 10 s to recover.
             thread::sleep(Duration::from_secs(8));
         }
+    }
+
+    /// Steps the clocks for as long as a whole calm fits after each step.
+    fn harry_clocks(&self, kind: OfGroup, step: Step) {
+        let mut rng = self.rng(1);
+        thread::sleep(LEAD);
+        while now_ms() + clocks::EPISODE_MS <= self.until_ms
+            && self.fail_group(kind, &mut rng)
+            && step != Step::AheadForGood
+        {
+            thread::sleep(clocks::CALM);
+        }
+    }
+
+    /// Applies a fault to a random group or to all, logs it, and says whether the network came out of it.
+    fn fail_group(&self, kind: OfGroup, rng: &mut ChaCha8Rng) -> bool {
+        let (group, from_ms) = (rng.random_range(0..self.groups()), now_ms());
+        let (hit, groups) = match kind.hits_all() {
+            true => (self.all_but(&[]), Vec::new()),
+            false => (members(group), vec![group as u16]),
+        };
+        let result = match kind.step() {
+            Some(step) => step.take(self.peers, &hit, self.log, rng),
+            None => self.hit_group(kind, group, rng),
+        };
+        // Two groups that are parted still reach a panel, so they have no excuse.
+        if !matches!(kind, OfGroup::TwoGroupsParted) {
+            self.log.write(&Event::Outage(Outage { from_ms, to_ms: now_ms(), groups }));
+        }
+        self.note(format!("{kind:?}"), hit, from_ms, result)
     }
 
     fn hit_group(&self, kind: OfGroup, group: usize, rng: &mut ChaCha8Rng) -> Result<()> {
@@ -238,6 +292,7 @@ impl Trouble<'_> {
             OfGroup::OneWayGroupCut => Cut(vec![(own, others)]),
             OfGroup::GroupHalved => Cut::between(own[..2].to_vec(), self.all_but(&own[..2])),
             OfGroup::TwoGroupsParted => Cut::between(members(0), members(group.max(1))),
+            _ => unreachable!("{kind:?} is a step of the clocks"),
         };
         self.cut(&cut, 4 * self.groups(), LONG)
     }

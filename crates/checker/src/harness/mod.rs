@@ -1,5 +1,6 @@
 //! Runs real peers for the clients to trade with: all on this machine with faults, or one host's share.
 
+mod clocks;
 mod faults;
 mod layout;
 mod peers;
@@ -32,7 +33,13 @@ pub fn enter_namespaces() -> Result<()> {
 }
 
 /// Founds a network, trades on it, and writes the record.
-pub fn run(plan: Plan, load: &Load, record: &Path, severity: Severity, wired: bool) -> Result<()> {
+pub fn run(
+    plan: Plan,
+    mut load: Load,
+    record: &Path,
+    severity: Severity,
+    wired: bool,
+) -> Result<()> {
     ensure!(
         !plan.dir.join("genesis.json").exists(),
         "{} holds a network already",
@@ -42,6 +49,11 @@ pub fn run(plan: Plan, load: &Load, record: &Path, severity: Severity, wired: bo
         wired || severity.group_fault.is_none_or(|kind| !kind.cuts_routes()),
         "that fault needs root's right to make namespaces"
     );
+    if severity.steps_clocks() {
+        let least = clocks::LEAST_SECONDS;
+        ensure!(load.seconds >= least, "that fault and the calm after it need --seconds {least}");
+        load.nibblers = load.nibblers.max(clocks::NIBBLERS);
+    }
     let count = plan.peers();
     let hosts = if wired {
         ensure!(std::process::id() == 1, "--wired is only for the checker's own namespaces");
@@ -52,7 +64,7 @@ pub fn run(plan: Plan, load: &Load, record: &Path, severity: Severity, wired: bo
     };
     let peers = &peers::Peers::launch(Layout { plan, hosts }, wired)?;
     let log = &Log::create(record)?;
-    clients::record(&peers.layout.url(0), load, log, || {
+    clients::record(&peers.layout.url(0), &load, log, || {
         if !severity.calm {
             faults::Trouble {
                 peers,

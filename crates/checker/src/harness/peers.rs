@@ -119,6 +119,11 @@ impl Peers {
         })
     }
 
+    /// Puts a peer's clock this far from the machine's.
+    pub fn set_clock(&self, peer: usize, offset_ms: i64) -> Result<()> {
+        self.inject(peer, &json!({"clock_offset": {"ms": offset_ms}}))
+    }
+
     pub fn await_ready(&self, peer: usize) -> Result<()> {
         let (http, url) = (Http::default(), format!("{}/ready", self.layout.url(peer)));
         persist(60, || http.text(&url, None, 3).map(drop))
