@@ -26,6 +26,9 @@ pub(super) struct Actions {
     keys: Set<(Account, PublicKey)>,
     /// When each armed dead man's switch is due.
     switches: Map<Account, Millis>,
+    /// For a switch that was set again once it was due, the last arrival before that. It may have
+    /// fired, and closing those orders may take several more commits.
+    fired_through: Map<Account, u64>,
     /// The cancel-alls at work, which may take several commits.
     clearing: Map<Account, Vec<ActionId>>,
     latest: Option<Arc<SignedRequest>>,
@@ -39,7 +42,9 @@ impl Actions {
         let signed = self.admitted.remove(&id).filter(|(signer, _)| signer == owner);
         let (_, action) =
             signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id} in time"))?;
-        let barred = self.cancelled_first.contains(&(id, *owner));
+        let is_order =
+            matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
+        let barred = is_order && self.cancelled_first.contains(&(id, *owner));
         require!(!barred, CancelIsFinal, "{id} runs after its cancel was acknowledged");
         self.ended.insert(id, End::Ran);
         Ok(action)
@@ -76,8 +81,14 @@ impl Actions {
         }
     }
 
-    pub fn switch_is_due(&self, owner: &Account, time: Millis) -> bool {
+    fn switch_is_due(&self, owner: &Account, time: Millis) -> bool {
         self.switches.get(owner).is_some_and(|due| *due <= time)
+    }
+
+    /// Whether the owner's dead man's switch may close the order with this `arrival`.
+    pub fn switch_covers(&self, owner: &Account, arrival: u64, time: Millis) -> bool {
+        self.switch_is_due(owner, time)
+            || self.fired_through.get(owner).is_some_and(|last| arrival <= *last)
     }
 
     pub fn forget_old(&mut self, time: Millis) {
@@ -153,6 +164,9 @@ impl Replay {
             Action::GrantKey { key } => _ = actions.keys.insert((owner, key)),
             Action::RevokeKey { key } => _ = actions.keys.remove(&(owner, key)),
             Action::CancelAllAfter { after_ms } => {
+                if actions.switch_is_due(&owner, self.time) {
+                    actions.fired_through.insert(owner, self.orders.arrivals);
+                }
                 match after_ms.and_then(|after| self.time.checked_add(after)) {
                     Some(due) => actions.switches.insert(owner, due),
                     None => actions.switches.remove(&owner),
@@ -171,6 +185,8 @@ impl Replay {
         order: ActionId,
         fate: &Fate,
     ) -> Check {
+        // The fate is from before the cancel ran, which matters if the cancel names itself.
+        self.actions.check_fate(order, fate)?;
         let as_signed = self.actions.run(id, &owner)? == Action::Cancel { order };
         require!(as_signed, Signed, "{id} is not this cancel");
         let rests = self.orders.get(&order).is_some_and(|o| o.owner == owner && o.rests());
@@ -178,6 +194,6 @@ impl Replay {
         if *fate == Fate::NotYet {
             self.actions.cancelled_first.insert((order, owner));
         }
-        self.actions.check_fate(order, fate)
+        Ok(())
     }
 }

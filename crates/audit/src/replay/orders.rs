@@ -55,7 +55,8 @@ pub(super) struct Orders {
     open: Map<ActionId, Box<Order>>,
     /// The offers that a new book claim could be served from.
     servable: BTreeMap<Rank, ActionId>,
-    arrivals: u64,
+    /// The orders so far, which numbers each as it arrives.
+    pub arrivals: u64,
     /// Orders that this commit has ended. Its later records may still name them.
     over: Vec<ActionId>,
 }
@@ -265,7 +266,9 @@ impl Replay {
         let justified = match cause {
             _ if order.closing => true,
             CloseCause::Expired => order.expires_at <= self.time,
-            CloseCause::DeadMansSwitch => self.actions.switch_is_due(owner, self.time),
+            CloseCause::DeadMansSwitch => {
+                order.arrival.is_some_and(|at| self.actions.switch_covers(owner, at, self.time))
+            }
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
             // The owner's other order is in another group's history.
             CloseCause::SelfTrade => true,

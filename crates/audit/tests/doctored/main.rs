@@ -135,6 +135,24 @@ fn an_offer_closed_without_cause() {
 }
 
 #[test]
+fn a_switch_that_was_set_again_closes_a_later_offer() {
+    let story = Story::trade();
+    let set = |client_id, after_ms| {
+        let Party { order: id, owner } = party(0, 0, client_id);
+        let admitted = story.admitted(0, 0, client_id, Action::CancelAllAfter { after_ms });
+        vec![admitted, Record::Acknowledged { id, owner, closed: 0 }]
+    };
+    let closed = |client_id| {
+        let (Party { order, owner }, cause) = (party(0, 0, client_id), CloseCause::DeadMansSwitch);
+        vec![Record::Closed(Closed { order, owner, cause, filled: 0, released: 5 })]
+    };
+    let later = story.offer(party(0, 0, 7), 7, limit(0, Side::Sell, 9, 5));
+    let records = [set(5, Some(0)), set(6, None), later, closed(2), closed(7)];
+    rejects_addition(records.concat(), StaysFillable);
+    rejects_addition([set(5, Some(1)), set(6, None), closed(2)].concat(), StaysFillable);
+}
+
+#[test]
 fn more_reserved_than_offered() {
     let overfill = claimed(party(0, 0, 1), 1, FILL, ClaimResult::Reserved(6));
     rejects_swap(at(0, 2, 0), overfill, NoOverfill);

@@ -201,7 +201,7 @@ impl Story {
     }
 
     /// Trader 0's offer and its receipt.
-    fn offer(&self, party: Party, client_id: u64, limit: Limit) -> Vec<Record> {
+    pub fn offer(&self, party: Party, client_id: u64, limit: Limit) -> Vec<Record> {
         let action = place(limit, TimeInForce::Gtc, None);
         let admitted = self.admitted(party.order.group.0, 0, client_id, action);
         vec![admitted, escrowed(party, limit.lots * 10, Some(limit))]

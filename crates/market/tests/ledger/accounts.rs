@@ -1,5 +1,6 @@
 //! Trading keys, the dead man's switch and each account's chain of changes.
 
+use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_market::bounds;
 use harbourline_types::*;
@@ -77,6 +78,19 @@ fn the_switch_fires_only_when_it_is_not_set_again() {
     assert_eq!(s.closed(order), None);
     s.run_for(101);
     assert_eq!(s.closed(order), Some((CloseCause::DeadMansSwitch, 0, 1)));
+    s.rest(0, sell(9, 1));
+    s.finish();
+    assert_eq!(s.holds(0, BASE), (-10, 10));
+}
+
+#[test]
+fn a_switch_that_has_fired_closes_all_earlier_orders_though_it_is_set_again() {
+    let mut s = Script::with(2, 1, Conditions::CALM, 1);
+    s.flood(0, Order::new(sell(9, 1), Gtc), 5_000);
+    s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(0) });
+    s.run_for(1);
+    assert_eq!(as_owner(&mut s, Action::CancelAllAfter { after_ms: None }), Ok(0));
+    assert!((1..5_000).contains(&s.groups[0].exchange.counts().open_orders));
     s.rest(0, sell(9, 1));
     s.finish();
     assert_eq!(s.holds(0, BASE), (-10, 10));

@@ -63,6 +63,27 @@ fn a_cancel_that_overtakes_its_order_leaves_no_live_offer() {
 }
 
 #[test]
+fn a_cancel_bars_nothing_but_an_order() {
+    let mut s = Script::new(2, 2);
+    let request = s.request(0, BASE, vec![Action::Transfer { to: account(1), amount: 5 }]);
+    let cancel = s.cancel(0, request.action_id(request.actions[0].0));
+    assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
+    let transfer = s.submit(0, &request);
+    assert!(matches!(s.answer(transfer), Record::Transferred { .. }));
+    s.finish();
+}
+
+#[test]
+fn a_cancel_that_names_itself_finds_nothing() {
+    let mut s = Script::new(2, 1);
+    let mut request = s.request(0, BASE, Vec::new());
+    request.actions.push((7, Action::Cancel { order: request.action_id(7) }));
+    let cancel = s.submit(0, &request);
+    assert!(matches!(s.answer(cancel), Record::NothingToCancel { .. }));
+    s.finish();
+}
+
+#[test]
 fn an_offer_expires_on_time_in_an_idle_group() {
     let mut s = Script::new(2, 1);
     let expires_at = s.now + 3_000;
