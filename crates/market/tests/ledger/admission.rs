@@ -66,6 +66,20 @@ fn a_refusal_is_final() {
 }
 
 #[test]
+fn another_action_under_a_used_id_never_runs() {
+    let mut s = Script::new(2, 2);
+    let [first, other] = [1, 2].map(|price| s.rest(1, buy(price, 1)));
+    let take = |offer| Action::Take { limit: sell(1, 1), offer, fee: None };
+    let mut request = s.request(0, BASE, vec![take(first)]);
+    let id = s.submit(0, &request);
+    assert_eq!(s.outcome(id), Ok(1));
+    request.actions[0].1 = take(other);
+    assert!(matches!(resend(&mut s, 0, &request), Fate::Answered { filled: 1, .. }));
+    s.finish();
+    assert_eq!(s.holds(0, QUOTE), (1, 0));
+}
+
+#[test]
 fn never_is_said_only_while_it_is_certain() {
     let mut s = Script::new(2, 2);
     let ran = s.request(0, BASE, vec![transfer(1, 1)]);

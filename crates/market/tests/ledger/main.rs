@@ -7,6 +7,7 @@ mod closing;
 mod gone;
 mod harness;
 mod matching;
+mod odd;
 mod orders;
 mod random;
 mod reads;

@@ -163,11 +163,7 @@ fn run(seed: u64, revised: bool) -> Script {
 
 #[test]
 fn every_promise_holds_in_random_runs() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..14".into());
-    let (from, to) = seeds.split_once("..").expect("SEEDS=A..B");
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| drop(run(seed, true))).is_ok(), "seed {seed} failed");
-    }
+    for_each_seed("0..14", |seed| drop(run(seed, true)));
 }
 
 /// Members replay their logs, so these headers and checkpoints are already certified somewhere.

@@ -30,6 +30,15 @@ pub fn account(trader: u64) -> Account {
     fixture::trader_key(trader).public()
 }
 
+/// Runs the `usual` seeds, or those of `SEEDS=A..B`, and names the first that fails.
+pub fn for_each_seed(usual: &str, run: fn(u64)) {
+    let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
+    let (from, to) = seeds.split_once("..").expect("SEEDS=A..B");
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+    }
+}
+
 /// A small network in which every input arrives twice and every ledger has a restored twin.
 pub struct Script {
     net: Net,
@@ -56,7 +65,10 @@ impl Script {
     }
 
     pub fn with(groups: u16, traders: u32, conditions: Conditions, seed: u64) -> Script {
-        let network = fixture::small_network(groups, traders, FUNDS);
+        Script::on(fixture::small_network(groups, traders, FUNDS), conditions, seed)
+    }
+
+    pub fn on(network: (Arc<Genesis>, Arc<Opening>), conditions: Conditions, seed: u64) -> Script {
         Script { net: Net::new(network, conditions, seed), sent: 0 }
     }
 

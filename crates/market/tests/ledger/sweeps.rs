@@ -69,6 +69,48 @@ fn of_sweeps_in_a_ring_exactly_one_wins_and_none_waits_for_a_timeout() {
     }
 }
 
+/// Has a sweep hold an offer while it waits for a group that is cut off, and then sends a younger
+/// one for the same offer. Gives that one's outcome, how long it took and how often it died.
+fn behind_a_stuck_sweep(timings: Timings) -> (Result<Lots, Reason>, Millis, usize) {
+    let (genesis, opening) = fixture::small_network(4, 3, FUNDS);
+    let genesis = Genesis::new(GenesisFile { timings, ..GenesisFile::clone(&genesis) }).unwrap();
+    let mut s = Script::on((genesis.into(), opening), Conditions::CALM, 1);
+    let contested = s.rest(0, on(2, sell(100, 1)));
+    s.rest(0, on(5, sell(100, 1)));
+    s.cut.insert(GroupId(1));
+    let shared = (on(2, buy(100, 1)), &[contested][..]);
+    s.sweep(1, &[shared, (on(4, buy(1, 1)), &[])]);
+    s.run_for(20);
+    let (began, younger) = (s.now, s.sweep(2, &[shared, (on(5, buy(100, 1)), &[])]));
+    let (outcome, took) = (s.outcome(younger), s.now - began);
+    let died = |record: &&Record| match record {
+        Record::Claimed(claimed) => claimed.result == ClaimResult::Refused(Reason::Contended),
+        _ => false,
+    };
+    let deaths = s.records(contested.group).filter(died).count();
+    s.finish();
+    (outcome, took, deaths)
+}
+
+#[test]
+fn a_sweep_that_dies_is_retried_until_its_rival_aborts() {
+    let (outcome, took, deaths) = behind_a_stuck_sweep(Timings::default());
+    assert_eq!(outcome, Ok(2));
+    assert!((2_500..3_000).contains(&took) && deaths > 10, "{took} ms, {deaths} deaths");
+}
+
+#[test]
+fn a_sweep_that_dies_is_retried_for_three_seconds_and_no_longer() {
+    let slow_to_abort =
+        Timings { fill_deadline_ms: 5_000, appeal_after_ms: 5_500, ..Timings::default() };
+    let (outcome, took, deaths) = behind_a_stuck_sweep(slow_to_abort);
+    assert_eq!(outcome, Err(Reason::Contended));
+    // It ends when the next pause, of 10 ms for each attempt so far, would pass the 3 s.
+    let next_attempt = took + 10 * deaths as Millis;
+    assert!(took < 3_050 && next_attempt > 3_000, "{took} ms, {deaths} deaths");
+    assert!((20..30).contains(&deaths), "{deaths} deaths");
+}
+
 #[test]
 fn sweeps_built_to_fail_use_up_their_traders_budget_and_nobody_elses() {
     let mut s = Script::new(4, 10);
