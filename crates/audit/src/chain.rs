@@ -127,14 +127,15 @@ fn choose<'a>(
     group: GroupId,
     versions: &'a [StoredCommit],
 ) -> Check<&'a StoredCommit> {
-    let mut chosen: Option<&StoredCommit> = None;
+    let (mut signed, mut chosen) = (None, None);
     for version in versions {
         let header = &version.header.header;
-        let known = chosen.is_some_and(|chosen| chosen.header.header == *header);
+        let known = chosen.is_some() && signed == Some(header);
         if known || header.group != group || !verifier.all_valid([&version.header]) {
             continue;
         }
-        require!(chosen.is_none(), OneHistory, "a quorum signed two headers for this height");
+        let is_only = *signed.get_or_insert(header) == header;
+        require!(is_only, OneHistory, "a quorum signed two headers for this height");
         chosen = (root(version) == Some(header.root)).then_some(version);
     }
     chosen.ok_or_else(|| fault!(Certified, "no copy has a quorum's signatures on its records"))

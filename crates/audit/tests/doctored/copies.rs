@@ -61,6 +61,17 @@ fn a_fork_in_one_place_or_across_machines() {
 }
 
 #[test]
+fn a_fork_whose_other_side_has_damaged_records() {
+    let story = Story::trade();
+    for seat in [0, 1] {
+        let (mut history, mut damaged) = (story.sign(), fork()[..3].to_vec());
+        damaged[2].records.pop();
+        history.0[0].insert(seat, damaged);
+        names(story.audit(&history), Promise::OneHistory, 3);
+    }
+}
+
+#[test]
 fn a_header_that_does_not_follow_the_last() {
     let story = Story::trade();
     let mut history = story.sign();
