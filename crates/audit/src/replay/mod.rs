@@ -5,6 +5,7 @@ mod actions;
 mod claims;
 mod fills;
 mod orders;
+mod settling;
 mod streams;
 
 use crate::{
