@@ -2,7 +2,7 @@
 //!
 //! Each failure adds to a debt that drains in real time. New sweeps are refused while the debt of
 //! their trader or their broker is over the limit. Takes, foks and sweeps with one maker group
-//! never hold offers in vain, so they are never charged.
+//! never reserve offers in vain, so they are not charged. What they tie in a queue is left to C7.
 
 use crate::Exchange;
 use crate::admission::Verdict;

@@ -11,9 +11,8 @@ use std::sync::Arc;
 impl Exchange {
     /// A claim has arrived, with its funds locked.
     pub(crate) fn take_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
-        let made = open.legs.iter().filter(|leg| self.maker_of(leg) == self.group);
-        let mut markets = made.map(|leg| leg.limit.market);
-        let blocked = markets.find(|market| self.core.deferred.contains_key(market));
+        let is_blocked = |market: &MarketId| self.core.deferred.contains_key(market);
+        let blocked = self.made_here(&open).map(|leg| leg.limit.market).find(is_blocked);
         self.hold(fill, open).owes_grant = true;
         match blocked {
             Some(market) => self.core.deferred.entry(market).or_default().push_back(fill),

@@ -26,7 +26,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// Guesses: a request and its account's change, with a share of the fills; and an action's answer.
+/// Room made for a commit's records. Guesses: a request and its account's change, with a share
+/// of the fills; and an action's answer.
 const RECORDS_PER_INPUT: usize = 4;
 const RECORDS_PER_ACTION: usize = 1;
 

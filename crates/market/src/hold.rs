@@ -4,7 +4,7 @@ use crate::Exchange;
 use crate::offer::Slot;
 use crate::short::Key;
 use harbourline_types::{
-    ActionId, FillId, FillKind, GroupId, Leg, Lots, Millis, Open, Output, Reason,
+    ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Millis, Open, Output, Reason,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -65,9 +65,19 @@ impl Exchange {
         self.core.holds.get_mut(&fill).expect("a fill is held until it has ended")
     }
 
+    /// The group that holds the escrow for a limit.
+    pub(crate) fn payer_of(&self, limit: &Limit) -> GroupId {
+        self.market(limit.market).paying_group(limit.side)
+    }
+
     /// The group whose offers a leg claims.
     pub(crate) fn maker_of(&self, leg: &Leg) -> GroupId {
         self.market(leg.limit.market).paying_group(leg.limit.side.opposite())
+    }
+
+    /// The legs that claim this group's offers.
+    pub(crate) fn made_here<'a>(&'a self, open: &'a Open) -> impl Iterator<Item = &'a Leg> {
+        open.legs.iter().filter(|leg| self.maker_of(leg) == self.group)
     }
 
     /// Whether more than one group grants, so that the fill may wait in one while it holds offers

@@ -23,12 +23,8 @@ pub fn escrow(genesis: &Genesis, limit: &Limit, fee: Option<&Fee>) -> Atoms {
     checked_escrow(known(genesis, limit.market), limit, fee).expect("the whole cost was checked")
 }
 
-/// Checks a signed limit and fee, and returns the limit's market.
-pub fn check<'a>(
-    genesis: &'a Genesis,
-    limit: &Limit,
-    fee: Option<&Fee>,
-) -> Result<&'a Market, Reason> {
+/// Checks a signed limit and fee.
+pub fn check(genesis: &Genesis, limit: &Limit, fee: Option<&Fee>) -> Result<(), Reason> {
     let market = genesis.market(limit.market).ok_or(Reason::UnknownMarket)?;
     if limit.price == 0 || limit.lots == 0 {
         return Err(Reason::ZeroAmount);
@@ -38,5 +34,5 @@ pub fn check<'a>(
     }
     let proceeds = market.cost(limit.side.opposite(), limit.price, limit.lots);
     checked_escrow(market, limit, fee).and(proceeds).ok_or(Reason::Overflow)?;
-    Ok(market)
+    Ok(())
 }

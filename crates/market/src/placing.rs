@@ -12,9 +12,9 @@ use harbourline_types::{
 
 impl Exchange {
     /// Checks a limit that this group would pay for, and returns its escrow.
-    fn price(&self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
-        if money::check(&self.genesis, limit, fee.as_ref())?.paying_group(limit.side) != self.group
-        {
+    fn escrow_for(&self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
+        money::check(&self.genesis, limit, fee.as_ref())?;
+        if self.payer_of(limit) != self.group {
             return Err(Reason::WrongGroup);
         }
         Ok(money::escrow(&self.genesis, limit, fee.as_ref()))
@@ -26,7 +26,7 @@ impl Exchange {
     }
 
     pub(crate) fn place(&mut self, party: Party, order: &Order, out: &mut Output) -> Verdict {
-        let amount = self.price(&order.limit, &order.fee)?;
+        let amount = self.escrow_for(&order.limit, &order.fee)?;
         if order.expires_at.is_some_and(|time| time <= self.core.now) {
             return Err(Reason::Expired);
         }
@@ -67,7 +67,7 @@ impl Exchange {
         fee: &Option<Fee>,
         out: &mut Output,
     ) -> Verdict {
-        let amount = self.price(limit, fee)?;
+        let amount = self.escrow_for(limit, fee)?;
         if offer.group != self.half(limit.market).1 {
             return Err(Reason::OfferGone);
         }

@@ -1,7 +1,7 @@
 //! An account's trading keys and its dead man's switch.
 //!
-//! Requests may overtake each other, and a broker may hold one back. So a grant or a switch is
-//! refused if a request with a later admit-by time has already changed the same setting.
+//! Requests may overtake each other, and a broker may hold one back. So a switch is refused if a
+//! request with a later admit-by time has set it, and a grant if one no earlier has revoked the key.
 
 use crate::Exchange;
 use crate::admission::Verdict;

@@ -74,10 +74,6 @@ impl Exchange {
         is_sheltered.then(|| shelter.ties.values().map(|tie| tie.best).min())?
     }
 
-    fn made_here<'a>(&'a self, hold: &'a Hold) -> impl Iterator<Item = &'a Leg> {
-        hold.open.legs.iter().filter(|leg| self.maker_of(leg) == self.group)
-    }
-
     fn would_tie(&self, hold: &Hold, decision: Decision) -> bool {
         match decision {
             Decision::Grant => self.is_spanning(&hold.open),
@@ -98,13 +94,13 @@ impl Exchange {
             _ if hold.is_all_or_none() => false,
             Decision::Defer(_) => false,
             Decision::Grant | Decision::Refuse(_) => {
-                let wanted = self.made_here(hold).map(|leg| leg.limit.lots);
+                let wanted = self.made_here(&hold.open).map(|leg| leg.limit.lots);
                 let found: Lots = plan.trades.iter().map(|trade| trade.lots).sum();
                 found < wanted.fold(0, Lots::saturating_add)
             }
         };
         let tied = (is_short() && !self.is_spanning(&hold.open))
-            .then(|| self.made_here(hold).find(is_tied));
+            .then(|| self.made_here(&hold.open).find(is_tied));
         let Some(market) = tied.flatten().map(|leg| leg.limit.market) else { return false };
         // A tie lasts for one claim's wait and a few hops at most.
         let until = self.core.now.saturating_add(self.genesis.timings.claim_wait_ms / 2 * 3);

@@ -43,8 +43,7 @@ impl Exchange {
             money::check(&self.genesis, &leg.limit, fee.as_ref())?;
             lots = lots.checked_add(leg.limit.lots).ok_or(Reason::Overflow)?;
         }
-        let home = self.market(first.limit.market).paying_group(first.limit.side);
-        if home != first.claimant.order.group {
+        if self.payer_of(&first.limit) != first.claimant.order.group {
             return Err(Reason::WrongGroup);
         }
         let amount = self.stake_of(legs, &self.share(legs), fee).ok_or(Reason::Overflow)?;

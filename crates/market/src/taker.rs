@@ -44,8 +44,8 @@ impl Taker {
 impl Exchange {
     /// The lots of each leg that this group pays for.
     pub(crate) fn share(&self, legs: &[Leg]) -> Vec<Lots> {
-        let pays = |limit: &Limit| self.market(limit.market).paying_group(limit.side) == self.group;
-        legs.iter().map(|leg| if pays(&leg.limit) { leg.limit.lots } else { 0 }).collect()
+        let pays = |leg: &Leg| self.payer_of(&leg.limit) == self.group;
+        legs.iter().map(|leg| if pays(leg) { leg.limit.lots } else { 0 }).collect()
     }
 
     /// The escrow for so many lots of each checked leg; `None` if the sum overflows.
@@ -101,7 +101,7 @@ impl Exchange {
         let open = self.core.takers[&order].open.clone();
         // M3: resting offers that cross are older, so they claim first.
         for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
-            if self.market(leg.limit.market).paying_group(leg.limit.side) == self.group {
+            if self.payer_of(&leg.limit) == self.group {
                 self.match_if_due(leg.limit.market, out);
             }
         }

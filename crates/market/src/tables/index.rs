@@ -7,8 +7,8 @@ use std::hint::black_box;
 /// Finds an entry's position by its key. It is never iterated and never saved, so its random seed
 /// cannot reach a record or a snapshot.
 ///
-/// Each shard grows and shrinks by itself, so one step rehashes only that fraction of the entries. A shard is
-/// probed in a line, so a lookup reads one cache line, and [`Index::warm`] knows which.
+/// Each shard grows and shrinks by itself, so one step rehashes only that fraction of the entries.
+/// A shard is probed in a line, so a lookup reads one cache line, and [`Index::warm`] knows which.
 #[derive(Debug)]
 pub struct Index<const SHARDS: usize> {
     shards: [Shard; SHARDS],
