@@ -87,7 +87,7 @@ impl Committee {
         (*group, *epoch) == (self.group, self.epoch() + 1)
             && self.lineage.len() < limits::MAX_EPOCHS
             && seat.index() < SEATS
-            && member.firm.len() + member.address.len() <= 512
+            && member.firm.len() + member.address.len() <= limits::MAX_MEMBER_TEXT
             && Seat::ALL.into_iter().all(key_is_free)
     }
 

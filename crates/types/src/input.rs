@@ -25,7 +25,8 @@ pub enum Input {
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,
-/// which checks its own book and answers with [`crate::Reading::Match`].
+/// which looks for any cross in the market, whatever offers are named, and answers with
+/// [`crate::Reading::Match`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Match {
     /// Chosen at random by the matcher, to find the answer by.

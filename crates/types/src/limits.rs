@@ -20,6 +20,8 @@ pub const MAX_GONE: usize = 16;
 pub const MAX_GROUPS: usize = 4096;
 /// Member replacements in one group's life.
 pub const MAX_EPOCHS: usize = 256;
+/// Bytes in the firm and the address of a member who replaces another.
+pub const MAX_MEMBER_TEXT: usize = 512;
 /// Price levels or orders in one page of a read.
 pub const MAX_PAGE: u32 = 1000;
 /// The largest fee, in millionths of the amount paid.

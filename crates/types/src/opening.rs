@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// The name of the file that holds the encoded [`Opening`], beside `genesis.json`.
 pub const OPENING_FILE: &str = "opening.bin";
 
-/// Every account that starts with funds. No account appears twice.
+/// Every account that starts with funds. One that appears twice gets both amounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     pub accounts: Vec<Account>,
