@@ -21,6 +21,7 @@ mod history;
 mod log;
 mod memory;
 mod store;
+mod worker;
 
 pub use error::StoreError;
 pub use history::{History, HistoryReader};

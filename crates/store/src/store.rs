@@ -1,19 +1,18 @@
 //! Runs the log, reads of it, history and checkpoints on a thread each, so that none waits for another.
 
 use crate::checkpoint::Checkpoints;
-use crate::error::{At, Result};
+use crate::error::Result;
 use crate::log::{Desk, Log, Reading};
+use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, StoreError, directory, doubt};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{NetworkId, PeerId};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
-/// Operations that may wait for one thread. Past that, the caller waits for the disk.
-const QUEUE: usize = 2048;
 /// A commit takes one place in the queue for each this many bytes, which bounds its memory.
 const PLACE: usize = 32 << 10;
 /// How long commits gather before the history thread wakes for them.
@@ -30,39 +29,6 @@ pub struct Options {
     pub peer: PeerId,
     /// Bytes of history to keep; `None` keeps all.
     pub history_retention: Option<u64>,
-}
-
-type Notify = Arc<dyn Fn(Result<DiskReply>) + Send + Sync>;
-
-/// A thread and its queue.
-struct Worker<T> {
-    queue: SyncSender<T>,
-    thread: JoinHandle<()>,
-}
-
-impl<T: Send + 'static> Worker<T> {
-    /// A failure ends the thread, so nothing is confirmed after one (K4).
-    fn spawn(
-        name: &str,
-        notify: &Notify,
-        work: impl FnOnce(Receiver<T>, &Notify) -> Result<()> + Send + 'static,
-    ) -> Result<Worker<T>> {
-        let ((queue, inbox), notify) = (sync_channel(QUEUE), notify.clone());
-        let run = move || work(inbox, &notify).unwrap_or_else(|error| notify(Err(error)));
-        let thread = thread::Builder::new().name(name.into()).spawn(run).at(Path::new(name))?;
-        Ok(Worker { queue, thread })
-    }
-
-    /// A thread that is gone has already reported why.
-    fn send(&self, item: T) {
-        drop(self.queue.send(item));
-    }
-
-    fn finish(self) {
-        drop(self.queue);
-        self.thread.thread().unpark();
-        self.thread.join().expect("the store's threads do not panic");
-    }
 }
 
 /// An open data directory.
@@ -87,17 +53,8 @@ impl Store {
     ) -> std::result::Result<(Store, Recovered), StoreError> {
         let data = &options.directory;
         let lock = directory::claim(data, &options.network, options.peer)?;
-        let (checkpoints, checkpoint, damaged) = Checkpoints::open(data)?;
-        let (log, contents) =
-            Log::open(data, checkpoint.as_ref().map_or(0, |saved| saved.log_from))?;
+        let (checkpoints, log, recovered) = recover(data)?;
         let history = History::open(data, options.history_retention)?;
-        // Damage becomes the mark, so that it is not found again once the peer has made up for it.
-        if damaged || contents.damaged {
-            doubt::set(data, true)?;
-            checkpoints.remove_others()?;
-            log.accept_gaps()?;
-        }
-        let damaged = doubt::is_set(data)?;
 
         // Each thread holds `notify`, and so the lock, for as long as it may write.
         let notify: Notify = Arc::new(move |reply| {
@@ -128,7 +85,7 @@ impl Store {
             directory: data.clone(),
             notify,
         };
-        Ok((store, Recovered { checkpoint, log: contents.segments, damaged }))
+        Ok((store, recovered))
     }
 
     /// Starts an operation. Appends wake no thread. The rare [`DiskOp::Doubt`] runs on this one.
@@ -153,7 +110,7 @@ impl Store {
             }
             _ => {
                 self.history.send(Some(op));
-                self.history.thread.thread().unpark();
+                self.history.wake();
             }
         }
     }
@@ -183,6 +140,20 @@ impl Store {
         self.log.finish();
         self.history.finish();
     }
+}
+
+/// Opens the checkpoints and the log, and says what they hold.
+fn recover(data: &Path) -> Result<(Checkpoints, Log, Recovered)> {
+    let (checkpoints, checkpoint, damaged) = Checkpoints::open(data)?;
+    let (log, contents) = Log::open(data, checkpoint.as_ref().map_or(0, |saved| saved.log_from))?;
+    // Damage becomes the mark, so that it is not found again once the peer has made up for it.
+    if damaged || contents.damaged {
+        doubt::set(data, true)?;
+        checkpoints.remove_others()?;
+        log.accept_gaps()?;
+    }
+    let recovered = Recovered { checkpoint, log: contents.segments, damaged: doubt::is_set(data)? };
+    Ok((checkpoints, log, recovered))
 }
 
 fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {
