@@ -7,12 +7,15 @@ use crate::net::{TRADERS, Wire};
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_replica::SignedHead;
 use harbourline_types::{
-    BrokerMessage, ClientMessage, Digest, Domain, Extract, Input, NetworkId, PeerId, Record,
+    BrokerMessage, ClientMessage, Digest, Domain, Extract, Input, NetworkId, PeerId, Record, SEATS,
     SignedRequest, codec, fixture, merkle,
 };
 use rand::{Rng as _, seq::IndexedMutRandom};
 use serde_json::Value;
 use std::sync::Arc;
+
+/// More groups than any network here has. An altered header may name one that has no peers.
+const FORGED_GROUPS: u16 = 9;
 
 /// The keys that the attacker holds.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -154,15 +157,35 @@ impl Forger<'_> {
         let leaves = extract.leaves();
         let signed = Arc::make_mut(&mut extract.header);
         let root = merkle::root(signed.header.records, leaves, &extract.proof);
-        if let Some(root) =
-            root.filter(|_| self.power == Power::Quorum && signed.header.group.0 < 9)
-        {
+        let has_keys = self.power == Power::Quorum && signed.header.group.0 < FORGED_GROUPS;
+        if let Some(root) = root.filter(|_| has_keys) {
             signed.header.root = root;
             let message = signed.header.message(self.network);
-            for (seat, signature) in signed.signatures.iter_mut().filter(|(seat, _)| seat.0 < 4) {
+            for (seat, signature) in signed.signatures.iter_mut().filter(|s| s.0.index() < SEATS) {
                 let member = PeerId::new(signed.header.group, *seat);
                 *signature = fixture::peer_key(member).sign(&message);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Rig, Target};
+
+    /// Blocks are found by a field's name, so a change in the replica could hide them unnoticed.
+    #[test]
+    fn blocks_are_found_and_signed_as_their_author_signs() {
+        let rig = Rig::default();
+        let frames = rig.samples.iter().filter(|(target, _)| *target == Target::PeerFrame(0));
+        // For each frame, whether it stays the same when each member of its group signs it again.
+        let mut unchanged = frames.map(|(_, frame)| {
+            [0, 1, 2, 3].map(PeerId).map(|from| {
+                let wire = Wire::Peers { from, to: from };
+                sign_again(rig.net.genesis.id(), Power::Member, wire, frame) == *frame
+            })
+        });
+        assert!(unchanged.any(|members| members.iter().filter(|same| **same).count() == 1));
     }
 }

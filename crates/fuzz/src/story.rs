@@ -1,4 +1,4 @@
-//! A short run of a network of three groups in which every kind of message is sent.
+//! A short run of a network of three groups with every kind of action, read and fetch.
 
 use crate::Net;
 use harbourline_client::Options;
