@@ -92,6 +92,32 @@ async fn a_book_watch_misses_and_repeats_nothing() {
     }
 }
 
+/// How long a watch takes to show a change that its broker hides, made `quiet` after its start.
+async fn time_behind(quiet: Duration) -> Duration {
+    let served = Served::start(Manner::Stale).await;
+    served.client.health(GroupId(0)).await.unwrap();
+    let mut watch = served.client.watch_book(MarketId(0)).unwrap();
+    assert!(watch.next().await.unwrap().is_snapshot && watch.next().await.unwrap().is_snapshot);
+    tokio::time::sleep(quiet).await;
+    served.brokers().ledger.set_ask(6000, 1);
+    let changed = tokio::time::Instant::now();
+    assert_eq!(watch.next().await.unwrap().levels, [Level { price: 6000, lots: 1 }]);
+    changed.elapsed()
+}
+
+/// The clock is made up: it moves only while every task waits.
+#[test]
+fn a_stale_broker_holds_a_watch_back_by_two_and_a_half_seconds_at_most() {
+    let behind = |tenths: u64| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().start_paused(true).build().unwrap();
+        runtime.block_on(time_behind(Duration::from_millis(100 * tenths))).as_millis()
+    };
+    let longest = (0..60).map(behind).max().unwrap();
+    // The check's own read and fetch take the rest.
+    assert!((2400..=2600).contains(&longest), "{longest} ms");
+}
+
 #[tokio::test]
 async fn an_account_watch_resumes_without_a_gap() {
     for manner in [Manner::Gappy, Manner::Stale, Manner::Partial] {

@@ -44,6 +44,7 @@ struct Follower {
     /// A head that the feed should reach by `check_at`.
     expected: Option<End>,
     check_at: Instant,
+    /// When the head was last asked for. A change just after that is the one seen latest.
     checked_at: Instant,
 }
 
@@ -107,9 +108,9 @@ impl Follower {
                 });
                 self.catch_up((number, place)).await?;
             }
-            self.checked_at = Instant::now();
             self.check_at = self.checked_at + CHECK_GAP;
         } else {
+            self.checked_at = Instant::now();
             // A group that is out of reach has nothing new for us either.
             self.expected = self.head().await.ok();
             self.check_at = Instant::now() + GRACE;
