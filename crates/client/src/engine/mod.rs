@@ -5,12 +5,15 @@ mod broker;
 mod clock;
 mod feeds;
 mod jobs;
+mod judge;
 mod late;
 mod pace;
 mod pool;
+mod random;
 mod receive;
 mod resolve;
 mod retry;
+mod search;
 mod submit;
 
 pub use submit::admitting_group;
@@ -24,6 +27,7 @@ use harbourline_types::{
 use hashbrown::HashMap;
 use jobs::{Jobs, Purpose, Work};
 use pace::Effort;
+use random::Random;
 use std::sync::Arc;
 
 /// One client for any number of traders.
@@ -38,39 +42,12 @@ pub struct Core {
     jobs: Jobs,
     unsigned: submit::Unsigned,
     actions: HashMap<ActionId, resolve::Pending>,
-    searches: resolve::Searches,
+    searches: search::Searches,
     resting: late::Resting,
     feeds: feeds::Feeds,
     gone: GoneOffers,
     inbox: Vec<(PeerId, BrokerMessage)>,
     events: Vec<Event>,
-}
-
-/// Ids that no broker can guess.
-struct Random {
-    source: blake3::OutputReader,
-    block: [[u8; 16]; 64],
-    left: usize,
-}
-
-impl Random {
-    fn new(seed: [u8; 32]) -> Random {
-        let source = blake3::Hasher::new_keyed(&seed).finalize_xof();
-        Random { source, block: [[0; 16]; 64], left: 0 }
-    }
-
-    fn bytes(&mut self) -> [u8; 16] {
-        if self.left == 0 {
-            self.source.fill(self.block.as_flattened_mut());
-            self.left = self.block.len();
-        }
-        self.left -= 1;
-        self.block[self.left]
-    }
-
-    fn number(&mut self) -> u64 {
-        u128::from_le_bytes(self.bytes()) as u64
-    }
 }
 
 impl Core {

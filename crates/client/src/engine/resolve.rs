@@ -3,14 +3,8 @@
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use super::receive::AtHand;
-use crate::{
-    Answer, Event, Evidence, Outcome, Proven, Reply, evidence::fetches, history::ACCOUNT_PAGE,
-};
-use harbourline_types::{
-    Account, ActionId, Fate, Fetch, GroupId, Height, PeerId, Query, Reading, Record, RecordRef,
-    Select, SignedRequest,
-};
-use hashbrown::HashMap;
+use crate::{Answer, Event, Evidence, Outcome, Proven, evidence::fetches};
+use harbourline_types::{ActionId, Fate, PeerId, Record, RecordRef, SignedRequest};
 use std::sync::Arc;
 
 /// A record whose references are being fetched.
@@ -39,6 +33,8 @@ enum Stage {
     Gathering(Box<Gathering>),
     /// The ledger has forgotten it, so the owner's history is being searched.
     Searching,
+    /// On its way to another stage, or to its outcome. No action stays here.
+    Between,
 }
 
 /// An action that awaits its outcome.
@@ -61,20 +57,14 @@ impl Pending {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
     }
 
+    pub fn is_searched_for(&self) -> bool {
+        matches!(self.stage, Stage::Searching)
+    }
+
     pub fn job(&self) -> Option<u64> {
         if let Stage::Asking(job) = self.stage { Some(job) } else { None }
     }
 }
-
-/// One walk back through an account's history serves all its forgotten actions. Those that are
-/// found forgotten meanwhile need a later starting point, and wait for the next walk.
-#[derive(Default)]
-pub struct Search {
-    sought: Vec<ActionId>,
-    next: Vec<ActionId>,
-}
-
-pub type Searches = HashMap<(Account, GroupId), Search>;
 
 impl Core {
     pub(super) fn finish(&mut self, id: ActionId, outcome: Outcome) {
@@ -131,13 +121,12 @@ impl Core {
                     Some(Excuse::Rejected(reason)) => Some(reason),
                     _ => None,
                 });
-                self.advance(peer, id, Stage::Searching, false);
+                self.advance(peer, id, Stage::Between, false);
                 self.finish(id, Outcome::NeverRan { proof: proven.clone(), hint });
             }
             Fate::Forgotten => {
                 self.advance(peer, id, Stage::Searching, false);
-                self.searches.entry((owner, id.group)).or_default().next.push(id);
-                self.start_search((owner, id.group));
+                self.search_for(owner, id);
             }
             // We think the group's time is later than it is.
             Fate::NotYet => self.sync_clock(id.group),
@@ -189,7 +178,7 @@ impl Core {
                 self.clocks[id.group.index()].answered(proven.header().time, job.first_sent);
             }
         }
-        self.advance(peer, id, Stage::Searching, was_claim);
+        self.advance(peer, id, Stage::Between, was_claim);
         self.gather_answer(peer, id, Gathering::new(at), at_hand);
     }
 
@@ -220,7 +209,7 @@ impl Core {
         at_hand: &AtHand,
     ) {
         let Some(pending) = self.actions.get_mut(&id) else { return };
-        match std::mem::replace(&mut pending.stage, Stage::Searching) {
+        match std::mem::replace(&mut pending.stage, Stage::Between) {
             Stage::Gathering(mut gathering) => {
                 gathering.fetched(proven);
                 self.gather_answer(peer, id, *gathering, at_hand);
@@ -256,47 +245,5 @@ impl Core {
                 self.note_fill(peer, at, filled, &proven, at_hand);
             }
         }
-    }
-
-    fn start_search(&mut self, key: (Account, GroupId)) {
-        let Some(search) = self.searches.get_mut(&key).filter(|s| s.sought.is_empty()) else {
-            return;
-        };
-        search.sought = std::mem::take(&mut search.next);
-        if search.sought.is_empty() {
-            self.searches.remove(&key);
-        } else {
-            self.ask(key.1, Query::Balances(vec![key.0]), Purpose::Search(key.0), None);
-        }
-    }
-
-    /// Takes a step of a search. The answers in a page have already been seen, like any others.
-    pub(super) fn search_on(&mut self, key: (Account, GroupId), reply: Reply) {
-        let Some(search) = self.searches.get_mut(&key) else { return };
-        let is_sought = |id: &ActionId| {
-            self.actions.get(id).is_some_and(|p| matches!(p.stage, Stage::Searching))
-        };
-        let window = self.genesis.timings.admit_window_ms;
-        let sought = search.sought.iter().filter(|id| is_sought(id));
-        let earliest = sought.map(|id| id.admit_by.saturating_sub(window)).min();
-        let height: Height = match (reply, earliest) {
-            (Reply::Reading(Reading::Balances(balances), _), Some(_)) => {
-                balances.first().map_or(0, |balance| balance.height)
-            }
-            (Reply::Account(page), Some(earliest)) => {
-                let last = page.last().filter(|last| last.proven.header().time >= earliest);
-                last.map_or(0, |last| last.change.previous)
-            }
-            _ => 0,
-        };
-        if height > 0 {
-            let select = Select::Account { account: key.0, commits: ACCOUNT_PAGE };
-            let fetch = Fetch { group: key.1, height, select };
-            self.jobs.add(key.1, Work::Fetch(fetch, Purpose::Search(key.0)), None);
-            return;
-        }
-        let unfound: Vec<_> = search.sought.drain(..).filter(is_sought).collect();
-        unfound.into_iter().for_each(|id| self.finish(id, Outcome::Forgotten));
-        self.start_search(key);
     }
 }

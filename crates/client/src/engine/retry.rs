@@ -1,11 +1,11 @@
-//! Sends each job, sends it again through other brokers, and judges the brokers by the results.
+//! Sends each job, and sends it again through other brokers.
 //!
 //! A copy is free when its broker has provably failed, since it only replaces a lost one. Any
 //! other copy may be chasing slowness that all brokers share, so it is paid from a budget.
 
 use super::Core;
 use super::broker::Broker;
-use super::jobs::{Attempt, Excuse, Job, Purpose, Subject, Wait, Work};
+use super::jobs::{Attempt, Excuse, Job, Purpose, Wait, Work};
 use super::pace::{Effort, SECOND};
 use crate::{Outcome, Unserved};
 use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason};
@@ -13,14 +13,12 @@ use smallvec::SmallVec;
 use std::cmp::Reverse;
 
 /// The gap between copies doubles up to this.
-const LONGEST_GAP: Micros = 2 * SECOND;
+pub const LONGEST_GAP: Micros = 2 * SECOND;
 const FREE_COPIES: u32 = 2;
 const REMEMBERED_ATTEMPTS: usize = 8;
 /// Brokers that must give an excuse before it is passed on to the caller.
 const AGREE_ON_REJECTION: usize = 2;
 const AGREE_ON_NO_HISTORY: usize = 3;
-/// A job that took longer met an outage, which says nothing of one broker or of the usual wait.
-const OUTAGE: Micros = 8 * SECOND;
 
 impl Core {
     pub(super) fn retry(&mut self) {
@@ -274,66 +272,5 @@ impl Core {
             }
         }
         true
-    }
-
-    /// Ends a job that `by` has answered, and draws the lessons.
-    pub(super) fn answered(&mut self, number: u64, by: PeerId, subject: Subject) -> Option<Job> {
-        let now = self.now.monotonic;
-        let job = self.jobs.remove(number)?;
-        let patience = self.jobs.patience.of(job.work.effort());
-        let budget = self.jobs.budgets.entry(job.group).or_default();
-        let Some(winner) = job.attempts.iter().position(|a| a.peer == by) else { return Some(job) };
-        let (asked, age) = (job.attempts[winner].at, now - job.first_sent);
-        if now <= asked + patience {
-            if job.sends == 1 {
-                budget.answered();
-            } else if asked > job.first_sent + 4 * patience {
-                budget.rescued();
-            }
-            if let Some(broker) = self.pool.get_mut(by) {
-                broker.served(asked, now);
-            }
-        }
-        if age < OUTAGE {
-            match job.work {
-                _ if asked != job.first_sent => {}
-                Work::Request { claimed, .. } => self.jobs.patience.observe(claimed, age, now),
-                Work::Read(..) => self.jobs.patience.observe(false, age, now),
-                Work::Match(..) | Work::Fetch(..) => {}
-            }
-            job.attempts[..winner].iter().for_each(|loser| self.outdone(loser, subject, patience));
-        }
-        Some(job)
-    }
-
-    /// A broker that was asked later has answered first. If all are slow they answer together, so
-    /// the loser is blamed only if its own answer does not follow soon.
-    fn outdone(&mut self, loser: &Attempt, subject: Subject, patience: Micros) {
-        let now = self.now.monotonic;
-        let is_general = self.jobs.overloaded_at.is_some_and(|at| now < at + LONGEST_GAP);
-        match loser.excuse {
-            Some(excuse) if excuse.is_overload() && is_general => {}
-            Some(_) => self.pool.strike(loser.peer, loser.at, now),
-            None => {
-                let debt = self.jobs.take_number();
-                self.jobs.debts.insert((loser.peer, subject), loser.at);
-                self.jobs.debtors.insert(debt, (loser.peer, subject));
-                self.jobs.debts_due.push(Reverse((now + patience / 2, debt)));
-            }
-        }
-    }
-
-    fn collect_debts(&mut self) {
-        let now = self.now.monotonic;
-        while let Some(&Reverse((_, debt))) =
-            self.jobs.debts_due.peek().filter(|due| due.0.0 <= now)
-        {
-            self.jobs.debts_due.pop();
-            if let Some(debtor) = self.jobs.debtors.remove(&debt)
-                && let Some(asked) = self.jobs.debts.remove(&debtor)
-            {
-                self.pool.blame(debtor.0, asked, now);
-            }
-        }
     }
 }

@@ -1,14 +1,11 @@
-//! Certified reads and history (R3).
+//! Certified reads of a group's present state (R3).
 
 use super::hub::{Hub, ReplyResult};
 use super::{Client, Error, PerGroup};
-use crate::{
-    AccountCommit, Answer, Core, Evidence, Fill, Options, Proven, Reply, SubmitError, Ticket,
-};
-use crate::{evidence::fetches, history::ACCOUNT_PAGE};
+use crate::{Answer, Core, Options, Proven, Reply, SubmitError, Ticket};
 use harbourline_types::{
-    Account, ActionId, Balance, Claimed, Fate, Fetch, GroupId, Height, Level, MarketId, OpenOrder,
-    Query, Reading, Record, RecordRef, Select, Side, Verifier, io::Now, limits::MAX_PAGE,
+    Account, ActionId, Balance, Fate, GroupId, Level, MarketId, OpenOrder, Query, Reading, Record,
+    RecordRef, Side, io::Now, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -43,16 +40,9 @@ pub struct Standing {
     pub answer: Option<Answer>,
 }
 
-/// A part of an account's history in one asset, newest first and with no gap.
-#[derive(Clone, Debug)]
-pub struct HistoryPage {
-    pub commits: Vec<AccountCommit>,
-    /// Where the next page starts; `None` at the account's beginning.
-    pub next: Option<Height>,
-}
-
 impl Client {
-    async fn ask(
+    /// Starts a call, so that several can be under way before any [`Client::reply`] is awaited.
+    pub(super) async fn ask(
         &self,
         start: impl FnOnce(&mut Core, Now) -> Result<Ticket, SubmitError> + Send + 'static,
     ) -> Result<oneshot::Receiver<ReplyResult>, Error> {
@@ -63,7 +53,10 @@ impl Client {
         Ok(self.call(start).await??)
     }
 
-    async fn reply(&self, receiver: oneshot::Receiver<ReplyResult>) -> Result<Reply, Error> {
+    pub(super) async fn reply(
+        &self,
+        receiver: oneshot::Receiver<ReplyResult>,
+    ) -> Result<Reply, Error> {
         let reply = tokio::time::timeout(self.read_timeout, receiver).await;
         Ok(reply.map_err(|_| Error::Timeout)?.map_err(|_| Error::Closed)??)
     }
@@ -78,8 +71,8 @@ impl Client {
 
     /// Asks a group any question.
     pub async fn read(&self, group: GroupId, query: Query) -> Result<Certified<Reading>, Error> {
-        let asked = self.ask(move |core, now| core.read(now, group, query, Options::default()));
-        match self.reply(asked.await?).await? {
+        let asked = self.request(move |core, now| core.read(now, group, query, Options::default()));
+        match asked.await? {
             Reply::Reading(value, proof) => Ok(Certified { value, proof }),
             _ => Err(Error::Nonsense),
         }
@@ -253,116 +246,12 @@ impl Client {
         buy: ActionId,
         sell: ActionId,
     ) -> Result<bool, Error> {
-        let asked = self
-            .ask(move |core, now| core.match_offers(now, market, (buy, sell), Options::default()));
-        match self.reply(asked.await?).await? {
+        let asked = self.request(move |core, now| {
+            core.match_offers(now, market, (buy, sell), Options::default())
+        });
+        match asked.await? {
             Reply::Reading(Reading::Match { opened }, _) => Ok(opened),
             _ => Err(Error::Nonsense),
         }
-    }
-
-    async fn start_fetch(&self, fetch: Fetch) -> Result<oneshot::Receiver<ReplyResult>, Error> {
-        self.ask(move |core, now| core.fetch(now, fetch, Options::default())).await
-    }
-
-    /// One record of history.
-    pub async fn record(&self, at: RecordRef) -> Result<Certified<Record>, Error> {
-        let proof = self.records(&[at]).await?.pop().ok_or(Error::Nonsense)?;
-        Ok(Certified { value: proof.get(at).ok_or(Error::Nonsense)?.clone(), proof })
-    }
-
-    async fn records(&self, places: &[RecordRef]) -> Result<Vec<Arc<Proven>>, Error> {
-        let (mut asked, mut found) = (Vec::new(), Vec::new());
-        for fetch in fetches(places).collect::<Vec<_>>() {
-            asked.push(self.start_fetch(fetch).await?);
-        }
-        for receiver in asked {
-            let Reply::Records(proven) = self.reply(receiver).await? else {
-                return Err(Error::Nonsense);
-            };
-            found.push(proven);
-        }
-        Ok(found)
-    }
-
-    /// The record `root` and all that it references.
-    async fn evidence(&self, root: RecordRef) -> Result<Evidence, Error> {
-        let mut evidence = Evidence::default();
-        loop {
-            let missing =
-                evidence.gather(root, &mut Verifier::new(self.genesis().clone()), |_| None);
-            if missing.is_empty() {
-                return Ok(evidence);
-            }
-            self.records(&missing).await?.into_iter().for_each(|proven| evidence.add(proven));
-        }
-    }
-
-    /// The certificate behind a [`harbourline_types::Filled`] record from a history or a trade
-    /// feed. `None` for any other record, and for one pair's settlement of a wider fill.
-    pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>, Error> {
-        Ok(Fill::assemble(&self.genesis, at, &self.evidence(at).await?))
-    }
-
-    /// One or more whole commits of a group, from the height `from` on.
-    pub async fn commits(
-        &self,
-        group: GroupId,
-        from: Height,
-        most: u32,
-    ) -> Result<Vec<Arc<Proven>>, Error> {
-        let fetch = Fetch { group, height: from, select: Select::Commits(most.max(1)) };
-        match self.reply(self.start_fetch(fetch).await?).await? {
-            Reply::Commits(commits) => Ok(commits),
-            _ => Err(Error::Nonsense),
-        }
-    }
-
-    /// Up to `most` of an account's commits, back from `from` or else from the present.
-    pub async fn history(
-        &self,
-        asset: GroupId,
-        account: Account,
-        from: Option<Height>,
-        most: u32,
-    ) -> Result<HistoryPage, Error> {
-        let height = match from {
-            Some(height) => height,
-            None => self.balance(asset, account).await?.value.height,
-        };
-        if height == 0 {
-            return Ok(HistoryPage { commits: Vec::new(), next: None });
-        }
-        let select = Select::Account { account, commits: most.clamp(1, ACCOUNT_PAGE) };
-        let asked = self.start_fetch(Fetch { group: asset, height, select }).await?;
-        let Reply::Account(commits) = self.reply(asked).await? else { return Err(Error::Nonsense) };
-        let next = commits.last().map(|last| last.change.previous).filter(|height| *height > 0);
-        Ok(HistoryPage { commits, next })
-    }
-
-    /// Up to `most` results of claims on an offer, newest first (C1). They go back from the
-    /// record `from`, or else from the last claim if the offer is still open.
-    pub async fn claims(
-        &self,
-        offer: ActionId,
-        from: Option<RecordRef>,
-        most: usize,
-    ) -> Result<Vec<(RecordRef, Certified<Claimed>)>, Error> {
-        let mut next = match from {
-            Some(from) => Some(from),
-            None => self.open_order(offer).await?.and_then(|order| order.last_claim),
-        };
-        let mut claims = Vec::new();
-        while let Some(at) = next.filter(|_| claims.len() < most) {
-            let Certified { value: Record::Claimed(value), proof } = self.record(at).await? else {
-                break;
-            };
-            if value.offer != offer || at.group != offer.group {
-                break;
-            }
-            next = value.previous.filter(|previous| *previous < at);
-            claims.push((at, Certified { value, proof }));
-        }
-        Ok(claims)
     }
 }

@@ -1,0 +1,65 @@
+//! Looks in an owner's history for the answers to actions that the ledger has forgotten.
+
+use super::Core;
+use super::jobs::{Purpose, Work};
+use super::resolve::Pending;
+use crate::{Outcome, Reply, history::ACCOUNT_PAGE};
+use harbourline_types::{Account, ActionId, Fetch, GroupId, Height, Query, Reading, Select};
+use hashbrown::HashMap;
+
+/// One walk back through an account's history serves all its forgotten actions. Those that are
+/// found forgotten meanwhile need a later starting point, and wait for the next walk.
+#[derive(Default)]
+pub struct Search {
+    sought: Vec<ActionId>,
+    next: Vec<ActionId>,
+}
+
+pub type Searches = HashMap<(Account, GroupId), Search>;
+
+impl Core {
+    pub(super) fn search_for(&mut self, owner: Account, id: ActionId) {
+        self.searches.entry((owner, id.group)).or_default().next.push(id);
+        self.start_search((owner, id.group));
+    }
+
+    fn start_search(&mut self, key: (Account, GroupId)) {
+        let Some(search) = self.searches.get_mut(&key).filter(|s| s.sought.is_empty()) else {
+            return;
+        };
+        search.sought = std::mem::take(&mut search.next);
+        if search.sought.is_empty() {
+            self.searches.remove(&key);
+        } else {
+            self.ask(key.1, Query::Balances(vec![key.0]), Purpose::Search(key.0), None);
+        }
+    }
+
+    /// Takes a step of a search. The answers in a page have already been seen, like any others.
+    pub(super) fn search_on(&mut self, key: (Account, GroupId), reply: Reply) {
+        let Some(search) = self.searches.get_mut(&key) else { return };
+        let is_sought = |id: &ActionId| self.actions.get(id).is_some_and(Pending::is_searched_for);
+        let window = self.genesis.timings.admit_window_ms;
+        let sought = search.sought.iter().filter(|id| is_sought(id));
+        let earliest = sought.map(|id| id.admit_by.saturating_sub(window)).min();
+        let height: Height = match (reply, earliest) {
+            (Reply::Reading(Reading::Balances(balances), _), Some(_)) => {
+                balances.first().map_or(0, |balance| balance.height)
+            }
+            (Reply::Account(page), Some(earliest)) => {
+                let last = page.last().filter(|last| last.proven.header().time >= earliest);
+                last.map_or(0, |last| last.change.previous)
+            }
+            _ => 0,
+        };
+        if height > 0 {
+            let select = Select::Account { account: key.0, commits: ACCOUNT_PAGE };
+            let fetch = Fetch { group: key.1, height, select };
+            self.jobs.add(key.1, Work::Fetch(fetch, Purpose::Search(key.0)), None);
+            return;
+        }
+        let unfound: Vec<_> = search.sought.drain(..).filter(is_sought).collect();
+        unfound.into_iter().for_each(|id| self.finish(id, Outcome::Forgotten));
+        self.start_search(key);
+    }
+}
