@@ -33,6 +33,24 @@ async fn a_saved_certificate_verifies_and_an_altered_one_does_not() {
 }
 
 #[tokio::test]
+async fn a_late_fill_is_reported_and_history_gives_the_same_certificate() {
+    let served = Served::start(Manner::Honest).await;
+    served.brokers().ledger.late_fills = true;
+    let (client, mut late_fills) = (&served.client, served.client.late_fills());
+    let answer = client.place(&trader(), Order::new(LIMIT, Gtc)).await.unwrap();
+    let late = late_fills.recv().await.unwrap();
+    assert_eq!(late.order, answer.id);
+
+    let page = client.history(GroupId(1), trader().account(), None, 1).await.unwrap();
+    let mut certificates = Vec::new();
+    for (at, _) in page.commits[0].records() {
+        certificates.extend(client.fill(*at).await.unwrap().map(|fill| fill.certificate()));
+    }
+    assert_eq!(certificates, [late.fill.certificate()]);
+    certificates[0].verify(&mut Verifier::new(client.genesis().clone())).unwrap();
+}
+
+#[tokio::test]
 async fn errors_say_what_is_known() {
     let served = Served::start(Manner::Honest).await;
     let refused = served.client.cancel(&trader(), rival().order).await;
