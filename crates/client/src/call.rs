@@ -97,7 +97,7 @@ impl Options {
 pub enum SubmitError {
     #[error("there is no such market")]
     UnknownMarket,
-    #[error("the action needs an asset of this network")]
+    #[error("it names no asset of this network")]
     UnknownGroup,
     #[error("the request is empty or past a size limit")]
     Malformed,

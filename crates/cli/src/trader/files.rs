@@ -1,12 +1,12 @@
 //! The commands that write and check certificates and statements.
 
-use super::options::{Assets, Offline, Online, Signer};
+use super::options::{Assets, Offline, Online, Signer, time};
 use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbourline_client::{Answer, SavedCertificate, statement};
-use harbourline_types::Genesis;
+use harbourline_types::{Genesis, Millis};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
@@ -63,9 +63,9 @@ impl Save {
 pub struct Statement {
     /// The new CSV file
     file: PathBuf,
-    /// Start at this date or time in UTC, such as 2027-01-31 or 2027-01-31T09:30 [default: the beginning]
-    #[arg(long, value_name = "TIME")]
-    since: Option<jiff::civil::DateTime>,
+    /// Start at this date or time, such as 2027-01-31T09:30. It is in UTC unless it has an offset [default: the beginning]
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    since: Option<Millis>,
     #[command(flatten)]
     assets: Assets,
     #[command(flatten)]
@@ -77,11 +77,8 @@ pub struct Statement {
 impl Statement {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), file) = (self.online.connect()?, NewFile::create(&self.file)?);
-        let since =
-            self.since.map(|since| jiff::tz::Offset::UTC.to_timestamp(since)).transpose()?;
-        let since = since.map_or(0, |since| since.as_millisecond().max(0) as u64);
         let (account, assets) = (self.signer.account()?, self.assets.groups(&genesis)?);
-        let statement = client.statement(account, &assets, since).await?;
+        let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         file.finish(|draft| statement.write_csv(&genesis, draft))?;
         self.online.print(show::statement(&genesis, &statement))
     }

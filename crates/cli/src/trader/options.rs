@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_client::{Client, Config, PerGroup, Trader};
 use harbourline_link::keyfile;
-use harbourline_types::{Account, Genesis, GroupId};
+use harbourline_types::{Account, Genesis, GroupId, Millis};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,18 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     let parsed = text.parse::<jiff::SignedDuration>().ok().and_then(|d| Duration::try_from(d).ok());
     let usable = |duration: &Duration| (Duration::from_millis(1)..=LONGEST).contains(duration);
     parsed.filter(usable).ok_or_else(|| "expected a duration such as 500ms, 30s, 5m or 48h".into())
+}
+
+/// Reads a date or a time, which is in UTC unless it ends in an offset.
+pub fn time(text: &str) -> Result<Millis, String> {
+    // Read as a civil time, a text with an offset or a zone's name would silently lose it.
+    let in_utc = || {
+        let civil = text.parse::<jiff::civil::DateTime>().ok().filter(|_| !text.contains('['))?;
+        jiff::tz::Offset::UTC.to_timestamp(civil).ok()
+    };
+    let stamp = text.parse::<jiff::Timestamp>().ok().or_else(in_utc);
+    let expected = "expected a time such as 2027-01-31, 2027-01-31T09:30 or 2027-01-31T09:30+01:00";
+    Ok(stamp.ok_or(expected)?.as_millisecond().max(0) as Millis)
 }
 
 #[derive(Args)]
@@ -135,5 +147,22 @@ impl Assets {
         let named = self.symbols.iter().map(|symbol| Ok(genesis.find_asset(symbol)?.0));
         let named = named.collect::<Result<Vec<_>>>()?;
         Ok(genesis.groups().filter(|group| self.is_all() || named.contains(group)).collect())
+    }
+}
+
+#[test]
+fn a_time_keeps_its_offset_and_is_otherwise_in_utc() {
+    for text in [
+        "1970-01-02",
+        "1970-01-02 00:00",
+        "1970-01-02T00:00:00.000Z",
+        "1970-01-02T02:00+02:00",
+        "1970-01-01T19:00-05:00[America/New_York]",
+    ] {
+        assert_eq!(time(text), Ok(86_400_000), "{text}");
+    }
+    assert_eq!(time("1900-01-01"), Ok(0));
+    for text in ["01/02/2027", "2027-01-31T09:30[Europe/Paris]", "yesterday"] {
+        assert!(time(text).is_err(), "{text}");
     }
 }
