@@ -137,6 +137,8 @@ fn a_trade_settles_and_its_certificate_and_statement_verify_offline() {
     });
     let assets = &dev.json("nobody", "verify saved.CSV")["assets"];
     assert_eq!([&assets[0]["free"], &assets[1]["free"]], ["99.99600000", "10000240.00"]);
+    dev.edit("alice.csv", "january", |text| text);
+    assert_eq!(&dev.json("nobody", "verify january")["assets"], assets);
     dev.edit("alice.csv", "forged.csv", |text| text.replace(",240.00,", ",2400.00,"));
     dev.fails("nobody", "verify forged.csv", "the certificates say \"240.00\", not \"2400.00\"");
     dev.fails("alice", "sell BTC/EUR 1 60000 --timeout 300ms", "is the network running?");

@@ -86,7 +86,7 @@ impl Statement {
 
 #[derive(Args)]
 pub struct Verify {
-    /// A certificate that --save wrote, or a statement (its name ends in .csv)
+    /// A certificate that --save wrote, or a statement. The name of one that a spreadsheet saved must end in .csv
     file: PathBuf,
     #[command(flatten)]
     offline: Offline,
@@ -96,9 +96,9 @@ impl Verify {
     pub fn run(self) -> Result<()> {
         let (genesis, name) = (self.offline.genesis()?, self.file.display());
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let is_csv = self.file.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("csv"));
         let check = || -> Result<Report> {
-            if self.file.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"))
-            {
+            if is_csv || statement::starts_as_written(&bytes) {
                 return Ok(show::statement(&genesis, &statement::verify(&genesis, &bytes)?));
             }
             let saved = SavedCertificate::from_json(str::from_utf8(&bytes)?)?;

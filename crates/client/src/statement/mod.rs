@@ -48,6 +48,11 @@ impl Statement {
     }
 }
 
+/// Whether `file` starts with the header row of [`Statement::write_csv`].
+pub fn starts_as_written(file: &[u8]) -> bool {
+    file.starts_with(rows::COLUMNS.join(",").as_bytes())
+}
+
 impl Client {
     /// An account's history in `assets`, from the group time `since` up to the present.
     pub async fn statement(
