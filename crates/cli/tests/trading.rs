@@ -220,6 +220,7 @@ fn keys_transfers_and_mistakes() {
         ("sweep buy BTC/EUR 1 1", "in quotes"),
         ("cancel 17", "expected an order id"),
         ("transfer EUR 1 bob", "64 hex digits"),
+        (&format!("transfer EUR 1 {}", "0".repeat(64)), "nobody can sign"),
         ("verify net/genesis.json", "not a certificate file"),
         ("markets --genesis missing.json", "missing.json"),
     ] {

@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// How long to wait for a peer
-    #[arg(long, value_name = "MS", default_value_t = 3000)]
+    #[arg(long, value_name = "MS", default_value_t = 3000, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: u32,
 }
 
@@ -51,7 +51,7 @@ struct Group {
     height: u64,
     /// The most that a member says it is behind.
     lag: u64,
-    /// Seats that did not answer, or that a member does not hear from.
+    /// Seats that did not answer, or that a member finds late.
     silent: BTreeSet<u8>,
     open_fills: u64,
     in_doubt: u64,
