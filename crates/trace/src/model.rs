@@ -11,7 +11,7 @@ pub const GROUP_SIZE: usize = 4;
 pub const WARMUP: &str = "warmup";
 
 /// The set-up lines of a trace.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Setup {
     pub name: String,
     pub traders: u32,
@@ -33,14 +33,14 @@ impl Setup {
 }
 
 /// An asset, held by one custodian group.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Asset {
     pub symbol: String,
     pub decimals: u8,
 }
 
 /// A market. `base` and `quote` are positions in [`Setup::assets`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Market {
     pub name: String,
     pub base: u16,
@@ -52,7 +52,7 @@ pub struct Market {
 }
 
 /// Each trader in `from..=to` opens with `amount` more atoms of `asset`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Fund {
     pub asset: u16,
     pub from: u32,
@@ -61,7 +61,7 @@ pub struct Fund {
 }
 
 /// A line that happens `at_us` microseconds after the start.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Timed {
     pub at_us: u64,
     pub tag: Option<Arc<str>>,
@@ -69,7 +69,7 @@ pub struct Timed {
 }
 
 /// What a timed line does.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Op {
     Offer(Offer),
     /// The owner cancels what remains of the offer `id`.
@@ -135,7 +135,7 @@ impl Op {
 }
 
 /// A limit order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Offer {
     pub id: u64,
     pub trader: u32,
@@ -148,7 +148,7 @@ pub struct Offer {
 }
 
 /// One leg of a sweep. With `offers`, it fills from those alone.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leg {
     pub market: u32,
     pub side: Side,
@@ -158,7 +158,7 @@ pub struct Leg {
 }
 
 /// Whether an order buys or sells the market's base asset.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Side {
     Buy,
@@ -176,7 +176,7 @@ impl Side {
 }
 
 /// What happens to the part of an order that does not fill at once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Tif {
     /// It rests.
@@ -189,7 +189,7 @@ pub enum Tif {
 }
 
 /// Something that goes wrong with `peers` (by peer number) for `for_ms`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fault {
     pub kind: FaultKind,
     pub peers: Vec<usize>,
@@ -199,7 +199,7 @@ pub struct Fault {
 }
 
 /// The ways in which peers fail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum FaultKind {
     /// The processes freeze, then wake.
@@ -217,7 +217,7 @@ pub enum FaultKind {
 }
 
 /// The ways in which peers lie.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Lie {
     Equivocate,

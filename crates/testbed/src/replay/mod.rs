@@ -103,6 +103,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let plan = plan?;
     let (dir, _lock) = network::clear_folder(&args.dir)?;
     let report_file = hosts.is_first().then(|| create(&args.report)).transpose()?;
+    if let Some(path) = args.balances.as_ref().filter(|_| reads_balances) {
+        // A bad path is found now, and not after the whole run.
+        create(path)?;
+    }
     hosts.meet(args.meeting_port)?;
 
     let (mut replay, _ports) = Replay::launch(&args, &plan, hosts, &dir, opening)?;
@@ -116,10 +120,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         thread::sleep(Duration::from_secs(args.linger.into()));
     }
     replay.progress("settling");
-    let problems = replay.settle(&mut results).err().map(|error| format!("{error:#}"));
+    let problem = replay.settle(&mut results).err().map(|error| format!("{error:#}"));
     replay.hosts.share(())?;
     replay.progress("auditing");
-    let (mut hosts, report) = replay.conclude(start, results, replayer, problems)?;
+    let (mut hosts, report) = replay.conclude(start, results, replayer, problem)?;
     if let Some((file, report)) = report_file.zip(report.as_ref()) {
         write_json(file, report)?;
         println!("{report}");
@@ -159,7 +163,7 @@ impl<'a> Replay<'a> {
         let addresses: Vec<_> = own.iter().zip(&listeners).map(published).collect();
         let all = hosts.share((plan.fingerprint, addresses))?;
         if let Some(other) = all.iter().position(|(trace, _)| *trace != plan.fingerprint) {
-            bail!("host {other} has another trace than host {}", hosts.index);
+            bail!("host {other} has another trace or --sites than host {}", hosts.index);
         }
         let mut addresses: Vec<_> = all.into_iter().flat_map(|(_, addresses)| addresses).collect();
         addresses.sort();

@@ -33,7 +33,7 @@ pub struct Plan {
     pub end_us: u64,
     /// When the last action of the warm-up is sent.
     pub warm_us: u64,
-    /// Equal on hosts that were given the same trace.
+    /// Equal on hosts that were given the same trace, and place its peers alike.
     pub fingerprint: u64,
     pub instant_fills: Option<u64>,
     /// If asked for: for each asset, the traders who could end up holding some.
@@ -71,10 +71,11 @@ impl Plan {
         let mut plan = Plan::empty(setup.clone(), machine_of.clone());
         let (mut offers, mut cancels_ahead) = (IdSet::default(), false);
         let mut hasher = DefaultHasher::new();
+        (&setup, &machine_of).hash(&mut hasher);
         let mut holders = list_holders.then(|| Holders::new(&setup));
         for line in first_lines.into_iter().map(Ok).chain(&mut lines) {
             let line = line?;
-            (line.at_us, line.op.trader()).hash(&mut hasher);
+            line.hash(&mut hasher);
             plan.end_us = plan.end_us.max(line.at_us);
             if line.tag.as_deref() == Some(WARMUP) {
                 plan.warm_us = line.at_us;
@@ -189,5 +190,21 @@ mod tests {
                 assert_eq!(plan.offer(id).offer.id, id);
             }
         }
+    }
+
+    #[test]
+    fn hosts_that_disagree_on_anything_have_different_fingerprints() {
+        let (trace, dir) =
+            (include_str!("../../../../examples/one-fill.jsonl"), tempfile::tempdir().unwrap());
+        let path = dir.path().join("trace");
+        let fingerprint = |text: &str, sites| {
+            std::fs::write(&path, text).unwrap();
+            Plan::read(&Source::File(path.clone()), 0, 8, sites, false).unwrap().fingerprint
+        };
+        let usual = fingerprint(trace, 1);
+        assert_eq!(fingerprint(&trace.replace('\n', "\r\n"), 1), usual);
+        assert_ne!(fingerprint(&trace.replace("6010", "6020"), 1), usual);
+        assert_ne!(fingerprint(&trace.replace("\"tick\":1", "\"tick\":2"), 1), usual);
+        assert_ne!(fingerprint(trace, 3), usual);
     }
 }

@@ -6,7 +6,7 @@ use harbourline_trace::{Timed, WARMUP};
 use harbourline_types::{Micros, Reason};
 use serde::{Deserialize, Serialize};
 
-/// The timeline follows the tags that start with this, or every action if the trace has no tags.
+/// The timeline follows the actions whose tag starts with this, and those with no tag.
 const HEADLINE: &str = "taker";
 
 /// What became of one action.
