@@ -15,7 +15,7 @@ pub const PAGE_TIME: Duration = Duration::from_secs(2);
 /// A page ends once it shows this many encoded bytes of records. As JSON they are far larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 
-/// The limits that an operator can set. Past one, a caller is refused at once.
+/// The limits that an operator can set. Past one, a caller is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {

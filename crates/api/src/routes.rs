@@ -1,6 +1,6 @@
 //! Which call serves which path, and what is done for all of them.
 
-use crate::calls::{accounts, actions, claims, fills, groups, markets, network, peer};
+use crate::calls::{accounts, actions, candles, claims, fills, groups, markets, network, peer};
 use crate::lanes::{self, Lane, Lanes};
 use crate::{addresses::Visitor, app::App, error::Code, page, stream};
 use axum::extract::Request;
@@ -50,7 +50,7 @@ fn history_calls() -> Routes {
         ("/v1/accounts/{account}/history", get(accounts::history)),
         ("/v1/accounts/{account}/fills", get(accounts::fills)),
         ("/v1/trades", get(markets::trades)),
-        ("/v1/candles", get(markets::candles)),
+        ("/v1/candles", get(candles::candles)),
         ("/v1/offers/{id}/claims", get(claims::claims)),
         ("/v1/fills/{at}", get(fills::certificate)),
         ("/v1/records/{at}", get(groups::record)),
@@ -75,7 +75,7 @@ pub fn router(lanes: &Lanes) -> Router {
         .layer(middleware::from_fn(around))
 }
 
-/// No call depends on a cookie or on who asks, so pages of any origin may make them.
+/// Answers a browser's preflight, and refuses any other method.
 async fn other_method(method: Method) -> Response {
     if method != Method::OPTIONS {
         return Code::MethodNotAllowed.because("this path takes another method").into_response();
@@ -84,6 +84,8 @@ async fn other_method(method: Method) -> Response {
     (StatusCode::NO_CONTENT, allowed).into_response()
 }
 
+/// Charges each call and sets its headers. No call depends on a cookie or on who asks, so pages of
+/// any origin may make them.
 async fn around(
     Extension(visitor): Extension<Arc<Visitor>>,
     request: Request,

@@ -2,6 +2,7 @@
 
 pub mod accounts;
 pub mod actions;
+pub mod candles;
 pub mod claims;
 pub mod fills;
 pub mod groups;

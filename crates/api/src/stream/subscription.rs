@@ -129,13 +129,15 @@ impl Subscription {
 
     async fn update(&self, link: &Link) -> Result<()> {
         let (render, mut bundle) = (&self.app.render, Bundle::default());
-        match link {
-            Link::Delta(delta) => bundle.add(delta.at, &delta.proven),
-            Link::Change(commit) => chain::add_change(commit, &mut bundle),
-        }
         let fields = match link {
-            Link::Delta(delta) => render.delta(delta.at.group, delta.time(), &delta.depth),
-            Link::Change(commit) => render.change(commit),
+            Link::Delta(delta) => {
+                bundle.add(delta.at, &delta.proven);
+                render.delta(delta.at.group, delta.time(), &delta.depth)
+            }
+            Link::Change(commit) => {
+                chain::add_change(commit, &mut bundle);
+                render.change(commit)
+            }
         };
         self.send("update", fields, bundle).await
     }
