@@ -102,7 +102,12 @@ fn faults_hit_the_hottest_group_and_one_member_of_any_group() {
 #[test]
 fn the_smallest_network_trades_and_impossible_options_are_refused() {
     assert!(outcomes("assets=2,traders=2,rate=50,seconds=10")["taker"][2] > 0);
-    for spec in ["rate=10,fills=6", "races=one,traders=300", "traders=2,resting=1000000"] {
+    for spec in [
+        "rate=10,fills=6",
+        "races=one,traders=300",
+        "traders=2,resting=1000000",
+        "seconds=9,fault=kill,window-at=9",
+    ] {
         assert!(Generator::new(&spec.parse().unwrap()).is_err(), "{spec}");
     }
 }

@@ -150,6 +150,10 @@ impl Spec {
             "races need at least 3 assets and {} traders",
             RACERS + 1
         );
+        ensure!(
+            self.window_at.is_none_or(|at| at < self.seconds),
+            "--window-at must be below --seconds, or the window would meet no load"
+        );
         ensure!(self.hot_split <= self.assets / 2, "--hot-split can be at most half of --assets");
         ensure!(self.sweeps.is_empty() || self.traders >= 8, "sweeps need at least 8 traders");
         Ok(())
