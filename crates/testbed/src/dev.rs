@@ -62,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         keyfile::save(&key_file(&dir, name), &fixture::trader_key(number))?;
     }
     network.wait_until_ready(PATIENCE)?;
-    fs::write(dir.join(URLS_FILE), urls)?;
+    network::publish_urls(&dir, &urls)?;
     let symbols: Vec<&str> = setup.assets.iter().map(|asset| &*asset.symbol).collect();
     println!("{} peers are running, four for each of {}.\n", setup.peers(), symbols.join(", "));
 

@@ -78,7 +78,7 @@ impl Api {
         command.args(["dev", "--dir", "net"]).current_dir(&dir).stdout(Stdio::null());
         let process = command.spawn().unwrap();
         let read = |name: &str| std::fs::read_to_string(dir.path().join("net").join(name)).ok();
-        let urls = once(|| read("http.txt").filter(|urls| urls.ends_with('\n')));
+        let urls = once(|| read("http.txt"));
         let genesis = Arc::new(Genesis::from_json(&read("genesis.json").unwrap()).unwrap());
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.timeout_global(Some(PATIENCE)).build().into();

@@ -39,6 +39,14 @@ pub fn clear_folder(dir: &Path) -> anyhow::Result<(PathBuf, fs::File)> {
     Ok((dir.canonicalize()?, lock))
 }
 
+/// Writes [`URLS_FILE`] in one step, since scripts take its presence to mean that all is ready.
+pub fn publish_urls(dir: &Path, urls: &str) -> std::io::Result<()> {
+    let draft = dir.join("setup").join(URLS_FILE);
+    fs::create_dir_all(dir.join("setup"))?;
+    fs::write(&draft, urls)?;
+    fs::rename(draft, dir.join(URLS_FILE))
+}
+
 /// Derives every trader's key.
 pub fn opening(setup: &Setup) -> Opening {
     let account = |trader: u32| fixture::trader_key(trader.into()).public();

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use harbourline_types::PeerId;
 
-pub use founding::{GENESIS_FILE, URLS_FILE, clear_folder, found, opening};
+pub use founding::{GENESIS_FILE, URLS_FILE, clear_folder, found, opening, publish_urls};
 use peer::Peer;
 pub use peer::{Conditions, PeerReport};
 pub use process::Usage;

@@ -11,7 +11,7 @@ mod signing;
 mod tally;
 mod views;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use harbourline_trace::Source;
 use harbourline_types::{Opening, PeerId};
 use serde::Serialize;
 
-use crate::network::{self, Network, Settings, URLS_FILE, Usage, ports};
+use crate::network::{self, Network, Settings, Usage, ports};
 use crate::visitor::Visitor;
 use hosts::{Hosts, Start};
 use load::{Load, Results, Share};
@@ -175,7 +175,7 @@ impl<'a> Replay<'a> {
         let mut network = Network::start(dir, own.iter().copied().zip(listeners), &settings)?;
         network.wait_until_ready(READY_TIMEOUT)?;
         if args.http {
-            fs::write(dir.join(URLS_FILE), urls)?;
+            network::publish_urls(dir, &urls)?;
         }
         let founded = audit::Network { genesis, opening: Arc::new(opening) };
         Ok((
