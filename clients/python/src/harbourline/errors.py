@@ -1,4 +1,4 @@
-"""What a call can raise. Only `Refused`, `NeverRan` and `BadRequest` say that nothing happened."""
+"""What a call can raise. After `OutcomeUnknown`, it is not safe to sign an action anew."""
 
 from __future__ import annotations
 
@@ -21,7 +21,7 @@ class Forged(HarbourlineError):
 
 
 class Unavailable(HarbourlineError):
-    """No broker gave a verified answer to a read in time."""
+    """No broker gave a verified answer to a read in time. If an action needed it, none was sent."""
 
 
 class Refused(HarbourlineError):
