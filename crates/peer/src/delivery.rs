@@ -41,8 +41,7 @@ impl Peer {
         if !self.replica.is_caught_up() {
             return;
         }
-        // The shelf ages by group time, so a member that works off a backlog keeps no more than others.
-        let shelved_at = commit.stored.header.header.time.saturating_mul(1000);
+        let time = commit.stored.header.header.time;
         for (author, input) in inputs {
             if let Input::Stream(extract) = input {
                 let from = extract.header.header.group;
@@ -54,11 +53,11 @@ impl Peer {
                     self.pulse.suspect(now, PeerId::new(from, self.id.seat()));
                 }
                 self.learn_lineage(&extract.header.lineage);
-                self.shelf.insert(shelved_at, Source::part(extract), Keep::ForAppeals);
+                self.shelf.insert(time, Source::part(extract), Keep::ForAppeals);
             }
         }
         let source = Source::whole(commit);
-        self.shelf.insert(shelved_at, source.clone(), Keep::Briefly);
+        self.shelf.insert(time, source.clone(), Keep::Briefly);
         self.graveyard.keep(now, None, &source, (0..).zip(&records));
         let envelopes = (0..).zip(&records).filter_map(|(index, record)| match record {
             Record::Sent(envelope) if envelope.to != self.id.group() => Some((index, envelope)),
@@ -98,7 +97,7 @@ impl Peer {
             }
             let source = Source::part(extract);
             if !only_lists {
-                shelf.insert(now, source.clone(), Keep::Briefly);
+                shelf.insert(self.replica.group_time(), source.clone(), Keep::Briefly);
             }
             news.push((source, records));
         }

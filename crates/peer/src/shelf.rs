@@ -1,15 +1,19 @@
 //! Recent certified records, kept at hand so that an answer can carry what it refers to.
+//!
+//! They age by the time of this peer's own group, so a member that works off a backlog keeps no more
+//! than the others.
 
 use crate::Map;
 use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    Bytes, CertifiedCommit, Extract, GroupId, Header, Height, Micros, Record, RecordRef, codec,
+    Bytes, CertifiedCommit, Extract, GroupId, Header, Height, Millis, Record, RecordRef, codec,
 };
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-const BRIEFLY: Micros = 2_000_000;
+const BRIEFLY: Millis = 2_000;
+const FOR_APPEALS: Millis = 10_000;
 /// The oldest records of a kind leave early once there are this many.
 const MAX_RECORDS: usize = 400_000;
 /// Extracts of one commit that can be found. The first, often the whole commit, always stays.
@@ -116,7 +120,7 @@ pub enum Keep {
 
 #[derive(Default)]
 struct Row {
-    by_age: VecDeque<(Micros, Arc<Source>)>,
+    by_age: VecDeque<(Millis, Arc<Source>)>,
     records: usize,
     /// How many of the oldest have been thinned.
     thinned: usize,
@@ -124,9 +128,9 @@ struct Row {
 
 impl Row {
     /// An extract's inner hashes are larger than its records, and are seldom needed for long.
-    fn thin(&mut self, now: Micros) {
+    fn thin(&mut self, time: Millis) {
         while let Some((added, source)) = self.by_age.get(self.thinned)
-            && now.saturating_sub(*added) > BRIEFLY
+            && time.saturating_sub(*added) > BRIEFLY
         {
             if let Source::Part(_, tree) = &**source {
                 *lock(tree) = None;
@@ -143,14 +147,15 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn insert(&mut self, now: Micros, source: Arc<Source>, keep: Keep) {
+    /// Adds `source` at the group time `time`, and drops what is too old by then.
+    pub fn insert(&mut self, time: Millis, source: Arc<Source>, keep: Keep) {
         let key = |source: &Source| (source.header().group, source.header().height);
         let (row, keep_for) = match keep {
             Keep::Briefly => (&mut self.rows[0], BRIEFLY),
-            Keep::ForAppeals => (&mut self.rows[1], 10_000_000),
+            Keep::ForAppeals => (&mut self.rows[1], FOR_APPEALS),
         };
         while let Some((_, old)) = row.by_age.pop_front_if(|(added, _)| {
-            now.saturating_sub(*added) > keep_for || row.records > MAX_RECORDS
+            time.saturating_sub(*added) > keep_for || row.records > MAX_RECORDS
         }) {
             row.records -= old.len();
             row.thinned = row.thinned.saturating_sub(1);
@@ -159,14 +164,14 @@ impl Shelf {
                 (!held.is_empty()).then_some(held)
             });
         }
-        row.thin(now);
+        row.thin(time);
         let held = self.sources.entry(key(&source)).or_default();
         if held.len() == MAX_PER_COMMIT {
             held.remove(1);
         }
         held.push(source.clone());
         row.records += source.len();
-        row.by_age.push_back((now, source));
+        row.by_age.push_back((time, source));
     }
 
     /// A whole commit of this peer's own group.
@@ -212,10 +217,10 @@ mod tests {
         let commit = fixture::certify(&genesis, (GroupId(1), 1, 0), Digest::ZERO, &records);
         let mut shelf = Shelf::default();
         let mut before = None;
-        for now in (0..20).map(|step| step * (BRIEFLY + 1)) {
+        for time in (0..20).map(|step| step * (BRIEFLY + 1)) {
             let source = Source::part(commit.extract(&[1, 4, 8]));
             assert_eq!(source.cut(&[4]), Some(commit.extract(&[4])));
-            shelf.insert(now, source.clone(), Keep::ForAppeals);
+            shelf.insert(time, source.clone(), Keep::ForAppeals);
             if let Some(old) = before.replace(source) {
                 assert!(matches!(&*old, Source::Part(_, tree) if lock(tree).is_none()));
                 assert_eq!(old.cut(&[1, 8]), Some(commit.extract(&[1, 8])));
