@@ -6,8 +6,8 @@
 
 use crate::detours::Detours;
 use crate::links::{Haste, Links};
+use crate::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::patience::Patience;
-use crate::routes::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::shelf::Source;
 use crate::wire::PeerMessage;
 use harbourline_replica::Timer;

@@ -5,10 +5,10 @@
 //! have spoilt anyway.
 
 use crate::links::Haste;
+use crate::pairing::ROUTES;
 use crate::patience::Scale;
 use crate::peer::Peer;
 use crate::pulse::Verdict;
-use crate::routes::ROUTES;
 use crate::wire::PeerMessage;
 use harbourline_replica::Pacing;
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};

@@ -1,7 +1,7 @@
 //! One peer, without I/O: events in, effects out.
 //!
 //! A peer has three roles. As a **member** it orders inputs and runs its group's ledger. As a
-//! **broker** it serves clients. As a **gateway** it joins its group to a quarter of the others.
+//! **broker** it serves clients. As a **gateway** it joins its group to a third of the others.
 
 mod courier;
 mod delivery;
@@ -19,6 +19,7 @@ mod lineage;
 mod links;
 mod ordering;
 mod outbox;
+mod pairing;
 mod patience;
 mod peer;
 mod poll;

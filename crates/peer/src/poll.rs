@@ -2,8 +2,8 @@
 
 use crate::liar::Liar;
 use crate::links::Haste;
+use crate::pairing::usual_seat;
 use crate::peer::Peer;
-use crate::routes::usual_seat;
 use crate::wire::PeerMessage;
 use harbourline_replica as replica;
 use harbourline_types::io::{Effect, Now};

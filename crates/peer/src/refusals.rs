@@ -2,8 +2,8 @@
 
 use crate::intake::ids;
 use crate::outbox::Asker;
+use crate::pairing::ROUTES;
 use crate::peer::Peer;
-use crate::routes::ROUTES;
 use harbourline_types::{ActionId, Input, PeerId, Reason};
 
 impl Peer {

@@ -3,6 +3,7 @@
 use crate::intake::ids;
 use crate::links::Haste;
 use crate::outbox::Asker;
+use crate::pairing::next_hop;
 use crate::peer::Peer;
 use crate::quota::{only_cancels, weight};
 use crate::urgency::takes;
@@ -53,8 +54,7 @@ impl Peer {
     }
 
     fn send_by(&mut self, seat: Seat, group: GroupId, input: Input, urgent: bool) {
-        let direct = seat == self.id.seat();
-        let next = PeerId::new(if direct { group } else { self.id.group() }, seat);
+        let next = next_hop(self.id, group, seat);
         if next == self.id {
             self.unchecked.push((Asker::Peer(self.id), input));
         } else {

@@ -1,11 +1,8 @@
 //! A broker's way to each group, and what it does when that way fails (G4).
-//!
-//! A route is a seat: a request goes to that seat of the broker's own group, the gateway, and from
-//! there to the same seat of the other group. So two groups share one connection, and with one
-//! faulty member in each, one of any three routes is sound.
 
 use crate::Map;
 use crate::detours::Detours;
+use crate::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::patience::Patience;
 use crate::quota::Bucket;
 use harbourline_types::{ActionId, GroupId, Input, Micros, PeerId, SEATS, Seat};
@@ -20,25 +17,8 @@ const FIRST_WAIT: Micros = 1_200_000;
 /// Requests of one group that are kept for sending again. Older ones are left to their clients.
 const MAX_OUTSTANDING: usize = 50_000;
 
-/// A detour that has carried something this lately is known to work.
-pub const PROVEN_FOR: Micros = 2_000_000;
 /// Inputs a second that may go by two detours at once.
 const HEDGE_RATE: u64 = 50;
-
-/// The seats that serve as routes. The last seat of each group rests.
-pub const ROUTES: usize = SEATS - 1;
-
-/// The seat that joins two groups while nothing is wrong.
-pub fn usual_seat(a: GroupId, b: GroupId) -> Seat {
-    Seat::wrapping((a.index() + b.index()) % ROUTES)
-}
-
-/// The route between two groups that comes `steps` after `seat`. Half the pairs that share a usual
-/// seat count the other way round, so that its load is split when it fails.
-pub fn route_after((a, b): (GroupId, GroupId), seat: Seat, steps: usize) -> Seat {
-    let stride = 1 + (a.index() + b.index()) / ROUTES % 2;
-    Seat::wrapping((seat.index() + stride * steps) % ROUTES)
-}
 
 /// The route that `me` shares with the rest of its group.
 fn shared_seat(me: PeerId, to: GroupId) -> Seat {

@@ -3,6 +3,7 @@
 use crate::following::Interests;
 use crate::links::Haste;
 use crate::outbox::Asker;
+use crate::pairing::next_hop;
 use crate::peer::Peer;
 use crate::topics::{MAX_PER_CLIENT, MAX_PER_GATEWAY, MAX_PER_MATE, RENEW_EVERY};
 use crate::wire::PeerMessage;
@@ -83,7 +84,7 @@ impl Peer {
         }
         let now = self.now.monotonic;
         let seat = self.routes.seat(now, group, &self.detours);
-        let next = PeerId::new(if seat == self.id.seat() { group } else { self.id.group() }, seat);
+        let next = next_hop(self.id, group, seat);
         self.outbox.links.send(now, next, haste, &PeerMessage::Subscribe(topics));
         Some(seat)
     }

@@ -4,8 +4,8 @@
 //! routes that fail.
 
 use crate::links::Haste;
+use crate::pairing::{ROUTES, route_after, usual_seat};
 use crate::peer::Peer;
-use crate::routes::{ROUTES, route_after, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_types::{GroupId, Micros, PeerId, Seat};
 
