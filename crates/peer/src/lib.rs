@@ -7,6 +7,7 @@ mod courier;
 mod delivery;
 mod detours;
 mod events;
+mod failover;
 mod fetches;
 mod floods;
 mod following;
