@@ -4,6 +4,7 @@
 //! answers that without its ledger. One that does not is down, until it answers one promptly.
 //! Links that are answering or unused carry no pings.
 
+use crate::allowance::{Allowance, Peak};
 use crate::patience::Scale;
 use harbourline_types::{Micros, PeerId};
 use std::collections::BTreeMap;
@@ -19,9 +20,6 @@ const ALERTNESS: u64 = 4;
 const LONGEST_SILENCE: Micros = 1_000_000;
 /// Added to a link's mean silence, which may be next to nothing.
 const SILENCE_MARGIN: Micros = 10_000;
-/// The longest wait that a peer's own slow answers can earn it, and how fast that fades.
-const MOST_SLACK: Micros = 360_000;
-const SLACK_HALF_LIFE: Micros = 20_000_000;
 /// The gaps between pings to a peer that is down, and when it is forgotten.
 const LONGEST_GAP: Micros = 4_000_000;
 const FORGET_AFTER: Micros = 120_000_000;
@@ -58,43 +56,6 @@ enum State {
     },
 }
 
-/// The highest of recent values, which halves with each [`SLACK_HALF_LIFE`].
-#[derive(Clone, Copy, Default)]
-struct Peak {
-    value: Micros,
-    set: Micros,
-}
-
-impl Peak {
-    fn get(self, now: Micros) -> Micros {
-        self.value >> ((now - self.set) / SLACK_HALF_LIFE).min(63)
-    }
-
-    fn raise(&mut self, now: Micros, value: Micros) {
-        if value >= self.get(now) {
-            *self = Peak { value, set: now };
-        }
-    }
-}
-
-/// What goes into the wait for a ping's answer.
-#[derive(Clone, Copy)]
-struct Allowance {
-    setting: Micros,
-    scale: Scale,
-    /// The measured time on the wire and in queues.
-    hops: Micros,
-    /// The slowest recent answer of any peer. It takes back what the scale cuts, since quick
-    /// machines may still stall now and then.
-    hitch: Peak,
-}
-
-impl Allowance {
-    fn least(&self, now: Micros) -> Micros {
-        (self.scale.of(self.setting) + self.hitch.get(now)).min(self.setting) + self.hops
-    }
-}
-
 #[derive(Default)]
 struct Watch {
     state: State,
@@ -112,15 +73,6 @@ struct Watch {
     is_back: bool,
 }
 
-impl Watch {
-    /// How long it may take over a ping. A new connection takes three round trips.
-    fn allowance(&self, now: Micros, all: &Allowance) -> Micros {
-        let least = all.least(now);
-        let wait = least.max((least - all.hops + self.slack.get(now)).min(MOST_SLACK));
-        wait + if self.connected { 0 } else { all.scale.of(2 * wait) }
-    }
-}
-
 pub struct Pulse {
     watches: BTreeMap<PeerId, Watch>,
     allowance: Allowance,
@@ -136,17 +88,14 @@ pub struct Pulse {
 impl Pulse {
     /// `setting` is the least wait for the answer to a ping, on a network that is not quick.
     pub fn new(setting: Micros) -> Pulse {
-        let (watches, verdicts, hitch) = Default::default();
-        let allowance = Allowance { setting, scale: Scale::FULL, hops: 0, hitch };
-        let percent = LEAST_PERCENT;
         Pulse {
-            watches,
-            allowance,
-            percent,
+            watches: BTreeMap::new(),
+            allowance: Allowance::new(setting),
+            percent: LEAST_PERCENT,
             eased: 0,
             alert_until: 0,
             due: None,
-            verdicts,
+            verdicts: Vec::new(),
             pings: 0,
             downs: 0,
         }
@@ -258,7 +207,7 @@ impl Pulse {
         if took < 2 * self.allowance.setting {
             self.allowance.hitch.raise(now, took);
         }
-        let is_late = took > watch.allowance(now, &self.allowance);
+        let is_late = took > self.allowance.with(now, watch.slack, watch.connected);
         let was_late = std::mem::replace(&mut watch.was_late, is_late && sent == watch.pinged);
         let was_back = std::mem::take(&mut watch.is_back);
         match watch.state {
@@ -327,7 +276,7 @@ impl Pulse {
             State::Down { since } => {
                 ((now - since) / 2).max(self.allowance.least(now)).min(LONGEST_GAP)
             }
-            _ => watch.allowance(now, &self.allowance),
+            _ => self.allowance.with(now, watch.slack, watch.connected),
         };
         self.pings += 1;
         self.verdicts.push((peer, Verdict::Ping));
