@@ -5,6 +5,7 @@
 //! counterpart, and then carries that stream until an earlier seat is seen to work again.
 
 use crate::detours::Detours;
+use crate::due::Due;
 use crate::links::{Haste, Links};
 use crate::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::patience::Patience;
@@ -67,7 +68,7 @@ pub struct Courier {
     streams: BTreeMap<GroupId, Stream>,
     overall: Patience,
     least_wait: Micros,
-    due: Option<Micros>,
+    due: Due,
     pub stand_ins: u64,
     /// From a record being certified to the other group's reply being certified here.
     pub reply_time: Timer,
@@ -96,7 +97,7 @@ fn is_rescue(message: &Message) -> bool {
 impl Courier {
     pub fn new(me: PeerId, least_wait: Micros) -> Courier {
         let (streams, overall, reply_time) = Default::default();
-        Courier { me, streams, overall, least_wait, due: None, stand_ins: 0, reply_time }
+        Courier { me, streams, overall, least_wait, due: Due::default(), stand_ins: 0, reply_time }
     }
 
     /// The median time that a fill takes. A reply is two of its three commits.
@@ -151,7 +152,7 @@ impl Courier {
 
     /// Has the next tick look at every stream, since routes have closed or opened.
     pub fn reconsider(&mut self, now: Micros) {
-        self.due = Some(now);
+        self.due.by(now);
     }
 
     /// Takes on the envelopes of a newly certified commit, each with its index.
@@ -201,7 +202,7 @@ impl Courier {
             if !bare_ack {
                 stream.unacknowledged.push_back(parcel);
                 let check = now + self.least_wait;
-                self.due = Some(self.due.map_or(check, |due| due.min(check)));
+                self.due.by(check);
             }
         }
     }
@@ -247,15 +248,14 @@ impl Courier {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.due
+        self.due.at()
     }
 
     /// Stands in for each stream whose acknowledgement is overdue.
     pub fn tick(&mut self, now: Micros, detours: &Detours, links: &mut Links) {
-        if self.due.is_none_or(|due| due > now) {
+        if !self.due.take(now) {
             return;
         }
-        self.due = None;
         let groups: Vec<_> = self.streams.keys().copied().collect();
         for to in groups {
             let (turn, is_on_duty) =
@@ -279,7 +279,7 @@ impl Courier {
                     links.send(now, counterpart, Haste::Urgent, &PeerMessage::StandingIn);
                     self.stand_ins += 1;
                 }
-                Some(deadline) => self.due = Some(self.due.map_or(deadline, |d| d.min(deadline))),
+                Some(deadline) => self.due.by(deadline),
                 None => {}
             }
         }

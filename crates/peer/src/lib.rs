@@ -7,6 +7,7 @@ mod allowance;
 mod courier;
 mod delivery;
 mod detours;
+mod due;
 mod events;
 mod failover;
 mod fetches;

@@ -1,6 +1,7 @@
 //! What waits to go to other peers. A packet costs far more than its bytes, so each message says
 //! how long it can wait, and all that waits for a link leaves in one frame.
 
+use crate::due::Due;
 use crate::shelf::Bundle;
 use crate::tuning::LinkTuning;
 use crate::wire::PeerMessage;
@@ -38,7 +39,7 @@ pub struct Gaps {
 struct Link {
     frames: Vec<Vec<u8>>,
     bundle: Bundle,
-    due: Option<Micros>,
+    due: Due,
     last_sent: Micros,
 }
 
@@ -91,22 +92,22 @@ impl Links {
             Haste::Idle => now + idle_wait_us,
         };
         let due = if due > now { due - due % tick_us.max(1) } else { now };
-        if link.due.is_none() {
+        if link.due.at().is_none() {
             self.waiting.push(to);
         }
-        link.due = Some(link.due.map_or(due, |earlier| earlier.min(due)));
+        link.due.by(due);
         link
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.waiting.iter().filter_map(|peer| self.links[peer.index()].due).min()
+        self.waiting.iter().filter_map(|peer| self.links[peer.index()].due.at()).min()
     }
 
     /// Gives out the frames that are due.
     pub fn flush(&mut self, now: Micros, mut emit: impl FnMut(PeerId, Bytes)) {
         self.waiting.retain(|&to| {
             let link = &mut self.links[to.index()];
-            if link.due > Some(now) {
+            if !link.due.take(now) {
                 return true;
             }
             if !link.bundle.is_empty() {
@@ -114,7 +115,7 @@ impl Links {
                 link.push(&PeerMessage::Extracts(extracts));
             }
             link.frames.drain(..).for_each(|frame| emit(to, frame.into()));
-            (link.due, link.last_sent) = (None, now);
+            link.last_sent = now;
             false
         });
     }

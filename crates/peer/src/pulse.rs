@@ -5,6 +5,7 @@
 //! Links that are answering or unused carry no pings.
 
 use crate::allowance::{Allowance, Peak};
+use crate::due::Due;
 use crate::patience::Scale;
 use harbourline_types::{Micros, PeerId};
 use std::collections::BTreeMap;
@@ -79,7 +80,7 @@ pub struct Pulse {
     percent: u64,
     eased: Micros,
     alert_until: Micros,
-    due: Option<Micros>,
+    due: Due,
     verdicts: Vec<(PeerId, Verdict)>,
     pub pings: u64,
     pub downs: u64,
@@ -94,7 +95,7 @@ impl Pulse {
             percent: LEAST_PERCENT,
             eased: 0,
             alert_until: 0,
-            due: None,
+            due: Due::default(),
             verdicts: Vec::new(),
             pings: 0,
             downs: 0,
@@ -112,7 +113,7 @@ impl Pulse {
     fn enter(&mut self, peer: PeerId, state: State, due: Micros) {
         let watch = self.watches.entry(peer).or_default();
         (watch.state, watch.due) = (state, due);
-        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+        self.due.by(due);
     }
 
     /// Notes that `peer` was sent something that it should answer.
@@ -153,7 +154,7 @@ impl Pulse {
                 watch.due = since + (watch.due - since) / ALERTNESS;
             }
         }
-        self.due = Some(now);
+        self.due.by(now);
     }
 
     /// Pings `peer` at once, because others act as if it had stopped.
@@ -284,12 +285,12 @@ impl Pulse {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.due
+        self.due.at()
     }
 
     /// Runs the timers, and gives all that is called for since the last time.
     pub fn tick(&mut self, now: Micros) -> Vec<(PeerId, Verdict)> {
-        if self.due.take_if(|due| *due <= now).is_some() {
+        if self.due.take(now) {
             let busy = self.watches.iter().filter(|(_, watch)| !matches!(watch.state, State::Idle));
             let busy: Vec<_> = busy.map(|(peer, watch)| (*peer, watch.state, watch.due)).collect();
             busy.into_iter().for_each(|(peer, state, due)| self.review(now, peer, state, due));

@@ -2,6 +2,7 @@
 
 use crate::Map;
 use crate::detours::Detours;
+use crate::due::Due;
 use crate::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::patience::Patience;
 use crate::quota::Bucket;
@@ -71,7 +72,7 @@ pub struct Routes {
     overall: Patience,
     least_wait: Micros,
     hedges: Bucket,
-    due: Option<Micros>,
+    due: Due,
     pub moves: u64,
 }
 
@@ -93,7 +94,16 @@ impl Routes {
         };
         let routes = groups.map(route).collect();
         let (outstanding, overall, hedges) = Default::default();
-        Routes { me, routes, outstanding, overall, least_wait, hedges, due: None, moves: 0 }
+        Routes {
+            me,
+            routes,
+            outstanding,
+            overall,
+            least_wait,
+            hedges,
+            due: Due::default(),
+            moves: 0,
+        }
     }
 
     /// Makes the `nearest` gateway the usual way to every group, or with `None` the shared ones.
@@ -168,7 +178,7 @@ impl Routes {
         if self.outstanding.try_insert(id, entry).is_err() {
             return;
         }
-        self.due = Some(self.due.map_or(deadline, |due| due.min(deadline)));
+        self.due.by(deadline);
         let queue = &mut self.routes[id.group.index()].queue;
         queue.push_back(id);
         if queue.len() > MAX_OUTSTANDING {
@@ -264,20 +274,19 @@ impl Routes {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.due
+        self.due.at()
     }
 
     /// Moves each route that has fallen silent, and gives the inputs to send again.
     pub fn overdue(&mut self, now: Micros, detours: &mut Detours) -> Vec<(Input, bool)> {
         let mut again = Vec::new();
-        if self.due.is_none_or(|due| due > now) {
+        if !self.due.take(now) {
             return again;
         }
-        self.due = None;
         for group in (0..self.routes.len() as u16).map(GroupId) {
             while let Some(deadline) = self.front_deadline(group) {
                 if deadline > now {
-                    self.due = Some(self.due.map_or(deadline, |due| due.min(deadline)));
+                    self.due.by(deadline);
                     break;
                 }
                 again.extend(self.give_up_front(now, group));
