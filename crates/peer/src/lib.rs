@@ -3,6 +3,7 @@
 //! A peer has three roles. As a **member** it orders inputs and runs its group's ledger. As a
 //! **broker** it serves clients. As a **gateway** it joins its group to a third of the others.
 
+mod admission;
 mod allowance;
 mod courier;
 mod delivery;

@@ -1,5 +1,6 @@
 //! The peer's state, and its start.
 
+use crate::admission::Admission;
 use crate::courier::Courier;
 use crate::detours::Detours;
 use crate::fetches::Fetches;
@@ -11,7 +12,7 @@ use crate::liar::Liar;
 use crate::links::Links;
 use crate::outbox::{Asker, Outbox};
 use crate::pulse::Pulse;
-use crate::quota::{Admission, Rates, Usage};
+use crate::quota::{Rates, Usage};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
 use crate::shelf::Shelf;
