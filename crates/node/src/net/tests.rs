@@ -2,6 +2,7 @@
 
 use super::*;
 use harbourline_link::blocking::Session;
+use harbourline_types::limits;
 use harbourline_types::{BrokerMessage, Member, Opening, Reason, codec, fixture};
 use mio::Poll;
 use std::io::Write;
