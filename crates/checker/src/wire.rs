@@ -68,7 +68,7 @@ formats! {
     pub struct Market { pub name: String, pub base: u16, pub quote: u16, pub lot: u64, pub tick: u64 }
     pub struct Timings {
         admit_window_ms: u64, fate_retention_ms: u64, fill_deadline_ms: u64, appeal_after_ms: u64,
-        pub claim_wait_ms: u64, retry_for_ms: u64, depth_interval_ms: u64,
+        pub claim_wait_ms: u64, pub retry_for_ms: u64, depth_interval_ms: u64,
     }
 
     pub struct Request {
@@ -227,6 +227,21 @@ impl Record {
             } => Some(*id),
             _ => None,
         }
+    }
+
+    /// The fill and trades of a record that moves money.
+    pub fn settlement(&self) -> Option<(FillId, &[Trade])> {
+        match self {
+            Self::Filled { terms, stage: Stage::Settled | Stage::PairSettled, .. } => {
+                Some((terms.fill, &terms.trades))
+            }
+            _ => None,
+        }
+    }
+
+    /// The trades that this record settles.
+    pub fn settled_trades(&self) -> &[Trade] {
+        self.settlement().map_or(&[], |(_, trades)| trades)
     }
 
     /// Whether the record belongs in this account's history.

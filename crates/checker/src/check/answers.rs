@@ -132,14 +132,9 @@ pub fn once_as_signed(view: &View, tally: &mut Tally) {
             "{id:?} ran {} times, and has the answers {answers:?}",
             runs.len()
         );
-        let never = act
-            .calls
-            .iter()
-            .flat_map(|call| call.records())
-            .any(|it| it.record.never_ran() == Some(*id));
         require!(
             tally,
-            !never || runs.is_empty() && answers.is_empty(),
+            !act.never_ran(*id) || runs.is_empty() && answers.is_empty(),
             "{id:?} ran, yet is certified never to have run"
         );
         let allowed = act.request.signer.is_none_or(|key| {
@@ -152,9 +147,7 @@ pub fn once_as_signed(view: &View, tally: &mut Tally) {
         }
     }
     for found in view.last.values() {
-        let traded =
-            super::view::settlement(&found.record).into_iter().flat_map(|(_, trades)| trades);
-        let parties = traded
+        let parties = (found.record.settled_trades().iter())
             .flat_map(|trade| trade.sides())
             .filter(|(party, _)| view.accounts.contains(&party.owner));
         for id in parties.map(|(party, _)| party.order).chain(subject(&found.record)) {

@@ -2,11 +2,10 @@
 
 use super::calm::Troubles;
 use super::view::{Act, View};
-use super::{Tally, require};
-use crate::evidence::Certified;
+use super::{Tally, claims, require};
 use crate::log::Event;
 use crate::wire::{Claim, FillId, Id, Reason, Record};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// One contest's claims.
 pub struct Contest<'a> {
@@ -69,39 +68,34 @@ pub fn one_wins(view: &View, tally: &mut Tally) {
 }
 
 /// A sweep that never gets one of its offers is an obstacle until it has failed, and may queue only behind younger ones.
-/// So a ring of them breaks wait-die whatever their ages, and whatever the faults. A sweep that some group has already
-/// refused waits for no offer, so a wait that begins behind it is in no ring. That excuse compares two groups' clocks, and
-/// does not hold for a sweep that itself queued until the timeout.
+/// So a ring of them breaks wait-die whatever their ages, and whatever the faults.
 pub fn no_deadlock(view: &View, tally: &mut Tally) {
+    let (troubles, limit) = (Troubles::of(view), view.genesis.timings.claim_wait_ms);
     for contest in all(view).filter(|it| it.offers.len() > 1 && it.claims.len() > 1) {
-        let chains = contest.offers.iter().filter_map(|offer| view.claims.get(offer));
+        let chains = contest.offers.iter().filter_map(|offer| view.claims.get(offer).copied());
         let failed_before = |holder: FillId, time: u64| {
-            chains.clone().flat_map(|chain| *chain).any(|it| {
+            chains.clone().flatten().any(|it| {
                 it.time < time
                     && matches!(it.record, Record::Claimed { fill, result: Claim::Refused(_), .. } if fill == holder)
             })
         };
-        let limit = view.genesis.timings.claim_wait_ms;
-        let timed_out: BTreeSet<_> = chains.clone().flat_map(|it| timeouts(it, limit)).collect();
-        let mut waits = BTreeSet::new();
-        for chain in chains.clone() {
-            // Each claim wants the whole offer, so the last to be served holds it.
-            let (mut holder, mut behind) = (None, BTreeMap::new());
-            for found in *chain {
-                let Record::Claimed { fill, result, .. } = found.record else { continue };
-                match result {
-                    Claim::Reserved(_) => holder = Some(fill),
-                    Claim::Queued => {
-                        let live = holder.filter(|holder| {
-                            timed_out.contains(holder) || !failed_before(*holder, found.time)
-                        });
-                        behind.extend(live.map(|holder| (fill, holder)));
-                    }
-                    Claim::Refused(_) => waits.extend(behind.remove_entry(&fill)),
-                }
-            }
-        }
-        let ring = rings(waits);
+        let waits: Vec<_> = chains.clone().flat_map(claims::waits).collect();
+        let timed_out =
+            |holder| waits.iter().any(|it| it.fill == holder && !it.served && it.ms() >= limit);
+        let (from, to) = contest.span();
+        // Each claim wants the whole offer, so the last to be served holds it.
+        let blocked = waits.iter().filter_map(|wait| {
+            let holder = wait.holder?;
+            let counts = match wait.served {
+                // A ring that a timeout breaks leaves one sweep served. With a fault, late news could look the same.
+                true => timed_out(holder) && wait.ms() >= limit / 2 && troubles.is_calm(from, to),
+                // A sweep that some group has refused waits for no offer. That excuse compares two groups' clocks, so
+                // it does not hold for a sweep that itself queued until the timeout.
+                false => timed_out(holder) || !failed_before(holder, wait.queued.time),
+            };
+            counts.then_some((wait.fill, holder))
+        });
+        let ring = rings(blocked.collect());
         require!(
             tally,
             ring.is_empty(),
@@ -109,21 +103,6 @@ pub fn no_deadlock(view: &View, tally: &mut Tally) {
             contest.offers
         );
     }
-}
-
-/// The fills that queued on one offer for the whole `limit`, by that group's clock, and were then refused.
-fn timeouts(chain: &[Certified], limit: u64) -> impl Iterator<Item = FillId> {
-    let mut queued = BTreeMap::new();
-    chain.iter().filter_map(move |found| match found.record {
-        Record::Claimed { fill, result: Claim::Queued, .. } => {
-            queued.insert(fill, found.time);
-            None
-        }
-        Record::Claimed { fill, result: Claim::Refused(_), .. } => {
-            (found.time >= queued.remove(&fill)? + limit).then_some(fill)
-        }
-        _ => None,
-    })
 }
 
 /// What is left once every wait for a fill that does not itself wait is dropped.

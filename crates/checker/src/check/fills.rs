@@ -1,8 +1,8 @@
 //! Fills are whole, final, and within what each party signed.
 
-use super::view::{View, settlement};
+use super::view::View;
 use super::{Tally, require};
-use crate::wire::{Action, Order, Record, Side, Tif};
+use crate::wire::{Record, Side, Tif};
 use std::collections::{BTreeMap, HashMap};
 
 /// No order or leg fills more than its size.
@@ -17,7 +17,7 @@ pub fn no_overfill(view: &View, tally: &mut Tally) {
 
 /// Both groups settle each trade once. A sweep or fok fills whole or not at all, and a refused order not at all.
 pub fn all_or_none(view: &View, tally: &mut Tally) {
-    for (fill, trades) in view.last.values().filter_map(|found| settlement(&found.record)) {
+    for (fill, trades) in view.last.values().filter_map(|found| found.record.settlement()) {
         for trade in trades.iter().filter(|trade| view.is_ours(trade)) {
             let times = view.settlements(fill, trade);
             require!(
@@ -29,7 +29,7 @@ pub fn all_or_none(view: &View, tally: &mut Tally) {
     }
     for (id, act) in &view.acts {
         let filled = act.filled();
-        if matches!(act.action, Action::Sweep { .. } | Action::Place(Order { tif: Tif::Fok, .. })) {
+        if act.is_all_or_none() {
             let whole = act
                 .legs()
                 .iter()

@@ -46,8 +46,7 @@ pub fn truly_gone(view: &View, tally: &mut Tally) {
         let (Some(offer), Some(&(at, until))) = (view.acts.get(&id), listings.first()) else {
             continue;
         };
-        let closed = offer.find(|record| matches!(record, Record::Closed { .. }));
-        let ended = closed.is_some_and(|it| it.at.height <= at.height)
+        let ended = offer.close().is_some_and(|it| it.at.height <= at.height)
             || offer.resting().is_some_and(|order| offer.filled() == order.limit.lots);
         let traded_later = offer.trades.iter().any(|paid| paid.at.height > at.height);
         require!(tally, ended && !traded_later, "{at:?} lists {id:?}, which was still open");

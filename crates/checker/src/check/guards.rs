@@ -1,21 +1,15 @@
-//! A revoked key does nothing more (O7), and the dead man's switch fires on time (O4).
+//! A revoked key does nothing more (O7), and cancel-all and the dead man's switch close what they should (O4).
 
-use super::view::{Act, View};
-use super::{Tally, reads, require};
-use crate::evidence::Certified;
-use crate::wire::{Action, Cause, Id, Record};
+use super::view::View;
+use super::{Tally, require};
+use crate::wire::{Action, Cause, Record};
 use std::collections::HashMap;
-
-fn acknowledgement<'a>(id: Id, act: &Act<'a>) -> Option<&'a Certified> {
-    let (_, answer) = act.answers(id).next()?;
-    matches!(answer.record, Record::Acknowledged { .. }).then_some(answer)
-}
 
 /// The clients never grant a key again, so nothing that it signs may be escrowed after its revocation.
 pub fn revoked_for_good(view: &View, tally: &mut Tally) {
     let revoked: HashMap<_, _> = (view.acts.iter())
         .filter_map(|(id, act)| match act.action {
-            Action::RevokeKey { key } => Some((*key, acknowledgement(*id, act)?.at)),
+            Action::RevokeKey { key } => Some((*key, act.acknowledgement(*id)?.at)),
             _ => None,
         })
         .collect();
@@ -28,28 +22,54 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
 
 /// The switch closes no offer before its time, and no offer that it covers outlasts a commit after that time.
 pub fn switch_fires(view: &View, tally: &mut Tally) {
-    for (id, arm) in &view.acts {
-        let Action::CancelAllAfter { after_ms: Some(after_ms) } = arm.action else { continue };
-        let Some(armed) = acknowledgement(*id, arm) else { continue };
-        let due = armed.time + after_ms;
-        let reads = reads::readings(view).map(|read| read.0);
-        let overdue = reads.filter(|it| it.at.group == id.group && it.time > due);
-        let overdue = overdue.map(|it| it.at.height).min().unwrap_or(u64::MAX);
-        let history = view.histories.get(&(arm.request.owner, id.group)).copied();
-        for end in history.into_iter().flatten().filter(|it| it.at > armed.at) {
-            let Record::Closed { order, cause, .. } = end.record else { continue };
-            let Some(offer) = view.acts.get(&order) else { continue };
-            let closing = offer.find(|record| matches!(record, Record::Closing { .. }));
-            if closing.is_some() || offer.receipt().is_none_or(|receipt| receipt.at > armed.at) {
-                continue;
-            }
+    // For each account and group, where its switch was armed and when it was then due.
+    let mut switches = HashMap::<_, Vec<_>>::new();
+    for (id, act) in &view.acts {
+        if let Action::CancelAllAfter { after_ms: Some(after_ms) } = act.action
+            && let Some(armed) = act.acknowledgement(*id)
+        {
+            let switch = switches.entry((act.request.owner, id.group)).or_default();
+            switch.push((armed.at, armed.time + after_ms));
+        }
+    }
+    switches.values_mut().for_each(|armings| armings.sort_unstable());
+    for (id, offer) in view.acts.iter().filter(|(_, act)| act.closing().is_none()) {
+        let (Some(receipt), Some(end)) = (offer.receipt(), offer.close()) else { continue };
+        let Record::Closed { cause, .. } = end.record else { continue };
+        let Some(armings) = switches.get(&(offer.request.owner, id.group)) else { continue };
+        let since = &armings[armings.partition_point(|(at, _)| *at < receipt.at)..];
+        for &(_, due) in since.iter().take_while(|(at, _)| *at < end.at) {
             let early = cause == Cause::DeadMansSwitch && end.time < due;
             require!(
                 tally,
-                !early && end.at.height <= overdue,
-                "{order:?} was closed at {} by {cause:?}, and the switch was due at {due}",
+                !early && end.at.height <= view.timeline.height_after(id.group, due),
+                "{id:?} was closed at {} by {cause:?}, and the switch was due at {due}",
                 end.time
             );
+        }
+    }
+}
+
+/// Each offer that had its receipt before a cancel-all was sent has ended by the commit that acknowledges it (O4).
+pub fn cancel_all_waits(view: &View, tally: &mut Tally) {
+    let mut cancels = HashMap::<_, Vec<_>>::new();
+    for (id, act) in &view.acts {
+        if let Action::CancelAll { market: None } = act.action
+            && let Some(done) = act.acknowledgement(*id)
+        {
+            let own = cancels.entry((act.request.owner, id.group)).or_default();
+            own.push((act.sent_us(), done.at));
+        }
+    }
+    for (id, offer) in &view.acts {
+        let (Some(order), Some(_)) = (offer.resting(), offer.receipt()) else { continue };
+        let Some((placed, _)) = offer.answers(*id).next() else { continue };
+        let filled = offer.trades.last().filter(|_| offer.filled() >= order.limit.lots);
+        let end = offer.close().map(|it| it.at).or(filled.map(|paid| paid.at));
+        let own = cancels.get(&(offer.request.owner, id.group)).into_iter().flatten();
+        for (_, done) in own.filter(|(sent_us, _)| *sent_us > placed.back_us) {
+            let ended = end.is_some_and(|end| end.height <= done.height);
+            require!(tally, ended, "{id:?} ended at {end:?}, after the cancel-all at {done:?}");
         }
     }
 }

@@ -7,17 +7,22 @@ mod contests;
 mod fills;
 mod gone;
 mod guards;
+mod liveness;
 mod money;
 mod orders;
+mod outages;
 mod priority;
 mod reads;
 mod restarts;
 mod shelter;
 mod summary;
+mod timeline;
+mod timers;
 mod timing;
 mod view;
 
 use crate::log::Event;
+use Arises::{Alone, Always, Sometimes};
 use std::fmt;
 use view::View;
 
@@ -45,47 +50,52 @@ use require;
 
 type Check = fn(&View, &mut Tally);
 
-const GONE: &str = "gone means gone";
-const SHELTER: &str = "markets are sheltered";
-const PRIORITY: &str = "best offer first";
-const REACH: &str = "groups are in reach";
-const RESTARTS: &str = "answers outlive restarts";
-/// No peer has to refuse early, a siege may be too weak, and a run may have no calm time or no restart from a
-/// checkpoint. So a sound record may have nothing for these.
-const OCCASIONAL: [&str; 4] = [GONE, SHELTER, REACH, RESTARTS];
+/// Which sound records have something for a check. In those, having nothing is a breach.
+#[derive(Clone, Copy, PartialEq)]
+enum Arises {
+    Always,
+    /// Not beside a replay.
+    Alone,
+    /// It needs a choice of the peers, a fault or a calm time that a run may not have.
+    Sometimes,
+}
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check); 30] = [
-    ("answers are proven", answers::proven),
-    ("one history", answers::one_history),
-    ("once, as signed", answers::once_as_signed),
-    (RESTARTS, restarts::answers_kept),
-    ("no receipt lost", orders::no_receipt_lost),
-    ("offers stay fillable", orders::stay_fillable),
-    (GONE, gone::truly_gone),
-    (SHELTER, shelter::sheltered),
-    ("assets conserved", money::conserved),
-    ("no double spend", money::no_double_spend),
-    ("no overfill", fills::no_overfill),
-    ("all legs or none", fills::all_or_none),
-    ("no fill undone", fills::none_undone),
-    ("nothing after a cancel", orders::nothing_after_cancel),
-    ("revoked means revoked", guards::revoked_for_good),
-    ("the switch fires", guards::switch_fires),
-    ("claims in order", claims::in_order),
-    (PRIORITY, priority::best_first),
-    ("one rival wins", contests::one_wins),
-    (REACH, calm::within_reach),
-    ("no deadlock", contests::no_deadlock),
-    ("limits kept", fills::limits_kept),
-    ("no barred trade", fills::none_barred),
-    ("no stale read", reads::current),
-    ("pending at most 10 s", timing::pending),
-    ("no lasting doubt", timing::doubt),
-    ("crossed books clear", timing::crosses_clear),
-    ("time is not ahead", timing::not_ahead),
-    ("groups keep working", timing::groups_work),
-    ("the network recovers", timing::recovers),
+const CHECKS: [(&str, Check, Arises); 34] = [
+    ("answers are proven", answers::proven, Always),
+    ("one history", answers::one_history, Always),
+    ("once, as signed", answers::once_as_signed, Always),
+    ("answers outlive restarts", restarts::answers_kept, Sometimes),
+    ("no receipt lost", orders::no_receipt_lost, Always),
+    ("offers stay fillable", orders::stay_fillable, Always),
+    ("gone means gone", gone::truly_gone, Sometimes),
+    ("markets are sheltered", shelter::sheltered, Sometimes),
+    ("assets conserved", money::conserved, Always),
+    ("no double spend", money::no_double_spend, Always),
+    ("no overfill", fills::no_overfill, Always),
+    ("all legs or none", fills::all_or_none, Always),
+    ("no fill undone", fills::none_undone, Always),
+    ("nothing after a cancel", orders::nothing_after_cancel, Always),
+    ("cancel-all closes all", guards::cancel_all_waits, Always),
+    ("offers expire", timers::offers_expire, Sometimes),
+    ("revoked means revoked", guards::revoked_for_good, Always),
+    ("the switch fires", guards::switch_fires, Always),
+    ("claims in order", claims::in_order, Always),
+    ("queues end", timers::queues_end, Sometimes),
+    ("best offer first", priority::best_first, Alone),
+    ("one rival wins", contests::one_wins, Always),
+    ("sweeps are retried", timers::sweeps_retried, Sometimes),
+    ("groups are in reach", calm::within_reach, Sometimes),
+    ("no deadlock", contests::no_deadlock, Always),
+    ("limits kept", fills::limits_kept, Always),
+    ("no barred trade", fills::none_barred, Always),
+    ("no stale read", reads::current, Always),
+    ("pending at most 10 s", timing::pending, Always),
+    ("no lasting doubt", timing::doubt, Always),
+    ("crossed books clear", timing::crosses_clear, Always),
+    ("time is not ahead", timing::not_ahead, Always),
+    ("groups keep working", liveness::groups_work, Always),
+    ("the network recovers", liveness::recovers, Always),
 ];
 
 /// The verdict on a record.
@@ -97,12 +107,10 @@ pub struct Report {
 /// Runs every check.
 pub fn check(events: &[Event]) -> anyhow::Result<Report> {
     let view = View::new(events)?;
-    let run = |(name, check): (&'static str, Check)| {
+    let run = |(name, check, arises): (&'static str, Check, Arises)| {
         let mut tally = Tally::default();
         check(&view, &mut tally);
-        // A replay's network has no market for ladders.
-        let optional = OCCASIONAL.contains(&name) || name == PRIORITY && !view.alone;
-        if tally.checked == 0 && !optional {
+        if tally.checked == 0 && (arises == Always || arises == Alone && view.alone) {
             tally.breaches.push("the record has nothing to check this on".into());
         }
         (name, tally)

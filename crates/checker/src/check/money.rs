@@ -1,6 +1,6 @@
 //! Money is neither made, lost nor spent twice.
 
-use super::view::{View, settlement};
+use super::view::View;
 use super::{Tally, reads, require};
 use crate::evidence::Certified;
 use crate::wire::{Holding, Id, Key, Limit, Record};
@@ -16,7 +16,7 @@ fn gain(view: &View, account: Key, found: &Certified) -> i128 {
     {
         return flow(from, to, amount.into());
     }
-    let trades = settlement(&found.record).into_iter().flat_map(|(_, trades)| trades);
+    let trades = found.record.settled_trades().iter();
     let halves = trades.map(|trade| trade.sides()).flat_map(|[a, b]| [(a, b.0), (b, a.0)]);
     halves
         .filter(|((_, did), _)| view.genesis.payer(did.market, did.side) == found.at.group)
@@ -114,11 +114,7 @@ fn follow_offers(view: &View, account: Key, found: &Certified, open: &mut HashMa
         }
         Record::Closing { order, .. } | Record::Closed { order, .. } => _ = open.remove(order),
         record => {
-            for (party, did) in settlement(record)
-                .into_iter()
-                .flat_map(|(_, trades)| trades)
-                .flat_map(|it| it.sides())
-            {
+            for (party, did) in record.settled_trades().iter().flat_map(|it| it.sides()) {
                 match open.get_mut(&party.order) {
                     Some(rest) if rest.lots > did.lots => rest.lots -= did.lots,
                     _ => _ = open.remove(&party.order),

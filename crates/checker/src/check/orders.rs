@@ -3,7 +3,7 @@
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::wire::{Action, Cause, Id, Key, Order, Reason, Record, Tif};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// Each receipt, transfer and close that a client got is in the final history, and every lot of an offer is accounted for.
 pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
@@ -27,10 +27,7 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
             );
         }
         let (Some(order), Some(_)) = (act.resting(), act.receipt()) else { continue };
-        match act
-            .find(|record| matches!(record, Record::Closed { .. }))
-            .map(|it| (it.time, &it.record))
-        {
+        match act.close().map(|it| (it.time, &it.record)) {
             Some((time, &Record::Closed { cause, filled, released, .. })) => {
                 let whole = filled.checked_add(released) == Some(order.limit.lots);
                 let caused = enders.explain(*id, act, order, cause, time);
@@ -131,7 +128,7 @@ pub fn stay_fillable(view: &View, tally: &mut Tally) {
 /// What a close says was filled is all that ever fills. A cancel that overtakes its order bars it (O4, O5).
 pub fn nothing_after_cancel(view: &View, tally: &mut Tally) {
     let answers = view.acts.iter().flat_map(|(id, act)| act.answers(*id).map(|(_, answer)| answer));
-    let ends: std::collections::BTreeMap<_, _> =
+    let ends: BTreeMap<_, _> =
         answers.chain(view.last.values().copied()).map(|it| (it.at, it)).collect();
     for (at, end) in ends {
         let (order, said) = match end.record {

@@ -3,12 +3,19 @@
 use super::view::View;
 use super::{Tally, require};
 use crate::log::{Event, Reply};
+use std::collections::BTreeSet;
 
 /// Each repeat that is answered after such a restart gets the record that a client had before it.
 pub fn answers_kept(view: &View, tally: &mut Tally) {
-    for event in view.events {
-        let Event::Restored { group, at_ms } = event else { continue };
-        for (id, act) in view.acts.iter().filter(|(id, _)| id.group == *group) {
+    let restored = |event: &Event| match *event {
+        Event::Restored { group, at_ms } => Some((at_ms, group)),
+        _ => None,
+    };
+    let restarts: BTreeSet<_> = view.events.iter().filter_map(restored).collect();
+    for (id, act) in view.acts.iter().filter(|(_, act)| act.calls.len() > 1) {
+        let last_ms = act.calls.iter().map(|call| call.sent_us / 1000).max().unwrap_or_default();
+        let since = restarts.range((act.sent_us() / 1000, 0)..).take_while(|it| it.0 < last_ms);
+        for (at_ms, group) in since.filter(|it| it.1 == id.group) {
             let Some((_, first)) = act.answers(*id).find(|(call, _)| call.back_us / 1000 < *at_ms)
             else {
                 continue;

@@ -12,17 +12,11 @@ pub fn of(view: &View) -> String {
     for (id, act) in &view.acts {
         let first = act.answers(*id).min_by_key(|(call, _)| call.back_us);
         waits.extend(first.map(|(call, _)| (call.back_us - act.sent_us()) / 1000));
-        let never = || {
-            act.calls
-                .iter()
-                .flat_map(|call| call.records())
-                .any(|it| it.record.never_ran() == Some(*id))
-        };
         let outcome = match first.map(|(_, found)| &found.record) {
             Some(Record::Refused { reason, .. }) => format!("{reason:?}"),
             Some(_) => "ran".into(),
             None if gone::refused_early(act) => "refused early".into(),
-            None if never() => "never ran".into(),
+            None if act.never_ran(*id) => "never ran".into(),
             None => "unknown".into(),
         };
         *outcomes.entry(outcome).or_default() += 1;

@@ -1,83 +1,34 @@
-//! Nothing stays locked or in doubt for more than 10 s in a group that is not cut off.
+//! Nothing stays locked, in doubt or crossed for more than 10 s in a group that is not cut off, and time is not ahead.
 
+use super::outages::{LIMIT_MS, Outages};
+use super::timeline::Moment;
 use super::view::View;
 use super::{Tally, gone, reads, require};
 use crate::evidence::Certified;
-use crate::log::{Event, Outage};
-use crate::wire::{Id, Query, Reading, Record, Side};
+use crate::log::Event;
+use crate::wire::{Id, Reading, Record, Side};
 use std::collections::BTreeMap;
 
-const LIMIT_MS: u64 = 10_000;
 /// How far the peers' sound clocks may be ahead of the clients'.
 const SKEW_MS: u64 = 2_000;
 
-/// The outages of a run, by their start.
-struct Outages<'a>(Vec<&'a Outage>);
-
-impl<'a> Outages<'a> {
-    fn of(view: &View<'a>) -> Self {
-        let outages = view
-            .events
-            .iter()
-            .filter_map(|it| if let Event::Outage(outage) = it { Some(outage) } else { None });
-        let mut outages: Vec<_> = outages.collect();
-        outages.sort_by_key(|outage| outage.from_ms);
-        Self(outages)
-    }
-
-    /// The longest stretch between two times in which the group had no outage.
-    fn longest_clear(&self, group: u16, mut from: u64, to: u64) -> u64 {
-        let mut longest = 0;
-        for outage in self.0.iter().filter(|it| it.groups.is_empty() || it.groups.contains(&group))
-        {
-            longest = longest.max(outage.from_ms.min(to).saturating_sub(from));
-            from = from.max(outage.to_ms);
-        }
-        longest.max(to.saturating_sub(from))
-    }
-}
-
-/// Two times on the clients' clock that enclose a group's commits dated `from` to `to`: the sending of a read that was
-/// answered by an earlier commit, and the return of one that was answered by a later commit.
-fn enclose(view: &View, group: u16, from: u64, to: u64) -> Option<(u64, u64)> {
-    // A broker may add old records to its answer, so only the reading with the call's nonce counts.
-    let reads = view.events.iter().filter_map(|event| {
-        let Event::Read { nonce, call, .. } = event else { return None };
-        let own = call.records().iter().find(|it| {
-            it.at.group == group
-                && matches!(it.record, Record::Reading { id, .. } if id.tag == *nonce)
-        })?;
-        Some((call, own.time))
-    });
-    let sent = reads.clone().filter(|it| it.1 < from).map(|it| it.0.sent_us).max()?;
-    let back = reads.filter(|it| it.1 > to).map(|it| it.0.back_us).min()?;
-    (sent <= back).then_some((sent / 1000, back.div_ceil(1000)))
-}
-
-/// Times a fill's locks, a claim from its receipt to its answer, and a cancel that waits for reserved size.
-/// Group time may leap (G5), so a lock that is too long by it still passes if the clients' clock proves it short enough.
+/// Times a fill's locks, a claim from its receipt to its answer, a cancel that waits for reserved size, and the
+/// funds that a sweep locks outside its home.
 pub fn pending(view: &View, tally: &mut Tally) {
-    let outages = Outages::of(view);
+    let outages = Outages::of(view.events);
     let mut time = |what: &dyn std::fmt::Debug, group: u16, from: u64, to: Option<u64>| {
-        let clear = to.map(|to| outages.longest_clear(group, from, to));
-        let within = clear.is_some_and(|clear| clear <= LIMIT_MS)
-            || to
-                .and_then(|to| enclose(view, group, from, to))
-                .is_some_and(|(from, to)| outages.longest_clear(group, from, to) <= LIMIT_MS);
+        let moment = |dated| view.timeline.moment(group, dated);
+        let over = to.and_then(|to| outages.real_overrun(group, moment(from), moment(to)));
         require!(
             tally,
-            within,
-            "{what:?} was pending in group {group} from {from} to {to:?}, {clear:?} ms with no outage"
+            to.is_some() && over.is_none(),
+            "{what:?} was pending in group {group} from {from} to {to:?}, {over:?} ms with no outage"
         );
     };
     for found in view.last.values() {
         if let Record::Filled { held_ms, terms, .. } = &found.record {
-            time(
-                &terms.fill,
-                found.at.group,
-                found.time.saturating_sub(*held_ms),
-                Some(found.time),
-            );
+            let locked = found.time.saturating_sub(*held_ms);
+            time(&terms.fill, found.at.group, locked, Some(found.time));
         }
     }
     for (id, act) in &view.acts {
@@ -87,37 +38,55 @@ pub fn pending(view: &View, tally: &mut Tally) {
             let end = act
                 .find(|record| record.answers() == Some(*id))
                 .or(act.answers(*id).next().map(|it| it.1))
-                .or_else(|| release_after_early_refusal(view, *id));
+                .or_else(|| release_after_early_refusal(view, *id, start));
             time(id, id.group, start.time, end.map(|it| it.time));
         }
-        if let Some(start) = act.find(|record| matches!(record, Record::Closing { .. })) {
-            time(
-                id,
-                id.group,
-                start.time,
-                act.find(|record| matches!(record, Record::Closed { .. })).map(|it| it.time),
-            );
+        if let Some(start) = act.closing() {
+            time(id, id.group, start.time, act.close().map(|it| it.time));
+        }
+    }
+    for (&(_, group), history) in &view.histories {
+        for (id, from, to) in locks_for_other_homes(history) {
+            time(&id, group, from, to);
         }
     }
 }
 
+/// When a group that is not a sweep's home funded each of its attempts, and when it then released or paid that money.
+fn locks_for_other_homes(history: &[Certified]) -> Vec<(Id, u64, Option<u64>)> {
+    let (mut open, mut locks) = (BTreeMap::new(), Vec::new());
+    for found in history {
+        let mut end = |id| locks.extend(open.remove(&id).map(|from| (id, from, Some(found.time))));
+        match &found.record {
+            Record::Escrowed { id, .. } if id.group != found.at.group => {
+                open.entry(*id).or_insert(found.time);
+            }
+            Record::Released { order, .. } => end(*order),
+            record => record.settled_trades().iter().for_each(|trade| end(trade.claimant.order)),
+        }
+    }
+    locks.extend(open.into_iter().map(|(id, from)| (id, from, None)));
+    locks
+}
+
 /// A copy of a claim that was refused early may still reach the ledger. Nobody waits for its `Refused`, and histories
 /// leave that out, so the lock is timed to the release of all that was escrowed.
-fn release_after_early_refusal<'a>(view: &View<'a>, id: Id) -> Option<&'a Certified> {
+fn release_after_early_refusal<'a>(
+    view: &View<'a>,
+    id: Id,
+    receipt: &Certified,
+) -> Option<&'a Certified> {
     let act = view.acts.get(&id).filter(|act| gone::refused_early(act))?;
-    let history = view.histories.get(&(act.request.owner, id.group))?;
-    let escrowed = history.iter().find_map(|it| match it.record {
-        Record::Escrowed { id: of, amount, .. } if of == id => Some(amount),
-        _ => None,
-    })?;
-    history.iter().rfind(|it| {
-        matches!(it.record, Record::Released { order, amount, .. } if (order, amount) == (id, escrowed))
-    })
+    let Record::Escrowed { amount: escrowed, .. } = receipt.record else { return None };
+    act.releases
+        .iter()
+        .copied()
+        .rfind(|it| matches!(it.record, Record::Released { amount, .. } if amount == escrowed))
 }
 
 /// No fill is listed as in doubt by readings more than 10 s apart, counted from the healing if there was an outage.
 pub fn doubt(view: &View, tally: &mut Tally) {
-    let (outages, mut spans) = (Outages::of(view), BTreeMap::new());
+    let (outages, mut spans) = (Outages::of(view.events), BTreeMap::new());
     for (found, _, reading) in reads::readings(view) {
         let Reading::Health { in_doubt, .. } = reading else { continue };
         tally.checked += 1;
@@ -128,53 +97,65 @@ pub fn doubt(view: &View, tally: &mut Tally) {
         }
     }
     for ((group, fill), (from, to)) in spans {
-        let clear = outages.longest_clear(group, from, to);
+        let moment = |dated| view.timeline.moment(group, dated);
+        let over = outages.overrun(group, from, to);
+        let over = over.or_else(|| outages.proven_overrun(group, moment(from), moment(to)));
         require!(
             tally,
-            clear <= LIMIT_MS,
-            "fill {fill:?} was in doubt in group {group} from {from} to {to}, {clear} ms with no outage"
+            over.is_none(),
+            "fill {fill:?} was in doubt in group {group} from {from} to {to}, {over:?} ms with no outage"
         );
     }
 }
 
+/// An offer, and how long it is known to have rested.
+struct Stay {
+    id: Id,
+    price: u64,
+    from: Moment,
+    to: Moment,
+}
+
+/// Whether either clock says that the time between the two is over the limit.
+fn is_long(from: Moment, to: Moment) -> bool {
+    to.dated.saturating_sub(from.dated).max(to.earliest.saturating_sub(from.latest)) > LIMIT_MS
+}
+
 /// No bid and ask rest across each other for 10 s in which no group is cut off or parted from another (M2).
 pub fn crosses_clear(view: &View, tally: &mut Tally) {
-    let outage = |event: &Event| match event {
-        Event::Outage(it) => Some((it.from_ms, it.to_ms)),
-        Event::Fault { peers, from_ms, to_ms, .. } if peers.len() > 1 => Some((*from_ms, *to_ms)),
-        _ => None,
-    };
-    let outages = view.events.iter().filter_map(outage);
-    let mut outages: Vec<_> =
-        outages.map(|(from_ms, to_ms)| Outage { from_ms, to_ms, groups: Vec::new() }).collect();
-    outages.sort_by_key(|outage| outage.from_ms);
-    let outages = Outages(outages.iter().collect());
-    let mut lasting = BTreeMap::<u16, [Vec<_>; 2]>::new();
-    for (id, act) in &view.acts {
+    let outages = Outages::anywhere(view.events);
+    let mut books = BTreeMap::<u16, [Vec<Stay>; 2]>::new();
+    for (&id, act) in &view.acts {
         let (Some(order), Some(receipt)) = (act.resting(), act.receipt()) else { continue };
-        let closed = act.find(|it| matches!(it, Record::Closing { .. } | Record::Closed { .. }));
-        let Some(end) = closed.or(act.trades.last().map(|paid| view.last[&paid.at])) else {
+        let Some(end) =
+            act.closing().or(act.close()).or(act.trades.last().map(|paid| view.last[&paid.at]))
+        else {
             continue;
         };
         tally.checked += 1;
-        if end.time > receipt.time + LIMIT_MS {
-            let book = lasting.entry(order.limit.market).or_default();
-            book[usize::from(order.limit.side == Side::Sell)].push((
+        let [from, to] = [receipt, end].map(|it| view.timeline.moment(id.group, it.time));
+        if is_long(from, to) {
+            let (limit, book) = (order.limit, books.entry(order.limit.market).or_default());
+            book[usize::from(limit.side == Side::Sell)].push(Stay {
                 id,
-                order.limit.price,
-                receipt.time,
-                end.time,
-            ));
+                price: limit.price,
+                from,
+                to,
+            });
         }
     }
-    for [bids, asks] in lasting.values() {
-        for (bid, price, from, to) in bids {
-            for (ask, _, since, until) in asks.iter().filter(|ask| ask.1 <= *price) {
-                let clear = outages.longest_clear(bid.group, *from.max(since), *to.min(until));
+    for [bids, asks] in books.values_mut() {
+        asks.sort_by_key(|ask| ask.price);
+        for bid in bids {
+            for ask in asks.iter().take_while(|ask| ask.price <= bid.price) {
+                let over =
+                    outages.real_overrun(bid.id.group, bid.from.max(ask.from), bid.to.min(ask.to));
                 require!(
                     tally,
-                    clear <= LIMIT_MS,
-                    "{bid:?} and {ask:?} crossed for {clear} ms with no outage"
+                    over.is_none(),
+                    "{:?} and {:?} crossed for {over:?} ms with no outage",
+                    bid.id,
+                    ask.id
                 );
             }
         }
@@ -194,50 +175,4 @@ pub fn not_ahead(view: &View, tally: &mut Tally) {
         let ahead = latest.time.saturating_sub(back + stepped);
         require!(tally, ahead <= SKEW_MS, "at {back}, {at:?} was dated {ahead} ms ahead");
     }
-}
-
-/// Each group is asked for its health twice a second. With one faulty member it must go on answering.
-pub fn groups_work(view: &View, tally: &mut Tally) {
-    let (outages, mut answered) = (Outages::of(view), BTreeMap::<u16, Vec<(u64, bool)>>::new());
-    for event in view.events {
-        if let Event::Read { group, query: Query::Health, call, .. } = event {
-            answered
-                .entry(*group)
-                .or_default()
-                .push((call.back_us / 1000, !call.records().is_empty()));
-        }
-    }
-    for (group, mut calls) in answered {
-        calls.sort_unstable();
-        let ends = [calls[0].0, calls[calls.len() - 1].0];
-        let answers = calls.iter().filter(|call| call.1).map(|call| call.0);
-        let times: Vec<_> = [ends[0]].into_iter().chain(answers).chain([ends[1]]).collect();
-        for gap in times.windows(2) {
-            let clear = outages.longest_clear(group, gap[0], gap[1]);
-            require!(
-                tally,
-                clear <= LIMIT_MS,
-                "group {group} was silent during {gap:?}, {clear} ms with no outage"
-            );
-        }
-    }
-}
-
-/// Every peer comes back from its fault, none stops by itself, all escrow is released, and all history is served.
-pub fn recovers(view: &View, tally: &mut Tally) {
-    for event in view.events {
-        match event {
-            Event::Fault { kind, peers, problem, .. } => {
-                require!(tally, problem.is_none(), "{kind} of {peers:?}: {problem:?}")
-            }
-            Event::Problem(problem) => require!(tally, false, "{problem}"),
-            Event::History { .. } => tally.checked += 1,
-            _ => {}
-        }
-    }
-    require!(
-        tally,
-        view.events.iter().any(|event| matches!(event, Event::End)),
-        "the record is cut short"
-    );
 }

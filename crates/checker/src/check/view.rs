@@ -1,11 +1,11 @@
 //! A record, indexed for the checks.
 
+use super::timeline::Timeline;
 use crate::evidence::Certified;
 use crate::log::{Call, Event};
 use crate::signing::action_id;
 use crate::wire::{
-    Action, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Request, Stage, Tif,
-    Trade,
+    Action, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Request, Tif, Trade,
 };
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -17,6 +17,8 @@ pub struct Act<'a> {
     pub calls: Vec<&'a Call>,
     /// The records of its own group's final history that are about it, oldest first.
     pub story: Vec<&'a Certified>,
+    /// The same for the returns of its escrow.
+    pub releases: Vec<&'a Certified>,
     /// Its trades, as the groups that it pays settled them.
     pub trades: Vec<Payment<'a>>,
 }
@@ -45,16 +47,7 @@ pub struct View<'a> {
     pub last: BTreeMap<Ref, &'a Certified>,
     /// Each trade that a group settled, by group and fill.
     pub settled: HashMap<(u16, FillId), Vec<&'a Trade>>,
-}
-
-/// The fill and trades of a record that moves money.
-pub fn settlement(record: &Record) -> Option<(FillId, &[Trade])> {
-    match record {
-        Record::Filled { terms, stage: Stage::Settled | Stage::PairSettled, .. } => {
-            Some((terms.fill, &terms.trades))
-        }
-        _ => None,
-    }
+    pub timeline: Timeline,
 }
 
 /// The action that a record of the history is about.
@@ -79,6 +72,20 @@ impl<'a> Act<'a> {
         })
     }
 
+    /// Its answer, if that is an acknowledgement.
+    pub fn acknowledgement(&self, id: Id) -> Option<&'a Certified> {
+        let (_, answer) = self.answers(id).next()?;
+        matches!(answer.record, Record::Acknowledged { .. }).then_some(answer)
+    }
+
+    /// Whether some call came back with proof that it never ran.
+    pub fn never_ran(&self, id: Id) -> bool {
+        self.calls
+            .iter()
+            .flat_map(|call| call.records())
+            .any(|it| it.record.never_ran() == Some(id))
+    }
+
     /// When it was first posted.
     pub fn sent_us(&self) -> u64 {
         self.calls.iter().map(|call| call.sent_us).min().unwrap_or(u64::MAX)
@@ -86,6 +93,15 @@ impl<'a> Act<'a> {
 
     pub fn receipt(&self) -> Option<&'a Certified> {
         self.find(|record| matches!(record, Record::Escrowed { .. }))
+    }
+
+    /// The start of a close that had to wait for reserved size.
+    pub fn closing(&self) -> Option<&'a Certified> {
+        self.find(|record| matches!(record, Record::Closing { .. }))
+    }
+
+    pub fn close(&self) -> Option<&'a Certified> {
+        self.find(|record| matches!(record, Record::Closed { .. }))
     }
 
     pub fn find(&self, wanted: impl Fn(&Record) -> bool) -> Option<&'a Certified> {
@@ -102,6 +118,11 @@ impl<'a> Act<'a> {
             Action::Place(order) if matches!(order.tif, Tif::Gtc | Tif::PostOnly) => Some(order),
             _ => None,
         }
+    }
+
+    /// Whether it is a sweep or a fok.
+    pub fn is_all_or_none(&self) -> bool {
+        matches!(self.action, Action::Sweep { .. } | Action::Place(Order { tif: Tif::Fok, .. }))
     }
 
     /// Each limit that was signed, with the offers that it is confined to.
@@ -153,6 +174,7 @@ impl<'a> View<'a> {
             claims,
             last,
             settled,
+            timeline: Timeline::of(events),
         };
         events.iter().for_each(|event| view.add(event));
         view.last.clone().into_values().for_each(|found| view.attribute(found));
@@ -162,10 +184,10 @@ impl<'a> View<'a> {
     fn add(&mut self, event: &'a Event) {
         match event {
             Event::Signed(request) => {
-                let (calls, story, trades) = Default::default();
+                let (calls, story, releases, trades) = Default::default();
                 self.acts.insert(
                     action_id(request),
-                    Act { request, action: &request.actions[0].1, calls, story, trades },
+                    Act { request, action: &request.actions[0].1, calls, story, releases, trades },
                 );
             }
             Event::Posted { id, call, .. } => {
@@ -186,7 +208,12 @@ impl<'a> View<'a> {
         if let Some(act) = own.and_then(|id| self.acts.get_mut(&id)) {
             act.story.push(found);
         }
-        let Some((fill, trades)) = settlement(&found.record) else { return };
+        if let Record::Released { order, .. } = found.record
+            && let Some(act) = self.acts.get_mut(&order).filter(|_| order.group == at.group)
+        {
+            act.releases.push(found);
+        }
+        let Some((fill, trades)) = found.record.settlement() else { return };
         self.settled.entry((at.group, fill)).or_default().extend(trades);
         for trade in trades {
             for (party, did) in trade.sides() {

@@ -4,7 +4,7 @@ use super::{Brokers, Cast, persist, together};
 use crate::evidence::Certified;
 use crate::log::{Event, Reply};
 use crate::signing::Signer;
-use crate::wire::{Action, Id, Key, Query, Reading, Record, Stage};
+use crate::wire::{Action, Id, Key, Query, Reading, Record};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -98,13 +98,9 @@ fn history(
         found.at.group == group && found.record.names(account)
     })?;
     for found in &records {
-        if let Record::Filled { terms, stage: Stage::Settled | Stage::PairSettled, .. } =
-            &found.record
-        {
-            let offers = terms.trades.iter().map(|trade| trade.offer);
-            let own = offers.filter(|offer| offer.owner == account && offer.order.group == group);
-            traded.lock().unwrap().extend(own.map(|offer| (offer.order, found.at.height)));
-        }
+        let offers = found.record.settled_trades().iter().map(|trade| trade.offer);
+        let own = offers.filter(|offer| offer.owner == account && offer.order.group == group);
+        traded.lock().unwrap().extend(own.map(|offer| (offer.order, found.at.height)));
     }
     brokers.log.write(&Event::History { account, group, records });
     persist(PATIENCE_S, || brokers.read(group, Query::Balances(vec![account])).map(drop))

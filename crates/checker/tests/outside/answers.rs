@@ -1,0 +1,70 @@
+//! Answers and readings that are false, stale, forked or forgotten.
+
+use crate::forgery::{Forgery, change};
+use harbourline_checker::evidence::Certified;
+use harbourline_checker::log::{Event, Reply};
+use harbourline_checker::wire::{Fate, Message, Reading, Record, Step};
+
+#[test]
+fn a_false_signature_or_a_missing_certificate_is_caught() {
+    let mut forgery = Forgery::new();
+    forgery.calls().next().unwrap().reply = Reply::False("a signature is false".into());
+    assert!(forgery.breaks("answers are proven"));
+    let unready = change!(Certified { record: Record::Sent { message: Message::Fill(_, step @ Step::Ready(_)), .. }, .. } => *step = Step::GiveUp);
+    assert!(Forgery::new().edit_answer(unready).breaks("answers are proven"));
+}
+
+#[test]
+fn a_fork_is_caught() {
+    let fork =
+        change!(Certified { header, record: Record::Transferred { .. }, .. } => header.0[0] ^= 1);
+    assert!(Forgery::new().edit_answer(fork).breaks("one history"));
+}
+
+#[test]
+fn a_second_run_or_an_altered_action_is_caught() {
+    let again =
+        change!(Certified { at, record: Record::Transferred { .. }, .. } => at.height += 1000);
+    assert!(Forgery::new().edit_answer(again).breaks("once, as signed"));
+    assert!(
+        Forgery::new()
+            .edit(change!(Record::Transferred { amount, .. } => *amount += 1))
+            .breaks("once, as signed")
+    );
+}
+
+#[test]
+fn an_old_or_replayed_reading_is_caught() {
+    let mut forgery = Forgery::new();
+    let last =
+        forgery.answers().filter(|it| matches!(it.record, Record::Reading { .. })).last().unwrap();
+    last.at.height = 1;
+    assert!(forgery.breaks("no stale read"));
+    let mut forgery = Forgery::new();
+    for found in forgery.answers() {
+        if let Record::Reading { reading: Reading::Balances(holdings), .. } = &mut found.record {
+            (holdings[0].free, holdings[0].escrowed) = (holdings[0].escrowed, holdings[0].free);
+        }
+    }
+    assert!(forgery.breaks("no stale read"));
+    let replayed =
+        change!(Certified { record: Record::Reading { id, .. }, .. } => id.tag.0[0] ^= 1);
+    assert!(Forgery::new().edit_answer(replayed).breaks("no stale read"));
+}
+
+#[test]
+fn an_answer_that_a_restart_forgets_is_caught() {
+    let mut forgery = Forgery::new();
+    let at_ms = forgery.calls().map(|call| call.sent_us / 1000).min().unwrap() + 5000;
+    forgery.0.extend((0..4).map(|group| Event::Restored { group, at_ms }));
+    assert!(!forgery.breaks("answers outlive restarts"));
+    for call in forgery.calls().filter(|call| call.sent_us / 1000 > at_ms) {
+        let Reply::Answer(records) = &mut call.reply else { continue };
+        for found in records {
+            if let Record::Transferred { id, .. } = found.record {
+                found.record = Record::Skipped { id, fate: Fate::Never };
+            }
+        }
+    }
+    assert!(forgery.breaks("answers outlive restarts"));
+}

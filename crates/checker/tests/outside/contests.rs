@@ -1,0 +1,112 @@
+//! Rivals who all lose, wait in a ring or give up, and groups that are out of reach without cause.
+
+use crate::forgery::Forgery;
+use harbourline_checker::evidence::Certified;
+use harbourline_checker::log::{Event, Outage};
+use harbourline_checker::signing::action_id;
+use harbourline_checker::wire::{Action, Claim, FillId, Reason, Record};
+
+#[test]
+fn a_contest_without_a_winner_is_caught_unless_a_fault_explains_it() {
+    let all_lose = |reason, fault: bool| {
+        let mut forgery = Forgery::calm();
+        let claims = forgery.0.iter().find_map(|event| match event {
+            Event::Contest { claims, .. } => Some(claims.clone()),
+            _ => None,
+        });
+        let claims = claims.unwrap();
+        claims.iter().for_each(|id| forgery.refuse(*id, reason));
+        let to_ms = claims[0].admit_by;
+        forgery
+            .0
+            .extend(fault.then(|| Event::Outage(Outage { from_ms: 0, to_ms, groups: vec![] })));
+        let won = |it: &Certified| matches!(&it.record, Record::Filled { terms, .. } if claims.contains(&terms.trades[0].claimant.order));
+        forgery.without(won).breaks("one rival wins")
+    };
+    assert!(all_lose(Reason::Contended, false));
+    assert!(!all_lose(Reason::Contended, true));
+    assert!(all_lose(Reason::NotEnoughOffered, true));
+}
+
+#[test]
+fn sweeps_that_wait_for_each_other_are_caught() {
+    let (held, refused) = (Claim::Reserved(1), Claim::Refused(Reason::Contended));
+    // Each offer's claims, as a sweep, its result and the time.
+    let ring = |chains: &[&[(u16, Claim, u64)]]| {
+        let mut forgery = Forgery::calm();
+        let model = forgery.pick(|it| Some(it.clone()));
+        let offers = forgery.0.iter_mut().find_map(|event| match event {
+            Event::Contest { offers, claims } if claims.len() == 2 => Some(offers),
+            _ => None,
+        });
+        let offers = offers.unwrap();
+        let mut third = offers[0];
+        third.tag.0[0] ^= 1;
+        offers.push(third);
+        for (offer, chain) in offers.clone().into_iter().zip(chains) {
+            let claim = |&(home, result, time): &(u16, Claim, u64)| {
+                let fill = FillId { home, sequence: 1 };
+                let record = Record::Claimed { offer, place: 0, previous: None, fill, result };
+                Certified { record, time, ..model.clone() }
+            };
+            forgery.0.push(Event::Claims { offer, records: chain.iter().map(claim).collect() });
+        }
+        forgery
+    };
+    let is_ring = |chains: &[&[_]]| ring(chains).breaks("no deadlock");
+    // One of sweeps 0 and 1 holds the offer, and the other queues from `from` until it gets `end` at `to`.
+    let wait = |sweep: u16, from, to, end| {
+        [(1 - sweep, held, 0), (sweep, Claim::Queued, from), (sweep, end, to)]
+    };
+    let (first, second) = (wait(1, 100, 1100, refused), wait(0, 200, 1200, refused));
+    assert!(is_ring(&[&first, &second]));
+    let served = wait(0, 200, 1200, held);
+    assert!(is_ring(&[&first, &served]), "only the timeout broke it");
+    let fault = Event::Outage(Outage { from_ms: 0, to_ms: u64::MAX / 2, groups: Vec::new() });
+    assert!(!ring(&[&first, &served]).with(fault).breaks("no deadlock"), "news may have been late");
+    assert!(!is_ring(&[&wait(1, 100, 200, refused), &served]), "the holder did not time out");
+    assert!(is_ring(&[&wait(1, 100, 200, refused), &second]));
+    assert!(!is_ring(&[&wait(1, 100, 199, refused), &second]), "the holder had already failed");
+    assert!(is_ring(&[&first, &wait(0, 30_200, 31_200, refused)]), "one group's time lags");
+    assert!(is_ring(&[&first, &second, &[(1, refused, 50)]]), "the holder ignored its refusal");
+}
+
+#[test]
+fn a_refusal_as_out_of_reach_is_caught_unless_a_fault_ended_within_10_s() {
+    let refused = |fault_ended_ms_before: u64| {
+        let mut forgery = Forgery::calm();
+        let id = forgery
+            .pick(|it| if let Record::Completed { id, .. } = it.record { Some(id) } else { None });
+        forgery.refuse(id, Reason::GroupUnreachable);
+        let sent = forgery.0.iter().filter_map(|event| match event {
+            Event::Posted { id: of, call, .. } if *of == id => Some(call.sent_us / 1000),
+            _ => None,
+        });
+        let to_ms = sent.min().unwrap() - fault_ended_ms_before;
+        let outage = Outage { from_ms: to_ms - 25_000, to_ms, groups: Vec::new() };
+        forgery.with(Event::Outage(outage)).breaks("groups are in reach")
+    };
+    assert_eq!([10_000, 10_001, 30_000].map(refused), [false, true, true]);
+}
+
+#[test]
+fn a_sweep_that_is_given_up_too_soon_is_caught() {
+    let given_up_after = |ms: u64| {
+        let mut forgery = Forgery::new();
+        let sweeps =
+            forgery.requests().filter(|it| matches!(it.actions[0].1, Action::Sweep { .. }));
+        let sweeps: Vec<_> = sweeps.map(|it| action_id(it)).collect();
+        let (id, receipt) = forgery.pick(|it| match it.record {
+            Record::Completed { id, receipt, .. } if sweeps.contains(&id) => Some((id, receipt)),
+            _ => None,
+        });
+        let start = forgery.pick(|it| (it.at == receipt).then_some(it.time));
+        forgery.refuse(id, Reason::Contended);
+        forgery
+            .answers()
+            .filter(|it| it.record.answers() == Some(id))
+            .for_each(|it| it.time = start + ms);
+        forgery.breaks("sweeps are retried")
+    };
+    assert_eq!([50, 2499, 2900].map(given_up_after), [true, true, false]);
+}

@@ -1,0 +1,12 @@
+//! The checker against real peers: short runs with faults pass, and each check rejects a doctored record.
+
+mod answers;
+mod claims;
+mod contests;
+mod fills;
+mod forgery;
+mod gone;
+mod liveness;
+mod orders;
+mod runs;
+mod timing;

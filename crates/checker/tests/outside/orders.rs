@@ -1,0 +1,83 @@
+//! Offers that end too soon or too late, and safeguards that fail.
+
+use crate::forgery::{Forgery, change};
+use harbourline_checker::evidence::Certified;
+use harbourline_checker::log::Event;
+use harbourline_checker::signing::action_id;
+use harbourline_checker::wire::{Action, Cause, Reason, Record};
+
+#[test]
+fn a_lost_receipt_or_a_dropped_offer_is_caught() {
+    let mut forgery = Forgery::new();
+    let receipt = forgery
+        .pick(|it| matches!(it.record, Record::Escrowed { claiming: false, .. }).then_some(it.at));
+    assert!(forgery.without(|it| it.at == receipt).breaks("no receipt lost"));
+    let dropped = change!(Record::Closed { cause: cause @ Cause::CancelAll, .. } => *cause = Cause::DeadMansSwitch);
+    assert!(Forgery::new().edit(dropped).breaks("no receipt lost"));
+}
+
+#[test]
+fn an_open_offer_that_cannot_be_taken_is_caught() {
+    let mut forgery = Forgery::new();
+    for found in forgery.answers() {
+        if let Record::Completed { id, owner, .. } = found.record {
+            found.record = Record::Refused { id, owner, reason: Reason::OfferGone };
+        }
+    }
+    assert!(forgery.breaks("offers stay fillable"));
+}
+
+#[test]
+fn a_fill_after_a_cancel_is_caught() {
+    let fewer = change!(Record::Closed { filled: filled @ 1.., .. } => *filled -= 1);
+    assert!(Forgery::new().edit(fewer).breaks("nothing after a cancel"));
+}
+
+#[test]
+fn an_order_by_a_revoked_key_is_caught() {
+    let mut forgery = Forgery::new();
+    let revoked = forgery.requests().find_map(|request| match request.actions[0].1 {
+        Action::RevokeKey { key } => Some(key),
+        _ => None,
+    });
+    let request = forgery.requests().find(|it| it.signer == revoked).unwrap();
+    let (id, owner) = (action_id(request), request.owner);
+    let mut found = forgery.answers().find(|it| it.record.answers() == Some(id)).unwrap().clone();
+    found.record = Record::Escrowed { id, owner, amount: 1, offer: None, claiming: false };
+    let history = Event::History { account: owner, group: id.group, records: vec![found] };
+    assert!(forgery.with(history).breaks("revoked means revoked"));
+}
+
+#[test]
+fn a_switch_that_fires_early_or_late_is_caught() {
+    let fired = |edit: fn(&mut Certified)| {
+        let mut forgery = Forgery::new();
+        let by_switch = |it: &&mut Certified| {
+            matches!(it.record, Record::Closed { cause: Cause::DeadMansSwitch, .. })
+        };
+        forgery.lists().flatten().filter(by_switch).for_each(edit);
+        forgery.breaks("the switch fires")
+    };
+    assert!(fired(|it| it.time -= 500));
+    assert!(fired(|it| it.at.height += 1_000_000));
+}
+
+#[test]
+fn an_offer_that_outlasts_its_expiry_is_caught() {
+    let forgery = Forgery::new().resign(|action| {
+        if let Action::Place(order) = action {
+            order.expires_at = order.expires_at.map(|time| time - 1000);
+        }
+    });
+    assert!(forgery.breaks("offers expire"));
+}
+
+#[test]
+fn a_cancel_all_that_is_acknowledged_before_its_orders_close_is_caught() {
+    let mut forgery = Forgery::new();
+    let close = forgery.pick(|it| {
+        matches!(it.record, Record::Closed { cause: Cause::CancelAll, .. }).then_some(it.at)
+    });
+    forgery.lists().flatten().filter(|it| it.at == close).for_each(|it| it.at.height += 1_000_000);
+    assert!(forgery.breaks("cancel-all closes all"));
+}

@@ -1,0 +1,38 @@
+//! Runs on real peers.
+
+use harbourline_checker::check::check;
+use harbourline_checker::log::{self, Event};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Mutex;
+
+/// Runs `harbourline-check run`, which must pass, and gives its record. One network runs at a time.
+pub fn run(options: &str) -> Vec<Event> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    let checker = Path::new(env!("CARGO_BIN_EXE_harbourline-check"));
+    let binary = std::env::var_os("HARBOURLINE")
+        .map_or(checker.with_file_name("harbourline"), PathBuf::from);
+    assert!(binary.exists(), "run `cargo build` first, or set HARBOURLINE to the program");
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = Command::new(checker);
+    command.arg("run").arg("--binary").arg(binary).arg("--dir").arg(dir.path());
+    // Below the ports that replays pick, which other tests may be running.
+    command.args(["--assets", "4", "--traders", "8", "--port", "9100"]).args(options.split(' '));
+    assert!(command.status().unwrap().success(), "the checker's report is above");
+    log::read(&dir.path().join("record")).unwrap()
+}
+
+#[test]
+fn every_promise_holds_under_seeded_faults() {
+    let events = run("--seed 1 --seconds 30 --rate 8");
+    assert!(events.iter().any(|event| matches!(event, Event::Outage(_))));
+    assert!(events.iter().filter(|event| matches!(event, Event::Fault { .. })).count() > 4);
+}
+
+#[test]
+fn answers_outlive_a_restart_from_checkpoints() {
+    let events = run("--seed 3 --seconds 10 --rate 8 --group-fault all-killed --checkpoint-kib 16");
+    let report = check(&events).unwrap();
+    assert!(report.checks.iter().any(|it| it.0 == "answers outlive restarts" && it.1.checked > 0));
+}
