@@ -78,7 +78,7 @@ mid-commit read or a starved machine. The run beside the peak load had no faults
 
 ## Can it fail?
 
-Each check rejects a doctored copy of a real record, in `crates/checker/tests/outside.rs`. Patches from
+Each check rejects a doctored copy of a real record, in `crates/checker/tests/outside`. Patches from
 `crates/sim/planted`, chosen by name and not read, gave:
 
 | Planted bug | Run | Caught by |

@@ -7,6 +7,7 @@ pub mod check;
 pub mod clients;
 pub mod evidence;
 pub mod harness;
+mod http;
 pub mod log;
 pub mod signing;
 pub mod wire;

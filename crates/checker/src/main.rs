@@ -48,7 +48,7 @@ enum Command {
     /// Hold a record against each promise. Exits 1 if one is broken
     Check {
         record: PathBuf,
-        /// Unix seconds in which groups were down or cut off; all groups unless listed. Only time limits and contests depend on it
+        /// Unix seconds in which groups were down or cut off; all groups unless listed. Only time limits and calm times depend on it
         #[arg(long, value_name = "FROM..TO[:GROUP,...]", value_parser = outage)]
         outage: Vec<Outage>,
     },

@@ -2,6 +2,7 @@
 
 mod answers;
 mod calm;
+mod certificates;
 mod claims;
 mod contests;
 mod fills;

@@ -1,69 +1,18 @@
 //! Calls to the brokers' HTTP API. Only verified evidence is believed.
 
 use crate::evidence::{Certified, Verifier};
+use crate::http::{Http, RETRY_GAP, persist};
 use crate::log::{Call, Event, Log, Reply, now_ms, now_us};
 use crate::signing::{Domain, Signer, action_id, encode, message};
 use crate::wire::{Action, Bytes, Genesis, Id, Key, Query, Reading, Record, Request, Side};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use std::{thread::sleep, time::Duration};
+use std::thread::sleep;
 
 const ADMIT_WITHIN_MS: u64 = 15_000;
 /// How long after its admit-by time a group still knows that an action never ran, and a little more.
 const FATE_KEPT_MS: u64 = 25_000;
-const RETRY_GAP: Duration = Duration::from_millis(200);
-
-/// An HTTP client.
-pub struct Http(ureq::Agent);
-
-impl Default for Http {
-    fn default() -> Self {
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        Self(config.max_idle_connections(512).max_idle_connections_per_host(8).build().into())
-    }
-}
-
-impl Http {
-    /// Posts `body`, or gets if there is none. Any status but 200 is an error.
-    pub fn text(&self, url: &str, body: Option<&str>, patience_s: u64) -> Result<String> {
-        let (patience, connect) =
-            (Some(Duration::from_secs(patience_s)), Some(Duration::from_secs(2)));
-        let mut response = match body {
-            Some(body) => {
-                let request = self.0.post(url).content_type("application/json");
-                request
-                    .config()
-                    .timeout_global(patience)
-                    .timeout_connect(connect)
-                    .build()
-                    .send(body)?
-            }
-            None => self
-                .0
-                .get(url)
-                .config()
-                .timeout_global(patience)
-                .timeout_connect(connect)
-                .build()
-                .call()?,
-        };
-        let text = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
-        ensure!(response.status() == 200, "{text}");
-        Ok(text)
-    }
-}
-
-/// Calls `attempt` until it succeeds, or `patience_s` has passed.
-pub fn persist<T>(patience_s: u64, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = now_ms() + patience_s * 1000;
-    loop {
-        match attempt() {
-            Err(_) if now_ms() < deadline => sleep(RETRY_GAP),
-            result => return result,
-        }
-    }
-}
 
 /// A signed action, ready to post any number of times.
 pub struct Signed {

@@ -1,7 +1,8 @@
 //! Ends a run: cancels what rests, and fetches the final state.
 
-use super::{Brokers, Cast, persist, together};
+use super::{Brokers, Cast, together};
 use crate::evidence::Certified;
+use crate::http::persist;
 use crate::log::{Event, Reply};
 use crate::signing::Signer;
 use crate::wire::{Action, Id, Key, Query, Reading, Record};

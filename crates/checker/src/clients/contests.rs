@@ -1,6 +1,6 @@
 //! Claims that only have each other to fear: a lone sweep, rival sweeps, or takers who race.
 
-use super::scenes::{OUT_OF_REACH, Offer, Scene, order};
+use super::scene::{OUT_OF_REACH, Offer, Scene, order};
 use crate::log::Event;
 use crate::wire::{Action, Tif};
 use rand::Rng;

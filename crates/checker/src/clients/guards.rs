@@ -1,6 +1,6 @@
 //! An account tries its own safeguards: it revokes a trading key, and lets its dead man's switch fire.
 
-use super::scenes::{OUT_OF_REACH, Scene, order};
+use super::scene::{OUT_OF_REACH, Scene, order};
 use crate::log::now_ms;
 use crate::signing::Signer;
 use crate::wire::{Action, Limit, Query, Record, Tif};

@@ -1,6 +1,6 @@
 //! A ladder of offers goes up in a market of its own, and book claims then eat it from the top.
 
-use super::scenes::{Scene, order};
+use super::scene::{Scene, order};
 use crate::log::now_ms;
 use crate::wire::{Action, Limit, Order, Side, Tif};
 use rand::{Rng, seq::IndexedRandom};

@@ -1,6 +1,6 @@
 //! A trader takes one lot after another without a pause, so that a fill is under way at almost any instant.
 
-use super::scenes::{OUT_OF_REACH, Scene, order};
+use super::scene::{OUT_OF_REACH, Scene, order};
 use crate::log::now_ms;
 use crate::wire::{Limit, Tif};
 use rand::seq::IndexedRandom;

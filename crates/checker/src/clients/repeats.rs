@@ -1,6 +1,6 @@
 //! A payment is sent again and again, so that some repeats come after any restart.
 
-use super::scenes::Scene;
+use super::scene::Scene;
 use crate::log::now_ms;
 use crate::wire::Action;
 use rand::{Rng, seq::IndexedRandom};

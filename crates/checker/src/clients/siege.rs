@@ -1,6 +1,6 @@
 //! Sweeps that cannot fill tie up the only offer of a quiet market, and an ioc then tries to get it.
 
-use super::scenes::{Scene, order};
+use super::scene::{Scene, order};
 use super::{Signed, together};
 use crate::log::{Event, now_ms};
 use crate::wire::{Action, Id, Limit, Side, Tif};

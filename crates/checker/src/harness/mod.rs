@@ -1,6 +1,5 @@
 //! Runs real peers for the clients to trade with: all on this machine with faults, or one host's share.
 
-mod clocks;
 mod faults;
 mod layout;
 mod peers;
@@ -45,15 +44,7 @@ pub fn run(
         "{} holds a network already",
         plan.dir.display()
     );
-    ensure!(
-        wired || severity.group_fault.is_none_or(|kind| !kind.cuts_routes()),
-        "that fault needs root's right to make namespaces"
-    );
-    if severity.steps_clocks() {
-        let least = clocks::LEAST_SECONDS;
-        ensure!(load.seconds >= least, "that fault and the calm after it need --seconds {least}");
-        load.nibblers = load.nibblers.max(clocks::NIBBLERS);
-    }
+    severity.prepare(&mut load, wired)?;
     let count = plan.peers();
     let hosts = if wired {
         ensure!(std::process::id() == 1, "--wired is only for the checker's own namespaces");

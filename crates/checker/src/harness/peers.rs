@@ -2,7 +2,7 @@
 
 use super::layout::{Layout, run};
 use super::wiring;
-use crate::clients::{Http, persist};
+use crate::http::{Http, persist};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

@@ -1,45 +1,12 @@
-//! What the traders do. Each scene is a few actions that try to break one promise.
+//! Ordinary trading. Each scene is a few actions that try to break one promise.
 
-use super::{Brokers, Cast, together};
+use super::scene::{Offer, Scene, order};
+use super::{Brokers, together};
 use crate::log::now_ms;
 use crate::signing::Signer;
-use crate::wire::{Action, Fee, Id, Limit, Order, Query, Record, Side, Tif};
+use crate::wire::{Action, Fee, Limit, Order, Query, Tif};
 use rand::{Rng, seq::IndexedRandom};
-use rand_chacha::ChaCha8Rng;
-use std::{ops::Range, sync::Mutex, thread::sleep, time::Duration};
-
-/// Ticks behind the middle, further than any book claim reaches.
-pub const OUT_OF_REACH: Range<i64> = 400..500;
-
-/// An offer whose receipt came back.
-#[derive(Clone, Copy)]
-pub struct Offer {
-    pub id: Id,
-    pub limit: Limit,
-}
-
-/// One scene's view of the run.
-pub struct Scene<'a> {
-    pub brokers: &'a Brokers<'a>,
-    pub cast: &'a Cast,
-    /// Offers that were left resting, for stale claims and the last takes.
-    pub left: &'a Mutex<Vec<Offer>>,
-    pub rng: ChaCha8Rng,
-}
-
-pub fn order(limit: Limit, tif: Tif) -> Order {
-    Order { limit, tif, expires_at: None, replaces: None, fee: None }
-}
-
-impl Offer {
-    pub fn against(self, lots: u64) -> Limit {
-        Limit { side: self.limit.side.opposite(), lots, ..self.limit }
-    }
-
-    pub fn take(self, lots: u64) -> Action {
-        Action::Take { limit: self.against(lots), offer: self.id, fee: None }
-    }
-}
+use std::{thread::sleep, time::Duration};
 
 impl<'a> Scene<'a> {
     /// Plays a random scene.
@@ -61,20 +28,6 @@ impl<'a> Scene<'a> {
         }
     }
 
-    pub fn trader(&mut self) -> &'a Signer {
-        self.cast.traders.choose(&mut self.rng).expect("there are traders")
-    }
-
-    /// A random limit this many ticks behind the middle; a negative distance crosses.
-    pub fn limit(&mut self, behind: Range<i64>) -> Limit {
-        let &(market, middle) = self.cast.markets.choose(&mut self.rng).expect("there are markets");
-        let behind = self.rng.random_range(behind);
-        let (side, step) =
-            if self.rng.random() { (Side::Buy, -behind) } else { (Side::Sell, behind) };
-        let price = middle.checked_add_signed(step).unwrap_or(1).max(1);
-        Limit { market, side, price, lots: self.rng.random_range(1..12) }
-    }
-
     fn fee(&mut self) -> Option<Fee> {
         self.rng
             .random_bool(0.3)
@@ -83,34 +36,6 @@ impl<'a> Scene<'a> {
 
     fn nap(&mut self, up_to_ms: u64) {
         sleep(Duration::from_millis(self.rng.random_range(0..up_to_ms)));
-    }
-
-    pub fn payer(&self, limit: Limit) -> u16 {
-        self.brokers.genesis().payer(limit.market, limit.side)
-    }
-
-    /// Signs an action that implies its group.
-    pub fn sign(&self, trader: &Signer, action: Action) -> super::Signed {
-        let group = match &action {
-            Action::Place(Order { limit, .. }) | Action::Take { limit, .. } => self.payer(*limit),
-            Action::Sweep { legs, .. } => self.payer(legs[0].0),
-            Action::Cancel { order } => order.group,
-            other => unreachable!("{other:?} implies no group"),
-        };
-        self.brokers.sign(trader.key, trader, group, action)
-    }
-
-    pub fn act(&self, trader: &Signer, action: Action) -> Option<Record> {
-        self.brokers.post(&self.sign(trader, action))
-    }
-
-    pub fn place(&self, trader: &Signer, order: Order) -> Option<Offer> {
-        match self.act(trader, Action::Place(order))? {
-            Record::Escrowed { id, .. } | Record::Completed { id, resting: 1.., .. } => {
-                Some(Offer { id, limit: order.limit })
-            }
-            _ => None,
-        }
     }
 
     /// An offer too far from the middle for anything but a named claim.
@@ -194,10 +119,6 @@ impl<'a> Scene<'a> {
             _ => {}
         }
         self.post_all(&actions);
-    }
-
-    pub fn post_all(&self, actions: &[super::Signed]) {
-        together(actions, actions.len(), |signed| drop(self.brokers.post(signed)));
     }
 
     /// A pauper gets the price of one take, and spends it four ways at once.

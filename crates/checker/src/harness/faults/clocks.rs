@@ -1,6 +1,6 @@
 //! Steps all four clocks of a group, or of every group, at once.
 
-use super::peers::Peers;
+use crate::harness::peers::Peers;
 use crate::log::{Event, Log, now_ms};
 use anyhow::Result;
 use rand::Rng;

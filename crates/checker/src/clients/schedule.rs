@@ -1,0 +1,74 @@
+//! When each scene is played.
+
+use super::scene::Scene;
+use super::{Brokers, Cast, Load, together};
+use crate::log::now_ms;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+/// Scenes that may wait at once. Past this, new ones are left out.
+const MOST_SCENES: usize = 600;
+/// The time between contests, and between payments that are then repeated, whatever the rate of other scenes.
+const BEAT: Duration = Duration::from_millis(300);
+/// How many of the offers left resting are taken at the end, to show that they still fill.
+const LAST_TAKES: usize = 200;
+
+/// Plays ladders, safeguards, contests and repeats.
+fn play_steady_scenes<'a>(mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
+    scope(|threads| {
+        let (climber, sentry) = (scene(), scene());
+        threads.spawn(move || climber.climb(until_ms));
+        threads.spawn(move || sentry.try_guards(until_ms));
+        while now_ms() < until_ms {
+            let (rivals, nagger) = (scene(), scene());
+            threads.spawn(|| rivals.contest());
+            threads.spawn(move || nagger.nag(until_ms));
+            sleep(BEAT);
+        }
+    });
+}
+
+/// Starts scenes on time, whatever became of earlier ones. Then takes some of the offers that they left.
+pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce() + Send) {
+    let (left, playing) = (&Mutex::new(Vec::new()), &AtomicUsize::new(0));
+    let scenes = |stream| {
+        let mut seeds = ChaCha8Rng::seed_from_u64(load.seed);
+        seeds.set_stream(stream);
+        move || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) }
+    };
+    // The steady scenes and the nibblers draw from their own streams, and change no other scene's choices.
+    let (mut scene, steady) = (scenes(0), scenes(u64::MAX));
+    let until_ms = now_ms() + load.seconds * 1000;
+    scope(|threads| {
+        threads.spawn(trouble);
+        let besieger = scene();
+        threads.spawn(move || besieger.besiege(until_ms));
+        threads.spawn(move || play_steady_scenes(steady, until_ms));
+        for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
+            threads.spawn(move || nibbler.nibble(until_ms));
+        }
+        let mut due = Instant::now();
+        for _ in 0..load.seconds * u64::from(load.rate) {
+            due += Duration::from_secs(1) / load.rate;
+            sleep(due.saturating_duration_since(Instant::now()));
+            let scene = scene();
+            if playing.load(Relaxed) < MOST_SCENES {
+                playing.fetch_add(1, Relaxed);
+                threads.spawn(move || {
+                    scene.play();
+                    playing.fetch_sub(1, Relaxed);
+                });
+            }
+        }
+    });
+    let (mut last, left) = (scene(), left.lock().unwrap().clone());
+    let sample = left.iter().step_by(left.len() / LAST_TAKES + 1);
+    let takes: Vec<_> = sample.map(|offer| (last.trader(), offer.take(1))).collect();
+    together(&takes, LAST_TAKES, |(taker, take)| {
+        drop(brokers.post(&last.sign(taker, take.clone())))
+    });
+}
