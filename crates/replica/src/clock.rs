@@ -4,16 +4,11 @@ use harbourline_types::io::Now;
 use harbourline_types::{Micros, Millis};
 
 use crate::order::GroupTime;
-
-/// A wall clock that leaps forward by more than this is doubted ...
-const JUMP: Millis = 2_000;
-/// ... for this long. Group time can never undo a leap that most members believed.
-const DOUBT: Micros = 30_000_000;
+use crate::wall_clock::{JUMP, WallClock};
 
 #[derive(Debug)]
 pub struct Clock {
-    trusted: Now,
-    doubted_since: Option<Micros>,
+    wall: WallClock,
     /// A group time, and when this member saw it committed.
     anchor: (Millis, Micros),
     /// No reading is below this time plus half of what has passed since this moment.
@@ -23,7 +18,13 @@ pub struct Clock {
 impl Clock {
     pub fn new(now: Now) -> Clock {
         let start = (0, now.monotonic);
-        Clock { trusted: now, doubted_since: None, anchor: start, floor: start }
+        Clock { wall: WallClock::new(now), anchor: start, floor: start }
+    }
+
+    /// The wall clock, with its forward steps smoothed. A member that makes no blocks looks at it
+    /// too, so that it has made up as much of a step as the others when it next reads.
+    pub fn watch(&mut self, now: Now, group: &GroupTime) -> Millis {
+        self.wall.follow(now, group.now())
     }
 
     /// The reading for this member's next block, after one that read `previous`. It does not fall,
@@ -36,23 +37,9 @@ impl Clock {
         let least = if was_ahead { group.now() } else { group.now().max(previous) };
         if was_ahead || least > floor {
             self.floor = (least, now.monotonic);
-            return self.wall(now).max(least);
+            return self.watch(now, group).max(least);
         }
-        self.wall(now).max(floor)
-    }
-
-    fn wall(&mut self, now: Now) -> Millis {
-        let expected = self
-            .trusted
-            .wall
-            .saturating_add(now.monotonic.saturating_sub(self.trusted.monotonic) / 1000);
-        if now.wall > expected.saturating_add(JUMP)
-            && now.monotonic < *self.doubted_since.get_or_insert(now.monotonic) + DOUBT
-        {
-            return expected;
-        }
-        (self.trusted, self.doubted_since) = (now, None);
-        now.wall
+        self.watch(now, group).max(floor)
     }
 
     pub fn saw_group_time(&mut self, time: Millis, now: Micros) {
@@ -80,15 +67,6 @@ mod tests {
         let mut time = GroupTime::default();
         time.advance([(0, own), (1, others), (2, others)]);
         time
-    }
-
-    #[test]
-    fn a_leap_forward_is_believed_only_if_it_lasts() {
-        let mut clock = Clock::new(at(0, 5_000));
-        assert_eq!(clock.wall(at(1, 900_000)), 6_000);
-        assert_eq!(clock.wall(at(2, 7_000)), 7_000);
-        assert_eq!(clock.wall(at(3, 902_000)), 8_000);
-        assert_eq!(clock.wall(at(33, 932_000)), 932_000);
     }
 
     #[test]

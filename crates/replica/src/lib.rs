@@ -27,6 +27,7 @@ mod status;
 mod tests;
 mod transfer;
 mod waiting;
+mod wall_clock;
 mod waste;
 
 pub use api::*;

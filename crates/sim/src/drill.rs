@@ -29,18 +29,32 @@ struct Taker {
     filled: bool,
 }
 
-/// Sends takers, five in six of them to the first asset's markets, until 2 s after `faults` end.
+fn members(group: u16) -> Vec<PeerId> {
+    Seat::ALL.map(|seat| PeerId::new(GroupId(group), seat)).to_vec()
+}
+
 fn drill(hop: Micros, faults: Vec<Fault>, lasting: Micros) -> Vec<Taker> {
+    trade(hop, faults, lasting, 2 * SECOND, ORDER_GAP)
+}
+
+/// Sends a taker every `gap`, five in six to the first asset's markets, until `after` past the end of `faults`.
+fn trade(
+    hop: Micros,
+    faults: Vec<Fault>,
+    lasting: Micros,
+    after: Micros,
+    gap: Micros,
+) -> Vec<Taker> {
     let conditions =
         Conditions { latency: hop, jitter: 2_000, sync_time: 1_000, checkpoint_bytes: 16 << 20 };
     let (mut plan, mut rng) = (Plan::idle(0, GROUPS, conditions), Rng::seed_from_u64(0));
     plan.healed_at = BEGINS + lasting;
     plan.faults = faults.into_iter().map(|fault| (BEGINS, plan.healed_at, fault)).collect();
     let offers = (0..MARKETS).map(|market| (SECOND / 4, market, true));
-    let times = (SECOND..plan.healed_at + 2 * SECOND).step_by(ORDER_GAP as usize);
+    let times = (SECOND..plan.healed_at + after).step_by(gap as usize);
     let mut market = || rng.random_range(0..HOT_MARKETS + 1);
     let takers = times.map(|at| match market() {
-        HOT_MARKETS => (at, HOT_MARKETS + (at / ORDER_GAP) as u16 % (MARKETS - HOT_MARKETS), false),
+        HOT_MARKETS => (at, HOT_MARKETS + (at / gap) as u16 % (MARKETS - HOT_MARKETS), false),
         hot => (at, hot, false),
     });
     for (at, market, rests) in offers.chain(takers).collect::<Vec<_>>() {
@@ -53,7 +67,7 @@ fn drill(hop: Micros, faults: Vec<Fault>, lasting: Micros) -> Vec<Taker> {
         plan.calls.push((at, Call::Act(act)));
     }
     let mut world = World::new(&plan, false).unwrap();
-    remembering_signatures(|| world.run_until(plan.healed_at + 15 * SECOND)).unwrap();
+    remembering_signatures(|| world.run_until(plan.healed_at + after + 13 * SECOND)).unwrap();
     let takers = world.sent.iter().filter(|sent| sent.at >= 2 * SECOND).map(|sent| {
         let (ended, outcome) = sent.ended.as_ref().expect("every order is answered");
         let hot = matches!(&sent.act.action, Action::Place(o) if o.limit.market.0 < HOT_MARKETS);
@@ -131,7 +145,6 @@ fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
 /// Two groups that cannot reach each other end their fills through a panel, in five steps in a row.
 #[test]
 fn censors_do_not_slow_an_appeal() {
-    let members = |group| Seat::ALL.map(|seat| PeerId::new(GroupId(group), seat)).to_vec();
     let (inside, outside) = (members(0), Some(members(1)));
     let parted = vec![Fault::Cut(Cut { inside, outside, blocks_in: true, blocks_out: true })];
     let censors = faults().into_iter().filter(|(name, _)| name == "Censor").flat_map(|(_, f)| f);
@@ -146,8 +159,7 @@ fn censors_do_not_slow_an_appeal() {
 #[test]
 fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
     const LASTING: Micros = 15 * SECOND;
-    let inside = Seat::ALL.map(|seat| PeerId::new(GroupId(0), seat)).to_vec();
-    let cut = Cut { inside, outside: None, blocks_in: true, blocks_out: true };
+    let cut = Cut { inside: members(0), outside: None, blocks_in: true, blocks_out: true };
     let [sound, takers] = [vec![], vec![Fault::Cut(cut)]].map(|f| drill(3_000, f, LASTING));
     let apart = |takers: &[Taker]| {
         let during = sent_in(takers, BEGINS..BEGINS + LASTING);
@@ -162,4 +174,24 @@ fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
     );
     assert!(apart(&takers)[1] <= 2 * apart(&sound)[1]);
     assert!(cleared < 2 * SECOND);
+}
+
+/// G5: group time makes up a step gradually, so no timeout fires early. Each run goes on until the
+/// members have had 30 s to doubt its forward step.
+#[test]
+fn no_fill_is_lost_when_whole_groups_step_their_clocks() {
+    for groups in [1, GROUPS] {
+        for (error, lasting, after) in [(-180_000, 10, 33), (180_000, 34, 2), (1_950, 2, 2)] {
+            let faults = (0..groups).map(|group| Fault::Clock(members(group), error)).collect();
+            let takers = trade(
+                40 * MILLISECOND,
+                faults,
+                lasting * SECOND,
+                after * SECOND,
+                100 * MILLISECOND,
+            );
+            let unfilled = takers.iter().filter(|taker| !taker.filled).count();
+            assert_eq!(unfilled, 0, "{groups} groups, {error} ms wrong for {lasting} s");
+        }
+    }
 }

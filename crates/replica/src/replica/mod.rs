@@ -268,6 +268,7 @@ impl<M: Machine> Replica<M> {
         if self.halted {
             return;
         }
+        self.clock.watch(now, &self.position.time);
         if self.replay.is_some() {
             return self.continue_replay();
         }

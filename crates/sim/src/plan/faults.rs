@@ -262,10 +262,7 @@ impl Saboteur<'_> {
         let fault = match self.rng.random_range(0..3) {
             0 => Fault::ClientClock(self.rng.random_range(0..CLIENTS), error),
             1 => Fault::Clock(vec![self.faulty(group)], error),
-            _ => {
-                self.plan.disturbed.insert(group);
-                Fault::Clock(members(group), error)
-            }
+            _ => Fault::Clock(members(group), error),
         };
         let (from, until) = pick(self.rng, &[(0, Micros::MAX), (from, Micros::MAX), (from, until)]);
         self.plan.faults.push((from, until, fault));

@@ -32,7 +32,7 @@ pub struct Plan {
     pub healed_at: Micros,
     /// The one member of a group, if any, that lies or loses its past.
     pub faulty: BTreeSet<PeerId>,
-    /// Groups that may for a while have no quorum in reach, or a wrong time.
+    /// Groups that may for a while have no quorum in reach.
     pub disturbed: BTreeSet<GroupId>,
     pub over_faulted: Option<GroupId>,
 }
