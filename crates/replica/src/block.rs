@@ -91,6 +91,13 @@ impl Head {
             digest: Digest::of(&self.message(network)),
         }
     }
+
+    pub(crate) fn vertex(&self, network: &NetworkId) -> Vertex {
+        let link = |author: usize| {
+            self.links[author].map(|(round, digest)| BlockRef { round, author, digest })
+        };
+        Vertex { id: self.id(network), links: std::array::from_fn(link) }
+    }
 }
 
 impl SignedHead {
@@ -185,10 +192,7 @@ impl Block {
         payload: Bytes,
         seen_at: Micros,
     ) -> Block {
-        let link = |author: usize| {
-            signed.head.links[author].map(|(round, digest)| BlockRef { round, author, digest })
-        };
-        let vertex = Vertex { id: signed.head.id(network), links: std::array::from_fn(link) };
+        let vertex = signed.head.vertex(network);
         Block { vertex, signed, bytes, payload, inputs: Vec::new(), valid: Halves::NONE, seen_at }
     }
 

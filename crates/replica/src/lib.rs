@@ -26,6 +26,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod unheard;
 mod waiting;
 mod wall_clock;
 mod waste;

@@ -141,10 +141,12 @@ impl<M: Machine> Replica<M> {
             return None;
         }
         self.note_signed(&block.signed);
+        self.note_shared(block.head().epoch, &block.vertex);
         let twins = self
             .epoch
             .dag
             .slot(id.round, id.author)
+            .filter(|twin| !self.is_unheard(twin))
             .chain(self.epoch.waiting.slot(id.round, id.author));
         let twins: Vec<SignedHead> = twins.map(|twin| twin.signed.clone()).collect();
         if let Some(twin) = twins.first() {

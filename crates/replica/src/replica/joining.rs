@@ -4,9 +4,9 @@ use harbourline_types::io::DiskOp;
 use harbourline_types::{Machine, Micros, QUORUM, SEATS};
 
 use super::Replica;
-use crate::block::{EpochRound, SignedHead};
+use crate::block::{Block, EpochRound, SignedHead};
 use crate::message::{Standing, Testimony};
-use crate::order::{Round, Seats};
+use crate::order::{Round, Seats, Vertex};
 
 /// How long two answers wait for the third: in a new group, when the disk looks whole ...
 const FOUNDING_WAIT: Micros = 100_000;
@@ -25,6 +25,7 @@ pub(super) struct Joining {
     present: Seats,
     /// Members that have given all that they had.
     answered: Seats,
+    two_answered_at: Option<Micros>,
     testimonies: [Option<Testimony>; SEATS],
     /// The highest round that the member may have signed and forgotten, and since when it is known.
     fence: Option<(EpochRound, Micros)>,
@@ -35,6 +36,16 @@ pub(super) struct Joining {
 impl Joining {
     pub fn new(empty_disk: bool) -> Joining {
         Joining { empty_disk, ..Joining::default() }
+    }
+
+    /// How long a member whose disk is not in doubt, and reaches to `highest`, waits for the third.
+    fn wait_for_third(&self, highest: EpochRound) -> Micros {
+        match () {
+            _ if self.present.count() >= QUORUM => WARY_WAIT,
+            _ if highest <= (0, 1) => FOUNDING_WAIT,
+            _ if self.empty_disk => WARY_WAIT,
+            _ => TRUSTING_WAIT,
+        }
     }
 }
 
@@ -80,10 +91,39 @@ impl<M: Machine> Replica<M> {
         let (group, key) = (self.committee.group(), self.key.public());
         testimony.yours.take_if(|signed| {
             (signed.head.group, signed.head.author) != (group, self.me)
-                || signed.head.at() <= self.signed
                 || !signed.is_by(&self.network, &key)
         });
+        let yours = testimony.yours.as_ref().map(|signed| &signed.head);
+        let yours = yours.map(|head| (head.epoch, head.vertex(&self.network)));
         joining.testimonies[seat] = Some(testimony);
+        yours.into_iter().for_each(|(epoch, block)| self.note_shared(epoch, &block));
+    }
+
+    /// Another member has heard of `block`. If it is a twin of an own block on this disk, then
+    /// a run from another disk has signed, and may have gone on signing.
+    pub(super) fn note_shared(&mut self, epoch: u32, block: &Vertex) {
+        if self.unheard.shared(epoch, block) && (epoch, block.id.round) <= self.signed {
+            self.doubt_disk();
+        }
+    }
+
+    pub(super) fn is_unheard(&self, block: &Block) -> bool {
+        self.unheard.contains(block.head().epoch, &block.id())
+    }
+
+    /// K2: unheard blocks are sent on the terms on which the fence is lifted. But any answer will do,
+    /// since its testimony may count only once its sender has released its own.
+    fn release_unheard(&mut self, highest: EpochRound) {
+        let now = self.now.monotonic;
+        let Some(joining) = self.joining.as_mut().filter(|j| j.answered.count() >= 2) else {
+            return;
+        };
+        let until = *joining.two_answered_at.get_or_insert(now) + joining.wait_for_third(highest);
+        let all = joining.answered.count() >= QUORUM;
+        if (all || (!self.in_doubt && self.is_due(until))) && self.unheard.release() {
+            // The request lists them, so whoever lacks one asks in return.
+            self.fetch_from_all(now);
+        }
     }
 
     pub(super) fn has_heard_the_group(&self) -> bool {
@@ -134,6 +174,7 @@ impl<M: Machine> Replica<M> {
         let shown = shown.filter(possible).max();
         let (second, all) = (counted.get(1).map(|t| t.reached), counted.len() >= QUORUM);
         shown.into_iter().for_each(|at| self.found_own_block(at));
+        self.release_unheard(highest);
 
         let (Some(joining), Some((epoch, round))) = (&mut self.joining, second) else { return };
         let (_, since) = *joining.fence.get_or_insert(((epoch, round + 1), now));
@@ -141,10 +182,7 @@ impl<M: Machine> Replica<M> {
             (true, true) => Some(*joining.all_testified_at.get_or_insert(now) + WARY_WAIT),
             (true, false) => None,
             (false, true) => Some(now),
-            (false, false) if joining.present.count() >= QUORUM => Some(since + WARY_WAIT),
-            (false, false) if highest <= (0, 1) => Some(since + FOUNDING_WAIT),
-            (false, false) if joining.empty_disk => Some(since + WARY_WAIT),
-            (false, false) => Some(since + TRUSTING_WAIT),
+            (false, false) => Some(since + joining.wait_for_third(highest)),
         };
         if decided.1 > self.fence() || until.is_some_and(|until| self.is_due(until)) {
             self.joining = None;

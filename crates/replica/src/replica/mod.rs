@@ -43,6 +43,7 @@ use crate::pacing::Pacer;
 use crate::position::Position;
 use crate::queue::InputQueue;
 use crate::round_trips::RoundTrips;
+use crate::unheard::Unheard;
 use crate::waiting::Waiting;
 use crate::waste::{FarBlocks, Waste};
 use crate::{Counters, Event, Evidence, Message, Pacing, Settings, Stages, SubmitError, Urgency};
@@ -83,6 +84,7 @@ pub struct Replica<M: Machine> {
     made: Option<EpochRound>,
     /// Whether its disk may lack a block that it signed (K2).
     in_doubt: bool,
+    unheard: Unheard,
     /// Its newest block, until that is on disk (G3).
     unsynced: Option<Block>,
     /// Its header signatures that wait for a ride, and since when.

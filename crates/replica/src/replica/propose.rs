@@ -158,15 +158,16 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Each member's latest block before `round`. `None` while the parents show an equivocation that
-    /// only one more block can resolve.
+    /// only one more block can resolve, or are a quorum only with an own block that is unheard (K2).
     fn links(&self, round: Round) -> Option<Links> {
         let dag = &self.epoch.dag;
         let latest = |author: usize| {
             let lowest = (self.position.frontier.floor(author) + 1).min(round - 1);
             let highest = self.epoch.attendance.latest(author).min(round - 1);
-            (lowest..=highest)
-                .rev()
-                .find_map(|round| dag.slot(round, author).min_by_key(|block| block.seen_at))
+            (lowest..=highest).rev().find_map(|round| {
+                let heard = dag.slot(round, author).filter(|block| !self.is_unheard(block));
+                heard.min_by_key(|block| block.seen_at)
+            })
         };
         let mut links: Links = std::array::from_fn(|author| latest(author).map(Block::id));
         if let Some(liar) = &self.liar {
@@ -181,10 +182,9 @@ impl<M: Machine> Replica<M> {
         });
         [links].into_iter().chain(copied).find(|links: &Links| {
             let parents = links.iter().flatten().filter(|id| id.round + 1 == round);
-            parents
-                .map(|id| dag.vertex(id))
-                .collect::<Option<Vec<_>>>()
-                .is_some_and(|parents| !unresolved_conflict(&parents))
+            parents.map(|id| dag.vertex(id)).collect::<Option<Vec<_>>>().is_some_and(|parents| {
+                (round == 1 || parents.len() >= QUORUM) && !unresolved_conflict(&parents)
+            })
         })
     }
 
@@ -226,6 +226,7 @@ impl<M: Machine> Replica<M> {
             valid: Halves::BOTH,
             ..Block::new(&self.network, signed, bytes, payload, now)
         };
+        self.unheard.shared(self.position.epoch(), &block.vertex);
         self.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());
         self.counters.blocks_made += 1;
         self.disk(DiskOp::Sync(self.counters.blocks_made));

@@ -107,7 +107,7 @@ impl<M: Machine> Replica<M> {
         }
         let base = self.log.base();
         let in_reach = fetch.at() >= base.at() && fetch.certified >= base.height;
-        let first = self.log.first(|logged| needs(&fetch, logged));
+        let first = self.log.first(|logged| self.should_supply(&fetch, logged));
         let lacks = if in_reach { first.map_or(0, |(_, bytes)| bytes) } else { u64::MAX };
         if fetch.purpose != Purpose::Certificates {
             self.hasten_checkpoint(lacks);
@@ -127,6 +127,15 @@ impl<M: Machine> Replica<M> {
         self.members[to].requests.reading = Some(Request::Fetch(fetch));
         let bytes = self.members[to].requests.read_bytes.clamp(LEAST_READ, SUPPLY_BYTES) as u32;
         self.disk(DiskOp::ReadLog { token: to as u64, segment, from, bytes });
+    }
+
+    fn should_supply(&self, fetch: &Fetch, logged: &Logged) -> bool {
+        match logged {
+            Logged::Block(epoch, id) => {
+                fetch.needs_block(*epoch, id) && !self.unheard.contains(*epoch, id)
+            }
+            Logged::Certificate(height) => *height > fetch.certified,
+        }
     }
 
     fn could_learn_from(&self, theirs: &Fetch) -> bool {
@@ -153,7 +162,8 @@ impl<M: Machine> Replica<M> {
             return None;
         }
         let blocks = state.dag.since(fetch.frontier.horizon());
-        let blocks = blocks.filter(|block| fetch.needs_block(fetch.epoch, &block.id()));
+        let blocks = blocks
+            .filter(|block| self.should_supply(fetch, &Logged::Block(fetch.epoch, block.id())));
         let (entries, all) =
             one_message(certificates.chain(blocks.map(|block| block.bytes.clone())));
         Some((entries, all && fetch.epoch == self.position.epoch()))
@@ -173,7 +183,8 @@ impl<M: Machine> Replica<M> {
         let wanted = |bytes: &Bytes| match Entry::parse(bytes) {
             Some((Entry::Block(signed), _)) => {
                 let id = signed.head.id(&self.network);
-                Some(id) != unsynced && fetch.needs_block(signed.head.epoch, &id)
+                Some(id) != unsynced
+                    && self.should_supply(&fetch, &Logged::Block(signed.head.epoch, id))
             }
             Some((Entry::Certificate(height, _), _)) => height > fetch.certified,
             None => false,
@@ -212,13 +223,6 @@ impl<M: Machine> Replica<M> {
                 testimony,
             }),
         );
-    }
-}
-
-fn needs(fetch: &Fetch, logged: &Logged) -> bool {
-    match logged {
-        Logged::Block(epoch, id) => fetch.needs_block(*epoch, id),
-        Logged::Certificate(height) => *height > fetch.certified,
     }
 }
 

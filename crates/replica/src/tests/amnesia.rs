@@ -169,3 +169,76 @@ fn a_newcomer_joins_with_two_answers() {
     world.submit(0, Urgency::Urgent);
     world.settle(&[0, 3, new], false);
 }
+
+/// Seat 1 has a disk with an unsent block, and has signed that round again from an older copy, heard
+/// only by `hearers`. The others are still in that round, since they cannot hear each other.
+fn two_copies(hearers: &[usize]) -> World {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    let old = world.processes[1].disk.clone();
+    world.submit(1, Urgency::Urgent);
+    world.crash_before_sending(1);
+    let with_unsent = std::mem::replace(&mut world.processes[1].disk, old);
+
+    world.start(1);
+    while blocks_made(&world, 1) == 0 {
+        world.run_for(MS / 10);
+    }
+    for (from, to) in ALL.into_iter().flat_map(|from| ALL.map(|to| (from, to))) {
+        if from != 1 || !hearers.contains(&to) {
+            world.cut(from, to);
+        }
+    }
+    world.run_for(5 * MS);
+    crash(&mut world, 1, Fate::Old, &with_unsent);
+    world.heal();
+    world
+}
+
+fn assert_nobody_has_a_twin(world: &World, case: &str) {
+    assert_eq!(world.checker.equivocators, [], "{case}");
+    for p in ALL {
+        assert_eq!(world.replica(p).status().evidence, [], "{case}");
+    }
+}
+
+#[test]
+fn a_copy_of_the_disk_does_not_bring_back_a_block_that_was_signed_again() {
+    for hearers in [&[0, 2, 3][..], &[0], &[2]] {
+        for restarts in [&[1][..], &ALL] {
+            let mut world = two_copies(hearers);
+            // The block stays in the log, so each later start must hold it back too.
+            for pause in [3, 20, 2_000].map(|ms| ms * MS) {
+                restarts.iter().for_each(|&p| world.crash(p));
+                restarts.iter().for_each(|&p| world.start(p));
+                world.run_for(pause);
+            }
+            world.settle(&ALL, true);
+            assert_nobody_has_a_twin(&world, &format!("{hearers:?} {restarts:?}"));
+        }
+    }
+}
+
+#[test]
+fn an_unsent_block_waits_for_the_third_member_who_has_its_twin() {
+    let mut world = two_copies(&[2]);
+    world.processes[2].paused_until = world.now + 2 * SECOND;
+    world.start(1);
+    world.settle(&ALL, true);
+    assert_nobody_has_a_twin(&world, "paused");
+}
+
+/// Nobody can sign the round again, and it needs all three blocks.
+#[test]
+fn three_members_that_crash_with_unsent_blocks_go_on_without_the_fourth() {
+    let mut world = healthy();
+    world.crash(3);
+    for p in SOUND {
+        world.submit(p, Urgency::Urgent);
+        world.crash_before_sending(p);
+    }
+    SOUND.into_iter().for_each(|p| world.start(p));
+    world.run_for(1_200 * MS);
+    assert_eq!(world.checker.ordered.len(), 3);
+}

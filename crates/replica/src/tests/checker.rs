@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use harbourline_types::{Digest, Header, Height, Micros, Millis, NetworkId, Seat, Verifier};
 
 use super::toy;
-use crate::Certified;
-use crate::block::{Entry, EpochRound};
-use crate::message::Body;
+use crate::block::EpochRound;
+use crate::{Certified, Message};
 
 #[derive(Default)]
 pub struct Checker {
@@ -25,14 +24,12 @@ pub struct Checker {
 }
 
 impl Checker {
-    pub fn sent(&mut self, network: &NetworkId, from: Seat, body: &Body) {
+    pub fn sent(&mut self, network: &NetworkId, from: Seat, message: &Message) {
         if self.keep_samples {
-            let bytes = harbourline_types::codec::encode(body);
+            let bytes = harbourline_types::codec::encode(message);
             self.samples.entry(bytes[0]).or_default().push(bytes);
         }
-        let Body::News(news) = body else { return };
-        for (entry, _) in news.entries.iter().filter_map(Entry::parse) {
-            let Entry::Block(signed) = entry else { continue };
+        for signed in message.signatures().0 {
             let digest = signed.head.id(network).digest;
             if signed.head.author == from
                 && *self.blocks.entry((signed.head.at(), from)).or_insert(digest) != digest

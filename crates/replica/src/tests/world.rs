@@ -201,6 +201,15 @@ impl World {
         process.disk.crash(&mut self.rng);
     }
 
+    /// Runs until `p` has signed its next block, and crashes it with that on disk but unsent.
+    pub fn crash_before_sending(&mut self, p: usize) {
+        while !self.processes[p].log_queue.iter().any(|op| matches!(op, DiskOp::Sync(_))) {
+            self.run_for(self.conditions.sync / 4);
+        }
+        while self.processes[p].run_log_queue().is_some() {}
+        self.crash(p);
+    }
+
     pub fn set_lie(&mut self, p: usize, lie: Option<Lie>) {
         self.processes[p].lie = lie;
         self.processes[p].replica.iter_mut().for_each(|replica| replica.set_lie(lie));
@@ -374,7 +383,7 @@ impl World {
 
     fn send(&mut self, from: usize, seat: Seat, message: &Message) {
         self.messages += 1;
-        self.checker.sent(self.genesis.id(), self.processes[from].seat, &message.0);
+        self.checker.sent(self.genesis.id(), self.processes[from].seat, message);
         for to in self.live() {
             let link = self.links.entry((from, to)).or_default();
             if self.processes[to].seat == seat && !link.cut {

@@ -1,0 +1,149 @@
+//! Own blocks from the disk that no other member is known to have had (K2).
+//!
+//! The disk may be a copy, and a run from another copy may have signed the same rounds since. So
+//! sending such a block for the first time needs the same care as signing one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::order::{BlockRef, Round, Vertex};
+
+/// A block, with its epoch.
+type Name = (u32, BlockRef);
+
+/// The member neither sends these blocks nor builds on them.
+#[derive(Debug)]
+pub struct Unheard {
+    me: usize,
+    /// Each with the own block that it builds on.
+    blocks: BTreeMap<Name, Option<BlockRef>>,
+    /// Those that may yet be sent. The rest are *supplanted*: they, or a block under them, are no
+    /// higher than an own block that does not build on them.
+    standing: BTreeSet<Name>,
+}
+
+impl Unheard {
+    pub fn new(me: usize) -> Unheard {
+        Unheard { me, blocks: BTreeMap::new(), standing: BTreeSet::new() }
+    }
+
+    pub fn contains(&self, epoch: u32, id: &BlockRef) -> bool {
+        self.blocks.contains_key(&(epoch, *id))
+    }
+
+    /// Takes note of any member's block in the log.
+    pub fn replayed(&mut self, epoch: u32, block: &Vertex) {
+        if block.id.author == self.me {
+            self.supplant(epoch, block);
+            self.blocks.insert((epoch, block.id), block.links[self.me]);
+            self.standing.insert((epoch, block.id));
+        } else {
+            self.shared(epoch, block);
+        }
+    }
+
+    /// Another member has this block, or is being sent it, so what it builds on is no secret.
+    /// Returns whether it has supplanted any.
+    pub fn shared(&mut self, epoch: u32, block: &Vertex) -> bool {
+        for mut next in [Some(block.id), block.links[self.me]] {
+            while let Some(id) = next {
+                self.standing.remove(&(epoch, id));
+                next = self.blocks.remove(&(epoch, id)).flatten();
+            }
+        }
+        block.id.author == self.me && self.supplant(epoch, block)
+    }
+
+    /// An epoch's standing blocks form a chain, so all go from the place where `own` branches off.
+    fn supplant(&mut self, epoch: u32, own: &Vertex) -> bool {
+        let stem = own.links[self.me].filter(|id| self.standing.contains(&(epoch, *id)));
+        let after = |round: Round| (epoch, BlockRef::first(round.saturating_add(1), 0));
+        let branch = after(stem.map_or(0, |id| id.round))..after(Round::MAX);
+        let lowest = self.standing.range(branch.clone()).next();
+        let clashes = lowest.is_some_and(|(_, id)| id.round <= own.id.round && *id != own.id);
+        if clashes {
+            self.standing.extract_if(branch, |_| true).for_each(drop);
+        }
+        clashes
+    }
+
+    /// The others know of no other past, so the standing blocks may be sent. Returns whether there were any.
+    pub fn release(&mut self) -> bool {
+        let standing = std::mem::take(&mut self.standing);
+        self.blocks.retain(|name, _| !standing.contains(name));
+        !standing.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbourline_types::Digest;
+
+    use super::*;
+
+    const ME: usize = 1;
+
+    /// A block that builds on an own one. Those of one round differ by their `copy`.
+    fn block(author: usize, round: Round, copy: u8, on: Option<&Vertex>) -> Vertex {
+        let id = BlockRef { round, author, digest: Digest::of(&[copy]) };
+        Vertex { id, links: [None, on.map(|own| own.id), None, None] }
+    }
+
+    /// A log with own blocks for rounds 1 to 3.
+    fn replayed() -> (Unheard, [Vertex; 3]) {
+        let first = block(ME, 1, 0, None);
+        let second = block(ME, 2, 0, Some(&first));
+        let third = block(ME, 3, 0, Some(&second));
+        let (mut unheard, chain) = (Unheard::new(ME), [first, second, third]);
+        chain.iter().for_each(|own| unheard.replayed(0, own));
+        (unheard, chain)
+    }
+
+    fn hidden(unheard: &Unheard, chain: &[Vertex; 3]) -> [bool; 3] {
+        chain.each_ref().map(|own| unheard.contains(0, &own.id))
+    }
+
+    #[test]
+    fn a_link_from_another_member_shows_a_block_and_its_past() {
+        let (mut unheard, chain) = replayed();
+        assert_eq!(hidden(&unheard, &chain), [true; 3]);
+        unheard.replayed(0, &block(0, 3, 0, Some(&chain[1])));
+        assert_eq!(hidden(&unheard, &chain), [false, false, true]);
+        assert!(unheard.release());
+        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+    }
+
+    #[test]
+    fn a_twin_supplants_its_round_and_all_above_whether_it_is_heard_or_replayed() {
+        for is_replayed in [false, true] {
+            let (mut unheard, chain) = replayed();
+            let twin = block(ME, 2, 1, Some(&chain[0]));
+            if is_replayed {
+                unheard.replayed(0, &twin)
+            } else {
+                assert!(unheard.shared(0, &twin))
+            }
+            unheard.release();
+            assert_eq!(hidden(&unheard, &chain), [false, true, true]);
+            assert!(!unheard.contains(0, &twin.id));
+        }
+    }
+
+    #[test]
+    fn a_later_block_of_the_same_past_supplants_only_until_the_gap_is_filled() {
+        let (mut unheard, chain) = replayed();
+        let fourth = block(ME, 4, 0, Some(&chain[2]));
+        assert!(unheard.shared(0, &block(ME, 5, 0, Some(&fourth))));
+        assert!(!unheard.release());
+        unheard.shared(0, &fourth);
+        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+    }
+
+    #[test]
+    fn neither_a_repeat_nor_the_next_epoch_supplants() {
+        let (mut unheard, chain) = replayed();
+        unheard.replayed(0, &chain[1]);
+        assert!(!unheard.shared(0, &chain[0]) && !unheard.shared(1, &block(ME, 9, 1, None)));
+        unheard.release();
+        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+    }
+}
