@@ -73,6 +73,8 @@ pub enum Kind {
     Amnesia,
     /// One member restarts again and again, each time on any kind of disk.
     Relapse,
+    /// One member runs in turns from two copies of its disk. Drawn only when named.
+    Copies,
     /// One member of each group lies.
     Liars,
     /// One member has a twin with its key.
@@ -175,6 +177,7 @@ impl Saboteur<'_> {
                 Fault::Crash(vec![self.faulty(group)], fate)
             }
             Kind::Relapse => return self.relapse(group, from, until),
+            Kind::Copies => return self.copies(group, from),
             Kind::Liars => return self.liars(from, until),
             Kind::Twin => Fault::Twins(vec![self.faulty(group)]),
             Kind::Group => {
@@ -220,6 +223,18 @@ impl Saboteur<'_> {
             self.plan.faults.push((from, until, Fault::Crash(vec![peer], pick(self.rng, &fates))));
             from = until + 1 + self.some_hops(&[4, 20, 60, 300]);
             until = from + 1 + self.some_hops(&[4, 60]);
+        }
+    }
+
+    /// Each restart is on the disk that the crash before last left behind, and the first on a slightly old one.
+    fn copies(&mut self, group: GroupId, mut from: Micros) {
+        let peer = self.faulty(group);
+        let mut other = from.saturating_sub(1 + self.some_hops(&[2, 4, 20]));
+        for _ in 0..self.rng.random_range(2..=6) {
+            let until = from + 1 + self.some_hops(&[1, 4]);
+            let fault = Fault::Crash(vec![peer], DiskFate::RolledBack(other));
+            self.plan.faults.push((from, until, fault));
+            (other, from) = (from, until + 1 + self.some_hops(&[4, 8, 20, 60]));
         }
     }
 
