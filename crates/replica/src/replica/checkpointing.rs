@@ -9,10 +9,12 @@ use harbourline_types::{Committee, Machine, Micros, Seat, codec};
 
 use super::Replica;
 use crate::Event;
+use crate::block::Block;
 use crate::checkpoint::{CheckpointVote, Encoder, Offer, Progress, total_size};
 use crate::execution::Execution;
 use crate::fetcher::RETRY;
 use crate::message::Body;
+use crate::order::Dag;
 use crate::position::Position;
 use crate::transfer::Transfer;
 
@@ -364,7 +366,10 @@ impl<M: Machine> Replica<M> {
             self.execution = Execution::new(committee.group(), machine, position.height);
             (self.committee, self.position) = (committee, position.clone());
             self.certifier.skip_to(position.height);
-            self.clear_dag();
+            let before = self.clear_dag();
+            if self.position.lineage.len() == known_epochs {
+                self.keep_later_blocks(before.dag);
+            }
             self.announce_seats(known_epochs.saturating_sub(1));
             self.clock.saw_group_time(position.time.now(), self.now.monotonic);
             self.checkpoints.ordered_bytes = 0;
@@ -372,6 +377,17 @@ impl<M: Machine> Replica<M> {
             self.prune_log(position);
         }
         self.others().iter().for_each(|seat| self.fetcher.start_over(seat));
+    }
+
+    /// Own blocks past a checkpoint may be on no other disk, and cannot be signed again.
+    fn keep_later_blocks(&mut self, mut before: Dag<Block>) {
+        while let Some(mut block) = before.oldest().and_then(|id| before.remove(&id)) {
+            if !self.position.frontier.is_obsolete(&block.id()) {
+                // Its inputs may have been taken back into the queue.
+                block.unpack();
+                self.insert(block);
+            }
+        }
     }
 
     /// Reports the handovers from `epoch` on, whose own commits this member will not report.

@@ -268,6 +268,40 @@ fn k3_a_transfer_survives_forged_chunks_and_lost_links() {
     assert_eq!(world.replica(3).status().counters.checkpoints_fetched, 1);
 }
 
+/// One member's checkpoint covers a round whose last votes the others had not synced. They jump to
+/// it, and their own votes are then on no other disk.
+#[test]
+fn k3_a_member_that_installs_a_checkpoint_keeps_its_later_blocks() {
+    let settings = Settings { checkpoint_bytes: 100, checkpoint_ratio: 0, ..Settings::default() };
+    let mut installed = 0;
+    for seed in 0..60 {
+        let mut world = World::running(seed, Conditions { settings, ..Conditions::default() });
+        let saved =
+            |world: &World| SOUND.map(|p| world.replica(p).status().counters.checkpoints_saved);
+        world.load(&SOUND, 100, 100 * MS);
+        world.run_for(SECOND);
+        let before = saved(&world);
+        for step in 0..10_000u64 {
+            if saved(&world) != before {
+                break;
+            }
+            if step.is_multiple_of(200) {
+                world.submit(0, Urgency::Urgent);
+            }
+            world.run_for(MS / 4);
+        }
+        ALL.into_iter().for_each(|p| world.crash(p));
+        SOUND.into_iter().for_each(|p| world.start(p));
+        world.submit(0, Urgency::Urgent);
+        world.settle(&SOUND, true);
+        installed += SOUND
+            .map(|p| world.replica(p).status().counters.checkpoints_fetched)
+            .iter()
+            .sum::<u64>();
+    }
+    assert!(installed > 0);
+}
+
 #[test]
 fn k3_a_dead_member_does_not_hold_up_a_transfer() {
     for dead in SOUND {
