@@ -4,11 +4,16 @@
 //! sending such a block for the first time needs the same care as signing one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::order::{BlockRef, Round, Vertex};
 
 /// A block, with its epoch.
 type Name = (u32, BlockRef);
+
+fn above(epoch: u32, round: Round) -> Range<Name> {
+    (epoch, BlockRef::first(round + 1, 0))..(epoch, BlockRef::first(Round::MAX, 0))
+}
 
 /// The member neither sends these blocks nor builds on them.
 #[derive(Debug)]
@@ -28,6 +33,11 @@ impl Unheard {
 
     pub fn contains(&self, epoch: u32, id: &BlockRef) -> bool {
         self.blocks.contains_key(&(epoch, *id))
+    }
+
+    /// The round of the highest block that may yet be sent, or 0.
+    pub fn highest_standing(&self, epoch: u32) -> Round {
+        self.standing.range(above(epoch, 0)).next_back().map_or(0, |(_, id)| id.round)
     }
 
     /// Takes note of any member's block in the log.
@@ -56,8 +66,7 @@ impl Unheard {
     /// An epoch's standing blocks form a chain, so all go from the place where `own` branches off.
     fn supplant(&mut self, epoch: u32, own: &Vertex) -> bool {
         let stem = own.links[self.me].filter(|id| self.standing.contains(&(epoch, *id)));
-        let after = |round: Round| (epoch, BlockRef::first(round.saturating_add(1), 0));
-        let branch = after(stem.map_or(0, |id| id.round))..after(Round::MAX);
+        let branch = above(epoch, stem.map_or(0, |id| id.round));
         let lowest = self.standing.range(branch.clone()).next();
         let clashes = lowest.is_some_and(|(_, id)| id.round <= own.id.round && *id != own.id);
         if clashes {

@@ -210,12 +210,15 @@ impl<M: Machine> Replica<M> {
 
     /// This member signs only above this round. An epoch's first round needs no parents, so it may
     /// have signed that of an epoch which the two had not begun.
+    ///
+    /// The group may need its unheard blocks, and two members that are behind put the fence below those.
     pub(super) fn fence(&self) -> Round {
-        match self.joining.as_ref().and_then(|joining| joining.fence) {
-            Some(((epoch, round), _)) if epoch == self.position.epoch() => round,
-            Some(_) => 1,
-            None => 0,
-        }
+        let Some(((epoch, round), _)) = self.joining.as_ref().and_then(|joining| joining.fence)
+        else {
+            return 0;
+        };
+        let now = self.position.epoch();
+        self.unheard.highest_standing(now).max(if epoch == now { round } else { 1 })
     }
 
     /// Whether it cannot sign yet, for want of answers or because the group has not passed the fence.

@@ -242,3 +242,24 @@ fn three_members_that_crash_with_unsent_blocks_go_on_without_the_fourth() {
     world.run_for(1_200 * MS);
     assert_eq!(world.checker.ordered.len(), 3);
 }
+
+/// Seat 0 is back on an old disk and the spare is far behind, so their testimonies say little.
+#[test]
+fn unsent_blocks_are_still_sent_when_the_first_two_to_testify_are_behind() {
+    let mut world = healthy();
+    world.crash(3);
+    let old = world.processes[0].disk.clone();
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    let unsent = world.submit(1, Urgency::Urgent);
+    world.crash_before_sending(1);
+    world.crash(2);
+    crash(&mut world, 0, Fate::Old, &old);
+    // They answer before their own requests have brought them up to date.
+    [0, 3].into_iter().for_each(|p| world.processes[p].slowness = 20 * MS);
+    [0, 1, 3].into_iter().for_each(|p| world.start(p));
+    world.run_for(100 * MS);
+    world.start(2);
+    world.run_for(5 * SECOND);
+    assert!(world.checker.ordered.contains_key(&unsent));
+}
