@@ -33,6 +33,11 @@ impl Message {
         };
         (entries.iter().filter_map(head), endorsements)
     }
+
+    /// Whether it tells a joining member of that member's own past (K1).
+    pub fn testifies(&self) -> bool {
+        matches!(&self.0, Body::Supply(supply) if supply.testimony.is_some())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -67,8 +67,9 @@ impl World<'_> {
         let (genesis, opening) = (network.genesis.clone(), network.opening.clone());
         let setup = Setup { genesis, opening, id, key: self.processes[index].key.clone(), tuning };
         (self.processes[index].run, self.processes[index].born) = (self.fresh(), self.now);
-        let peer =
-            Peer::open(setup, self.processes[index].disk.recover(), self.process_clock(index));
+        let recovered = self.processes[index].disk.recover();
+        self.signatures.iter_mut().for_each(|all| all.witnesses.started(id, recovered.damaged));
+        let peer = Peer::open(setup, recovered, self.process_clock(index));
         let peer = peer.with_context(|| format!("peer {id} cannot start"))?;
         self.processes[index].peer = Some(Box::new(peer));
         self.wake(Node::Process(index), self.now);
@@ -108,7 +109,7 @@ impl World<'_> {
                 && from.group() == process.id.group()
                 && self.plan.is_honest(*from)
             {
-                signatures.observe(*from, process.id.seat(), frame)?;
+                signatures.observe(*from, process.id, frame, self.now)?;
             }
             peer.handle(now, event);
         }
@@ -124,7 +125,16 @@ impl World<'_> {
         let (node, Process { id, run, .. }) = (Node::Process(index), &self.processes[index]);
         let (id, run) = (*id, *run);
         match effect {
-            Effect::Send { to, frame } => self.send_to_peer(index, to, frame),
+            Effect::Send { to, frame } => {
+                if let Some(signatures) = &mut self.signatures
+                    && to.group() == id.group()
+                    && self.plan.faulty.contains(&id)
+                    && self.plan.is_honest(id)
+                {
+                    signatures.sending(id, &frame, self.now)?;
+                }
+                self.send_to_peer(index, to, frame);
+            }
             Effect::Reply { session, frame } => {
                 if let Some(client) = self.links.holder(node, session) {
                     self.send(node, client, frame);
@@ -135,7 +145,10 @@ impl World<'_> {
                     self.close(node, client);
                 }
             }
-            Effect::Disk(op @ DiskOp::Doubt(_)) => self.finish_disk(index, run, op),
+            Effect::Disk(op @ DiskOp::Doubt(_)) => {
+                self.signatures.iter_mut().for_each(|all| all.witnesses.doubts_its_disk(id));
+                self.finish_disk(index, run, op);
+            }
             Effect::Disk(op) => {
                 if let (DiskOp::AppendHistory { commit, .. }, Seat(0)) = (&op, id.seat()) {
                     check::group_time(self, commit)?;
