@@ -97,6 +97,13 @@ async def test_history_spans_pages(trader: NewTrader) -> None:
         await anext(client.watch_account("EUR", after=72))
 
 
+async def test_a_transfer_that_nobody_could_spend_is_refused(trader: NewTrader) -> None:
+    client = await trader()
+    for small_or_off_the_curve in ["00" * 32, "02" + "00" * 31]:
+        with pytest.raises(hl.BadRequest, match="nobody can sign"):
+            await client.transfer("EUR", 1, small_or_off_the_curve)
+
+
 async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     await maker.create_order(MARKET, "limit", "sell", 1, 50_000)

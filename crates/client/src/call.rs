@@ -99,7 +99,9 @@ pub enum SubmitError {
     UnknownMarket,
     #[error("it names no asset of this network")]
     UnknownGroup,
-    #[error("the request is empty or past a size limit")]
+    #[error(
+        "the request is empty, is past a size limit, or pays an account that nobody can sign for"
+    )]
     Malformed,
     #[error("the signature does not verify")]
     BadSignature,

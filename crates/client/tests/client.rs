@@ -170,6 +170,12 @@ async fn statement_file() -> (Arc<Genesis>, String) {
         sent.unwrap().answer().await.unwrap();
     }
     client.transfer(&trader(), GroupId(0), rival().owner, u64::MAX).await.unwrap();
+    for small_or_off_the_curve in [0, 2] {
+        let to =
+            PublicKey(std::array::from_fn(|at| if at == 0 { small_or_off_the_curve } else { 0 }));
+        let refused = client.transfer(&trader(), GroupId(0), to, 1).await.unwrap_err();
+        assert!(refused.to_string().contains("nobody can sign"), "{refused}");
+    }
     let statement =
         client.statement(trader().account(), &[GroupId(0), GroupId(1)], 0).await.unwrap();
     let mut csv = Vec::new();

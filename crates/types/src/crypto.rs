@@ -144,6 +144,11 @@ impl PublicKey {
         }
     }
 
+    /// Whether some secret key could sign for it. About half of all mistyped keys fail this.
+    pub fn is_usable(&self) -> bool {
+        !self.has_small_order() && ed25519_zebra::VerificationKey::try_from(self.0).is_ok()
+    }
+
     /// Whether anyone could sign for this key under bare ZIP-215 rules. Nothing verifies under it.
     pub fn has_small_order(&self) -> bool {
         let mut y = self.0;

@@ -12,7 +12,7 @@ from . import views, wire
 from .answers import Answer, Outcome, actions_by_id, outcomes
 from .brokers import BrokerError
 from .errors import BadRequest, HarbourlineError, OutcomeUnknown, Unavailable
-from .keys import Key, parse_key
+from .keys import Key, is_usable, parse_key
 from .network import Amount, Asset, Domain, Network
 from .postcard import encode
 from .reader import Reader
@@ -196,6 +196,9 @@ class Client(Reader):
             raise BadRequest(f"a request has 1 to {_MOST_ACTIONS} actions, or one sweep")
         if not 0 <= group < len(self.network.assets):
             raise BadRequest(f"there is no group {group}")
+        for action in actions:
+            if isinstance(action, wire.Transfer) and not is_usable(action.to):
+                raise BadRequest(f"nobody can sign for the account {action.to.hex()}")
         while (now := self._brokers.group_time(group)) is None:
             await self.fetch_balance([self.network.assets[group].symbol])
         admit_by = now + min(_ADMIT_WITHIN_MS, self.network.genesis.timings.admit_window_ms // 2)

@@ -18,6 +18,8 @@ T = TypeVar("T")
 _LEAF = b"harbourline/1 merkle leaf......."
 _NODE = b"harbourline/1 merkle node......."
 _SEATS = 4
+_MOST_HANDOVERS = 256
+_MOST_MEMBER_BYTES = 512
 _CACHED_HEADERS = 4096
 
 
@@ -118,6 +120,9 @@ class Verifier:
             in_turn = (change.group, change.epoch) == (group, epoch) and change.seat < _SEATS
             if not in_turn or change.member.key in others:
                 raise Forged("a handover is out of turn, or gives a key two seats")
+            text = (change.member.firm + change.member.address).encode()
+            if epoch > _MOST_HANDOVERS or len(text) > _MOST_MEMBER_BYTES:
+                raise Forged("a handover is past a size limit")
             message = self.network.message(Domain.REPLACEMENT, change)
             _check_quorum(keys, message, handover.approvals)
             keys[change.seat] = change.member.key

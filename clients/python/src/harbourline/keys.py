@@ -53,6 +53,12 @@ class Key:
         return f"Key(public={self.public})"
 
 
+def is_usable(key: bytes) -> bool:
+    """Whether some secret key could sign for it. About half of all mistyped keys fail this."""
+    point = _point(key)
+    return point is not None and not _is_small(point)
+
+
 def is_signed(key: bytes, message: bytes, signature: bytes) -> bool:
     """Whether the peers would accept this signature.
 

@@ -293,7 +293,7 @@ impl Transfer {
             "this is not the key of {}'s reserve account",
             asset.symbol
         );
-        ensure!(!self.to.has_small_order(), "nobody can sign for the account {}", self.to);
+        ensure!(self.to.is_usable(), "nobody can sign for the account {}", self.to);
         let action = Action::Transfer { to: self.to, amount: asset.scale().parse(&self.amount)? };
         self.acting.act(&client, action, About::Asset(group)).await
     }

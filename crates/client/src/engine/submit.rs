@@ -49,6 +49,7 @@ pub fn admitting_group(
             let fits = legs.len() <= limits::MAX_LEGS && named <= limits::MAX_NAMED_OFFERS;
             paying(&legs.first().filter(|_| fits).ok_or(SubmitError::Malformed)?.limit)?
         }
+        Action::Transfer { to, .. } if !to.is_usable() => return Err(SubmitError::Malformed),
         _ => asset.ok_or(SubmitError::UnknownGroup)?,
     };
     genesis.asset(group).map(|_| group).ok_or(SubmitError::UnknownGroup)

@@ -13,7 +13,7 @@ pub use trade::*;
 pub use watch::*;
 
 use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
-use harbourline_types::{ActionId, Genesis, Reason, Topic};
+use harbourline_types::{ActionId, Approval, Genesis, Reason, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
 use std::time::Duration;
@@ -143,6 +143,14 @@ impl Client {
     /// Whether some broker is connected, ready and trusted.
     pub async fn has_broker(&self) -> bool {
         self.call(|hub| hub.driver.core().sound_brokers().next().is_some()).await.unwrap_or(false)
+    }
+
+    /// Passes on a member's consent to a replacement. The group's epoch shows the result.
+    pub async fn approve(&self, approval: Approval) -> Result<(), Error> {
+        let group = approval.replacement.group;
+        self.health(group).await?;
+        self.call(move |hub| hub.driver.core().approve(&approval)).await?;
+        self.health(group).await.map(drop)
     }
 
     /// Runs `work` on the task that owns the core.
