@@ -40,6 +40,35 @@ the truth. A reading now also stays at or above the member's last.
 
 Two members that lie within one commit of each other can still do it.
 
+## A leap fires every timeout
+
+On real machines the outside checker put all clocks 3 minutes back for 25 s. The members took the mending for a new
+forward step, doubted it for 30 s at half speed, and then leapt 27.5 s. Every fill under way passed its 2 s deadline,
+and every unacknowledged message made its group unreachable. One contest in 5,943 had no winner. We first narrowed the
+promise to excuse those 30 s. But the doubt only moved the leap: any step of about 2 s does the same.
+
+| Option | Verdict |
+|---|---|
+| Believe at once a step that mends a fall | The leap comes at the mending, and half as large. Clocks that were slow from the start still leap later. Kept, as part of the answer. |
+| Doubt backward steps too | A short fall would cost nothing. But a clock that was fast from the start would stay fast for 30 s after its mending, and time that is ahead cannot be undone. |
+| Have the ledger stretch its deadlines over a leap | No lag, for any size. But it changes ordered rules in fills, queues, panels and switches, and the ledger cannot tell a small leap from a quiet wait. |
+| Cap each reading by group time and the time since | After a power cut the group would creep through the whole outage. |
+| Each member makes up its own clock's steps at double speed (chosen) | No rule changes. The group lags for as long as the gap, so one over 10 minutes is still leapt. |
+
+Only the last was built. The spare reads no clock while it rests, so it would have woken with the true time, and with one
+restarted member made a leap. Every member now looks at its clock on each tick.
+
+Takers that got no fill, in simulation on 40 ms hops, at 10 a second:
+
+| All clocks of | 180 s back for 10 s | 180 s ahead for 34 s | 1.95 s ahead for 2 s |
+|---|---|---|---|
+| The hot group, before | 4 | 19 | 4 |
+| All six groups, before | 5 | 64 | 8 |
+| Either, after | 0 | 0 | 0 |
+
+On real processes, `harbourline-check run --seed 1 --seconds 80 --group-fault all-clocks-back` had 61 claims refused as
+unreachable before, and none after. The simulator no longer excuses a lost fill for a whole group's wrong clock.
+
 ## Quiet spells
 
 After a quiet hour, all ordered readings are an hour old. If a round commits only two blocks and one has a bad clock,
@@ -51,4 +80,4 @@ blocks commit in one round would be simpler, but a liar could then stop the grou
 A member that woke by its wall clock would run rounds in vain for as long as that clock was fast. It wakes by its
 monotonic clock instead, counting from the last commit that it saw.
 
-Tests: `order/group_time.rs`, `clock.rs`, and the `g5_` scenarios in `crates/replica`.
+Tests: `order/group_time.rs`, `clock.rs`, `wall_clock.rs`, and the `g5_` scenarios in `crates/replica`.

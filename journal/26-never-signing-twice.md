@@ -60,19 +60,8 @@ block comes. The scenario caught it once the replay's timing changed (`e49691b`)
 If a disk loses only blocks that one member heard, and that member is silent, the two others and the disk all agree on a
 past without them. A power cut after which one member never returns looks exactly the same, and there the member must
 sign. Telling two members before each block would close it, at a round trip for every round. We left it: the member is
-then the group's one fault, which the commit rule tolerates. The simulator's check makes no exception for this case.
+then the group's one fault, which the commit rule tolerates. [Entry 29](29-two-copies-of-one-disk.md) says how the simulator's check came to tell this case from the rest.
 
 It met it once in 8,000 seeds of `--only relapse,split,power-cut,loss`, where it was avoidable. The third member was there,
 but had dropped the request during its own replay, and the wait was 0.1 s. A request now outlasts the replay. The wait is
 0.5 s, or 3 s if the third is connected. Only a group that has already stopped pays for that.
-
-## Open: two copies of one disk
-
-Seed 9348953 fails at `77489be`, and at `fc1e320`. A member synced a block for round 4 and crashed before sending it. It restarted on an older copy of its disk,
-and signed round 4 afresh, rightly, since nobody had heard the first. Then it restarted on a copy taken just before the first crash, and served
-the unsent block. It made no block in that run, so every rule above held. We had thought only of disks that lose the past, and this one brought a past back.
-It is a twin, taking turns in time.
-
-No rule can stop the second signature, but one could stop the first from being sent. A joining member could hold back own blocks that no other member's block
-links to until two have testified, and drop them if another of that round comes back. A whole group that restarts needs those blocks, and waits on testimonies
-that name them, so this needs care. It is not built.

@@ -41,6 +41,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 26 [Never signing twice](26-never-signing-twice.md)
 - 27 [A flat stall limit](27-a-flat-stall-limit.md)
 - 28 [Restart time](28-restart-time.md)
+- 29 [Two copies of one disk](29-two-copies-of-one-disk.md)
 
 ## Fills and the ledger
 
