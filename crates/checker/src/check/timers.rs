@@ -4,8 +4,8 @@ use super::view::View;
 use super::{Tally, claims, require};
 use crate::wire::{Reason, Record};
 
-/// The home pauses between a sweep's attempts, and gives up if the next would begin too late.
-const LAST_PAUSE_MS: u64 = 500;
+/// The home gives up if a sweep's next attempt would begin too late. It pauses 10 ms for each so far, and 25 fit in 3 s.
+const LAST_PAUSE_MS: u64 = 250;
 
 /// No offer is still open after a commit that is past its expiry.
 pub fn offers_expire(view: &View, tally: &mut Tally) {

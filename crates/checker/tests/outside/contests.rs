@@ -108,5 +108,5 @@ fn a_sweep_that_is_given_up_too_soon_is_caught() {
             .for_each(|it| it.time = start + ms);
         forgery.breaks("sweeps are retried")
     };
-    assert_eq!([50, 2499, 2900].map(given_up_after), [true, true, false]);
+    assert_eq!([50, 2749, 2750].map(given_up_after), [true, true, false]);
 }
