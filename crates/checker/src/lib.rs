@@ -3,6 +3,7 @@
 //! This crate is written from the manual alone and shares no code with the peers, not even the formats.
 //! [`clients`] trade and write a [`log`], [`check`] judges it, and [`harness`] runs and breaks a network.
 
+pub mod certificate;
 pub mod check;
 pub mod clients;
 pub mod evidence;

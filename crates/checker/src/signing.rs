@@ -10,6 +10,7 @@ pub enum Domain {
     Request = 1,
     Header = 2,
     Terms = 6,
+    Open = 8,
 }
 
 /// A value's postcard bytes.

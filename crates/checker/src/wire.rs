@@ -165,7 +165,13 @@ formats! {
     }
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message { Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep } }
-    pub enum Step { Open, Funded, Granted, Refused, Ready(Digest), GiveUp, Concede, Decided { terms: Option<Digest> } }
+    pub enum Step {
+        Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,
+        Decided { terms: Option<Digest> },
+    }
+    pub struct Open { kind: Kind, pub legs: Vec<Leg> }
+    pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>) }
+    pub struct Leg { pub claimant: Party, pub limit: Limit, pub offers: Vec<Id>, escrowed_at: u64, post_only: bool }
     pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget }
 }
 
@@ -174,6 +180,15 @@ pub type Quorum = [(u8, Bytes<64>); 3];
 impl Side {
     pub fn opposite(self) -> Self {
         if self == Self::Buy { Self::Sell } else { Self::Buy }
+    }
+}
+
+impl Limit {
+    /// Whether a trade is in this market, on this side, and at this price or a better one.
+    pub fn allows(self, did: Self) -> bool {
+        let within =
+            if self.side == Side::Buy { did.price <= self.price } else { did.price >= self.price };
+        (did.market, did.side) == (self.market, self.side) && within
     }
 }
 

@@ -1,8 +1,8 @@
 //! Answers have proof, agree with each other, and follow from what was signed.
 
-use super::certificates::is_certified;
 use super::view::{Act, View, subject};
 use super::{Tally, gone, require};
+use crate::certificate::Certificate;
 use crate::evidence::Certified;
 use crate::log::{Event, Reply};
 use crate::signing::{encode, hash};
@@ -39,7 +39,8 @@ pub fn proven(view: &View, tally: &mut Tally) {
         for at in fills {
             let certified = match records.iter().find(|it| it.at == *at).map(|it| &it.record) {
                 Some(Record::Filled { terms, proof, .. }) => {
-                    is_certified(view, network, terms, proof, records)
+                    let evidence = records.iter().filter(|it| proof.contains(&it.at)).collect();
+                    Certificate { genesis: view.genesis, network, terms, evidence }.is_valid()
                 }
                 _ => false,
             };

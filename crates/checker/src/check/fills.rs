@@ -2,7 +2,7 @@
 
 use super::view::View;
 use super::{Tally, require};
-use crate::wire::{Record, Side, Tif};
+use crate::wire::{Record, Tif};
 use std::collections::{BTreeMap, HashMap};
 
 /// No order or leg fills more than its size.
@@ -95,14 +95,9 @@ pub fn limits_kept(view: &View, tally: &mut Tally) {
             let (did, trade) = (paid.did, paid.trade);
             let is_maker = (trade.offer.order == *id) != trade.offer_is_taker;
             let kept = legs.get(act.leg_of(paid)).is_some_and(|(limit, offers)| {
-                let within = if did.side == Side::Buy {
-                    did.price <= limit.price
-                } else {
-                    did.price >= limit.price
-                };
-                (did.market, did.side, paid.party.owner)
-                    == (limit.market, limit.side, act.request.owner)
-                    && (if is_maker { did.price == limit.price } else { within })
+                limit.allows(did)
+                    && paid.party.owner == act.request.owner
+                    && (!is_maker || did.price == limit.price)
                     && (offers.is_empty() || offers.contains(&trade.offer.order))
             });
             require!(tally, kept, "{id:?} signed {legs:?}, and got {trade:?}");

@@ -2,7 +2,6 @@
 
 mod answers;
 mod calm;
-mod certificates;
 mod claims;
 mod contests;
 mod fills;
