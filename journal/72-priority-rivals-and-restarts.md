@@ -108,4 +108,54 @@ were not run again. The run with power cuts was not repeated.
 
 **All three runs were made again at 77489be**, after one more fix, with the same faults and kinds of outage; [the results](../docs/promises.md#results)
 are theirs. The two new checks passed, but **"one rival wins" failed once**: the same leap fell inside a contest and aborted all three sweeps.
-The manual counts a stepped clock as wrong for 30 s more, but only for time limits. No outage was widened, no check changed and no run repeated; the leap is still to be fixed.
+The manual counts a stepped clock as wrong for 30 s more, but only for time limits. No outage was widened, no check changed and no run repeated. The leap is [now fixed](#steps-of-the-clocks).
+
+## Steps of the clocks
+
+`run` can now step all the clocks of a group, or of every group. This and the next section are by a model that had not written
+the checker, and that read only the requirements, the manual and the checker.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Kinds that come only when named, with no member's fault | A place in the deck | Each seed keeps its faults. Members' faults leave no calm, and a restart or one clock's jump would undo the step. |
+| Reject any refusal as `GroupUnreachable` in a calm time | More contests | It judges every claim, where a contest needs all its claims hit. F3 and F6 need 2 s of silence for that refusal. |
+| 12 traders who take without a pause | The usual load | I expected the new check to be enough. But a leap hits only the fills under way, and three runs without them had 1, 1 and 0 breaches. |
+| A step for good of 8 s | One of minutes | The clients sign by their own clock, with 15 s to spare. 8 s is past every deadline of a fill. |
+
+Breaches of "groups are in reach", in runs of 80 s with 20 peers and one step:
+
+| Kind | Peers of ce6e36a | Peers of fb448fd, which make a step up at double speed |
+|---|---|---|
+| `all-clocks-back` | 61, 6 and 8, with seeds 1 to 3 | None, seed 1 |
+| `group-clocks-back` | 4 and 6, seeds 1 and 2 | None, seed 2 |
+| `all-clocks-ahead-for-good` | 34, seed 2 | None, seed 2 |
+| `all-clocks-ahead` | None, seed 1 | None, seed 1 |
+
+So all six runs with a leap failed, and two of them also broke "one rival wins".
+
+**A cross of 20 s that took 22 ms.** An ask was escrowed just before a leap and filled just after it, and "crossed books clear" took
+group time for real time. It now yields to the clients' clock as the check of locks does, with a record doctored each way.
+
+## A second reading
+
+The nonce rule of 84cff7f is sound, and now has its doctored record. ce6e36a changes no seed's draws. But these were weaker than the manual:
+
+| Gap | Now |
+|---|---|
+| A ring counted only if every wait in it was refused. The first timeout often lets another sweep be served. | In a calm time, a served wait of half the queue's limit counts if its holder timed out. C5-nobody-dies shows 17 rings in 37 contests, and the same record 15 before. Under faults, late news of a failure could look the same. |
+| A lock that was short by group time passed, though that time may run at half speed. | The readings within a lock, doubt or cross give its least length on the clients' clock. |
+| The funds that a sweep locks outside its home were timed only if it filled. | Each attempt's lock is timed to its release. |
+| A group that answered reads and ran no action passed until the last cancel-all. | 20 new actions over 10 s with no answer to any are a breach. |
+| A panel's certificate passed without the Open, Funded and Granted. | All five conditions are checked, also against the vectors. |
+| Nothing checked expiry, cancel-all, the queue's 1 s or a sweep's 3 s of retries. | Each has a check. |
+
+My first check of the retries demanded the whole 3 s, and rejected three sweeps given up after 2,872 to 2,975 ms. The home does not begin a
+pause that would end too late. C5 now gives the pause, which is 250 ms at most, and the check allows that. Only faults bring such a refusal
+about: 8 in 1,500 s. The upper end of the retries is held only by the 10 s limit.
+
+The 2.5 s that a watch may fall behind is not checked. It is the client library's doing, and no HTTP call shows it.
+
+Seed 7301 ran for 1,500 s with every fault and `--one-liar` on the peers of ce6e36a: 247,601 actions, ten times the usual. It passes every check; only
+the fuller certificate was not tried, since the record lacks its fields. That one passed seeds 7302 and 7303 at 124a6a4, with 17 `Decided` records in their answers. With
+one index of the readings in place of a scan for each switch, checking the long record takes 9 s, and took 15 s. No check takes over 0.7 s,
+or over 17 times as long as on a record of a tenth the size.
