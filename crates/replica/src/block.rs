@@ -101,6 +101,14 @@ impl Head {
 }
 
 impl SignedHead {
+    /// The head of an entry from a log or a message, unchecked, if it is a block.
+    pub fn of_entry(entry: &Bytes) -> Option<SignedHead> {
+        match Entry::parse(entry)?.0 {
+            Entry::Block(signed) => Some(*signed),
+            Entry::Certificate(..) => None,
+        }
+    }
+
     /// Whether the member of `committee` that it names signed it.
     pub fn verify(&self, network: &NetworkId, committee: &Committee) -> bool {
         let head = &self.head;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use harbourline_types::{Digest, Height, Micros, SEATS, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Entry, EpochRound, MAX_ROUND, SignedHead};
+use crate::block::{EpochRound, MAX_ROUND, SignedHead};
 use crate::checkpoint::{CheckpointVote, Offer};
 use crate::order::{BlockRef, Frontier, Seats};
 
@@ -27,11 +27,7 @@ impl Message {
             Body::Supply(supply) => (&supply.entries, &supply.endorsements),
             _ => (&[], &[]),
         };
-        let head = |bytes| match Entry::parse(bytes)?.0 {
-            Entry::Block(signed) => Some(*signed),
-            Entry::Certificate(..) => None,
-        };
-        (entries.iter().filter_map(head), endorsements)
+        (entries.iter().filter_map(SignedHead::of_entry), endorsements)
     }
 
     /// Whether it tells a joining member of that member's own past (K1).

@@ -10,6 +10,7 @@ pub use answers::describe;
 pub use bounds::group_time;
 pub use liveness::settle;
 pub use signatures::Signatures;
+pub use witnesses::Past;
 
 use crate::world::World;
 use anstream::println;

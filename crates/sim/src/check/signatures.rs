@@ -1,10 +1,11 @@
 //! No member ever gets two signatures of an honest one for one round or one height (G3, K1).
 
-use super::witnesses::Witnesses;
+use super::witnesses::{At, Witnesses};
 use anyhow::{Result, ensure};
 use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::{Micros, PeerId, SEATS, Seat, Signature};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
@@ -12,13 +13,17 @@ enum Slot {
     Header(u64),
 }
 
+fn blocks_of(signer: PeerId) -> Range<(PeerId, Slot)> {
+    (signer, Slot::Block { epoch: 0, round: 0 })..(signer, Slot::Header(0))
+}
+
 /// What each member has signed. Ed25519 gives one signature for one message.
 #[derive(Default)]
 pub struct Signatures {
-    heard: BTreeMap<(PeerId, Slot), (Signature, Holders)>,
+    heard: BTreeMap<(PeerId, Slot), Vec<(Signature, Holders)>>,
     pub witnesses: Witnesses,
-    /// Second signatures that no rule could have prevented.
-    pub unavoidable: Vec<Signature>,
+    /// Pairs of signatures for one round that no rule could have prevented.
+    pub unavoidable: Vec<[Signature; 2]>,
 }
 
 /// The seats that have heard a signature since they last started.
@@ -28,10 +33,12 @@ impl Signatures {
     /// `holder` has crashed. If `signer` may lose its disk too, then a block of its that nobody else
     /// heard may be gone from the world, and no rule could tell it not to sign that round again.
     pub fn forget(&mut self, signer: PeerId, holder: Seat) {
-        self.heard.retain(|(author, slot), (_, holders)| {
-            holders[holder.index()] &= *author != signer || matches!(slot, Slot::Header(_));
-            holders.contains(&true)
-        });
+        for (_, signatures) in self.heard.range_mut(blocks_of(signer)) {
+            signatures.retain_mut(|(_, holders)| {
+                holders[holder.index()] = false;
+                holders.contains(&true)
+            });
+        }
     }
 
     /// Takes note of a frame that a member which may lose its disk sends to another.
@@ -54,8 +61,15 @@ impl Signatures {
     ) -> Result<()> {
         for message in decode_frame(frame)? {
             let PeerMessage::Replica(message) = message else { continue };
+            self.witnesses.met(receiver, sender.seat(), now);
             if message.testifies() {
                 self.witnesses.testified(sender.seat(), receiver, now);
+                if let Some(at) = self.last_heard(receiver, sender.seat()) {
+                    self.witnesses.reminded(receiver, at);
+                }
+            }
+            for signed in message.signatures().0.filter(|s| s.head.author == receiver.seat()) {
+                self.witnesses.reminded(receiver, (signed.head.epoch, signed.head.round));
             }
             let (heads, endorsements) = message.signatures();
             let own = heads.filter(|signed| signed.head.author == sender.seat());
@@ -74,20 +88,62 @@ impl Signatures {
         Ok(())
     }
 
+    /// The highest block of `signer` that `holder` has heard since it started.
+    fn last_heard(&self, signer: PeerId, holder: Seat) -> Option<At> {
+        self.heard.range(blocks_of(signer)).rev().find_map(|((_, slot), signatures)| {
+            let Slot::Block { epoch, round } = *slot else { return None };
+            signatures.iter().any(|(_, holders)| holders[holder.index()]).then_some((epoch, round))
+        })
+    }
+
+    /// Returns whether it has an excuse against every other signature for its slot.
     fn hear(&mut self, slot: (PeerId, Slot), signature: Signature, receiver: Seat) -> bool {
-        let (first, holders) = self.heard.entry(slot).or_insert((signature, [false; SEATS]));
-        if *first == signature {
+        let known = self.heard.entry(slot).or_default();
+        if let Some((_, holders)) = known.iter_mut().find(|(other, _)| *other == signature) {
             holders[receiver.index()] = true;
             return true;
         }
-        if self.unavoidable.contains(&signature) {
-            return true;
+        let only = |seat: Seat| Seat::ALL.map(|other| other == seat);
+        for (other, holders) in known.iter() {
+            let pair = [*other, signature];
+            if self.unavoidable.iter().any(|known| pair.iter().all(|one| known.contains(one))) {
+                continue;
+            }
+            // Either may be the older, since a paused member hears late.
+            if self.witnesses.silent_between(other, &signature).map(only) != Some(*holders)
+                && self.witnesses.silent_between(&signature, other) != Some(receiver)
+            {
+                return false;
+            }
+            self.unavoidable.push(pair);
         }
-        // Either may be the older, since a paused member hears late.
-        let alone = |seat: Seat| *holders == Seat::ALL.map(|other| other == seat);
-        let is_unavoidable = self.witnesses.silent_between(first, &signature).is_some_and(alone)
-            || self.witnesses.silent_between(&signature, first) == Some(receiver);
-        self.unavoidable.extend(is_unavoidable.then_some(signature));
-        is_unavoidable
+        known.push((signature, only(receiver)));
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{SECOND, check::Past};
+
+    /// In each run the signer goes on without seat 2, and one seat hears a new block for round 6.
+    fn verdicts(hearers: &[u8]) -> Vec<bool> {
+        let (mut all, signer) = (Signatures::default(), PeerId(0));
+        let run = |(number, hearer): (u8, &u8)| {
+            let block = Signature([number; 64]);
+            all.witnesses.started(signer, Past::UpTo((0, 5)));
+            [1, 3].into_iter().for_each(|seat| all.witnesses.testified(Seat(seat), signer, 0));
+            all.witnesses.sent(signer, block, SECOND);
+            all.hear((signer, Slot::Block { epoch: 0, round: 6 }), block, Seat(*hearer))
+        };
+        (0..).zip(hearers).map(run).collect()
+    }
+
+    #[test]
+    fn a_signature_is_excused_only_if_the_silent_member_alone_heard_each_before_it() {
+        assert_eq!(verdicts(&[1, 2]), [true, false]);
+        assert_eq!(verdicts(&[2, 2, 1]), [true, true, true]);
+        assert_eq!(verdicts(&[2, 1, 3]), [true, true, false]);
     }
 }

@@ -67,9 +67,11 @@ impl World<'_> {
         let (genesis, opening) = (network.genesis.clone(), network.opening.clone());
         let setup = Setup { genesis, opening, id, key: self.processes[index].key.clone(), tuning };
         (self.processes[index].run, self.processes[index].born) = (self.fresh(), self.now);
-        let recovered = self.processes[index].disk.recover();
-        self.signatures.iter_mut().for_each(|all| all.witnesses.started(id, recovered.damaged));
-        let peer = Peer::open(setup, recovered, self.process_clock(index));
+        let disk = &mut self.processes[index].disk;
+        if let Some(signatures) = &mut self.signatures {
+            signatures.witnesses.started(id, check::Past::on(disk, id.seat()));
+        }
+        let peer = Peer::open(setup, disk.recover(), self.process_clock(index));
         let peer = peer.with_context(|| format!("peer {id} cannot start"))?;
         self.processes[index].peer = Some(Box::new(peer));
         self.wake(Node::Process(index), self.now);
@@ -105,11 +107,17 @@ impl World<'_> {
         let Some(peer) = process.peer.as_mut().filter(|_| due) else { return Ok(()) };
         let mut effects = Vec::new();
         for event in process.inbox.drain(..) {
-            if let (Event::Frame { from, frame }, Some(signatures)) = (&event, &mut self.signatures)
-                && from.group() == process.id.group()
-                && self.plan.is_honest(*from)
-            {
-                signatures.observe(*from, process.id, frame, self.now)?;
+            let is_fellow = |peer: &PeerId| peer.group() == process.id.group();
+            match (&event, &mut self.signatures) {
+                (Event::Frame { from, frame }, Some(signatures))
+                    if is_fellow(from) && self.plan.is_honest(*from) =>
+                {
+                    signatures.observe(*from, process.id, frame, self.now)?;
+                }
+                (Event::LinkUp(other), Some(signatures)) if is_fellow(other) => {
+                    signatures.witnesses.met(process.id, other.seat(), self.now);
+                }
+                _ => {}
             }
             peer.handle(now, event);
         }
