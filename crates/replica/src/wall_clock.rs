@@ -25,6 +25,8 @@ pub struct WallClock {
     doubted_since: Option<Micros>,
     /// How far the readings or group time had come, and when.
     reached: (Lead, Micros),
+    /// Group time, and its lead when it last moved. It is not behind for standing still in a quiet spell.
+    group: (Millis, Lead),
 }
 
 fn whole_millis(monotonic: Micros) -> Lead {
@@ -35,7 +37,8 @@ impl WallClock {
     pub fn new(now: Now) -> WallClock {
         let lead = Lead::from(now.wall) - whole_millis(now.monotonic);
         let reached = (lead, now.monotonic);
-        WallClock { believed: lead, highest: lead, doubted_since: None, reached }
+        let group = (0, Lead::MIN);
+        WallClock { believed: lead, highest: lead, doubted_since: None, reached, group }
     }
 
     /// The time by this clock, which closes in on the wall clock from `group_time` or its last answer.
@@ -55,7 +58,10 @@ impl WallClock {
         }
 
         let lead = if needs_leap(self.believed) { self.believed } else { self.believed.min(reach) };
-        self.reached = (lead.max(Lead::from(group_time) - uptime), now.monotonic);
+        if group_time != self.group.0 {
+            self.group = (group_time, Lead::from(group_time) - uptime);
+        }
+        self.reached = (lead.max(self.group.1), now.monotonic);
         Millis::try_from((lead + uptime).max(0)).unwrap_or(Millis::MAX)
     }
 }
@@ -112,6 +118,15 @@ mod tests {
             let errors = errors(|second| if (11..35).contains(&second) { -fall } else { 0 });
             assert_eq!([10, 34, 35, 40, 46, 699].map(|at| errors[at]), [0, -12, -11, -6, 0, 0]);
         }
+    }
+
+    #[test]
+    fn a_fall_in_a_quiet_spell_leaves_nothing_to_make_up() {
+        let at = |second: u64, wall| Now { monotonic: second * 1_000_000, wall };
+        let (mut clock, group) = (WallClock::new(at(0, 900_000)), 900_000);
+        clock.follow(at(0, 900_000), group);
+        assert_eq!(clock.follow(at(500, 0), group), 0);
+        assert_eq!(clock.follow(at(501, 1_401_000), group), 1_401_000);
     }
 
     #[test]

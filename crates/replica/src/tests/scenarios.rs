@@ -188,6 +188,22 @@ fn g5_clocks_that_go_back_and_mend_do_not_put_time_ahead() {
 }
 
 #[test]
+fn g5_clocks_that_fall_for_a_moment_of_a_quiet_spell_leave_no_lag() {
+    let mut world = healthy();
+    world.load(&ALL, 20, SECOND);
+    world.run_for(300 * SECOND);
+    for skew in [-600_000, 0] {
+        world.processes.iter_mut().for_each(|process| process.skew = skew);
+        // Any event makes a member look at its clock.
+        [(0, 1), (2, 3)].into_iter().for_each(|(a, b)| world.reconnect(a, b));
+        world.run_for(SECOND);
+    }
+    let (number, wall) = (world.submit(0, Urgency::Urgent), START + world.now / MS);
+    world.run_for(SECOND);
+    assert_eq!(world.checker.ordered[&number].1.abs_diff(wall) / 100, 0);
+}
+
+#[test]
 fn k1_a_member_alone_neither_signs_nor_answers() {
     let mut world = healthy();
     [1, 2, 3].into_iter().for_each(|p| world.crash(p));
