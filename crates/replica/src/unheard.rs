@@ -54,13 +54,17 @@ impl Unheard {
     /// Another member has this block, or is being sent it, so what it builds on is no secret.
     /// Returns whether it has supplanted any.
     pub fn shared(&mut self, epoch: u32, block: &Vertex) -> bool {
-        for mut next in [Some(block.id), block.links[self.me]] {
-            while let Some(id) = next {
-                self.standing.remove(&(epoch, id));
-                next = self.blocks.remove(&(epoch, id)).flatten();
-            }
-        }
+        self.reveal(epoch, Some(block.id));
+        self.reveal(epoch, block.links[self.me]);
         block.id.author == self.me && self.supplant(epoch, block)
+    }
+
+    /// Stops hiding a block and the own blocks under it, without which it is of no use.
+    pub fn reveal(&mut self, epoch: u32, mut next: Option<BlockRef>) {
+        while let Some(id) = next {
+            self.standing.remove(&(epoch, id));
+            next = self.blocks.remove(&(epoch, id)).flatten();
+        }
     }
 
     /// An epoch's standing blocks form a chain, so all go from the place where `own` branches off.
@@ -75,10 +79,15 @@ impl Unheard {
         clashes
     }
 
+    /// Another run has signed in a later epoch, where no link shows whether it built on these.
+    pub fn supplant_all(&mut self) {
+        self.standing.clear();
+    }
+
     /// The others know of no other past, so the standing blocks may be sent. Returns whether there were any.
     pub fn release(&mut self) -> bool {
         let standing = std::mem::take(&mut self.standing);
-        self.blocks.retain(|name, _| !standing.contains(name));
+        standing.iter().for_each(|&(epoch, id)| self.reveal(epoch, Some(id)));
         !standing.is_empty()
     }
 }
@@ -144,6 +153,16 @@ mod tests {
         assert!(unheard.shared(0, &block(ME, 5, 0, Some(&fourth))));
         assert!(!unheard.release());
         unheard.shared(0, &fourth);
+        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+    }
+
+    /// An earlier run learnt from a testimony that the first twin was heard, which no log shows.
+    #[test]
+    fn a_block_is_released_with_all_that_it_builds_on() {
+        let (mut unheard, chain) = replayed();
+        unheard.replayed(0, &block(ME, 3, 1, Some(&chain[1])));
+        unheard.replayed(0, &block(ME, 4, 0, Some(&chain[2])));
+        assert!(unheard.release());
         assert_eq!(hidden(&unheard, &chain), [false; 3]);
     }
 

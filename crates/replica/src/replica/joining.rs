@@ -93,16 +93,29 @@ impl<M: Machine> Replica<M> {
             (signed.head.group, signed.head.author) != (group, self.me)
                 || !signed.is_by(&self.network, &key)
         });
-        let yours = testimony.yours.as_ref().map(|signed| &signed.head);
-        let yours = yours.map(|head| (head.epoch, head.vertex(&self.network)));
         joining.testimonies[seat] = Some(testimony);
-        yours.into_iter().for_each(|(epoch, block)| self.note_shared(epoch, &block));
+    }
+
+    /// The highest round that it holds a block of, or has decided.
+    fn highest_round(&self) -> EpochRound {
+        self.position.at().max((self.position.epoch(), self.epoch.dag.highest_round()))
+    }
+
+    /// A higher block is junk from a time when this key lied, unless the member has yet to catch up.
+    /// To honour it would keep the member from voting after it has mended.
+    fn could_have_signed(&self, at: EpochRound) -> bool {
+        let (epoch, round) = self.highest_round();
+        at <= (epoch, round + 1) || at == (epoch + 1, 1)
     }
 
     /// Another member has heard of `block`. If it is a twin of an own block on this disk, then
     /// a run from another disk has signed, and may have gone on signing.
     pub(super) fn note_shared(&mut self, epoch: u32, block: &Vertex) {
-        if self.unheard.shared(epoch, block) && (epoch, block.id.round) <= self.signed {
+        let (me, at) = (self.me.index(), (epoch, block.id.round));
+        if block.id.author != me || !self.could_have_signed(at) {
+            return self.unheard.reveal(epoch, block.links[me]);
+        }
+        if self.unheard.shared(epoch, block) && at <= self.signed {
             self.doubt_disk();
         }
     }
@@ -132,6 +145,9 @@ impl<M: Machine> Replica<M> {
 
     /// The group holds a block that this member signed at `at`.
     pub(super) fn found_own_block(&mut self, at: EpochRound) {
+        if at.0 > self.signed.0 {
+            self.unheard.supplant_all();
+        }
         if at > self.signed {
             self.signed = at;
             self.doubt_disk();
@@ -161,18 +177,17 @@ impl<M: Machine> Replica<M> {
     pub(super) fn try_to_join(&mut self) {
         let Some(joining) = &self.joining else { return };
         let (decided, now) = (self.position.at(), self.now.monotonic);
-        let highest = decided.max((decided.0, self.epoch.dag.highest_round()));
+        let highest = self.highest_round();
+        let heads = joining.testimonies.iter().flatten().filter_map(|t| t.yours.as_ref());
+        let heard: Vec<_> = heads.map(|s| (s.head.epoch, s.head.vertex(&self.network))).collect();
         let mut counted: Vec<_> = joining.testimonies.iter().flatten().collect();
         counted.retain(|testimony| testimony.decided <= decided && testimony.reached <= highest);
         counted.sort_unstable_by_key(|testimony| testimony.reached);
-        // A higher block is junk from a time when this key lied. To honour it would keep the member
-        // from voting after it has mended.
-        let possible =
-            |at: &EpochRound| *at <= (highest.0, highest.1 + 1) || *at == (highest.0 + 1, 1);
         let shown =
             counted.iter().filter_map(|testimony| Some(testimony.yours.as_ref()?.head.at()));
-        let shown = shown.filter(possible).max();
+        let shown = shown.filter(|at| self.could_have_signed(*at)).max();
         let (second, all) = (counted.get(1).map(|t| t.reached), counted.len() >= QUORUM);
+        heard.iter().for_each(|(epoch, block)| self.note_shared(*epoch, block));
         shown.into_iter().for_each(|at| self.found_own_block(at));
         self.release_unheard(highest);
 

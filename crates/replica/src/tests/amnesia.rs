@@ -2,6 +2,7 @@
 
 use harbourline_store::MemoryDisk;
 use harbourline_types::Seat;
+use harbourline_types::io::Lie;
 
 use super::scenarios::{ALL, SOUND, healthy};
 use super::world::{Conditions, World};
@@ -262,4 +263,56 @@ fn unsent_blocks_are_still_sent_when_the_first_two_to_testify_are_behind() {
     world.start(2);
     world.run_for(5 * SECOND);
     assert!(world.checker.ordered.contains_key(&unsent));
+}
+
+/// The unsent block may be the vote that ends an epoch. The member's replay then takes it into the
+/// next, where it is given no block of the last, and so does not see the twin.
+#[test]
+fn an_unsent_block_stays_unsent_when_another_run_has_signed_in_the_next_epoch() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, Conditions::default());
+        world.load(&SOUND, 200, 200 * MS);
+        world.run_for(SECOND);
+        let new = world.replace(Seat(3), 1, 0);
+        let made = blocks_made(&world, 1);
+        while blocks_made(&world, 1) < made + 1 {
+            world.run_for(MS / 20);
+        }
+        // Its first block leaves, and it is the last to vote.
+        world.run_for(world.conditions.sync);
+        let without_unsent = world.processes[1].disk.clone();
+        world.processes[1].paused_until = world.now + 8 * MS;
+        world.crash_before_sending(1);
+        let with_unsent = std::mem::replace(&mut world.processes[1].disk, without_unsent);
+
+        world.start(1);
+        world.run_for(20 * MS);
+        world.crash(3);
+        world.load(&SOUND, 200, SECOND);
+        crash(&mut world, 1, Fate::Old, &with_unsent);
+        // The newcomer starts from nothing, and learns the last epoch from seat 1 alone.
+        [0, 2].into_iter().for_each(|p| world.cut(p, new));
+        world.processes[new].paused_until = world.now + 100 * MS;
+        [1, new].into_iter().for_each(|p| world.start(p));
+        world.run_for(SECOND);
+        world.heal();
+        world.settle(&[0, 1, 2, new], true);
+        assert_eq!(world.checker.equivocators, [], "seed {seed}");
+    }
+}
+
+/// The others remember the junk, far ahead of the group, as its highest block.
+#[test]
+fn junk_from_a_time_when_its_key_lied_does_not_hide_an_unsent_block() {
+    let mut world = healthy();
+    world.set_lie(1, Some(Lie::Flood));
+    world.load(&SOUND, 200, 200 * MS);
+    world.set_lie(1, None);
+    world.load(&SOUND, 200, 2 * SECOND);
+    world.crash(3);
+    world.settle(&SOUND, false);
+    world.submit(1, Urgency::Urgent);
+    world.crash_before_sending(1);
+    world.start(1);
+    world.settle(&SOUND, false);
 }
