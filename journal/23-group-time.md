@@ -56,7 +56,8 @@ promise to excuse those 30 s. But the doubt only moved the leap: any step of abo
 | Each member makes up its own clock's steps at double speed (chosen) | No rule changes. The group lags for as long as the gap, so one over 10 minutes is still leapt. |
 
 Only the last was built. The spare reads no clock while it rests, so it would have woken with the true time, and with one
-restarted member made a leap. Every member now looks at its clock on each tick.
+restarted member made a leap. Every member now looks at its clock on each tick. A second reader, a model, found that we measured the gap from
+group time, which stands still while a group is quiet: a fall of 1 s after five quiet minutes left it 151 s behind. The gap now counts from when group time last moved.
 
 Takers that got no fill, in simulation on 40 ms hops, at 10 a second:
 

@@ -35,11 +35,34 @@ again. The fault was old, but members used to hand each other those votes before
 passing it makes them needless. That holds only if both testimonies are true. One came from a member on an old disk and
 one from the spare, so the fence was at round 7 and the hidden block at 21. The fence now covers hidden blocks.
 
+A second reader, a model that had not written the fix, found three more faults in it, and each now has a test. Junk that a key had signed while
+it lied hid its unsent block for good. A released block could build on one that stayed hidden. And an unsent vote that ended an epoch was
+sent without its twin ever being seen. The last fix holds for one run only: after a further restart a lagging member could still be given that
+vote. That is reasoned, not seen, and the commit rule would tolerate it.
+
 ## The case that stays
 
 With partitions, the same mix meets entry 26's last case about once in 20,000 seeds: the lost block was heard only by a member that is
 cut off. The simulator's check failed it, though no rule can avoid it, and a failure ends the run before the rest is checked.
-The check now follows each restart. It passes a second signature only if the disk was not in doubt, exactly two members had testified,
-0.5 s had passed since, and only the third had heard the first. The run then goes on, and shows that the group tolerates it.
+The check now follows each restart. It passes a second signature only if the disk looked whole, exactly two members had testified,
+K2's wait had passed since, and only the third had heard the first. The run then goes on, and shows that the group tolerates it.
+
+The second reader agreed that the old check was wrong, but found our replacement too lenient. It took the member's word for its disk, and
+accepted the short wait where the long one is due. Failing seeds of `--only copies,split` in 20,000, with bugs planted in `fb448fd`:
+
+| Planted bug | Old check | Our first | Tightened |
+|---|---|---|---|
+| None | 1 | 0 | 0 |
+| No wait (5,000 seeds) | 35 | 35 | 35 |
+| A wait of 0.1 s | 1 | 1 | 1 |
+| 0.5 s where 3 s is due | 1 | **0** | 1 |
+| The fence lifted in doubt, with two testimonies | 4 | 3 | 3 |
+| The fence one too low | 22 | 22 | 22 |
+| The testified block ignored | 4 | 3 | 3 |
+| The disk never doubted | 3 | **0** | 2 |
+| Unheard blocks sent | 4 | 2 | 2 |
+
+Where the old check has one more, it is the unavoidable seed, 1143. The last row also passes seed 6759, which was not traced. Only seed
+1143 finds the two short waits, so the simulator is thin there.
 
 An operator who restores a copy can close the case by marking it as in doubt.
