@@ -159,3 +159,20 @@ Seed 7301 ran for 1,500 s with every fault and `--one-liar` on the peers of ce6e
 the fuller certificate was not tried, since the record lacks its fields. That one passed seeds 7302 and 7303 at 124a6a4, with 17 `Decided` records in their answers. With
 one index of the readings in place of a scan for each switch, checking the long record takes 9 s, and took 15 s. No check takes over 0.7 s,
 or over 17 times as long as on a record of a tenth the size.
+
+## The two changed checks, read again
+
+This is by a second reader, a model, that wrote neither change and read only the requirements, the manual and the checker.
+
+- **Crossed books.** The earlier form was wrong: the 10 s are real time, and G5 lets group time leap. The new one is as strict as the promise.
+  A doctored cross over a leap passes if fresh readings bound it to 10,000 ms, and fails at 10,001 ms or with no fresh reading. But those bounds
+  assume that group time never falls, which nothing checked. "Time is not ahead" now does.
+- **Retries.** The first form was wrong: C5 promises retries for 3 s, not that the refusal waits out a pause after which none may begin.
+  But 250 ms was 10 too many. The 25th attempt cannot begin before 3 s, so the earliest refusal is at 2,760 ms. The check now works that out from
+  the pauses, and also rejects a `Contended` with no receipt, which it had skipped. Histories do not show attempts, so a home that gave up at
+  2,760 ms after only a few would still pass.
+- **The rest of ce6e36a..e7ddeb7** drops no check, scene, fault or doctored record. One allowance was too wide: a group could follow a step for good
+  at once, where G5 has it wait 30 s. That now fails.
+
+The tighter checks pass four runs of 20 peers: `all-clocks-ahead-for-good` and `all-clocks-back` for 80 s, and every fault with `--one-liar`
+for 240 s (seed 7304) and 330 s (seed 7301). Only the last had a fok or sweep refused as `Contended`, and only one.

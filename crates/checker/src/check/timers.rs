@@ -4,8 +4,8 @@ use super::view::View;
 use super::{Tally, claims, require};
 use crate::wire::{Reason, Record};
 
-/// The home gives up if a sweep's next attempt would begin too late. It pauses 10 ms for each so far, and 25 fit in 3 s.
-const LAST_PAUSE_MS: u64 = 250;
+/// Before each retry the home pauses this long for every attempt so far.
+const PAUSE_MS: u64 = 10;
 
 /// No offer is still open after a commit that is past its expiry.
 pub fn offers_expire(view: &View, tally: &mut Tally) {
@@ -39,19 +39,27 @@ pub fn queues_end(view: &View, tally: &mut Tally) {
     }
 }
 
-/// A fok or sweep is refused as contended only once it has been retried for the whole time, but for a last pause.
+/// A fok or sweep is refused as contended only when no retry could begin in time. One with no receipt was never tried.
 pub fn sweeps_retried(view: &View, tally: &mut Tally) {
+    let limit = view.genesis.timings.retry_for_ms;
     for (id, act) in view.acts.iter().filter(|(_, act)| act.is_all_or_none()) {
-        let (Some(receipt), Some((_, answer))) = (act.receipt(), act.answers(*id).next()) else {
-            continue;
-        };
+        let Some((_, answer)) = act.answers(*id).next() else { continue };
         if let Record::Refused { reason: Reason::Contended, .. } = answer.record {
-            let tried = answer.time.saturating_sub(receipt.time);
+            let tried = act.receipt().map_or(0, |it| answer.time.saturating_sub(it.time));
             require!(
                 tally,
-                tried + LAST_PAUSE_MS >= view.genesis.timings.retry_for_ms,
+                tried >= limit || tried + longest_next_pause(tried) >= limit,
                 "{id:?} was given up after {tried} ms"
             );
         }
     }
+}
+
+/// The record does not show every attempt, so this assumes as many as their pauses leave room for in `tried_ms`.
+fn longest_next_pause(tried_ms: u64) -> u64 {
+    let (mut paused, mut next) = (0, PAUSE_MS);
+    while paused + next <= tried_ms {
+        (paused, next) = (paused + next, next + PAUSE_MS);
+    }
+    next
 }

@@ -5,12 +5,14 @@ use super::timeline::Moment;
 use super::view::View;
 use super::{Tally, gone, reads, require};
 use crate::evidence::Certified;
-use crate::log::Event;
+use crate::log::{Call, Event};
 use crate::wire::{Id, Reading, Record, Side};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How far the peers' sound clocks may be ahead of the clients'.
 const SKEW_MS: u64 = 2_000;
+/// How long members ignore a forward step of their clocks (G5).
+const STEP_IGNORED_MS: u64 = 30_000;
 
 /// Times a fill's locks, a claim from its receipt to its answer, a cancel that waits for reserved size, and the
 /// funds that a sweep locks outside its home.
@@ -164,6 +166,7 @@ pub fn crosses_clear(view: &View, tally: &mut Tally) {
 
 /// No record is dated after the client had it (G5). A group that runs ahead calls every new request forgotten.
 pub fn not_ahead(view: &View, tally: &mut Tally) {
+    never_falls(view, tally);
     let step = view.events.iter().find_map(|event| match event {
         Event::Stepped { at_ms, by_ms } => Some((*at_ms, *by_ms)),
         _ => None,
@@ -171,8 +174,24 @@ pub fn not_ahead(view: &View, tally: &mut Tally) {
     for call in view.calls() {
         let Some(latest) = call.records().iter().max_by_key(|it| it.time) else { continue };
         let (back, at) = (call.back_us / 1000, latest.at);
-        let stepped = step.filter(|(at_ms, _)| *at_ms <= back).map_or(0, |(_, by_ms)| by_ms);
+        let followed = step.filter(|(at_ms, _)| back.saturating_sub(*at_ms) >= STEP_IGNORED_MS);
+        let stepped = followed.map_or(0, |(_, by_ms)| by_ms);
         let ahead = latest.time.saturating_sub(back + stepped);
         require!(tally, ahead <= SKEW_MS, "at {back}, {at:?} was dated {ahead} ms ahead");
+    }
+}
+
+/// No commit is dated after a later one (G5). The timeline relies on this when it excuses a lock or a cross.
+fn never_falls(view: &View, tally: &mut Tally) {
+    let lists = view.histories.values().chain(view.claims.values()).copied();
+    let records = view.calls().map(Call::records).chain(lists).flatten();
+    let commits: BTreeSet<_> = records.map(|it| (it.at.group, it.at.height, it.time)).collect();
+    for (&(group, height, time), next) in commits.iter().zip(commits.iter().skip(1)) {
+        require!(
+            tally,
+            group != next.0 || time <= next.2,
+            "the time of group {group} fell from {time} to {} after commit {height}",
+            next.2
+        );
     }
 }

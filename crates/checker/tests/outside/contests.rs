@@ -106,7 +106,12 @@ fn a_sweep_that_is_given_up_too_soon_is_caught() {
             .answers()
             .filter(|it| it.record.answers() == Some(id))
             .for_each(|it| it.time = start + ms);
-        forgery.breaks("sweeps are retried")
+        (forgery, receipt)
     };
-    assert_eq!([50, 2749, 2750].map(given_up_after), [true, true, false]);
+    let too_soon = |ms| given_up_after(ms).0.breaks("sweeps are retried");
+    // The pauses before the 24th attempt take 2,760 ms, and the next would end at 3 s.
+    assert_eq!([50, 2749, 2759].map(too_soon), [true; 3]);
+    assert_eq!([2760, 2872, 3000].map(too_soon), [false; 3]);
+    let (forgery, receipt) = given_up_after(3000);
+    assert!(forgery.without(|it| it.at == receipt).breaks("sweeps are retried"), "never tried");
 }

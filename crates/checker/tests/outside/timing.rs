@@ -170,28 +170,66 @@ fn a_book_that_stays_crossed_by_either_clock_is_caught() {
     assert!(forgery.breaks("crossed books clear"));
 }
 
-#[test]
-fn a_cross_over_a_leap_of_group_time_is_timed_by_the_clients() {
+/// A crossed record in which every group's time leaps, with the time that they leap from.
+fn crossed_over_a_leap() -> (Forgery, u64) {
     let mut forgery = crossed();
     let time = forgery.answers().map(|it| it.time).min().unwrap() + 500;
     forgery.edit_all(|it| it.time += if it.time < time { 0 } else { LEAP_MS });
+    (forgery, time)
+}
+
+#[test]
+fn a_cross_over_a_leap_of_group_time_is_timed_by_the_clients() {
+    let (mut forgery, time) = crossed_over_a_leap();
     assert!(!forgery.breaks("crossed books clear"));
     stall(&mut forgery, time);
     assert!(forgery.breaks("crossed books clear"));
 }
 
 #[test]
-fn a_group_whose_time_leaps_ahead_is_caught() {
-    let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += 5000);
-    assert!(Forgery::new().edit_answer(leap).breaks("time is not ahead"));
+fn a_cross_is_excused_only_by_proof_that_it_took_at_most_10_s() {
+    let within = |ms: u64| {
+        let (mut forgery, time) = crossed_over_a_leap();
+        let span = (time * 1000, (time + ms) * 1000);
+        forgery.calls().for_each(|call| (call.sent_us, call.back_us) = span);
+        forgery
+    };
+    assert!(!within(10_000).breaks("crossed books clear"));
+    assert!(within(10_001).breaks("crossed books clear"));
+    let mut forgery = within(22);
+    for event in &mut forgery.0 {
+        if let Event::Read { nonce, .. } = event {
+            nonce.0[0] ^= 1;
+        }
+    }
+    assert!(forgery.breaks("crossed books clear"), "no reading is known to be fresh");
 }
 
 #[test]
-fn time_may_be_ahead_only_by_a_step_that_all_clocks_have_taken() {
-    let ahead = |at_ms, by_ms| {
-        let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += 9000);
-        let forgery = Forgery::new().edit_answer(leap);
+fn a_reading_that_is_dated_after_later_commits_is_caught() {
+    let mut forgery = Forgery::new();
+    // Every group lags, so the reading is not ahead of the clients.
+    forgery.edit_all(|it| it.time -= 2 * LEAP_MS);
+    assert!(!forgery.breaks("time is not ahead"));
+    let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += LEAP_MS);
+    assert!(forgery.edit_answer(leap).breaks("time is not ahead"));
+}
+
+#[test]
+fn a_group_whose_time_leaps_ahead_is_caught() {
+    let leap = change!(Certified { time, record: Record::Reading { .. }, .. } => *time += 5000);
+    assert!(Forgery::new().edit_answer(leap).report().contains(" ms ahead"));
+}
+
+#[test]
+fn time_may_be_ahead_only_by_a_step_that_all_clocks_took_30_s_before() {
+    let ahead = |before_ms: u64, by_ms| {
+        let mut forgery = Forgery::new();
+        forgery.edit_all(|it| it.time += 9000);
+        let answered = forgery.calls().filter(|call| !call.records().is_empty());
+        let at_ms = answered.map(|call| call.back_us / 1000).min().unwrap() - before_ms;
         forgery.with(Event::Stepped { at_ms, by_ms }).breaks("time is not ahead")
     };
-    assert_eq!([ahead(0, 8000), ahead(0, 4000), ahead(u64::MAX, 8000)], [false, true, true]);
+    let steps = [(30_000, 8000), (30_000, 4000), (20_000, 8000), (0, 8000)];
+    assert_eq!(steps.map(|(before_ms, by_ms)| ahead(before_ms, by_ms)), [false, true, true, true]);
 }
