@@ -38,7 +38,7 @@ impl Peer {
         self.replica.is_caught_up() && !self.is_cut_off()
     }
 
-    pub(crate) fn is_cut_off(&self) -> bool {
+    fn is_cut_off(&self) -> bool {
         let heard_lately = |seat: &Seat| {
             self.replica.last_heard(*seat).is_some_and(|at| self.now.monotonic < at + CUT_OFF_AFTER)
         };

@@ -3,7 +3,7 @@
 use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::urgency::may_overtake;
-use harbourline_replica::Urgency;
+use harbourline_replica::{Phase, Urgency};
 use harbourline_types::{Input, Reason, Verified};
 
 /// A queue shorter than this is no overload, however old: the group is waiting out a fault.
@@ -32,12 +32,18 @@ impl Peer {
         self.admission.pressure(self.now.monotonic, wait, self.tuning.limits.overload_after_ms)
     }
 
+    /// A member that is only behind, or cut off, still queues stream extracts. Their sender hears of
+    /// no refusal, and one that is lost holds up all that follow it until a timer runs out.
+    fn keeps_streams(&self) -> bool {
+        matches!(self.replica.phase(), Phase::Active | Phase::Lagging)
+    }
+
     pub(crate) fn order(&mut self, from: Asker, input: Verified<Input>) {
         if from != Asker::Peer(self.id) {
             self.watch(from, &input);
         }
         let is_stream = matches!(*input, Input::Stream(_));
-        if !self.replica.is_caught_up() || (!is_stream && self.is_cut_off()) {
+        if !(self.is_ready() || is_stream && self.keeps_streams()) {
             return self.turn_away(from, &input, Reason::CatchingUp);
         }
         // A fill has waited its turn once, as an order, and holds others' funds until it ends.

@@ -42,8 +42,7 @@ pub struct TempoTuning {
     /// The same for queueing beyond 5 ms, up to the longest beat.
     pub congestion_gain: u64,
     /// The beat is at least this share of the time that the peer's clients wait for a fill, less
-    /// what distance explains, up to the busy beat,
-    /// and two thirds of this share beyond.
+    /// what distance explains, up to the busy beat, and two thirds of this share beyond.
     pub fill_wait_percent: u64,
     /// A group that orders this many extracts from others is a hub.
     pub hub_extracts_per_second: u64,

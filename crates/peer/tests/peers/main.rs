@@ -2,6 +2,7 @@
 
 mod books;
 mod history;
+mod hitches;
 mod losses;
 mod matchers;
 mod stale;
