@@ -7,8 +7,11 @@ use crate::routes::Answer;
 use crate::shelf::{Keep, Shelf, Source};
 use crate::watches::Askers;
 use harbourline_replica::Certified;
-use harbourline_types::{Extract, Feed, GroupId, Input, PeerId, Record, Topic, codec};
+use harbourline_types::{Extract, Feed, GroupId, Input, Micros, PeerId, Record, Topic, codec};
 use std::sync::Arc;
+
+/// How long a member may be behind and still pass on its commits.
+const HITCH: Micros = 1_000_000;
 
 /// Whether a watch must outlast `answer`: a resting order may yet prove to be a taker, and anyone
 /// can give a read the id of an action.
@@ -34,11 +37,18 @@ fn acknowledged(extract: &Extract, group: GroupId) -> u64 {
 }
 
 impl Peer {
+    /// Whether others may be waiting for this member's commits. After a hitch they are: its routes
+    /// are still open, and a commit passed over would leave a hole in each stream that it carries.
+    fn has_news(&self) -> bool {
+        self.replica.is_caught_up()
+            || self.caught_up_at.is_some_and(|at| self.now.monotonic < at + HITCH)
+    }
+
     /// Handles a commit of this peer's own group.
     pub(crate) fn certified(&mut self, Certified { commit, records, inputs }: Certified) {
         let now = self.now.monotonic;
         self.learn_lineage(&commit.stored.header.lineage);
-        if !self.replica.is_caught_up() {
+        if !self.has_news() {
             return;
         }
         let time = commit.stored.header.header.time;

@@ -60,6 +60,8 @@ pub struct Peer {
     pub(crate) replica: Replica<Exchange>,
     /// What clients were last told of this peer's readiness.
     pub(crate) ready: bool,
+    /// When a turn last ended with this member caught up.
+    pub(crate) caught_up_at: Option<Micros>,
     pub(crate) lineages: BTreeMap<GroupId, Vec<Handover>>,
 
     pub(crate) unchecked: Vec<(Asker, Input)>,
@@ -122,6 +124,7 @@ impl Peer {
             now,
             replica,
             ready: false,
+            caught_up_at: None,
             lineages: BTreeMap::new(),
             unchecked: Vec::new(),
             refusable: BTreeSet::new(),

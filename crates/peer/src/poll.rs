@@ -50,6 +50,9 @@ impl Peer {
         self.renew_subscriptions();
         self.run_fetches();
         self.run_searches();
+        if self.replica.is_caught_up() {
+            self.caught_up_at = Some(now);
+        }
         if self.ready != self.is_ready() {
             self.ready = !self.ready;
             self.outbox.sessions.send_to_all(&self.welcome());
