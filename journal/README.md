@@ -23,6 +23,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 18 [Toward ten times the load](18-ten-times-the-load.md)
 - 19 [The ledger's cache misses, and hashing in lanes](19-the-ledgers-cache-misses.md)
 - 48 [Long links](48-long-links.md)
+- 57 [Holes in streams](57-holes-in-streams.md)
 
 ## Load and measurement
 
