@@ -23,7 +23,7 @@ The member was only 5 to 18 rounds behind, and seldom still behind at the end of
 Once that was mended, a rarer hole showed at the other end. A member that certified a commit while behind passed it over, as in a long catch-up,
 though it still carried its streams. One such hitch stalled eight streams for 277 to 664 ms.
 
-**Wrong guesses.** In 36 minutes of load the fetcher's timeout never fired, and the kernel counted seven TCP timeouts. We had also suspected checkpoints,
+**Wrong guesses.** In 33 minutes of load the fetcher's timeout never fired, and the kernel counted seven TCP timeouts. We had also suspected checkpoints,
 slow syncs and the client's retry.
 
 ## Options
