@@ -106,9 +106,9 @@ reading to an answer. Now a holder that queued until the timeout excuses nothing
 Both rings have a doctored record. The six records from many machines pass this form too. It only excuses less, so the planted bugs
 were not run again. The run with power cuts was not repeated.
 
-**All three runs were made again at 77489be**, after one more fix, with the same faults and kinds of outage; [the results](../docs/promises.md#results)
-are theirs. The two new checks passed, but **"one rival wins" failed once**: the same leap fell inside a contest and aborted all three sweeps.
-The manual counts a stepped clock as wrong for 30 s more, but only for time limits. No outage was widened, no check changed and no run repeated. The leap is [now fixed](#steps-of-the-clocks).
+**All three runs were made again at 77489be**, after one more fix, with the same faults and kinds of outage,
+and 630,688 actions. The two new checks passed, but **"one rival wins" failed once**: the same leap fell inside a contest and aborted all three sweeps.
+The manual counts a stepped clock as wrong for 30 s more, but only for time limits. No outage was widened, no check changed and no run repeated. [23](23-group-time.md) has the fix for the leap, and [73](73-the-last-check.md) the runs after it.
 
 ## Steps of the clocks
 
@@ -131,7 +131,7 @@ Breaches of "groups are in reach", in runs of 80 s with 20 peers and one step:
 | `all-clocks-ahead-for-good` | 34, seed 2 | None, seed 2 |
 | `all-clocks-ahead` | None, seed 1 | None, seed 1 |
 
-So all six runs with a leap failed, and two of them also broke "one rival wins".
+So all six runs with a leap failed, and two of them also broke "one rival wins". [23](23-group-time.md) has the fix.
 
 **A cross of 20 s that took 22 ms.** An ask was escrowed just before a leap and filled just after it, and "crossed books clear" took
 group time for real time. It now yields to the clients' clock as the check of locks does, with a record doctored each way.

@@ -98,3 +98,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 70 [A check from outside](70-a-check-from-outside.md)
 - 71 [Checking early refusals, shelters and rare races](71-checking-refusals-and-rare-races.md)
 - 72 [Checking priority, rival sweeps and restarts](72-priority-rivals-and-restarts.md)
+- 73 [The last check](73-the-last-check.md)
