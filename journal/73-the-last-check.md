@@ -23,10 +23,10 @@ Run B's takers waited 122 to 144 ms at the median before any fault, against 47 t
 were refused for overload, against none. The peers took 408 to 425 µs of CPU an action, only about a tenth more than in performance.md, so slow
 processors were no clear answer, and I suspected the last fixes.
 
-So an earlier build and d2efed9 ran in turns on two fresh sets of 40 machines: 35 s at peak, with the checker's clients beside it and no fault.
+So `ce6e36a` and d2efed9 ran in turns on two fresh sets of 40 machines: 35 s at peak, with the checker's clients beside it and no fault.
 Those clients' records were not checked. The taker's p50 / p99 in milliseconds:
 
-| Set, seed | Earlier build | d2efed9 |
+| Set, seed | ce6e36a | d2efed9 |
 |---|---|---|
 | First, 9731 | 126 / 511 | 103 / 341 |
 | First, 9732 | 109 / 750 | 109 / 296 |
