@@ -72,13 +72,14 @@ mod tests {
 
     const START: i64 = 1_000_000;
 
+    fn at(second: u64, wall: Millis) -> Now {
+        Now { monotonic: second * 1_000_000, wall }
+    }
+
     /// The clock's error in each second, if the wall clock's is `error` and group time keeps up with
     /// it, or else runs at half speed. All are in seconds.
     fn errors(error: impl Fn(i64) -> i64) -> Vec<i64> {
-        let at = |second: i64| Now {
-            monotonic: second as Micros * 1_000_000,
-            wall: (START + second + error(second)) as Millis * 1000,
-        };
+        let at = |second: i64| at(second as u64, (START + second + error(second)) as Millis * 1000);
         let (mut clock, mut group) = (WallClock::new(at(0)), at(0).wall);
         let each = |second| {
             group = clock.follow(at(second), group).max(group + 500 * u64::from(second > 0));
@@ -87,6 +88,15 @@ mod tests {
             group as i64 / 1000 - START - second
         };
         (0..700).map(each).collect()
+    }
+
+    #[test]
+    fn a_leap_forward_is_believed_only_if_it_lasts() {
+        let mut clock = WallClock::new(at(0, 5_000));
+        assert_eq!(clock.follow(at(1, 900_000), 0), 6_000);
+        assert_eq!(clock.follow(at(2, 7_000), 0), 7_000);
+        assert_eq!(clock.follow(at(3, 902_000), 0), 8_000);
+        assert_eq!(clock.follow(at(33, 932_000), 0), 932_000);
     }
 
     #[test]
@@ -122,7 +132,6 @@ mod tests {
 
     #[test]
     fn a_fall_in_a_quiet_spell_leaves_nothing_to_make_up() {
-        let at = |second: u64, wall| Now { monotonic: second * 1_000_000, wall };
         let (mut clock, group) = (WallClock::new(at(0, 900_000)), 900_000);
         clock.follow(at(0, 900_000), group);
         assert_eq!(clock.follow(at(500, 0), group), 0);
@@ -131,7 +140,6 @@ mod tests {
 
     #[test]
     fn a_clock_that_was_once_far_ahead_is_still_doubted_when_it_leaps_again() {
-        let at = |second: u64, wall| Now { monotonic: second * 1_000_000, wall };
         let mut clock = WallClock::new(at(0, 86_400_000));
         assert_eq!(clock.follow(at(1, 1_000), 1_000), 1_000);
         assert_eq!(clock.follow(at(2, 86_402_000), 2_000), 2_000);
