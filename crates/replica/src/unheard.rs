@@ -47,16 +47,16 @@ impl Unheard {
             self.blocks.insert((epoch, block.id), block.links[self.me]);
             self.standing.insert((epoch, block.id));
         } else {
-            self.shared(epoch, block);
+            self.reveal(epoch, block.links[self.me]);
         }
     }
 
-    /// Another member has this block, or is being sent it, so what it builds on is no secret.
+    /// Another member has this own block, or is being sent it, so what it builds on is no secret.
     /// Returns whether it has supplanted any.
-    pub fn shared(&mut self, epoch: u32, block: &Vertex) -> bool {
-        self.reveal(epoch, Some(block.id));
-        self.reveal(epoch, block.links[self.me]);
-        block.id.author == self.me && self.supplant(epoch, block)
+    pub fn shared(&mut self, epoch: u32, own: &Vertex) -> bool {
+        self.reveal(epoch, Some(own.id));
+        self.reveal(epoch, own.links[self.me]);
+        self.supplant(epoch, own)
     }
 
     /// Stops hiding a block and the own blocks under it, without which it is of no use.

@@ -2,7 +2,7 @@
 
 use crate::{
     MILLISECOND, Rng, SECOND,
-    plan::{Act, CLIENTS, Call, Conditions, Cut, DiskFate, Fault, Plan, order},
+    plan::{Act, CLIENTS, Call, Conditions, Cut, DiskFate, Fault, Plan, members, order},
     world::World,
 };
 use harbourline_client::Outcome;
@@ -27,10 +27,6 @@ struct Taker {
     broker: PeerId,
     wait: Micros,
     filled: bool,
-}
-
-fn members(group: u16) -> Vec<PeerId> {
-    Seat::ALL.map(|seat| PeerId::new(GroupId(group), seat)).to_vec()
 }
 
 fn drill(hop: Micros, faults: Vec<Fault>, lasting: Micros) -> Vec<Taker> {
@@ -145,7 +141,7 @@ fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
 /// Two groups that cannot reach each other end their fills through a panel, in five steps in a row.
 #[test]
 fn censors_do_not_slow_an_appeal() {
-    let (inside, outside) = (members(0), Some(members(1)));
+    let (inside, outside) = (members(GroupId(0)), Some(members(GroupId(1))));
     let parted = vec![Fault::Cut(Cut { inside, outside, blocks_in: true, blocks_out: true })];
     let censors = faults().into_iter().filter(|(name, _)| name == "Censor").flat_map(|(_, f)| f);
     let [alone, censored] = [parted.clone(), censors.chain(parted).collect()].map(|faults| {
@@ -159,7 +155,7 @@ fn censors_do_not_slow_an_appeal() {
 #[test]
 fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
     const LASTING: Micros = 15 * SECOND;
-    let cut = Cut { inside: members(0), outside: None, blocks_in: true, blocks_out: true };
+    let cut = Cut { inside: members(GroupId(0)), outside: None, blocks_in: true, blocks_out: true };
     let [sound, takers] = [vec![], vec![Fault::Cut(cut)]].map(|f| drill(3_000, f, LASTING));
     let apart = |takers: &[Taker]| {
         let during = sent_in(takers, BEGINS..BEGINS + LASTING);
@@ -182,7 +178,8 @@ fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
 fn no_fill_is_lost_when_whole_groups_step_their_clocks() {
     for groups in [1, GROUPS] {
         for (error, lasting, after) in [(-180_000, 10, 33), (180_000, 34, 2), (1_950, 2, 2)] {
-            let faults = (0..groups).map(|group| Fault::Clock(members(group), error)).collect();
+            let faults =
+                (0..groups).map(|group| Fault::Clock(members(GroupId(group)), error)).collect();
             let takers = trade(
                 40 * MILLISECOND,
                 faults,

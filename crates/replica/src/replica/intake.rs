@@ -33,7 +33,7 @@ impl<M: Machine> Replica<M> {
             news.echo.into_iter().for_each(|sent_at| self.time_round_trip(from, sent_at));
         }
         // Each new block replaces its author's claim, so that a false one does not last for ever.
-        if let Some((Entry::Block(signed), _)) = news.entries.last().and_then(Entry::parse)
+        if let Some(signed) = news.entries.last().and_then(SignedHead::of_entry)
             && signed.head.author.index() == from
         {
             self.members[from].claims = signed.head.at();
@@ -48,7 +48,7 @@ impl<M: Machine> Replica<M> {
     /// Blocks far ahead of the group are most likely junk, so only a few of them are checked. One
     /// is enough to ask its sender for all that is missing.
     fn is_worth_checking(&mut self, from: usize, entry: &Bytes) -> bool {
-        let Some((Entry::Block(signed), _)) = Entry::parse(entry) else { return true };
+        let Some(signed) = SignedHead::of_entry(entry) else { return true };
         if self.last_near_round().is_none_or(|near| signed.head.round <= near) {
             return true;
         }

@@ -40,11 +40,14 @@ impl Joining {
 
     /// How long a member whose disk is not in doubt, and reaches to `highest`, waits for the third.
     fn wait_for_third(&self, highest: EpochRound) -> Micros {
-        match () {
-            _ if self.present.count() >= QUORUM => WARY_WAIT,
-            _ if highest <= (0, 1) => FOUNDING_WAIT,
-            _ if self.empty_disk => WARY_WAIT,
-            _ => TRUSTING_WAIT,
+        if self.present.count() >= QUORUM {
+            WARY_WAIT
+        } else if highest <= (0, 1) {
+            FOUNDING_WAIT
+        } else if self.empty_disk {
+            WARY_WAIT
+        } else {
+            TRUSTING_WAIT
         }
     }
 }
@@ -232,8 +235,8 @@ impl<M: Machine> Replica<M> {
         else {
             return 0;
         };
-        let now = self.position.epoch();
-        self.unheard.highest_standing(now).max(if epoch == now { round } else { 1 })
+        let current = self.position.epoch();
+        self.unheard.highest_standing(current).max(if epoch == current { round } else { 1 })
     }
 
     /// Whether it cannot sign yet, for want of answers or because the group has not passed the fence.

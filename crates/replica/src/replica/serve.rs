@@ -186,7 +186,9 @@ impl<M: Machine> Replica<M> {
                 Some(id) != unsynced
                     && self.should_supply(&fetch, &Logged::Block(signed.head.epoch, id))
             }
-            Some((Entry::Certificate(height, _), _)) => height > fetch.certified,
+            Some((Entry::Certificate(height, _), _)) => {
+                self.should_supply(&fetch, &Logged::Certificate(height))
+            }
             None => false,
         };
         let (entries, _) = one_message(entries.into_iter().filter(wanted));

@@ -127,7 +127,7 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, only: &[Kind]) {
     }
 }
 
-fn members(group: GroupId) -> Vec<PeerId> {
+pub fn members(group: GroupId) -> Vec<PeerId> {
     Seat::ALL.map(|seat| PeerId::new(group, seat)).into()
 }
 

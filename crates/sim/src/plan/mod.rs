@@ -4,6 +4,8 @@
 mod faults;
 mod workload;
 
+#[cfg(test)]
+pub use faults::members;
 pub use faults::{Cut, DiskFate, Fault, Kind, Stage};
 pub use workload::{Act, Call, Race, order};
 
