@@ -2,7 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use harbourline_client::{SubmitError, Unserved};
+use harbourline_client::{SubmitError, Unserved, chain::ChainError};
 use harbourline_types::{DecimalError, Reason, UnknownName};
 use serde::Serialize;
 use serde_json::json;
@@ -123,6 +123,12 @@ impl From<harbourline_client::Error> for Error {
             Conflict(_) => Code::Conflict.because(error),
             _ => Code::Unavailable.because(error),
         }
+    }
+}
+
+impl From<ChainError> for Error {
+    fn from(error: ChainError) -> Error {
+        harbourline_client::Error::from(error).into()
     }
 }
 

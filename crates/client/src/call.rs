@@ -1,10 +1,9 @@
 //! What a caller gives the core, and what it gets back.
 
-use crate::{AccountCommit, Answer, Fill, GoneProof, Proven};
+use crate::{Answer, Fill, GoneProof, Proven, Reply};
 use bytes::Bytes;
 use harbourline_types::{
-    Account, ActionId, GroupId, Member, Millis, PeerId, PublicKey, Reading, Reason, SecretKey, Tag,
-    Topic,
+    Account, ActionId, GroupId, Member, Millis, PeerId, PublicKey, Reason, SecretKey, Tag, Topic,
 };
 use std::sync::Arc;
 
@@ -168,19 +167,6 @@ pub enum Outcome {
     /// It names offers that are gone, and their group certifies that it had none of them (M5). So
     /// it has filled nothing and never will. Its own group may never hear of it.
     OfferGone(GoneProof),
-}
-
-/// A verified answer to a read, a match or a fetch.
-#[derive(Clone, Debug)]
-pub enum Reply {
-    /// The reading, and the extract that holds it.
-    Reading(Reading, Arc<Proven>),
-    /// An extract with every record asked for.
-    Records(Arc<Proven>),
-    /// One or more whole commits, in order from the height asked for.
-    Commits(Vec<Arc<Proven>>),
-    /// One or more of an account's commits, newest first and with no gap.
-    Account(Vec<AccountCommit>),
 }
 
 /// Why brokers did not serve a read, a match or a fetch.

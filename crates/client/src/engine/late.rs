@@ -5,7 +5,7 @@ use super::jobs::Purpose;
 use super::pace::SECOND;
 use super::receive::AtHand;
 use super::resolve::Gathering;
-use crate::{Answer, Event, Fill, Proven, answer::keeps_limit};
+use crate::{Answer, Event, Fill, Proven, keeps_limit};
 use harbourline_types::{
     Account, Action, ActionId, FillId, Filled, Limit, Micros, PeerId, RecordRef, TimeInForce,
 };

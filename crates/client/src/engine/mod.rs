@@ -18,7 +18,7 @@ mod submit;
 
 pub use submit::admitting_group;
 
-use crate::gone::GoneOffers;
+use crate::GoneOffers;
 use crate::{Config, Event, Options, Output, SubmitError, Ticket};
 use harbourline_types::{
     ActionId, Approval, BrokerMessage, ClientMessage, Fetch, Genesis, GroupId, MarketId, Match,

@@ -2,7 +2,7 @@
 
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
-use crate::{Event, Proven, Reply, Ticket, Unserved, history};
+use crate::{Event, Proven, Reply, Ticket, Unserved, reply_to};
 use harbourline_types::{
     ActionId, BrokerMessage, Extract, GroupId, Handover, PeerId, Query, Reading, Reason, Record,
     RecordRef, codec, io::Now,
@@ -218,7 +218,7 @@ impl Core {
             return;
         };
         let (group, purpose) = (fetch.group, *purpose);
-        match history::reply_to(fetch, &delivery.extracts) {
+        match reply_to(fetch, &delivery.extracts) {
             Some(reply) => {
                 self.answered(token, peer, Subject::Token(token));
                 self.deliver((token, group), purpose, reply, peer, at_hand);

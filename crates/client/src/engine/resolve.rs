@@ -3,7 +3,7 @@
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use super::receive::AtHand;
-use crate::{Answer, Event, Evidence, Outcome, Proven, evidence::fetches};
+use crate::{Answer, Event, Evidence, Outcome, Proven, fetches};
 use harbourline_types::{ActionId, Fate, PeerId, Record, RecordRef, SignedRequest};
 use std::sync::Arc;
 

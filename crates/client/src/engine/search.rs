@@ -3,7 +3,7 @@
 use super::Core;
 use super::jobs::{Purpose, Work};
 use super::resolve::Pending;
-use crate::{Outcome, Reply, history::ACCOUNT_PAGE};
+use crate::{ACCOUNT_PAGE, Outcome, Reply};
 use harbourline_types::{Account, ActionId, Fetch, GroupId, Height, Query, Reading, Select};
 use hashbrown::HashMap;
 

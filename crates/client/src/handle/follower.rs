@@ -116,7 +116,7 @@ impl Follower {
 
     /// The latest item's number and place, from a certified read.
     pub async fn head(&self) -> Result<End, Error> {
-        end_of(&self.client.read(self.topic.group, end_query(self.topic, 0)?).await?.value)
+        Ok(end_of(&self.client.read(self.topic.group, end_query(self.topic, 0)?).await?.value)?)
     }
 
     /// From 1 to `most` items back from `cursor`, newest first.

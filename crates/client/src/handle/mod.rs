@@ -4,6 +4,7 @@ mod follower;
 mod hub;
 mod past;
 mod reads;
+mod statement;
 mod trade;
 mod watch;
 
@@ -12,6 +13,7 @@ pub use reads::*;
 pub use trade::*;
 pub use watch::*;
 
+use crate::chain::ChainError;
 use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
 use harbourline_types::{ActionId, Approval, Genesis, Reason, Topic};
 use hub::{Command, Hub};
@@ -63,6 +65,15 @@ pub enum Error {
     TooFarBehind,
     #[error("the client's runtime has shut down")]
     Closed,
+}
+
+impl From<ChainError> for Error {
+    fn from(error: ChainError) -> Error {
+        match error {
+            ChainError::Nonsense => Error::Nonsense,
+            ChainError::TooFarBehind => Error::TooFarBehind,
+        }
+    }
 }
 
 fn hinted(hint: &Option<Reason>) -> String {

@@ -1,9 +1,9 @@
 //! Certified history: records, commits, fills' certificates, and the chains of accounts and claims.
 
 use super::hub::ReplyResult;
-use super::{Certified, Client, Error};
+use super::{Client, Error};
+use crate::{ACCOUNT_PAGE, Certified, fetches};
 use crate::{AccountCommit, Evidence, Fill, Options, Proven, Reply};
-use crate::{evidence::fetches, history::ACCOUNT_PAGE};
 use harbourline_types::{
     Account, ActionId, Claimed, Fetch, GroupId, Height, Record, RecordRef, Select, Verifier,
 };

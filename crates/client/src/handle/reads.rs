@@ -2,20 +2,12 @@
 
 use super::hub::{Hub, ReplyResult};
 use super::{Client, Error, PerGroup};
-use crate::{Answer, Core, Options, Proven, Reply, SubmitError, Ticket};
+use crate::{Answer, Certified, Core, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
     Account, ActionId, Balance, Fate, GroupId, Level, MarketId, OpenOrder, Query, Reading, Record,
     RecordRef, Side, io::Now, limits::MAX_PAGE,
 };
-use std::sync::Arc;
 use tokio::sync::oneshot;
-
-/// A value with the extract that certifies it.
-#[derive(Clone, Debug)]
-pub struct Certified<T> {
-    pub value: T,
-    pub proof: Arc<Proven>,
-}
 
 /// Some levels of one half of a book, best first.
 #[derive(Clone, Debug)]

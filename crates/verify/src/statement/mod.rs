@@ -10,8 +10,8 @@ mod verify;
 
 pub use verify::{StatementError, verify};
 
-use crate::{AccountCommit, Certified, Client, Error};
-use harbourline_types::{Account, Balance, Genesis, GroupId, Millis};
+use crate::{AccountCommit, Certified};
+use harbourline_types::{Account, Balance, Genesis, GroupId};
 use std::io::Write;
 
 /// One asset's part of a statement.
@@ -51,29 +51,4 @@ impl Statement {
 /// Whether `file` starts with the header row of [`Statement::write_csv`].
 pub fn starts_as_written(file: &[u8]) -> bool {
     file.starts_with(rows::COLUMNS.join(",").as_bytes())
-}
-
-impl Client {
-    /// An account's history in `assets`, from the group time `since` up to the present.
-    pub async fn statement(
-        &self,
-        account: Account,
-        assets: &[GroupId],
-        since: Millis,
-    ) -> Result<Statement, Error> {
-        let part = |client: Client, asset| async move {
-            let closing = client.balance(asset, account).await?;
-            let (mut commits, mut next) = (Vec::new(), Some(closing.value.height));
-            while let Some(height) = next {
-                let page = client.history(asset, account, Some(height), u32::MAX).await?;
-                let is_wanted = |commit: &AccountCommit| commit.proven.header().time >= since;
-                next = page.next.filter(|_| page.commits.iter().all(is_wanted));
-                commits.extend(page.commits.into_iter().take_while(is_wanted));
-            }
-            commits.reverse();
-            Ok(AssetStatement { asset, commits, closing })
-        };
-        let parts = self.in_each(assets, part).await.into_iter().map(|(_, part)| part);
-        Ok(Statement { account, assets: parts.collect::<Result<_, Error>>()? })
-    }
 }

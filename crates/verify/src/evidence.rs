@@ -61,6 +61,13 @@ impl Proven {
     }
 }
 
+/// A value with the extract that certifies it.
+#[derive(Clone, Debug)]
+pub struct Certified<T> {
+    pub value: T,
+    pub proof: Arc<Proven>,
+}
+
 /// The extracts that back an answer. They may hold other traders' records too.
 #[derive(Clone, Debug, Default)]
 pub struct Evidence(SmallVec<[Arc<Proven>; 3]>);
@@ -89,7 +96,7 @@ impl Evidence {
         self.0.iter().filter_map(|proven| proven.cut(|at, _| wanted.contains(&at))).collect()
     }
 
-    pub(crate) fn add(&mut self, proven: Arc<Proven>) {
+    pub fn add(&mut self, proven: Arc<Proven>) {
         if !self.0.iter().any(|held| Arc::ptr_eq(held, &proven)) {
             self.0.push(proven);
         }
@@ -97,7 +104,7 @@ impl Evidence {
 
     /// Adds the record `root` and all that it references, as far as `at_hand` has them. Returns
     /// those to fetch next, in order.
-    pub(crate) fn gather(
+    pub fn gather(
         &mut self,
         root: RecordRef,
         verifier: &mut Verifier,
@@ -170,7 +177,7 @@ impl Evidence {
 }
 
 /// The fetches for `places`, which must be in order: one for each commit.
-pub(crate) fn fetches(places: &[RecordRef]) -> impl Iterator<Item = harbourline_types::Fetch> {
+pub fn fetches(places: &[RecordRef]) -> impl Iterator<Item = harbourline_types::Fetch> {
     places.chunk_by(|a, b| (a.group, a.height) == (b.group, b.height)).map(|same| {
         let select = harbourline_types::Select::Records(same.iter().map(|at| at.index).collect());
         harbourline_types::Fetch { group: same[0].group, height: same[0].height, select }

@@ -25,7 +25,7 @@ type Entry = (GoneOffer, RecordRef, Arc<Proven>);
 /// The offers that recent proofs show to be gone, in two generations. A proof lists other offers
 /// beside the one that was claimed, and a later claim on any of them need not even be signed.
 #[derive(Default)]
-pub(crate) struct GoneOffers {
+pub struct GoneOffers {
     offers: [HashMap<ActionId, Entry>; 2],
     started: Micros,
     bytes: usize,

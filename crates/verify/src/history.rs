@@ -1,12 +1,25 @@
 //! Checks that fetched history is what was asked for, with nothing left out.
 
-use crate::{Proven, Reply};
-use harbourline_types::{Account, AccountChange, Fetch, Record, RecordRef, Select};
+use crate::Proven;
+use harbourline_types::{Account, AccountChange, Fetch, Reading, Record, RecordRef, Select};
 use std::sync::Arc;
 
 /// The most of an account's commits to ask for at once. A member reads each from disk, and must
 /// be done before the broker turns to another.
-pub(crate) const ACCOUNT_PAGE: u32 = 64;
+pub const ACCOUNT_PAGE: u32 = 64;
+
+/// A verified answer to a read, a match or a fetch.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The reading, and the extract that holds it.
+    Reading(Reading, Arc<Proven>),
+    /// An extract with every record asked for.
+    Records(Arc<Proven>),
+    /// One or more whole commits, in order from the height asked for.
+    Commits(Vec<Arc<Proven>>),
+    /// One or more of an account's commits, newest first and with no gap.
+    Account(Vec<AccountCommit>),
+}
 
 /// All that one commit says about one account.
 #[derive(Clone, Debug)]
@@ -36,7 +49,7 @@ impl AccountCommit {
 }
 
 /// The part of `extracts` that answers `fetch`, if any does.
-pub(crate) fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
+pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
     let group = fetch.group;
     let of_group = extracts.iter().filter(|proven| proven.header().group == group);
     let by_height: hashbrown::HashMap<_, _> = of_group.map(|p| (p.header().height, p)).collect();

@@ -18,7 +18,7 @@ pub struct Fill {
 
 impl Fill {
     /// The fill of the record `at`, if `gathered` holds a proof that decides its terms.
-    pub(crate) fn assemble(genesis: &Genesis, at: RecordRef, gathered: &Evidence) -> Option<Fill> {
+    pub fn assemble(genesis: &Genesis, at: RecordRef, gathered: &Evidence) -> Option<Fill> {
         let Record::Filled(filled) = gathered.get(at)? else { return None };
         let mut evidence = Evidence::default();
         for place in filled.proof.iter().chain([&at]) {
@@ -63,7 +63,7 @@ pub struct Answer {
 
 impl Answer {
     /// The answer at `at`, if it is about `id` and `evidence` proves each of its fills.
-    pub(crate) fn assemble(
+    pub fn assemble(
         genesis: &Genesis,
         id: ActionId,
         at: RecordRef,
@@ -101,7 +101,7 @@ impl Answer {
     }
 
     /// Whether this can be the answer to `action` as `signer` signed it.
-    pub(crate) fn fits(&self, signer: &Account, action: &Action) -> bool {
+    pub fn fits(&self, signer: &Account, action: &Action) -> bool {
         match (&self.record, action) {
             (Record::Refused { owner, .. }, _) => owner == signer,
             (Record::Escrowed(receipt), Action::Place(order)) => {
@@ -164,7 +164,7 @@ impl Answer {
 }
 
 /// Whether `trade` is one that `owner`'s `order` allows.
-pub(crate) fn keeps_limit(trade: &Trade, order: ActionId, owner: &Account, limit: &Limit) -> bool {
+pub fn keeps_limit(trade: &Trade, order: ActionId, owner: &Account, limit: &Limit) -> bool {
     let (party, side) = if trade.claimant.order == order {
         (&trade.claimant, trade.side)
     } else {

@@ -1,11 +1,20 @@
 //! The two kinds of chain in which each record names the one before: a half-book's deltas (M4),
 //! and an account's changes. A gap in either is repaired by fetching back along it.
 
-use crate::{AccountCommit, Error, Proven};
+use crate::{AccountCommit, Proven};
 use harbourline_types::{
     Depth, Feed, Height, MarketId, Millis, Query, Reading, Record, RecordRef, Topic,
 };
 use std::sync::Arc;
+
+/// Why a chain cannot be followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChainError {
+    #[error("the group certified links that make no chain")]
+    Nonsense,
+    #[error("too many links were missed to catch up with")]
+    TooFarBehind,
+}
 
 /// Where a link is.
 #[derive(Clone, Copy)]
@@ -29,22 +38,22 @@ pub struct Delta {
 pub type End = (u64, Option<Cursor>);
 
 /// The read that gives the end of `topic`'s chain, with this many `levels` if it is a book's.
-pub fn end_query(topic: Topic, levels: u32) -> Result<Query, Error> {
+pub fn end_query(topic: Topic, levels: u32) -> Result<Query, ChainError> {
     match topic.feed {
         Feed::Market(market) => Ok(Query::Book { market, after: None, levels }),
         Feed::Account(account) => Ok(Query::Balances(vec![account])),
-        Feed::Gone | Feed::GoneInRun => Err(Error::Nonsense),
+        Feed::Gone | Feed::GoneInRun => Err(ChainError::Nonsense),
     }
 }
 
 /// The end of a chain, from the answer to [`end_query`].
-pub fn end_of(reading: &Reading) -> Result<End, Error> {
+pub fn end_of(reading: &Reading) -> Result<End, ChainError> {
     match reading {
         Reading::Book { sequence, last, .. } => Ok((*sequence, last.map(Cursor::Delta))),
         Reading::Balances(one) if one.len() == 1 => {
             Ok((one[0].sequence, Cursor::change(one[0].height)))
         }
-        _ => Err(Error::Nonsense),
+        _ => Err(ChainError::Nonsense),
     }
 }
 
@@ -117,23 +126,23 @@ pub struct Gap {
 
 impl Gap {
     /// All after the link numbered `reached` up to `last`, if they are no more than `widest`.
-    pub fn new(reached: u64, last: End, widest: u64) -> Result<Gap, Error> {
+    pub fn new(reached: u64, last: End, widest: u64) -> Result<Gap, ChainError> {
         let fits = last.0.saturating_sub(reached) <= widest;
-        fits.then_some(Gap { reached, wanted: last }).ok_or(Error::TooFarBehind)
+        fits.then_some(Gap { reached, wanted: last }).ok_or(ChainError::TooFarBehind)
     }
 
     /// Where to fetch from next and how many links are left, unless none are.
-    pub fn rest(&self) -> Result<Option<(Cursor, u64)>, Error> {
+    pub fn rest(&self) -> Result<Option<(Cursor, u64)>, ChainError> {
         match self.wanted.0.saturating_sub(self.reached) {
             0 => Ok(None),
-            left => Ok(Some((self.wanted.1.ok_or(Error::Nonsense)?, left))),
+            left => Ok(Some((self.wanted.1.ok_or(ChainError::Nonsense)?, left))),
         }
     }
 
     /// Takes the next link that was fetched, which must be the newest of those left.
-    pub fn fill(&mut self, link: &Link) -> Result<(), Error> {
+    pub fn fill(&mut self, link: &Link) -> Result<(), ChainError> {
         if link.sequence() != self.wanted.0 || self.wanted.0 <= self.reached {
-            return Err(Error::Nonsense);
+            return Err(ChainError::Nonsense);
         }
         self.wanted = link.before();
         Ok(())

@@ -1,0 +1,22 @@
+//! All that a trader believes, checked against the genesis file alone (R3). Nothing here opens a
+//! socket or reads a clock, so clients, the API and offline tools share it.
+
+mod answer;
+pub mod chain;
+mod evidence;
+mod gone;
+mod history;
+mod saved;
+pub mod statement;
+
+pub use answer::*;
+pub use evidence::*;
+pub use gone::*;
+pub use history::*;
+pub use saved::*;
+
+/// A group time as people read it: RFC 3339, in UTC.
+pub fn time_text(time: harbourline_types::Millis) -> String {
+    let stamp = time.try_into().ok().and_then(|time| jiff::Timestamp::from_millisecond(time).ok());
+    stamp.map_or_else(|| format!("{time} ms after 1970"), |stamp| format!("{stamp:.3}"))
+}
