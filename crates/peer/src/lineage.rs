@@ -1,6 +1,6 @@
 //! Follows the replacement of members, in this group and in others.
 
-use crate::links::Haste;
+use crate::outbox::links::Priority;
 use crate::peer::Peer;
 use crate::wire::PeerMessage;
 use harbourline_types::io::Effect;
@@ -26,7 +26,7 @@ impl Peer {
         let listens = |p: &PeerId| p.group() == me.group() || (ours && p.seat() == me.seat());
         for peer in self.genesis.peers().filter(|peer| *peer != me).filter(listens) {
             let message = PeerMessage::Lineage(lineage.to_vec());
-            self.outbox.links.send(self.now.monotonic, peer, Haste::Lazy, &message);
+            self.outbox.links.send(self.now.monotonic, peer, Priority::Lazy, &message);
         }
     }
 
@@ -34,7 +34,7 @@ impl Peer {
     pub(crate) fn share_lineages(&mut self, peer: PeerId) {
         for lineage in self.lineages.values() {
             let message = PeerMessage::Lineage(lineage.clone());
-            self.outbox.links.send(self.now.monotonic, peer, Haste::Lazy, &message);
+            self.outbox.links.send(self.now.monotonic, peer, Priority::Lazy, &message);
         }
     }
 }

@@ -54,7 +54,7 @@ pub enum PeerMessage {
         holds: bool,
     },
     /// The sender has taken over its group's stream, so the replies may need its route too.
-    StandingIn,
+    BackingUp,
     /// As `Input`, but the sender will take `Stale` for an answer.
     Claim(Input),
     /// The request whose first action is `id` was not ordered, because it can never fill (M5).

@@ -2,10 +2,10 @@
 
 mod books;
 mod history;
-mod hitches;
 mod losses;
 mod matchers;
 mod stale;
+mod stalls;
 mod strangers;
 
 use harbourline_client::{Answer, Options, Outcome, Reply};

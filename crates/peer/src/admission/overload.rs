@@ -1,0 +1,107 @@
+//! Who gives way when a member has more input than it can order.
+
+use crate::admission::quota::{Usage, only_cancels, weight};
+use crate::outbox::Asker;
+use harbourline_types::{Account, Input, Micros, Millis};
+
+/// The least pressure, in percent, at which anything is turned away.
+const FIRST_TO_GIVE_WAY: u64 = 40;
+/// A queue stands once the pressure has not been under [`CALM`] for this long. Its wait then counts
+/// several times over.
+const STANDING: Micros = 1_500_000;
+const CALM: u64 = 10;
+const STANDING_FACTOR: u64 = 3;
+
+/// A member's admission control.
+#[derive(Default)]
+pub struct Admission {
+    usage: Usage<Asker>,
+    /// When inputs last waited for next to nothing.
+    calm_at: Micros,
+}
+
+impl Admission {
+    /// The `wait` for a block, as a percentage of the most that it should be. A burst drains by
+    /// itself, so it may queue. A queue that stands gains nothing by being long.
+    pub fn pressure(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> u64 {
+        let percent = wait / 10 / limit_ms.max(1);
+        if percent < CALM {
+            self.calm_at = now;
+        }
+        if now > self.calm_at + STANDING { percent * STANDING_FACTOR } else { percent }
+    }
+
+    /// Whether to order `input` when inputs wait for `percent` of the time that they should at
+    /// most. What anyone can send for nothing gives way first, then new orders, and cancels last,
+    /// because an offer binds its owner until it is cancelled. In each class the heaviest senders
+    /// give way first, and one that sends most of everything does not outlast a light sender's
+    /// orders.
+    pub fn admits(
+        &mut self,
+        now: Micros,
+        (from, input): (Asker, &Input),
+        percent: u64,
+        has_funds: impl Fn(&Account) -> bool,
+    ) -> bool {
+        let used = self.usage.add(now, from, weight(input));
+        if percent < FIRST_TO_GIVE_WAY {
+            return true;
+        }
+        let heavy = used > 2 * self.usage.mean();
+        let is_paid_for =
+            matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
+        let limit = match (is_paid_for, only_cancels(input), heavy) {
+            (false, ..) if heavy || 2 * used > self.usage.total() => FIRST_TO_GIVE_WAY,
+            (false, ..) | (true, false, true) => 100,
+            (true, true, true) if 2 * used > self.usage.total() => 140,
+            (true, true, true) => 300,
+            (true, false, false) => 150,
+            (true, true, false) => 400,
+        };
+        percent < limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{Action, ActionId, GroupId, PeerId, Request, fixture};
+
+    fn request(action: Action) -> Input {
+        let key = fixture::trader_key(0);
+        let (owner, group, actions) = (key.public(), GroupId(0), vec![(1, action)]);
+        let request = Request { owner, signer: None, group, admit_by: 1, actions };
+        let request = request.sign(&harbourline_types::Digest::ZERO, &key).into();
+        Input::Request { request, broker: PeerId(0) }
+    }
+
+    #[test]
+    fn a_burst_may_queue_for_longer_than_lasting_overload() {
+        let mut admission = Admission::default();
+        let waits = [(10, 0), (11, 150), (12, 150), (13, 20), (14, 150)];
+        let pressures =
+            waits.map(|(at, wait)| admission.pressure(at * 1_000_000, wait * 1000, 300));
+        assert_eq!(pressures, [0, 50, 150, 6, 50]);
+    }
+
+    #[test]
+    fn heavy_senders_give_way_first_and_cancels_last() {
+        let to = fixture::trader_key(1).public();
+        let order = ActionId::new(GroupId(0), 1, &to, 1);
+        let (spend, cancel) =
+            (request(Action::Transfer { to, amount: 1 }), request(Action::Cancel { order }));
+        let (heavy, light) = (Asker::Peer(PeerId(0)), Asker::Peer(PeerId(1)));
+        let mut admission = Admission::default();
+        let mut admits =
+            |from, input, percent, funded| admission.admits(0, (from, input), percent, |_| funded);
+        for sender in (1..10).chain([0; 100]) {
+            assert!(admits(Asker::Peer(PeerId(sender)), &spend, 99, true));
+        }
+        assert!(!admits(heavy, &spend, 120, true));
+        assert!(admits(light, &spend, 120, true));
+        assert!(!admits(light, &spend, 200, true));
+        assert!(admits(heavy, &cancel, 139, true) && admits(light, &cancel, 399, true));
+        assert!(!admits(heavy, &cancel, 149, true), "a flood of cancels would shut out all orders");
+        assert!(!admits(heavy, &cancel, 40, false) && !admits(light, &cancel, 100, false));
+    }
+}

@@ -1,0 +1,340 @@
+//! Carries this group's stream records to other groups (R2).
+//!
+//! Every member holds every extract, but only the first open route sends it. The others stand by in
+//! turn: one that sees no acknowledgement in time sends all that is unacknowledged to its own
+//! counterpart, and then carries that stream until an earlier seat is seen to work again.
+
+use crate::history::record_cache::Source;
+use crate::outbox::links::{Links, Priority};
+use crate::routing::due::Due;
+use crate::routing::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
+use crate::routing::route_health::RouteHealth;
+use crate::routing::timeout::TimeoutEstimator;
+use crate::wire::PeerMessage;
+use harbourline_replica::Timer;
+use harbourline_types::{
+    Envelope, GroupId, Input, Message, Micros, PanelStep, PeerId, SEATS, Seat, Step,
+};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// How long an extract is kept. By then the ledger has said its messages again.
+const KEEP_FOR: Micros = 4_000_000;
+/// The extra wait for a message that gets no prompt reply, and so is acknowledged on a timer.
+const ACK_TIMER_WAIT: Micros = 400_000;
+/// The turn before any reply has been timed.
+const FIRST_TURN: Micros = 300_000;
+/// However slow replies have been, a backup sender must act well inside a fill's deadline.
+const LONGEST_TURN: Micros = 600_000;
+/// How long a backup sender carries a stream at least. It doubles each time that it is needed
+/// again.
+const FIRST_DUTY: Micros = 500_000;
+const LONGEST_DUTY: Micros = 60_000_000;
+const LONGEST_OVERLAP: Micros = 1_500_000;
+
+/// One commit's records for one group.
+struct Segment {
+    source: Arc<Source>,
+    indices: Vec<u32>,
+    last_sequence: u64,
+    /// Whether the other group will reply at once.
+    expects_reply: bool,
+    /// Whether every route carries it at once.
+    is_rescue: bool,
+    priority: Priority,
+    certified: Micros,
+    sent: bool,
+}
+
+#[derive(Default)]
+struct Stream {
+    unacknowledged: VecDeque<Segment>,
+    estimator: TimeoutEstimator,
+    /// When more of it was last acknowledged.
+    progressed: Micros,
+    /// While this member stands in: the earliest that it may stop.
+    duty_until: Option<Micros>,
+    /// Since when it has carried the stream because the usual route is closed.
+    detour_since: Option<Micros>,
+    last_duty: Micros,
+    stood_down: Micros,
+    /// Until then the counterpart is the backup, so acknowledgements must go its way too.
+    echo_until: Micros,
+    /// For each route, until when it is known to work.
+    proven_until: [Micros; SEATS],
+}
+
+pub struct StreamSender {
+    me: PeerId,
+    streams: BTreeMap<GroupId, Stream>,
+    overall: TimeoutEstimator,
+    least_wait: Micros,
+    due: Due,
+    pub backups: u64,
+    /// From a record being certified to the other group's reply being certified here.
+    pub reply_time: Timer,
+}
+
+/// Whether a trader's wait depends on this message. The maker group's Ready is one, though it
+/// needs no reply; the home's Ready only lets the maker group settle.
+pub fn on_a_fills_path(from: GroupId, message: &Message) -> bool {
+    match message {
+        Message::Fill(fill, Step::Ready(_)) => fill.home != from,
+        other => other.is_urgent() || is_rescue(other),
+    }
+}
+
+/// Whether this message ends a fill that has missed its deadline. That takes up to ten in a row, on
+/// routes that may never have been tried, so it cannot wait for a backup sender at each.
+fn is_rescue(message: &Message) -> bool {
+    match message {
+        Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
+        Message::Pair(_, step) => matches!(step, Step::Decided(_)),
+        Message::Panel(appeal) => appeal.step != PanelStep::Forget,
+        _ => false,
+    }
+}
+
+impl StreamSender {
+    pub fn new(me: PeerId, least_wait: Micros) -> StreamSender {
+        let (streams, overall, reply_time) = Default::default();
+        StreamSender {
+            me,
+            streams,
+            overall,
+            least_wait,
+            due: Due::default(),
+            backups: 0,
+            reply_time,
+        }
+    }
+
+    /// The median time that a fill takes. A reply is two of its three commits.
+    pub fn usual_wait(&self) -> Option<Micros> {
+        self.overall.median().map(|reply| reply * 3 / 2)
+    }
+
+    pub fn set_least_wait(&mut self, least_wait: Micros) {
+        self.least_wait = least_wait;
+    }
+
+    /// The seats whose turn toward `group` comes before this member's.
+    fn ahead(&self, group: GroupId) -> impl Iterator<Item = Seat> + use<> {
+        let (first, mine) = (usual_seat(self.me.group(), group), self.me.seat());
+        let pair = (self.me.group(), group);
+        (0..ROUTES).map(move |step| route_after(pair, first, step)).take_while(move |s| *s != mine)
+    }
+
+    /// How many open routes to `group` come before this member's. A closed one comes last.
+    fn turn(&self, now: Micros, group: GroupId, health: &RouteHealth) -> u64 {
+        let closed = health.closed(now, group);
+        if closed[self.me.seat().index()] {
+            return closed[..ROUTES].iter().filter(|closed| !**closed).count() as u64;
+        }
+        self.ahead(group).filter(|seat| !closed[seat.index()]).count() as u64
+    }
+
+    /// Whether this member is to send to `group` at once. A detour that has yet to prove itself may
+    /// end at the other faulty member, so the third route carries the stream too.
+    fn is_on_duty(&self, now: Micros, group: GroupId, health: &RouteHealth) -> bool {
+        let (usual, closed) = (usual_seat(self.me.group(), group), health.closed(now, group));
+        let is_proven = |stream: &Stream| {
+            now < stream.proven_until[route_after((self.me.group(), group), usual, 1).index()]
+        };
+        self.turn(now, group, health) == 0
+            || (closed[usual.index()]
+                && !closed[self.me.seat().index()]
+                && !self.streams.get(&group).is_some_and(is_proven))
+    }
+
+    /// Whether `from` sent its stream by way of `author`, though this member should be its way.
+    pub fn was_passed_over(
+        &self,
+        now: Micros,
+        from: GroupId,
+        author: Seat,
+        health: &RouteHealth,
+    ) -> bool {
+        let mine = self.me.seat();
+        author != mine && mine.index() < ROUTES && self.turn(now, from, health) == 0
+    }
+
+    /// Has the next tick look at every stream, since routes have closed or opened.
+    pub fn reconsider(&mut self, now: Micros) {
+        self.due.by(now);
+    }
+
+    /// Takes on the envelopes of a newly certified commit, each with its index.
+    pub fn certified<'a>(
+        &mut self,
+        now: Micros,
+        source: &Arc<Source>,
+        envelopes: impl Iterator<Item = (u32, &'a Envelope)>,
+        health: &RouteHealth,
+        links: &mut Links,
+    ) {
+        if self.me.seat().index() >= ROUTES {
+            return;
+        }
+        let mut segments = BTreeMap::<GroupId, Segment>::new();
+        for (index, envelope) in envelopes {
+            let segment = segments.entry(envelope.to).or_insert_with(|| Segment {
+                source: source.clone(),
+                indices: Vec::new(),
+                last_sequence: 0,
+                expects_reply: false,
+                is_rescue: false,
+                priority: Priority::Lazy,
+                certified: now,
+                sent: false,
+            });
+            segment.indices.push(index);
+            segment.last_sequence = segment.last_sequence.max(envelope.sequence);
+            segment.expects_reply |=
+                matches!(envelope.message, Message::Fill(_, Step::Open(_) | Step::Granted(_)));
+            segment.is_rescue |= is_rescue(&envelope.message);
+            if on_a_fills_path(self.me.group(), &envelope.message) {
+                segment.priority = Priority::Pressing;
+            }
+        }
+        for (to, mut segment) in segments {
+            let is_first = self.is_on_duty(now, to, health);
+            let is_usual = self.me.seat() == usual_seat(self.me.group(), to);
+            let is_detour = !is_usual && self.turn(now, to, health) == 0;
+            let stream = self.streams.entry(to).or_default();
+            stream.overlap(now, is_detour);
+            let bare_ack = segment.last_sequence == 0;
+            let echoes = bare_ack && now < stream.echo_until;
+            if is_first || segment.is_rescue || stream.duty_until.is_some() || echoes {
+                segment.send(now, PeerId::new(to, self.me.seat()), links);
+            }
+            if !bare_ack {
+                stream.unacknowledged.push_back(segment);
+                let check = now + self.least_wait;
+                self.due.by(check);
+            }
+        }
+    }
+
+    /// Notes that the counterpart in `from` sent more than an acknowledgement.
+    pub fn heard(&mut self, now: Micros, from: GroupId) {
+        self.streams.entry(from).or_default().echo_until = now + KEEP_FOR;
+    }
+
+    /// Backs up because `counterpart` has. A route that failed one way has most likely failed both
+    /// ways, and a fill cannot afford to find that out twice.
+    pub fn follow(
+        &mut self,
+        now: Micros,
+        counterpart: PeerId,
+        health: &RouteHealth,
+        links: &mut Links,
+    ) {
+        let is_first = self.turn(now, counterpart.group(), health) == 0;
+        let stream = self.streams.entry(counterpart.group()).or_default();
+        if !is_first && stream.duty_until.is_none() {
+            stream.back_up(now, counterpart, links);
+        }
+    }
+
+    /// Notes that `author` has ordered an extract from `from`, and that our ledger now knows our
+    /// own stream to be acknowledged up to `acked`.
+    pub fn ordered(&mut self, now: Micros, from: GroupId, author: Seat, acked: u64) {
+        let earlier_seat_works = self.ahead(from).any(|seat| seat == author);
+        let stream = self.streams.entry(from).or_default();
+        stream.proven_until[author.index()] = now + PROVEN_FOR;
+        while let Some(segment) = stream.unacknowledged.pop_front_if(|p| p.last_sequence <= acked) {
+            stream.progressed = now;
+            if segment.expects_reply {
+                stream.estimator.observe(now - segment.certified);
+                self.overall.observe(now - segment.certified);
+                self.reply_time.record(segment.certified, now);
+            }
+        }
+        if earlier_seat_works && stream.duty_until.is_some_and(|until| now >= until) {
+            (stream.duty_until, stream.stood_down) = (None, now);
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.due.at()
+    }
+
+    /// Backs up for each stream whose acknowledgement is overdue.
+    pub fn tick(&mut self, now: Micros, health: &RouteHealth, links: &mut Links) {
+        if !self.due.take(now) {
+            return;
+        }
+        let groups: Vec<_> = self.streams.keys().copied().collect();
+        for to in groups {
+            let (turn, is_on_duty) = (self.turn(now, to, health), self.is_on_duty(now, to, health));
+            let stream = self.streams.get_mut(&to).expect("listed above");
+            while stream.unacknowledged.pop_front_if(|p| p.certified + KEEP_FOR < now).is_some() {}
+            if is_on_duty {
+                stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
+            }
+            let wait = stream.estimator.wait(&self.overall, self.least_wait);
+            let wait = wait.unwrap_or(FIRST_TURN).min(LONGEST_TURN);
+            let unsent = stream.unacknowledged.iter().filter(|segment| !segment.sent);
+            let ack_wait = |p: &Segment| if p.expects_reply { 0 } else { ACK_TIMER_WAIT };
+            let deadline = unsent
+                .map(|p| p.certified.max(stream.progressed) + turn * (wait + ack_wait(p)))
+                .min();
+            match deadline {
+                Some(deadline) if deadline <= now => {
+                    let counterpart = PeerId::new(to, self.me.seat());
+                    stream.back_up(now, counterpart, links);
+                    links.send(now, counterpart, Priority::Urgent, &PeerMessage::BackingUp);
+                    self.backups += 1;
+                }
+                Some(deadline) => self.due.by(deadline),
+                None => {}
+            }
+        }
+    }
+
+    /// Sends again what a broken connection to `peer` may have lost.
+    pub fn link_up(&mut self, now: Micros, peer: PeerId, links: &mut Links) {
+        if peer.seat() == self.me.seat()
+            && let Some(stream) = self.streams.get_mut(&peer.group())
+        {
+            let sent = stream.unacknowledged.iter_mut().filter(|segment| segment.sent);
+            sent.for_each(|segment| segment.send(now, peer, links));
+        }
+    }
+}
+
+impl Stream {
+    /// Keeps a detour on duty past the reopening of the usual route, which not all see at once. It
+    /// stays as long again as it has served, so a false alarm costs little.
+    fn overlap(&mut self, now: Micros, is_detour: bool) {
+        self.detour_since = is_detour.then(|| self.detour_since.unwrap_or(now));
+        if let Some(since) = self.detour_since {
+            self.duty_until = self.duty_until.max(Some(now + (now - since).min(LONGEST_OVERLAP)));
+        }
+    }
+
+    fn back_up(&mut self, now: Micros, counterpart: PeerId, links: &mut Links) {
+        let relapse = now < self.stood_down + 4 * self.last_duty;
+        self.last_duty = if relapse { (self.last_duty * 4).min(LONGEST_DUTY) } else { FIRST_DUTY };
+        self.duty_until = Some(now + self.last_duty);
+        self.send_unsent(now, counterpart, links);
+    }
+
+    fn send_unsent(&mut self, now: Micros, counterpart: PeerId, links: &mut Links) {
+        let unsent = self.unacknowledged.iter_mut().filter(|segment| !segment.sent);
+        unsent.for_each(|segment| segment.send(now, counterpart, links));
+    }
+}
+
+impl Segment {
+    fn send(&mut self, now: Micros, to: PeerId, links: &mut Links) {
+        self.sent = true;
+        if let Some(extract) = self.source.cut(&self.indices) {
+            links.send(now, to, self.priority, &PeerMessage::Input(Input::Stream(extract)));
+            if self.priority == Priority::Pressing {
+                links.expect_answer(to);
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Recent certified records, kept at hand so that an answer can carry what it refers to.
+//!
+//! They age by the time of this peer's own group, so a member that works off a backlog keeps no
+//! more than the others.
+
+use crate::Map;
+use harbourline_types::merkle::PartialTree;
+use harbourline_types::{
+    Bytes, CertifiedCommit, Extract, GroupId, Header, Height, Millis, Record, RecordRef, codec,
+};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const BRIEFLY: Millis = 2_000;
+const FOR_APPEALS: Millis = 10_000;
+/// The oldest records of a kind leave early once there are this many.
+const MAX_RECORDS: usize = 400_000;
+/// Extracts of one commit that can be found. The first, often the whole commit, always stays.
+const MAX_PER_COMMIT: usize = 16;
+/// The longest chain of references: Skipped, Completed, Filled, Ready.
+const MAX_DEPTH: u8 = 3;
+/// References followed for one answer. The client fetches any beyond.
+const MAX_REFERENCES: usize = 4096;
+/// Sources of a bundle that are searched for a match. One further back is just listed again.
+const MAX_SEARCHED: usize = 256;
+
+/// Certified records from which extracts can be cut.
+pub enum Source {
+    Whole(Arc<CertifiedCommit>),
+    Part(Extract, Mutex<Tree>),
+}
+
+/// An extract's inner hashes, if they have been worked out.
+type Tree = Option<Option<PartialTree>>;
+
+fn lock(tree: &Mutex<Tree>) -> MutexGuard<'_, Tree> {
+    tree.lock().expect("a panic stops the peer")
+}
+
+impl Source {
+    pub fn whole(commit: Arc<CertifiedCommit>) -> Arc<Source> {
+        Arc::new(Source::Whole(commit))
+    }
+
+    pub fn part(extract: Extract) -> Arc<Source> {
+        Arc::new(Source::Part(extract, Mutex::default()))
+    }
+
+    pub fn header(&self) -> &Header {
+        match self {
+            Source::Whole(commit) => &commit.stored.header.header,
+            Source::Part(extract, _) => &extract.header.header,
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Source::Whole(commit) => commit.stored.records.len(),
+            Source::Part(extract, _) => extract.records.len(),
+        }
+    }
+
+    fn get(&self, index: u32) -> Option<&Bytes> {
+        match self {
+            Source::Whole(commit) => commit.stored.records.get(index as usize),
+            Source::Part(extract, _) => extract.get(index),
+        }
+    }
+
+    /// The extract for `indices`: ascending, and all held by this source.
+    pub fn cut(&self, indices: &[u32]) -> Option<Extract> {
+        match self {
+            Source::Whole(commit) => Some(commit.extract(indices)),
+            Source::Part(extract, _) if indices.len() == self.len() => Some(extract.clone()),
+            Source::Part(extract, tree) => {
+                extract.part(lock(tree).get_or_insert_with(|| extract.tree()).as_ref()?, indices)
+            }
+        }
+    }
+}
+
+/// The records that wait to go to one receiver. Those of one source share a header and a proof.
+#[derive(Default)]
+pub struct Bundle(Vec<(Arc<Source>, Vec<u32>)>);
+
+impl Bundle {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add(&mut self, source: &Arc<Source>, index: u32) {
+        match self.0.iter_mut().rev().take(MAX_SEARCHED).find(|(held, _)| Arc::ptr_eq(held, source))
+        {
+            Some((_, indices)) => indices.push(index),
+            None => self.0.push((source.clone(), vec![index])),
+        }
+    }
+
+    /// Empties the bundle into extracts.
+    pub fn take(&mut self) -> Vec<Extract> {
+        let cut = |(source, mut indices): (Arc<Source>, Vec<u32>)| {
+            indices.sort_unstable();
+            indices.dedup();
+            source.cut(&indices)
+        };
+        self.0.drain(..).filter_map(cut).collect()
+    }
+}
+
+/// How long records stay. Older ones are fetched from history on disk.
+#[derive(Clone, Copy)]
+pub enum Keep {
+    /// Long enough to answer a request that was sent again.
+    Briefly,
+    /// Another group's stream: long enough for a panel to decide, since that group may be cut off
+    /// and unable to serve its records.
+    ForAppeals,
+}
+
+#[derive(Default)]
+struct Row {
+    by_age: VecDeque<(Millis, Arc<Source>)>,
+    records: usize,
+    /// How many of the oldest have been thinned.
+    thinned: usize,
+}
+
+impl Row {
+    /// An extract's inner hashes are larger than its records, and are seldom needed for long.
+    fn thin(&mut self, time: Millis) {
+        while let Some((added, source)) = self.by_age.get(self.thinned)
+            && time.saturating_sub(*added) > BRIEFLY
+        {
+            if let Source::Part(_, tree) = &**source {
+                *lock(tree) = None;
+            }
+            self.thinned += 1;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct RecordCache {
+    sources: Map<(GroupId, Height), SmallVec<[Arc<Source>; 2]>>,
+    rows: [Row; 2],
+}
+
+impl RecordCache {
+    /// Adds `source` at the group time `time`, and drops what is too old by then.
+    pub fn insert(&mut self, time: Millis, source: Arc<Source>, keep: Keep) {
+        let key = |source: &Source| (source.header().group, source.header().height);
+        let (row, keep_for) = match keep {
+            Keep::Briefly => (&mut self.rows[0], BRIEFLY),
+            Keep::ForAppeals => (&mut self.rows[1], FOR_APPEALS),
+        };
+        while let Some((_, old)) = row.by_age.pop_front_if(|(added, _)| {
+            time.saturating_sub(*added) > keep_for || row.records > MAX_RECORDS
+        }) {
+            row.records -= old.len();
+            row.thinned = row.thinned.saturating_sub(1);
+            self.sources.entry(key(&old)).and_replace_entry_with(|_, mut held| {
+                held.retain(|other| !Arc::ptr_eq(other, &old));
+                (!held.is_empty()).then_some(held)
+            });
+        }
+        row.thin(time);
+        let held = self.sources.entry(key(&source)).or_default();
+        if held.len() == MAX_PER_COMMIT {
+            held.remove(1);
+        }
+        held.push(source.clone());
+        row.records += source.len();
+        row.by_age.push_back((time, source));
+    }
+
+    /// A whole commit of this peer's own group.
+    pub fn commit(&self, group: GroupId, height: Height) -> Option<Arc<CertifiedCommit>> {
+        self.sources.get(&(group, height))?.iter().find_map(|source| match &**source {
+            Source::Whole(commit) => Some(commit.clone()),
+            Source::Part(..) => None,
+        })
+    }
+
+    /// Adds `record` to `bundle`, with all that it refers to and is still here.
+    pub fn gather(&self, source: &Arc<Source>, index: u32, record: &Record, bundle: &mut Bundle) {
+        bundle.add(source, index);
+        self.follow(record.references(), MAX_DEPTH, &mut MAX_REFERENCES.clone(), bundle);
+    }
+
+    fn follow(&self, places: &[RecordRef], depth: u8, budget: &mut usize, bundle: &mut Bundle) {
+        for place in places {
+            let Some(left) = budget.checked_sub(1) else { return };
+            *budget = left;
+            let held = self.sources.get(&(place.group, place.height)).into_iter().flatten();
+            let found = held.rev().find_map(|source| Some((source, source.get(place.index)?)));
+            let Some((source, bytes)) = found else { continue };
+            bundle.add(source, place.index);
+            if depth > 1
+                && let Ok(record) = codec::decode::<Record>(bytes)
+            {
+                self.follow(record.references(), depth - 1, budget, bundle);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{Digest, fixture};
+
+    #[test]
+    fn an_extract_that_has_been_thinned_gives_the_same_parts() {
+        let (genesis, _) = fixture::small_network(2, 1, 1);
+        let records = vec![Record::Gone(Vec::new()); 9];
+        let commit = fixture::certify(&genesis, (GroupId(1), 1, 0), Digest::ZERO, &records);
+        let mut cache = RecordCache::default();
+        let mut before = None;
+        for time in (0..20).map(|step| step * (BRIEFLY + 1)) {
+            let source = Source::part(commit.extract(&[1, 4, 8]));
+            assert_eq!(source.cut(&[4]), Some(commit.extract(&[4])));
+            cache.insert(time, source.clone(), Keep::ForAppeals);
+            if let Some(old) = before.replace(source) {
+                assert!(matches!(&*old, Source::Part(_, tree) if lock(tree).is_none()));
+                assert_eq!(old.cut(&[1, 8]), Some(commit.extract(&[1, 8])));
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! A member's side of a request for history. Commits are read from disk and searched in the
+//! background, so that trading does not wait.
+
+use crate::Map;
+use crate::admission::quota::Traffic;
+use crate::broker::fetches::{WAIT, bytes_of, fetch_cost};
+use crate::history::fair_queue::FairQueue;
+use crate::outbox::Asker;
+use crate::outbox::links::Priority;
+use crate::peer::Peer;
+use crate::wire::PeerMessage;
+use harbourline_types::io::{DiskOp, Effect};
+use harbourline_types::{
+    Account, Bytes, CertifiedCommit, Extract, Fetch, Height, Micros, PeerId, Record, Select,
+    StoredCommit, codec, limits,
+};
+
+/// An answer is closed once it passes this size.
+const ANSWER_BYTES: u32 = 2 << 20;
+/// Commits of an account's history in one answer.
+const MAX_ACCOUNT_COMMITS: u32 = 200;
+/// The most commits read at once for an account that is in nearly all of them.
+const MAX_SPAN: u64 = 32;
+/// Searches that run at a time. They share a thread with checkpoints.
+const AT_ONCE: usize = 8;
+/// A search ends after this long with what it has, so that its broker is still waiting.
+const TIME_ALLOWED: Micros = WAIT / 2;
+
+/// A request that is being served.
+struct Search {
+    asker: PeerId,
+    token: u64,
+    select: Select,
+    deadline: Micros,
+    found: Vec<Extract>,
+    /// The height to look at next, if any.
+    next: Option<Height>,
+    /// How many commits to read, ending at that height. It grows while they are of use.
+    span: u64,
+    bytes_read: usize,
+}
+
+/// A background job's result.
+pub struct Searched(Search);
+
+pub struct Searches {
+    queue: FairQueue<PeerId, Search>,
+    reading: Map<u64, Search>,
+    tokens: u64,
+}
+
+impl Default for Searches {
+    fn default() -> Searches {
+        Searches { queue: FairQueue::new(AT_ONCE), reading: Map::default(), tokens: 0 }
+    }
+}
+
+impl Searches {
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.queue.next_wake()
+    }
+}
+
+impl Peer {
+    pub(crate) fn serve_fetch(&mut self, asker: PeerId, token: u64, fetch: Fetch) {
+        if fetch.group != self.id.group()
+            || !self.charge(Asker::Peer(asker), Traffic::Fetches, fetch_cost(&fetch))
+        {
+            return self.answer_broker(asker, token, None);
+        }
+        if let Select::Records(indices) = &fetch.select
+            && let Some(commit) = self.cache.commit(fetch.group, fetch.height)
+        {
+            return self.answer_broker(asker, token, Some(Vec::from_iter(pick(&commit, indices))));
+        }
+        let search = Search {
+            asker,
+            token,
+            select: fetch.select,
+            deadline: self.now.monotonic + TIME_ALLOWED,
+            found: Vec::new(),
+            next: Some(fetch.height),
+            span: 1,
+            bytes_read: 0,
+        };
+        if !self.searches.queue.push(asker, search) {
+            self.answer_broker(asker, token, None);
+        }
+    }
+
+    /// `None` says that this member is busy. One that is behind cannot tell what does not exist.
+    fn answer_broker(&mut self, broker: PeerId, token: u64, found: Option<Vec<Extract>>) {
+        let found = found.filter(|found| !found.is_empty() || self.replica.is_caught_up());
+        let fetched = |extracts| PeerMessage::Fetched { token, extracts };
+        let message = found.map_or(PeerMessage::Busy { token }, fetched);
+        self.outbox.links.send(self.now.monotonic, broker, Priority::Urgent, &message);
+    }
+
+    /// Starts the searches whose turn has come.
+    pub(crate) fn run_searches(&mut self) {
+        while let Some(search) = self.searches.queue.start(self.now.monotonic) {
+            self.history_searched(Searched(search));
+        }
+    }
+
+    fn read_history(&mut self, search: Search, height: Height) {
+        let span = search.span.min(height).max(1);
+        let (from, commits) = match search.select {
+            Select::Commits(commits) => (height, commits.min(limits::MAX_PAGE)),
+            Select::Records(_) | Select::Account { .. } => (height - (span - 1), span as u32),
+        };
+        self.searches.tokens += 1;
+        let (token, bytes) = (self.searches.tokens, ANSWER_BYTES);
+        self.searches.reading.insert(token, search);
+        self.effects.push(Effect::Disk(DiskOp::ReadHistory { token, from, commits, bytes }));
+    }
+
+    pub(crate) fn history_read(&mut self, token: u64, commits: Vec<Bytes>) {
+        if let Some(search) = self.searches.reading.remove(&token) {
+            self.effects.push(Effect::Job(Box::new(move || Box::new(search.run(&commits)))));
+        }
+    }
+
+    pub(crate) fn history_searched(&mut self, Searched(search): Searched) {
+        let now = self.now.monotonic;
+        if let Some(height) = search.next.filter(|_| now < search.deadline) {
+            return self.read_history(search, height);
+        }
+        // Reading and hashing a byte costs far less than sending it.
+        let bytes = bytes_of(&search.found).max(search.bytes_read / 8);
+        self.searches.queue.finish(now, search.asker, bytes);
+        let has_looked = search.next.is_none() || !search.found.is_empty();
+        self.answer_broker(search.asker, search.token, has_looked.then_some(search.found));
+    }
+}
+
+impl Search {
+    fn run(mut self, commits: &[Bytes]) -> Searched {
+        self.bytes_read += commits.iter().map(Bytes::len).sum::<usize>();
+        let mut decoded = commits.iter().map_while(|c| codec::decode::<StoredCommit>(c).ok());
+        match self.select {
+            Select::Records(ref indices) => {
+                self.found.extend(decoded.next().and_then(|commit| pick(&commit.into(), indices)));
+                self.next = None;
+            }
+            Select::Commits(_) => (self.found, self.next) = (decoded.map(whole).collect(), None),
+            Select::Account { account, commits: wanted } => {
+                self.walk_back(&account, wanted.min(MAX_ACCOUNT_COMMITS) as usize, commits);
+            }
+        }
+        Searched(self)
+    }
+
+    /// Follows the account's chain through `commits`, which should end at the next height.
+    fn walk_back(&mut self, account: &Account, wanted: usize, commits: &[Bytes]) {
+        let (Some(top), before) = (self.next, self.found.len()) else { return };
+        if (commits.len() as u64) < self.span.min(top).max(1) {
+            // The read stopped at its size limit or at a gap. One commit alone may still be there.
+            (self.next, self.span) = (self.next.filter(|_| self.span > 1), 1);
+            return;
+        }
+        while let Some(height) = self.next
+            && let Some(bytes) = commits.iter().rev().nth((top - height) as usize)
+        {
+            let found = codec::decode(bytes).ok().and_then(|commit| concerning(commit, account));
+            self.next = found.and_then(|(extract, previous)| {
+                self.found.push(extract);
+                let room =
+                    self.found.len() < wanted && bytes_of(&self.found) < ANSWER_BYTES as usize;
+                (room && (1..height).contains(&previous)).then_some(previous)
+            });
+        }
+        let size = commits.iter().map(Bytes::len).max().unwrap_or(0).max(1);
+        let fits = (ANSWER_BYTES as usize / 2 / size).max(1) as u64;
+        let is_dense = 4 * (self.found.len() - before) as u64 >= self.span
+            && self.next.is_some_and(|next| top - next <= 4 * self.span);
+        self.span = if is_dense { (4 * self.span).min(MAX_SPAN).min(fits) } else { 1 };
+    }
+}
+
+fn pick(commit: &CertifiedCommit, indices: &[u32]) -> Option<Extract> {
+    let valid = (*indices.last()? as usize) < commit.stored.records.len()
+        && indices.is_sorted_by(|a, b| a < b);
+    valid.then(|| commit.extract(indices))
+}
+
+fn whole(StoredCommit { header, records }: StoredCommit) -> Extract {
+    Extract { header, records: (0..).zip(records).collect(), proof: Vec::new() }
+}
+
+/// The commit's records that concern `account`, and the height of its change before.
+fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Height)> {
+    let (mut indices, mut previous) = (Vec::new(), None);
+    // A record that concerns an account holds its key, so the others need not be decoded.
+    let key = memchr::memmem::Finder::new(&account.0);
+    for (index, bytes) in (0..).zip(&commit.records).filter(|(_, bytes)| key.find(bytes).is_some())
+    {
+        let record: Record = codec::decode(bytes).ok()?;
+        if record.concerns(account) {
+            indices.push(index);
+            if let Record::Account(change) = record {
+                previous = Some(change.previous);
+            }
+        }
+    }
+    previous.map(|previous| (CertifiedCommit::from(commit).extract(&indices), previous))
+}

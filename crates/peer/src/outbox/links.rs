@@ -1,0 +1,169 @@
+//! What waits to go to other peers. A packet costs far more than its bytes, so each message says
+//! how long it can wait, and all that waits for a link leaves in one frame.
+
+use crate::history::record_cache::Bundle;
+use crate::routing::due::Due;
+use crate::tuning::LinkTuning;
+use crate::wire::PeerMessage;
+use harbourline_types::{Bytes, Micros, PeerId, codec};
+
+/// A frame is closed once it passes this size.
+const FRAME_BYTES: usize = 1 << 20;
+
+/// How soon a message should leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Ordering, which paces itself.
+    Now,
+    /// A step of a fill that is under way, or its answer. Commits pace these, so the link needs
+    /// hardly any rest.
+    Pressing,
+    /// An order that may fill: once the link has had a short rest.
+    Urgent,
+    /// A receipt or a cancel: once the link has had a longer rest. A quiet link sends at once,
+    /// since waiting there would seldom save a frame.
+    Lazy,
+    /// Housekeeping: with the next frame, or after a long wait.
+    Idle,
+}
+
+/// The rest that a link has before a message of each [`Priority`].
+#[derive(Clone, Copy, Default)]
+pub struct Gaps {
+    pub pressing: Micros,
+    pub urgent: Micros,
+    pub lazy: Micros,
+}
+
+#[derive(Default)]
+struct Link {
+    frames: Vec<Vec<u8>>,
+    bundle: Bundle,
+    due: Due,
+    last_sent: Micros,
+}
+
+pub struct Links {
+    tuning: LinkTuning,
+    links: Vec<Link>,
+    waiting: Vec<PeerId>,
+    asked: Vec<PeerId>,
+    gaps: Gaps,
+}
+
+impl Links {
+    pub fn new(peers: usize, tuning: LinkTuning) -> Links {
+        let links = (0..peers).map(|_| Link::default()).collect();
+        Links { tuning, links, waiting: Vec::new(), asked: Vec::new(), gaps: Gaps::default() }
+    }
+
+    pub fn set_gaps(&mut self, gaps: Gaps) {
+        self.gaps = gaps;
+    }
+
+    pub fn send(&mut self, now: Micros, to: PeerId, priority: Priority, message: &PeerMessage) {
+        self.schedule(now, to, priority).push(message);
+    }
+
+    /// Notes that `peer` has been sent something that it should answer.
+    pub fn expect_answer(&mut self, peer: PeerId) {
+        if !self.asked.contains(&peer) {
+            self.asked.push(peer);
+        }
+    }
+
+    pub fn take_asked(&mut self) -> Vec<PeerId> {
+        std::mem::take(&mut self.asked)
+    }
+
+    /// The records that will go to `to`.
+    pub fn bundle(&mut self, now: Micros, to: PeerId, priority: Priority) -> &mut Bundle {
+        &mut self.schedule(now, to, priority).bundle
+    }
+
+    fn schedule(&mut self, now: Micros, to: PeerId, priority: Priority) -> &mut Link {
+        let LinkTuning { idle_wait_us, tick_us, .. } = self.tuning;
+        let link = &mut self.links[to.index()];
+        let due = match priority {
+            Priority::Now => now,
+            Priority::Pressing => link.last_sent + self.gaps.pressing,
+            Priority::Urgent => link.last_sent + self.gaps.urgent,
+            Priority::Lazy => link.last_sent + self.gaps.lazy,
+            Priority::Idle => now + idle_wait_us,
+        };
+        let due = if due > now { due - due % tick_us.max(1) } else { now };
+        if link.due.at().is_none() {
+            self.waiting.push(to);
+        }
+        link.due.by(due);
+        link
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.waiting.iter().filter_map(|peer| self.links[peer.index()].due.at()).min()
+    }
+
+    /// Gives out the frames that are due.
+    pub fn flush(&mut self, now: Micros, mut emit: impl FnMut(PeerId, Bytes)) {
+        self.waiting.retain(|&to| {
+            let link = &mut self.links[to.index()];
+            if !link.due.take(now) {
+                return true;
+            }
+            if !link.bundle.is_empty() {
+                let extracts = link.bundle.take();
+                link.push(&PeerMessage::Extracts(extracts));
+            }
+            link.frames.drain(..).for_each(|frame| emit(to, frame.into()));
+            link.last_sent = now;
+            false
+        });
+    }
+}
+
+impl Link {
+    fn push(&mut self, message: &PeerMessage) {
+        let open = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES);
+        let frame = open.unwrap_or_else(|| Vec::with_capacity(1024));
+        self.frames.push(codec::encode_onto(message, frame));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::decode_frame;
+    use harbourline_types::GroupId;
+
+    const TO: PeerId = PeerId(1);
+
+    fn links() -> Links {
+        let mut links = Links::new(2, LinkTuning { tick_us: 2_000, ..Default::default() });
+        links.set_gaps(Gaps { pressing: 0, urgent: 4_000, lazy: 10_000 });
+        links
+    }
+
+    fn send(links: &mut Links, now: Micros, priority: Priority) {
+        links.send(now, TO, priority, &PeerMessage::Subscribed(GroupId(0)));
+    }
+
+    /// The number of messages in each frame that leaves.
+    fn flush(links: &mut Links, now: Micros) -> Vec<usize> {
+        let mut frames = Vec::new();
+        links.flush(now, |_, frame| frames.push(decode_frame(&frame).unwrap().len()));
+        frames
+    }
+
+    #[test]
+    fn a_lazy_message_rides_with_an_urgent_one_and_the_link_then_rests() {
+        let mut links = links();
+        send(&mut links, 10_000, Priority::Lazy);
+        assert_eq!(flush(&mut links, 10_000), [1]);
+        send(&mut links, 10_000, Priority::Lazy);
+        assert_eq!((flush(&mut links, 10_000), links.next_wake()), (vec![], Some(20_000)));
+        send(&mut links, 14_000, Priority::Urgent);
+        assert_eq!(flush(&mut links, 14_000), [2]);
+        send(&mut links, 15_000, Priority::Urgent);
+        assert_eq!((flush(&mut links, 15_000), links.next_wake()), (vec![], Some(18_000)));
+    }
+}

@@ -1,0 +1,30 @@
+//! The routes between two groups, and their order, which brokers and stream senders share.
+//!
+//! A route is a seat: a request goes to that seat of the broker's own group, the gateway, and from
+//! there to the same seat of the other group. So two groups share one connection, and with one
+//! faulty member in each, one of any three routes is sound.
+
+use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
+
+/// A detour that has carried something this lately is known to work.
+pub const PROVEN_FOR: Micros = 2_000_000;
+
+/// The seats that serve as routes. The last seat of each group rests.
+pub const ROUTES: usize = SEATS - 1;
+
+/// The seat that joins two groups while nothing is wrong.
+pub fn usual_seat(a: GroupId, b: GroupId) -> Seat {
+    Seat::wrapping((a.index() + b.index()) % ROUTES)
+}
+
+/// The route between two groups that comes `steps` after `seat`. Half the pairs that share a usual
+/// seat count the other way round, so that its load is split when it fails.
+pub fn route_after((a, b): (GroupId, GroupId), seat: Seat, steps: usize) -> Seat {
+    let stride = 1 + (a.index() + b.index()) / ROUTES % 2;
+    Seat::wrapping((seat.index() + stride * steps) % ROUTES)
+}
+
+/// Where `me` sends what is bound for `group` by the route `seat`.
+pub fn next_hop(me: PeerId, group: GroupId, seat: Seat) -> PeerId {
+    PeerId::new(if seat == me.seat() { group } else { me.group() }, seat)
+}
