@@ -127,6 +127,7 @@ formats! {
         FeePaid { fill: FillId, order: Id, from: Key, to: Key, amount: u64 },
         PairAborted { fill: FillId, with: u16 },
         Gone(Vec<(Id, u64)>),
+        Rules(u8),
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }

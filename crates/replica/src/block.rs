@@ -7,6 +7,7 @@ use harbourline_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::flagged::Flagged;
 use crate::order::{BlockRef, Round, Seats, Vertex};
 
 /// Bytes of inputs in one block.
@@ -60,8 +61,9 @@ pub struct Head {
     pub complaints: Seats,
     /// The number of the checkpoint that the author asks for, or 0 (K3).
     pub wants_checkpoint: u64,
-    /// Whether the author wants this block committed: it has inputs, or a timer is due.
-    pub has_work: bool,
+    /// Whether the author wants this block committed, since it has inputs or a timer is due; and the
+    /// newest rules that it knows (V1).
+    pub work: Flagged,
     pub payload: Digest,
 }
 
@@ -72,6 +74,10 @@ pub struct SignedHead {
 }
 
 impl Head {
+    pub fn has_work(&self) -> bool {
+        self.work.flag()
+    }
+
     fn message(&self, network: &NetworkId) -> Vec<u8> {
         Domain::Block.message(network, self)
     }
@@ -157,7 +163,7 @@ impl Entry {
                 head.author.index() < SEATS
                     && (1..MAX_ROUND).contains(&head.round)
                     && payload.len() <= MAX_PAYLOAD
-                    && (head.has_work || payload.is_empty())
+                    && (head.has_work() || payload.is_empty())
             }
             Entry::Certificate(..) => payload.is_empty(),
         };

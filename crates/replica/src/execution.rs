@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{
-    GroupId, Height, Input, Machine, Micros, Millis, Output, Record, Seat, codec,
+    GroupId, Height, Input, Machine, Micros, Millis, Output, Record, Rules, Seat, codec,
 };
 
 use crate::block::EpochRound;
@@ -47,6 +47,7 @@ pub struct Execution<M> {
 pub struct Commit {
     pub round: EpochRound,
     pub time: Millis,
+    pub rules: Rules,
     pub decided_at: Micros,
     pub inputs: Vec<(Seat, Input)>,
 }
@@ -121,7 +122,7 @@ impl<M: Machine> Ledger<M> {
     }
 
     fn apply(&mut self, group: GroupId, commit: &Commit) -> Vec<Record> {
-        let mut output = Output::new(group, self.height + 1, commit.time);
+        let mut output = Output::new(group, self.height + 1, commit.time).under(commit.rules);
         if self.needs(commit) {
             self.machine
                 .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);

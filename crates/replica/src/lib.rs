@@ -13,6 +13,7 @@ mod checkpoint;
 mod clock;
 mod execution;
 mod fetcher;
+mod flagged;
 mod lies;
 mod log;
 mod message;
@@ -33,6 +34,7 @@ mod waste;
 
 pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead};
+pub use flagged::Flagged;
 pub use message::Message;
 pub use order::{Round, Seats};
 pub use pacing::Pacing;

@@ -120,9 +120,9 @@ impl Liar {
         endorsements.iter_mut().for_each(|(_, signature)| *signature = Signature([7; 64]));
         if let Some(last) = entries.last().cloned() {
             if self.sent.is_multiple_of(7) {
-                *entries = vec![self.alter(&last, Some(&[0xff; 40]), |head| head.has_work = true)];
+                *entries = vec![self.alter(&last, Some(&[0xff; 40]), claim_work)];
             } else if let Some(theft) = theft(&last) {
-                *entries = vec![self.alter(&last, Some(&theft), |head| head.has_work = true)];
+                *entries = vec![self.alter(&last, Some(&theft), claim_work)];
             }
             entries.push(
                 self.alter(&last, None, |head| {
@@ -176,4 +176,8 @@ fn theft(entry: &Bytes) -> Option<Vec<u8>> {
     let request = SignedRequest { request, signature: signed.signature }.into();
     let input = Input::Request { request, broker: PeerId::new(group, author) };
     round.is_multiple_of(5).then(|| codec::encode(&input))
+}
+
+fn claim_work(head: &mut Head) {
+    head.work = crate::Flagged::new(true, head.work.rules());
 }

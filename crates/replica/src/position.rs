@@ -1,9 +1,10 @@
 //! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
 
-use harbourline_types::{Digest, Handover, Height};
+use harbourline_types::{Digest, Handover, Height, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, EpochRound};
+use crate::flagged::Flagged;
 use crate::order::{BlockRef, Dag, Frontier, GroupTime, Schedule, Seats};
 
 /// Requests that start a checkpoint: enough that one comes from an honest member.
@@ -22,7 +23,8 @@ pub struct Position {
     pub checkpoint: u64,
     checkpoint_requests: Seats,
     schedule: Schedule,
-    deferred: bool,
+    /// Whether the last round's inputs were left to the next, and the rules in force.
+    deferred: Flagged,
 }
 
 impl Position {
@@ -36,12 +38,16 @@ impl Position {
             checkpoint: 0,
             checkpoint_requests: Seats::NONE,
             schedule: Schedule::default(),
-            deferred: false,
+            deferred: Flagged::new(false, Rules::FIRST),
         }
     }
 
     pub fn epoch(&self) -> u32 {
         self.lineage.len() as u32
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.deferred.rules()
     }
 
     pub fn at(&self) -> EpochRound {
@@ -68,9 +74,15 @@ impl Position {
         // G5: fewer than three blocks may not hold two good readings, and after a quiet spell the
         // earlier readings are old. Such a round's inputs wait for the next, as its ancestors.
         let thin = committed.len() < harbourline_types::QUORUM;
+        let deferred = thin
+            && !self.deferred.flag()
+            && committed.iter().filter_map(head).any(|head| head.has_work());
+        let ordered = self.frontier.advance(dag, if deferred { &[] } else { committed });
+        // V1: a build that knows only the first rules can neither read such a block nor connect, so
+        // one statement that a quorum has built on is enough.
+        let stated = ordered.iter().filter_map(head).map(|head| head.work.rules());
         self.deferred =
-            thin && !self.deferred && committed.iter().filter_map(head).any(|head| head.has_work);
-        let ordered = self.frontier.advance(dag, if self.deferred { &[] } else { committed });
+            Flagged::new(deferred, stated.fold(self.rules(), Rules::max).min(Rules::NEWEST));
         for head in ordered.iter().filter_map(head) {
             self.schedule.record(head.author.index(), head.complaints);
             if head.wants_checkpoint == self.checkpoint + 1 {
@@ -102,6 +114,6 @@ impl Position {
         self.lineage.push(handover);
         self.frontier = Frontier::default();
         self.schedule = Schedule::default();
-        self.deferred = false;
+        self.deferred = Flagged::new(false, self.rules());
     }
 }

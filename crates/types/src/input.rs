@@ -19,8 +19,7 @@ pub enum Input {
     Read(Read),
     Match(Match),
     Approval(Approval),
-    /// From here on the ledger follows C7 and M5. Logs from before those rules lack this mark, and
-    /// so replay as they ran. Each member orders it once after it starts.
+    /// In a log of version 1, the mark from which the ledger follows C7 and M5.
     Revise,
 }
 

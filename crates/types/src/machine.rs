@@ -1,6 +1,6 @@
 //! The contract between a group's ordering and its deterministic ledger.
 
-use crate::{GroupId, Height, Input, Millis, Record, RecordRef, Seat, codec::DecodeError};
+use crate::{GroupId, Height, Input, Millis, Record, RecordRef, Rules, Seat, codec::DecodeError};
 use bytes::Bytes;
 
 /// The records of the commit that is being applied.
@@ -9,6 +9,7 @@ pub struct Output {
     group: GroupId,
     height: Height,
     time: Millis,
+    rules: Rules,
     records: Vec<Record>,
 }
 
@@ -16,7 +17,17 @@ impl Output {
     /// `height` is the one that the header will have. A commit without records has no header, and
     /// leaves the height to the next.
     pub fn new(group: GroupId, height: Height, time: Millis) -> Output {
-        Output { group, height, time, records: Vec::new() }
+        Output { group, height, time, rules: Rules::NEWEST, records: Vec::new() }
+    }
+
+    /// The same for a commit under other rules than the newest.
+    pub fn under(self, rules: Rules) -> Output {
+        Output { rules, ..self }
+    }
+
+    /// The rules that hold for this commit (V1).
+    pub fn rules(&self) -> Rules {
+        self.rules
     }
 
     pub fn height(&self) -> Height {

@@ -92,6 +92,8 @@ pub enum Record {
     },
     /// Offers that this commit has ended (M5).
     Gone(Vec<GoneOffer>),
+    /// These rules hold from this commit on, of which it is the first record (V1).
+    Rules(crate::Rules),
 }
 
 /// The escrow receipt.

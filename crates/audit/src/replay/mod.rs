@@ -14,13 +14,15 @@ use crate::{
     summary::Evidence,
     violation::{Check, Fault, require},
 };
-use harbourline_types::{Digest, Genesis, GroupId, Header, Millis, Record, RecordRef};
+use harbourline_types::{Digest, Genesis, GroupId, Header, Millis, Record, RecordRef, Rules};
 use std::sync::Arc;
 
 pub(crate) struct Replay {
     genesis: Arc<Genesis>,
     group: GroupId,
     epoch: u32,
+    /// The rules by which the record is judged (V1).
+    rules: Rules,
     time: Millis,
     /// The record being replayed.
     at: RecordRef,
@@ -40,6 +42,7 @@ impl Replay {
             genesis: network.genesis.clone(),
             group,
             epoch: 0,
+            rules: Rules::FIRST,
             time: 0,
             at: RecordRef { group, height: 0, index: 0 },
             chain: Vec::new(),
@@ -109,6 +112,16 @@ impl Replay {
             Record::Reading { query, reading, .. } => self.accounts.check_reading(&query, &reading),
             Record::Handover(_) => {
                 self.epoch += 1;
+                Ok(())
+            }
+            Record::Rules(rules) => {
+                require!(rules > self.rules, OneHistory, "the rules go back");
+                require!(
+                    rules <= Rules::NEWEST,
+                    Certified,
+                    "its rules are newer than this program"
+                );
+                self.rules = rules;
                 Ok(())
             }
             Record::Gone(offers) => offers.iter().try_for_each(|gone| self.gone(gone)),

@@ -5,8 +5,10 @@ mod expiring;
 mod index;
 mod lists;
 mod paged;
+mod short;
 
 pub use expiring::{Expiring, Keyed};
 pub use index::Index;
 pub use lists::{Links, List, merge};
 pub use paged::Paged;
+pub use short::{Key, Mark};

@@ -54,11 +54,6 @@ impl Peer {
             (true, false) => Urgency::Urgent,
             (false, false) => Urgency::Lazy,
         };
-        if !self.has_revised
-            && let Ok(mark) = self.replica.verifier().verify(Input::Revise)
-        {
-            self.has_revised = self.replica.submit(mark, urgency, self.now).is_ok();
-        }
         let copy = (!is_stream).then(|| Input::clone(&input));
         if self.replica.submit(input, urgency, self.now).is_err()
             && let Some(input) = copy

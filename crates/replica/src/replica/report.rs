@@ -41,6 +41,11 @@ impl<M: Machine> Replica<M> {
         self.position.time.now()
     }
 
+    /// The rules of the last commit (V1).
+    pub fn rules(&self) -> harbourline_types::Rules {
+        self.position.rules()
+    }
+
     pub fn backlog(&self) -> Backlog {
         self.queue.backlog(self.now.monotonic)
     }

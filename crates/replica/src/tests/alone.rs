@@ -52,7 +52,7 @@ fn block(round: Round, author: u8, parents: &[&Made], inputs: &[Input]) -> Made 
         clock: 0,
         complaints: Seats::NONE,
         wants_checkpoint: 0,
-        has_work: !inputs.is_empty(),
+        work: crate::Flagged::new(!inputs.is_empty(), harbourline_types::Rules::NEWEST),
         payload: Digest::of(&payload),
     };
     sign(head, &payload)

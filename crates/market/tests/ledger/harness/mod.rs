@@ -33,7 +33,7 @@ pub struct Conditions {
     pub restores: f64,
     /// Whether every commit is signed and kept.
     pub history: bool,
-    /// Whether each log starts with [`Input::Revise`], as all but the first release's do.
+    /// Whether the ledgers run under the newest rules, or the first, until an [`Input::Revise`].
     pub revised: bool,
 }
 
@@ -52,6 +52,7 @@ impl Conditions {
 pub struct Group {
     pub origin: Origin,
     pub exchange: Exchange,
+    pub rules: Rules,
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
     twin: Option<Exchange>,
     inbox: Vec<Input>,
@@ -88,8 +89,20 @@ impl Net {
             let origin = Origin { genesis: genesis.clone(), opening: opening.clone(), group };
             let (exchange, twin) = (Exchange::new(&origin), None);
             let (height, history, records, applied, actions) = Default::default();
-            let inbox = conditions.revised.then_some(Input::Revise).into_iter().collect();
-            Group { origin, exchange, twin, inbox, height, history, records, applied, actions }
+            let rules = if conditions.revised { Rules::NEWEST } else { Rules::FIRST };
+            let inbox = Vec::new();
+            Group {
+                rules,
+                origin,
+                exchange,
+                twin,
+                inbox,
+                height,
+                history,
+                records,
+                applied,
+                actions,
+            }
         };
         Net {
             groups: genesis.groups().map(group).collect(),
@@ -217,7 +230,7 @@ impl Group {
     fn apply(&mut self, now: Millis) -> Vec<Record> {
         let inputs = std::mem::take(&mut self.inbox);
         let run = |exchange: &mut Exchange| {
-            let mut output = Output::new(self.origin.group, self.height + 1, now);
+            let mut output = Output::new(self.origin.group, self.height + 1, now).under(self.rules);
             exchange.apply(inputs.iter().map(|input| (Seat(0), input)), &mut output);
             output.into_records()
         };

@@ -1,0 +1,227 @@
+//! Balances in the group's asset (G6). Every move here keeps their sum.
+
+pub mod directory;
+mod opening;
+pub mod settings;
+
+use crate::accounts::directory::{Directory, Entry, Name, Names};
+use crate::accounts::settings::Settings;
+use crate::bounds::MAX_ACCOUNTS;
+use crate::tables::Paged;
+use harbourline_types::{Account, AccountChange, Atoms, Balance, Millis, Output, Reason, Record};
+use serde::{Deserialize, Serialize};
+use std::hint::black_box;
+
+/// An account's position in this group's table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AccountNo(pub u32);
+
+/// An account that something has happened to.
+#[derive(Clone, Debug)]
+pub struct Holder {
+    name: Name,
+    pub open_orders: u32,
+    balance: Balance,
+}
+
+/// An account as a snapshot holds it.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    account: Account,
+    balance: Balance,
+    open_orders: u32,
+    settings: Option<Box<Settings>>,
+}
+
+pub struct Accounts {
+    table: Paged<Holder>,
+    /// By account, for the few that have any.
+    settings: Paged<Box<Settings>>,
+    directory: Directory,
+    /// Guesses at the numbers of accounts changed of late, which spare a trip to the large index.
+    recent: Vec<u32>,
+}
+
+const RECENT: usize = 4096;
+
+fn recent(account: &Account) -> usize {
+    usize::from(u16::from_le_bytes([account.0[0], account.0[1]])) % RECENT
+}
+
+fn add(to: &mut Atoms, amount: Atoms) {
+    *to = to.checked_add(amount).expect("balances sum to the supply, which fits");
+}
+
+impl Accounts {
+    pub fn new(directory: Directory) -> Accounts {
+        let (table, settings) = Default::default();
+        Accounts { table, settings, directory, recent: vec![0; RECENT] }
+    }
+
+    /// The accounts as they are now, in order of their numbers.
+    pub fn freeze(&self) -> impl ExactSizeIterator<Item = Option<Saved>> + use<> {
+        let names = self.directory.names().clone();
+        let save = move |(holder, settings): (Option<Holder>, _)| {
+            let Holder { name, open_orders, balance } = holder?;
+            Some(Saved { account: names[name], balance, open_orders, settings })
+        };
+        self.table.clone().into_cells().zip(self.settings.clone().into_cells()).map(save)
+    }
+
+    /// Gives an account the next number.
+    pub fn push(&mut self, saved: Saved) -> AccountNo {
+        let Saved { account, balance, open_orders, settings } = saved;
+        let name = self.directory.file(&account, AccountNo(self.len()));
+        self.settings.push(settings);
+        AccountNo(self.table.push(Some(Holder { name, open_orders, balance })))
+    }
+
+    pub fn len(&self) -> u32 {
+        self.table.len()
+    }
+
+    fn names(&self) -> &Names {
+        self.directory.names()
+    }
+
+    pub fn key(&self, number: AccountNo) -> &Account {
+        &self.names()[self.get(number).name]
+    }
+
+    pub fn get(&self, number: AccountNo) -> &Holder {
+        self.table.get(number.0).expect("accounts are never removed")
+    }
+
+    pub fn get_mut(&mut self, number: AccountNo) -> &mut Holder {
+        let holder = self.table.cell(number.0).as_mut().expect("accounts are never removed");
+        self.recent[recent(&self.directory.names()[holder.name])] = number.0;
+        holder
+    }
+
+    pub fn settings(&self, number: AccountNo) -> Option<&Settings> {
+        self.settings.get(number.0).map(Box::as_ref)
+    }
+
+    pub fn settings_mut(&mut self, number: AccountNo) -> &mut Settings {
+        self.settings.cell(number.0).get_or_insert_default()
+    }
+
+    /// The armed dead man's switches, and when each fires.
+    pub fn switches(&self) -> impl Iterator<Item = (Millis, AccountNo)> {
+        self.settings.iter().filter_map(|(at, settings)| Some((settings.switch?, AccountNo(at))))
+    }
+
+    pub fn find(&self, account: &Account) -> Option<AccountNo> {
+        let mut numbers = self.directory.candidates(account).filter_map(Entry::number);
+        numbers.find(|number| self.key(*number) == account)
+    }
+
+    pub fn warm_index(&self, account: &Account) {
+        self.directory.warm(account);
+    }
+
+    /// Nearly always the account's own entry, without reading the table.
+    pub fn guess(&self, account: &Account) -> Option<Entry> {
+        self.directory.candidates(account).next()
+    }
+
+    pub fn warm(&self, number: AccountNo) {
+        self.table.warm(number.0, |holder| _ = black_box((holder.name, holder.balance)));
+    }
+
+    pub fn warm_key(&self, entry: Entry) {
+        black_box(match entry {
+            Entry::Numbered(number) => *self.key(number),
+            Entry::Unused(name) => self.names()[name],
+        });
+    }
+
+    fn create(&mut self, account: &Account, free: Atoms) -> AccountNo {
+        let balance = Balance { free, ..Balance::default() };
+        self.push(Saved { account: *account, balance, open_orders: 0, settings: None })
+    }
+
+    /// The account's number, which it gets now if it has none.
+    pub fn enter(&mut self, account: &Account) -> AccountNo {
+        let found = self.find(account);
+        found.unwrap_or_else(|| self.create(account, self.directory.opening_balance(account)))
+    }
+
+    /// As [`Accounts::enter`], for an account whose balance has probably just changed.
+    fn enter_recent(&mut self, account: &Account) -> AccountNo {
+        let guess = AccountNo(self.recent[recent(account)]);
+        if guess.0 < self.len() && self.key(guess) == account { guess } else { self.enter(account) }
+    }
+
+    /// As [`Accounts::enter`], for requests that cost their sender nothing.
+    pub fn enter_if_room(&mut self, account: &Account) -> Result<AccountNo, Reason> {
+        match self.find(account) {
+            None if self.len() >= MAX_ACCOUNTS => Err(Reason::Overloaded),
+            _ => Ok(self.enter(account)),
+        }
+    }
+
+    /// The number of an account that has at least `amount` free. A refusal leaves no state.
+    pub fn funded(&mut self, account: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
+        let number = match self.find(account) {
+            Some(number) => (self.get(number).balance.free >= amount).then_some(number),
+            None => Some(self.directory.opening_balance(account))
+                .filter(|free| *free >= amount)
+                .map(|free| self.create(account, free)),
+        };
+        number.ok_or(Reason::InsufficientFunds)
+    }
+
+    pub fn balance(&self, account: &Account) -> Balance {
+        match self.find(account) {
+            Some(number) => self.get(number).balance,
+            None => Balance { free: self.directory.opening_balance(account), ..Balance::default() },
+        }
+    }
+
+    /// Moves free atoms into escrow.
+    pub fn lock(&mut self, number: AccountNo, amount: Atoms) {
+        let balance = &mut self.get_mut(number).balance;
+        balance.free = balance.free.checked_sub(amount).expect("the funds were checked");
+        add(&mut balance.escrowed, amount);
+    }
+
+    /// Moves escrowed atoms back.
+    pub fn unlock(&mut self, number: AccountNo, amount: Atoms) {
+        let balance = &mut self.get_mut(number).balance;
+        balance.escrowed = balance.escrowed.checked_sub(amount).expect("that much was locked");
+        add(&mut balance.free, amount);
+    }
+
+    /// Moves free atoms between accounts.
+    pub fn pay(&mut self, from: AccountNo, to: AccountNo, amount: Atoms) {
+        let free = &mut self.get_mut(from).balance.free;
+        *free = free.checked_sub(amount).expect("the funds were checked");
+        add(&mut self.get_mut(to).balance.free, amount);
+    }
+
+    /// Ends a commit with one link in the chain of each account that its records concern.
+    pub fn chain(&mut self, out: &mut Output) {
+        let mut mentions = Vec::with_capacity(out.records().len());
+        for (index, record) in out.records().iter().enumerate() {
+            record.for_each_account(|account| {
+                mentions.push((self.enter_recent(account), index as u32))
+            });
+        }
+        mentions.sort_unstable();
+        mentions.dedup();
+        for run in mentions.chunk_by(|a, b| a.0 == b.0) {
+            let account = *self.key(run[0].0);
+            let balance = &mut self.get_mut(run[0].0).balance;
+            balance.sequence += 1;
+            out.push(Record::Account(AccountChange {
+                account,
+                sequence: balance.sequence,
+                previous: std::mem::replace(&mut balance.height, out.height()),
+                records: run.len() as u32,
+                free: balance.free,
+                escrowed: balance.escrowed,
+            }));
+        }
+    }
+}

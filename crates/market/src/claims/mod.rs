@@ -1,0 +1,8 @@
+//! Claims on this group's offers, and the matches that it opens for them (C, M).
+
+mod matching;
+pub mod plan;
+mod queue;
+mod reserving;
+mod serving;
+mod shelter;

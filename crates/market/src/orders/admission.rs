@@ -1,0 +1,143 @@
+//! Runs each action of a request at most once, and says what became of it (O1).
+
+use crate::orders::prefetch::Ahead;
+use crate::state::Ended;
+use crate::state::Exchange;
+use crate::state::Source;
+use crate::tables::Key;
+use harbourline_types::{
+    Account, Action, ActionId, Atoms, Fate, Lots, Output, Party, Reason, Record, SignedRequest,
+};
+use std::sync::Arc;
+
+/// An action either answers for itself, now or later, or is refused before it changes anything.
+pub(crate) type Verdict = Result<(), Reason>;
+
+impl Exchange {
+    pub(crate) fn admit(
+        &mut self,
+        signed: &Arc<SignedRequest>,
+        source: Source,
+        ahead: &mut Ahead,
+        out: &mut Output,
+    ) {
+        let request = &signed.request;
+        // Only an action's own group may speak of it, so a stray request gets no record.
+        if request.group != self.group {
+            return;
+        }
+        let timely = self.is_in_window(request.admit_by);
+        let mut admitted = false;
+        for (_, action) in &request.actions {
+            let id = ahead.next(self);
+            let fate = self.fate(&id);
+            if !timely || fate != Fate::NotYet {
+                out.push(Record::Skipped { id, fate });
+                continue;
+            }
+            if !std::mem::replace(&mut admitted, true) {
+                out.push(Record::Admitted(signed.clone()));
+            }
+            let party = Party { order: id, owner: request.owner };
+            if let Err(reason) = self.run(party, action, signed, source, out) {
+                self.refuse(party, reason, out);
+            }
+            self.follow_through(out);
+        }
+    }
+
+    fn is_in_window(&self, admit_by: u64) -> bool {
+        let ahead = admit_by.checked_sub(self.core.now);
+        ahead.is_some_and(|ahead| ahead <= self.genesis.timings.admit_window_ms)
+    }
+
+    fn run(
+        &mut self,
+        party: Party,
+        action: &Action,
+        signed: &Arc<SignedRequest>,
+        source: Source,
+        out: &mut Output,
+    ) -> Verdict {
+        self.authorise(&signed.request, action)?;
+        let is_order =
+            matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
+        if is_order && self.memory.is_barred(party.order.admit_by, &party) {
+            return Err(Reason::CancelledFirst);
+        }
+        match action {
+            Action::Place(order) => self.place(party, order, out),
+            Action::Cancel { order } => self.cancel(party, order, out),
+            Action::Take { limit, offer, fee } => self.take(party, limit, offer, fee, out),
+            Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, source, out),
+            Action::Transfer { to, amount } => self.transfer(party, to, *amount, out),
+            Action::CancelAll { market } => self.cancel_all(party, *market, out),
+            Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, out),
+            Action::GrantKey { key } => self.grant_key(party, key, out),
+            Action::RevokeKey { key } => self.revoke_key(party, key, out),
+        }
+    }
+
+    fn transfer(&mut self, party: Party, to: &Account, amount: Atoms, out: &mut Output) -> Verdict {
+        if amount == 0 {
+            return Err(Reason::ZeroAmount);
+        }
+        let payer = self.accounts.funded(&party.owner, amount)?;
+        let payee = self.accounts.enter_if_room(to)?;
+        self.accounts.pay(payer, payee, amount);
+        let Party { order: id, owner: from } = party;
+        self.answer(&id, Record::Transferred { id, from, to: *to, amount }, 0, out);
+        Ok(())
+    }
+
+    /// Ends an action with `record`, to which every repeat will be pointed.
+    pub(crate) fn answer(&mut self, id: &ActionId, record: Record, filled: Lots, out: &mut Output) {
+        let answer = out.push(record).into();
+        self.memory.remember(self.core.now, Ended { key: id.into(), answer, filled });
+    }
+
+    pub(crate) fn refuse(&mut self, party: Party, reason: Reason, out: &mut Output) {
+        let Party { order: id, owner } = party;
+        self.answer(&id, Record::Refused { id, owner, reason }, 0, out);
+    }
+
+    pub(crate) fn acknowledge(&mut self, party: Party, closed: u32, out: &mut Output) {
+        let Party { order: id, owner } = party;
+        self.answer(&id, Record::Acknowledged { id, owner, closed }, 0, out);
+    }
+
+    /// What has become of an action, as of the last commit.
+    pub fn fate(&self, id: &ActionId) -> Fate {
+        let (key, now, group) = (Key::from(id), self.core.now, self.group);
+        if id.group != group {
+            return Fate::Forgotten;
+        }
+        if let Some(&Ended { answer, filled, .. }) = self.memory.recall(now, &key) {
+            return Fate::Answered { answer: answer.record(group), filled, open: None };
+        }
+        let pending = match self.offers.find(&key).map(|slot| &self.offers[slot]) {
+            Some(offer) if offer.activity().arriving.is_none() => {
+                let (answer, open) = (offer.answer().record(group), offer.view(group));
+                return Fate::Answered { answer, filled: open.filled, open: Some(open) };
+            }
+            None if !self.core.takers.contains_key(id) => self.core.waiting.get(id).copied(),
+            _ => Some(Some(*id)),
+        };
+        match (pending, now.saturating_sub(id.admit_by)) {
+            (Some(order), _) => {
+                Fate::Pending { in_doubt: order.is_some_and(|o| self.in_doubt(&o)) }
+            }
+            (None, 0) => Fate::NotYet,
+            (None, age) if age <= self.genesis.timings.fate_retention_ms => Fate::Never,
+            (None, _) => Fate::Forgotten,
+        }
+    }
+
+    /// Whether a fill whose outcome this group cannot learn holds some of `order`.
+    fn in_doubt(&self, order: &ActionId) -> bool {
+        let offer = self.slot_of(order).map(|slot| &self.offers[slot]);
+        let holders = offer.into_iter().flat_map(|offer| &offer.activity().holders);
+        let own = self.core.takers.get(order).and_then(|taker| taker.fill.as_ref());
+        holders.chain(own).any(|fill| self.engine.is_in_doubt(*fill))
+    }
+}

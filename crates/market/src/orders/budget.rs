@@ -1,0 +1,42 @@
+//! Rations sweeps that reserve offers and then fail (C6).
+//!
+//! Each failure adds to a debt that drains in real time. New sweeps are refused while the debt of
+//! their trader or their broker is over the limit. Takes, foks and sweeps with one maker group
+//! never reserve offers in vain, so they are not charged. What they tie in a queue is left to C7.
+
+use crate::orders::admission::Verdict;
+use crate::state::Exchange;
+use crate::state::Source;
+use crate::state::Taker;
+use harbourline_types::{Account, Millis, Reason};
+
+/// The debt past which sweeps are refused.
+const LIMIT_MS: Millis = 30_000;
+/// What a failure costs its trader, on top of twice the time that it lasted.
+const FAILURE_MS: Millis = 1_000;
+/// A broker pays this fraction of what its trader does.
+const BROKER_SHARE: Millis = 16;
+
+impl Exchange {
+    pub(crate) fn check_budget(&self, owner: &Account, source: Source) -> Verdict {
+        let trader = self.settings(owner).map(|settings| settings.debt_until);
+        let debt_until = trader.max(self.core.debts.get(&source).copied()).unwrap_or(0);
+        if debt_until > self.core.now + LIMIT_MS { Err(Reason::AbortBudget) } else { Ok(()) }
+    }
+
+    pub(crate) fn charge(&mut self, taker: &Taker, reason: Reason) {
+        let network_failed =
+            matches!(reason, Reason::GroupUnreachable | Reason::FillAborted | Reason::Overloaded);
+        let Some(source) = taker.source.filter(|_| !network_failed) else { return };
+        let now = self.core.now;
+        let cost = FAILURE_MS + 2 * (now - taker.open.legs[0].escrowed_at);
+        let trader = &mut self.accounts.settings_mut(taker.owner).debt_until;
+        let owed = trader.saturating_sub(now);
+        *trader = now + owed + cost;
+        // One trader's burst, admitted before any of it failed, must not shut out its neighbours.
+        if owed <= LIMIT_MS {
+            let broker = self.core.debts.entry(source).or_default();
+            *broker = now.max(*broker) + cost / BROKER_SHARE;
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! A trader's actions in the group that pays, from admission to the order's end (O).
+
+pub mod admission;
+mod budget;
+mod cancel_all;
+mod closing;
+mod placing;
+pub mod prefetch;
+mod settings;
+mod sweep;
+mod taker;

@@ -1,0 +1,162 @@
+//! Limit orders and takes as they arrive (O2, O3).
+
+use crate::book::offer::{NEVER, Offer, Slot};
+use crate::bounds::{MAX_ORDERS, MAX_ORDERS_PER_ACCOUNT};
+use crate::money;
+use crate::orders::admission::Verdict;
+use crate::state::Exchange;
+use crate::tables::Mark;
+use harbourline_types::{
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Open, Order,
+    Output, Party, Reason, Record, TimeInForce,
+};
+
+impl Exchange {
+    /// Checks a limit that this group would pay for, and returns its escrow.
+    fn escrow_for(&self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
+        money::check(&self.genesis, limit, fee.as_ref())?;
+        if self.payer_of(limit) != self.group {
+            return Err(Reason::WrongGroup);
+        }
+        Ok(money::escrow(&self.genesis, limit, fee.as_ref()))
+    }
+
+    /// F6: whether a fill in this limit's market could open now.
+    pub(crate) fn can_claim(&self, limit: &Limit) -> Verdict {
+        self.engine.admits(self.half(limit.market).1, self.core.now)
+    }
+
+    pub(crate) fn place(&mut self, party: Party, order: &Order, out: &mut Output) -> Verdict {
+        let amount = self.escrow_for(&order.limit, &order.fee)?;
+        if order.expires_at.is_some_and(|time| time <= self.core.now) {
+            return Err(Reason::Expired);
+        }
+        let replaced = order.replaces.map(|old| self.replaceable(party, old)).transpose()?;
+        let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
+        let owner = self.accounts.funded(&party.owner, amount.saturating_sub(freed))?;
+        let full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
+            || self.offers.len() >= MAX_ORDERS;
+        match order.tif {
+            TimeInForce::Ioc | TimeInForce::Fok => self.can_claim(&order.limit)?,
+            _ if full && replaced.is_none() => return Err(Reason::TooManyOpen),
+            TimeInForce::PostOnly if self.crosses(&order.limit) => return Err(Reason::WouldTake),
+            _ => {}
+        }
+        if let Some(slot) = replaced {
+            self.close(slot, CloseCause::Replaced, out);
+        }
+        let leg = self.leg(party, order.limit, Vec::new());
+        let kind = match order.tif {
+            TimeInForce::Ioc => FillKind::Partial,
+            TimeInForce::Fok => FillKind::Whole,
+            TimeInForce::Gtc | TimeInForce::PostOnly => {
+                self.accounts.lock(owner, amount);
+                self.rest(party, order, amount, out);
+                return Ok(());
+            }
+        };
+        self.stake(owner, Open { kind, legs: vec![leg] }, order.fee, None, out);
+        self.attempt(party.order, out);
+        Ok(())
+    }
+
+    pub(crate) fn take(
+        &mut self,
+        party: Party,
+        limit: &Limit,
+        offer: &ActionId,
+        fee: &Option<Fee>,
+        out: &mut Output,
+    ) -> Verdict {
+        let amount = self.escrow_for(limit, fee)?;
+        if offer.group != self.half(limit.market).1 {
+            return Err(Reason::OfferGone);
+        }
+        let owner = self.accounts.funded(&party.owner, amount)?;
+        self.can_claim(limit)?;
+        let legs = vec![self.leg(party, *limit, vec![*offer])];
+        self.stake(owner, Open { kind: FillKind::Partial, legs }, *fee, None, out);
+        self.attempt(party.order, out);
+        Ok(())
+    }
+
+    /// A leg of an order that is escrowed now.
+    pub(crate) fn leg(&self, claimant: Party, limit: Limit, offers: Vec<ActionId>) -> Leg {
+        Leg { claimant, limit, offers, escrowed_at: self.core.now, post_only: false }
+    }
+
+    /// The open offer that a new order replaces. One that has yet to arrive is barred, as its
+    /// owner wants it gone.
+    fn replaceable(&mut self, party: Party, old: ActionId) -> Result<Slot, Reason> {
+        let Some(slot) = self.slot_of(&old) else {
+            if old.group == self.group && old != party.order {
+                self.bar_if_unseen(Party { order: old, ..party })?;
+            }
+            return Err(Reason::NothingToReplace);
+        };
+        let offer = &self.offers[slot];
+        if *self.accounts.key(offer.owner) != party.owner {
+            return Err(Reason::NotAuthorised);
+        }
+        if offer.is_live(self.core.now) { Ok(slot) } else { Err(Reason::NothingToReplace) }
+    }
+
+    /// Gives an escrowed order its place in the book, and lets it take first if it crosses (M3).
+    fn rest(&mut self, party: Party, order: &Order, amount: Atoms, out: &mut Output) {
+        let Limit { market, side, price, lots } = order.limit;
+        let claiming = self.crosses(&order.limit) && self.can_claim(&order.limit).is_ok();
+        if claiming {
+            self.match_if_due(market, out);
+        }
+        let Party { order: id, owner } = party;
+        let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };
+        let mut offer = Offer {
+            key: (&id).into(),
+            owner: self.accounts.enter(&owner),
+            market,
+            side,
+            post_only: order.tif == TimeInForce::PostOnly,
+            price,
+            lots,
+            receipt: out.push(Record::Escrowed(receipt)).into(),
+            escrowed_at: self.core.now,
+            expires_at: order.expires_at.unwrap_or(NEVER),
+            activity: None,
+        };
+        if order.fee.is_some() {
+            offer.activity_mut().fee = order.fee;
+        }
+        if claiming {
+            offer.activity_mut().arriving = Some(Vec::new());
+        }
+        self.accounts.get_mut(offer.owner).open_orders += 1;
+        let slot = self.offers.insert(offer);
+        if claiming {
+            self.continue_arrival(slot, true, out);
+        }
+    }
+
+    /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
+    pub(crate) fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
+        let offer = &self.offers[slot];
+        let wants = more && offer.unreserved() > 0 && offer.is_live(self.core.now);
+        if wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok() {
+            return;
+        }
+        let (group, Party { order: id, owner }) = (self.group, self.party(slot));
+        self.offers.update(slot, |offer| {
+            let (receipt, resting) = (offer.receipt.record(group), offer.remaining());
+            let activity = offer.activity_mut();
+            let (fills, filled) = (activity.arriving.take().unwrap_or_default(), activity.filled);
+            let completed = Completed { id, owner, receipt, fills, filled, resting };
+            activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
+        });
+        self.scratch.stirred.push_back(slot);
+    }
+
+    /// An offer's id and owner.
+    pub(crate) fn party(&self, slot: Slot) -> Party {
+        let offer = &self.offers[slot];
+        Party { order: offer.key.id(self.group), owner: *self.accounts.key(offer.owner) }
+    }
+}

@@ -1,0 +1,44 @@
+//! What this group holds for one fill: reservations, and places in offers' queues.
+
+use crate::book::offer::Slot;
+use crate::tables::Key;
+use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Open};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub open: Arc<Open>,
+    /// Size reserved from this group's offers, whether they claim or are claimed.
+    pub reserved: Vec<(Slot, Lots)>,
+    /// Whether anything has been locked, so that an abort is worth a record.
+    pub locked: bool,
+    /// Whether the last grant was as large as a fill may be, so that there may be more to take.
+    pub brimming: bool,
+    /// Whether this group has yet to grant or refuse.
+    pub owes_grant: bool,
+    /// Set once the claim has queued: when its wait is over.
+    pub wait_until: Option<Millis>,
+    /// The offers on which it queues, with its place on each.
+    pub places: Vec<(Slot, u32)>,
+    /// The offers of a sweep's own trader that lay in its way. They close if it settles (O6).
+    pub own: Vec<Key>,
+}
+
+/// Orders rival claims for wait-die (C5). An order keeps its age through its retries.
+pub type Age = (Millis, ActionId);
+
+impl Hold {
+    /// The leg of the order that the fill is for, or of the first of them in a match.
+    pub fn first_leg(&self) -> &Leg {
+        &self.open.legs[0]
+    }
+
+    pub fn is_all_or_none(&self) -> bool {
+        matches!(self.open.kind, FillKind::Whole | FillKind::Sweep(_))
+    }
+
+    pub fn age(&self) -> Age {
+        (self.first_leg().escrowed_at, self.first_leg().claimant.order)
+    }
+}

@@ -1,0 +1,135 @@
+//! The ledger's state. The rules that change it are in `orders`, `claims`, `settlement` and `feeds`.
+
+mod handover;
+mod hold;
+mod markets;
+mod memory;
+mod purge;
+pub(crate) mod snapshot;
+mod taker;
+
+pub(crate) use hold::Hold;
+pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
+pub(crate) use memory::Ended;
+pub(crate) use purge::Purge;
+pub(crate) use taker::{Source, Taker};
+
+use crate::accounts::{AccountNo, Accounts};
+use crate::book::offer::Slot;
+use crate::book::offers::Offers;
+use crate::tables::Mark;
+use handover::Succession;
+use harbourline_commit::Engine;
+use harbourline_types::{
+    Account, ActionId, FillId, Genesis, GoneOffer, GroupId, Market, MarketId, Millis, Opening,
+    Rules, Side, version,
+};
+use memory::Memory;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// What a group's ledger starts from.
+#[derive(Clone)]
+pub struct Origin {
+    pub genesis: Arc<Genesis>,
+    pub opening: Arc<Opening>,
+    pub group: GroupId,
+}
+
+/// One group's ledger: the balances in its asset, and the offers that give it.
+pub struct Exchange {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) group: GroupId,
+    pub(crate) engine: Engine,
+    pub(crate) accounts: Accounts,
+    pub(crate) offers: Offers,
+    pub(crate) memory: Memory,
+    pub(crate) core: Core,
+    pub(crate) revised: Option<Revised>,
+    /// The armed dead man's switches, by when they fire. It follows from the accounts.
+    pub(crate) switches: BTreeSet<(Millis, AccountNo)>,
+    pub(crate) scratch: Scratch,
+}
+
+/// The state whose size follows the work in flight, and which a snapshot therefore copies.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Core {
+    /// The time of the last commit.
+    pub now: Millis,
+    pub holds: BTreeMap<FillId, Hold>,
+    pub takers: BTreeMap<ActionId, Box<Taker>>,
+    /// Cancels and cancel-alls that have no answer yet, each cancel with its order.
+    pub waiting: BTreeMap<ActionId, Option<ActionId>>,
+    /// For an order, the cancels that its end will leave with nothing to cancel.
+    pub watchers: BTreeMap<ActionId, Vec<(ActionId, Account)>>,
+    pub purges: BTreeMap<AccountNo, Vec<Purge>>,
+    /// Claims that wait for dead offers to be cleared from their market, in order of arrival.
+    pub deferred: BTreeMap<MarketId, VecDeque<FillId>>,
+    pub crosses: BTreeMap<MarketId, Cross>,
+    pub feeds: BTreeMap<MarketId, Feed>,
+    pub timers: BTreeSet<(Millis, Timer)>,
+    /// When each broker's aborts will be paid off (C6).
+    pub debts: BTreeMap<Source, Millis>,
+    pub succession: Succession,
+    /// The rules of the last commit.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub rules: Rules,
+}
+
+/// The state of the rules that hold from the log's first [`Input::Revise`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Revised {
+    /// The place of the first record after it.
+    pub since: Mark,
+    pub named: NamedGrants,
+    pub shelters: BTreeMap<MarketId, Shelter>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Timer {
+    /// Something in the market was put off: a top, a match, a delta or a waiter.
+    Market(MarketId),
+    /// A claim has queued for as long as it may (C3).
+    WaitOver(FillId),
+    /// An order that died tries again (C5).
+    Retry(ActionId),
+}
+
+/// Work within one commit. None is left when it ends.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    /// Offers whose reservations or queue changed.
+    pub stirred: VecDeque<Slot>,
+    /// Queued claims that may now have an answer.
+    pub woken: VecDeque<FillId>,
+    /// Markets in which a claim was answered, so that a top can ride along.
+    pub claimed: BTreeSet<MarketId>,
+    /// How many more orders cancel-alls may close in this commit.
+    pub closes_left: usize,
+    /// The offers that this commit has ended.
+    pub gone: Vec<GoneOffer>,
+}
+
+impl Exchange {
+    /// A market that has already been checked against the genesis file.
+    pub(crate) fn market(&self, market: MarketId) -> &Market {
+        crate::money::known(&self.genesis, market)
+    }
+
+    /// The side of this group's offers in one of its markets, and the group with the other half.
+    pub(crate) fn half(&self, market: MarketId) -> (Side, GroupId) {
+        let Market { base, quote, .. } = *self.market(market);
+        if base == self.group { (Side::Sell, quote) } else { (Side::Buy, base) }
+    }
+
+    /// Whether `market` exists and this group holds half of it.
+    pub(crate) fn serves(&self, market: MarketId) -> bool {
+        self.genesis.market(market).is_some_and(|m| m.base == self.group || m.quote == self.group)
+    }
+
+    /// The slot of an open offer of this group.
+    pub(crate) fn slot_of(&self, order: &ActionId) -> Option<Slot> {
+        (order.group == self.group).then(|| self.offers.find(&order.into()))?
+    }
+}

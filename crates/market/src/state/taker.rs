@@ -1,0 +1,37 @@
+//! An order that never rests, while it holds escrow.
+
+use crate::accounts::AccountNo;
+use crate::tables::Mark;
+use harbourline_types::{Fee, FillId, Lots, Open, Party, PeerId, RecordRef, Seat};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A broker, as named by the member that ordered the request. Counting each member's word apart
+/// keeps a lying member from running up an honest broker's debt.
+pub type Source = (Seat, PeerId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Taker {
+    pub owner: AccountNo,
+    /// What the next attempt will claim.
+    pub open: Arc<Open>,
+    /// For each leg, the lots that this group still holds escrow for.
+    pub staked: Vec<Lots>,
+    pub fee: Option<Fee>,
+    /// Who is charged if the order reserves offers and then fails (C6).
+    pub source: Option<Source>,
+    pub receipt: Mark,
+    /// The attempt that is open.
+    pub fill: Option<FillId>,
+    pub attempts: u64,
+    pub fills: Vec<RecordRef>,
+    pub filled: Lots,
+    /// A sweep of three or more groups is answered by its certificate, before it settles (F7).
+    pub answered: bool,
+}
+
+impl Taker {
+    pub fn party(&self) -> Party {
+        self.open.legs[0].claimant
+    }
+}

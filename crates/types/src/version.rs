@@ -1,0 +1,110 @@
+//! Everything that depends on a version. The wire, the disk and the ledger's rules each have a
+//! number, and none of them is part of the network's id.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use std::cell::Cell;
+use std::ops::RangeInclusive;
+
+/// The versions of the messages between peers, and with clients, that this build speaks.
+pub const WIRE: RangeInclusive<u16> = 2..=2;
+/// The layouts of a data directory that this build opens. It writes the last.
+pub const DISK: RangeInclusive<u16> = 1..=2;
+
+/// The version of the rules by which a group orders its inputs and applies them (V1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rules(pub u8);
+
+impl Rules {
+    /// Every group starts under these. They are kept only to replay stored logs.
+    pub const FIRST: Rules = Rules(1);
+    /// The rules that this build states in its blocks.
+    pub const NEWEST: Rules = Rules(2);
+
+    pub fn has(self, rule: Rule) -> bool {
+        self >= rule.since()
+    }
+}
+
+impl Default for Rules {
+    fn default() -> Rules {
+        Rules::FIRST
+    }
+}
+
+impl std::fmt::Display for Rules {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A change to what a group makes of its inputs. Code asks for one by name, never for a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// C7 and M5 hold without an [`crate::Input::Revise`].
+    Revised,
+    /// A handover forgets the clock of the member that left, and no input is dated by stale clocks (G5).
+    FreshClocks,
+    /// A cancel-all or a fired switch ends every order that was signed before it.
+    Stops,
+    /// An offer whose time has passed is in no book or best price.
+    PromptExpiry,
+    /// A refusal changes nothing, and an answer tells all that its action did.
+    WholeAnswers,
+    /// No funds go to an account that nobody can sign for.
+    UsableAccounts,
+    /// Actions and reads wait for the undecided fills that would change their answers.
+    OwnFills,
+    /// Members' countersignatures may answer a taker.
+    Countersigning,
+    /// Groups tell each other of handovers, and pin them.
+    PinnedHandovers,
+    /// Approvals can be withdrawn, and a handover must leave a working quorum.
+    SafeHandovers,
+    /// A commit does a bounded amount of work.
+    CommitBudget,
+}
+
+impl Rule {
+    fn since(self) -> Rules {
+        Rules(2)
+    }
+}
+
+thread_local! {
+    static DECODING: Cell<Rules> = const { Cell::new(Rules::NEWEST) };
+}
+
+/// Runs `decode` on state that was saved by a build whose newest rules were `saved_by`. Serde
+/// gives a derived field no context, so the version is kept beside the thread.
+pub fn decoding<T>(saved_by: Rules, decode: impl FnOnce() -> T) -> T {
+    let outer = DECODING.replace(saved_by);
+    let decoded = decode();
+    DECODING.set(outer);
+    decoded
+}
+
+/// For `#[serde(deserialize_with)]` on a field of checkpointed state that version 1 lacks. In a
+/// checkpoint of that version it reads nothing, and gives the default.
+pub fn added_in_2<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    if DECODING.get() < Rules(2) { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct State(u8, #[serde(deserialize_with = "added_in_2")] u64, u8);
+
+    #[test]
+    fn an_added_field_is_absent_from_old_state_only() {
+        let old = decoding(Rules::FIRST, || codec::decode::<State>(&[7, 9]));
+        assert_eq!(old.unwrap(), State(7, 0, 9));
+        assert_eq!(codec::decode::<State>(&[7, 8, 9]).unwrap(), State(7, 8, 9));
+    }
+}
