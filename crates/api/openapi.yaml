@@ -9,6 +9,9 @@ info:
 
     Only `evidence` proves anything. The rest of an answer is the broker's reading of it.
     Answers may gain fields and record types; ignore those that you do not know.
+
+    A query parameter or a body's field that is not listed here is refused as `malformed`.
+    Every call accepts `evidence` and `nonce`.
 paths:
   /v1/network:
     get:
@@ -398,6 +401,7 @@ paths:
       summary: Groups' health, height and time. A group that does not answer in 3 s is listed as unreachable.
       parameters:
         - {name: assets, in: query, description: "Symbols, with commas between. The default is all.", schema: {type: string}}
+        - {name: roll_call, in: query, description: True adds `answering` to each row., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Nonce"
         - $ref: "#/components/parameters/Evidence"
       responses:
@@ -670,6 +674,7 @@ components:
         size: {$ref: "#/components/schemas/Decimal"}
     Fee:
       type: object
+      additionalProperties: false
       required: [to, ppm]
       properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer, minimum: 0, maximum: 50000}}
     Answer:
@@ -816,11 +821,12 @@ components:
     Group:
       type: object
       required: [asset, group, reachable]
-      description: The other fields are present if it is reachable.
+      description: The fields from `height` on are present if it is reachable.
       properties:
         asset: {type: string}
         group: {type: integer}
         reachable: {type: boolean}
+        answering: {type: array, items: {type: integer}, description: "With `roll_call`: the seats whose members answer this broker and have caught up. It is the broker's word, and up to 8 s old."}
         height: {$ref: "#/components/schemas/Height"}
         time: {$ref: "#/components/schemas/Time"}
         epoch: {type: integer}

@@ -24,6 +24,8 @@ pub struct App {
     pub peer: PeerId,
     pub limits: Limits,
     pub gateway: Gateway,
+    /// Only to see who answers.
+    pub every_peer: Gateway,
     pub render: Render,
     pub deltas: chain::DeltaCache,
     pub demo_traders: OnceCell<Vec<u64>>,
@@ -50,8 +52,10 @@ pub fn wall_clock() -> Millis {
 impl App {
     pub fn new(setup: &Setup, unsent_kib: Arc<Semaphore>) -> Arc<App> {
         let Setup { genesis, opening_file, peer, member, status, limits, .. } = setup;
+        let gateway = |brokers| Gateway::new(genesis.clone(), brokers, (*peer, member.clone()));
         Arc::new(App {
-            gateway: Gateway::new(genesis.clone(), *peer, member.clone()),
+            gateway: gateway(vec![*peer]),
+            every_peer: gateway(genesis.peers().collect()),
             render: Render::new(genesis.clone()),
             deltas: Default::default(),
             demo_traders: OnceCell::new(),

@@ -13,6 +13,24 @@ use serde_json::Value;
 use std::collections::HashMap;
 use std::{fmt::Display, ops::RangeInclusive, str::FromStr, sync::Arc};
 
+/// The query parameters that every call takes.
+pub const COMMON_PARAMETERS: [&str; 2] = ["evidence", "nonce"];
+
+/// The other query parameters of one call.
+#[derive(Clone, Copy)]
+pub struct KnownParameters(pub &'static [&'static str]);
+
+impl KnownParameters {
+    /// Ignoring a parameter would answer another question than the caller's.
+    fn check(self, name: &str) -> Result<()> {
+        let known = || self.0.iter().chain(&COMMON_PARAMETERS).copied();
+        known().any(|known| known == name).then_some(()).ok_or_else(|| {
+            let known = known().collect::<Vec<_>>().join(", ");
+            malformed(format!("this call has no parameter `{name:.40}`; it takes {known}"))
+        })
+    }
+}
+
 pub struct Call {
     pub app: Arc<App>,
     pub nonce: Option<Tag>,
@@ -56,6 +74,8 @@ impl FromRequestParts<Arc<App>> for Call {
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Call> {
         let QueryString(pairs) =
             QueryString::<Vec<(String, String)>>::try_from_uri(&parts.uri).map_err(malformed)?;
+        let known = parts.extensions.get().copied().unwrap_or(KnownParameters(&[]));
+        pairs.iter().try_for_each(|(name, _)| known.check(name))?;
         let path = RawPathParams::from_request_parts(parts, app).await.map_err(malformed)?;
         let path = path.iter().map(|(name, value)| (name.to_owned(), value.to_owned()));
         let mut parameters = HashMap::new();

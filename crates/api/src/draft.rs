@@ -41,7 +41,7 @@ enum DraftAction {
         tif: Option<TimeInForce>,
         expires_at: Option<Millis>,
         replaces: Option<String>,
-        fee: Option<Fee>,
+        fee: Option<DraftFee>,
     },
     Cancel {
         order: String,
@@ -52,11 +52,11 @@ enum DraftAction {
         price: String,
         size: String,
         offer: String,
-        fee: Option<Fee>,
+        fee: Option<DraftFee>,
     },
     Sweep {
         legs: Vec<DraftLeg>,
-        fee: Option<Fee>,
+        fee: Option<DraftFee>,
     },
     Transfer {
         to: Account,
@@ -74,6 +74,19 @@ enum DraftAction {
     RevokeKey {
         key: PublicKey,
     },
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DraftFee {
+    to: Account,
+    ppm: u32,
+}
+
+impl DraftFee {
+    fn build(self) -> Fee {
+        Fee { to: self.to, ppm: self.ppm }
+    }
 }
 
 #[derive(Deserialize)]
@@ -116,17 +129,17 @@ impl DraftAction {
                     tif: tif.unwrap_or(TimeInForce::Gtc),
                     expires_at: *expires_at,
                     replaces: replaces.as_ref().map(|id| parse("replaces", id)).transpose()?,
-                    fee: *fee,
+                    fee: fee.map(DraftFee::build),
                 })
             }
             Self::Cancel { order } => Action::Cancel { order: parse("order", order)? },
             Self::Take { market, side, price, size, offer, fee } => {
                 let limit = genesis.parse_limit(market, *side, size, price)?;
-                Action::Take { limit, offer: parse("offer", offer)?, fee: *fee }
+                Action::Take { limit, offer: parse("offer", offer)?, fee: fee.map(DraftFee::build) }
             }
             Self::Sweep { legs, fee } => {
                 let legs = legs.iter().map(|leg| leg.build(genesis)).collect::<Result<_>>()?;
-                Action::Sweep { legs, fee: *fee }
+                Action::Sweep { legs, fee: fee.map(DraftFee::build) }
             }
             Self::Transfer { to, amount } => {
                 let asset = group.and_then(|group| genesis.asset(group)).ok_or_else(needs_asset)?;

@@ -6,6 +6,7 @@ use harbourline_types::{
     Account, ActionId, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis, PeerId, Query,
     Reading, Record, RecordRef, Select, SignedRequest, Tag, Topic,
 };
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
@@ -39,6 +40,9 @@ pub struct Gateway {
 struct Connection {
     client: Client,
     used: AtomicBool,
+    opened: Instant,
+    /// When each peer was last found connected and ready.
+    served: Mutex<HashMap<PeerId, Instant>>,
     unready: AtomicBool,
 }
 
@@ -55,15 +59,29 @@ pub struct Feed {
     _keeps_open: Arc<Connection>,
 }
 
-/// Keeps the connection for as long as it is used, and notes whether the peer serves it.
+impl Connection {
+    /// The peers that have served it within [`READY_WITHIN`].
+    async fn serving(&self) -> Vec<PeerId> {
+        let answering = self.client.answering_brokers().await;
+        let mut served = self.served.lock().unwrap_or_else(PoisonError::into_inner);
+        served.extend(answering.into_iter().map(|peer| (peer, Instant::now())));
+        served.retain(|_, at| at.elapsed() <= READY_WITHIN);
+        served.keys().copied().collect()
+    }
+
+    /// Whether a peer that has not served it may only need more time to connect.
+    fn is_young(&self) -> bool {
+        self.opened.elapsed() <= READY_WITHIN
+    }
+}
+
+/// Keeps the connection for as long as it is used, and notes whether any peer serves it.
 async fn tend(connection: Arc<Connection>) {
-    let (mut used_at, mut ready_at) = (Instant::now(), Instant::now());
+    let mut used_at = Instant::now();
     while used_at.elapsed() < HANG_UP_AFTER {
         sleep(CHECK_EVERY).await;
-        if connection.client.has_broker().await {
-            ready_at = Instant::now();
-        }
-        connection.unready.store(ready_at.elapsed() > READY_WITHIN, Relaxed);
+        let is_unready = connection.serving().await.is_empty() && !connection.is_young();
+        connection.unready.store(is_unready, Relaxed);
         if connection.used.swap(false, Relaxed) || Arc::strong_count(&connection) > 1 {
             used_at = Instant::now();
         }
@@ -92,9 +110,9 @@ fn with_tag(nonce: Option<Tag>) -> (Tag, Options) {
 }
 
 impl Gateway {
-    /// `member` is how `peer` is reached. It is dialled only once something is asked.
-    pub fn new(genesis: Arc<Genesis>, peer: PeerId, member: Member) -> Gateway {
-        let (brokers, local) = (vec![peer], Some((peer, member)));
+    /// `local` is how the broker's own peer is reached. Nobody is dialled until something is asked.
+    pub fn new(genesis: Arc<Genesis>, brokers: Vec<PeerId>, local: (PeerId, Member)) -> Gateway {
+        let local = Some(local);
         let config =
             Config { brokers, local, roam: false, max_pending: MOST_PENDING, ..Config::default() };
         Gateway {
@@ -114,10 +132,24 @@ impl Gateway {
         }
         let client = Client::connect(self.genesis.clone(), self.config.clone());
         let client = client.map_err(|e| Code::Unavailable.because(e))?.with_timeout(READ_PATIENCE);
-        let connection = Arc::new(Connection { client, used: true.into(), unready: false.into() });
+        let (used, unready, opened) = (true.into(), false.into(), Instant::now());
+        let connection =
+            Arc::new(Connection { client, used, opened, served: Mutex::default(), unready });
         *held = Arc::downgrade(&connection);
         tokio::spawn(tend(connection.clone()));
         Ok(connection)
+    }
+
+    /// Those of its peers that are up and caught up, as far as they can be reached from here.
+    pub async fn answering(&self) -> Result<Vec<PeerId>> {
+        let connection = self.connection()?;
+        loop {
+            let serving = connection.serving().await;
+            if serving.len() == self.config.brokers.len() || !connection.is_young() {
+                return Ok(serving);
+            }
+            sleep(CHECK_EVERY).await;
+        }
     }
 
     /// The connection, once it is this caller's turn to fetch.

@@ -2,7 +2,7 @@
 
 use crate::calls::{accounts, actions, candles, claims, fills, groups, markets, network, peer};
 use crate::lanes::{self, Lane, Lanes};
-use crate::{addresses::Visitor, app::App, error::Code, page, stream};
+use crate::{addresses::Visitor, app::App, call::KnownParameters, error::Code, page, stream};
 use axum::extract::Request;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -15,60 +15,65 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
                       connect-src 'self'; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-type Routes = Vec<(&'static str, MethodRouter<Arc<App>>)>;
+/// Each path with its call, and the query parameters that the call takes.
+type Routes = Vec<(&'static str, MethodRouter<Arc<App>>, &'static [&'static str])>;
+
+const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "limit"];
 
 fn order_calls() -> Routes {
     vec![
-        ("/v1/prepare", post(actions::prepare)),
-        ("/v1/requests", post(actions::submit)),
-        ("/v1/openapi.yaml", get(network::openapi)),
-        ("/v1/status", get(peer::status)),
-        ("/health", get(peer::health)),
-        ("/ready", get(peer::ready)),
-        ("/metrics", get(peer::metrics)),
+        ("/v1/prepare", post(actions::prepare), &[]),
+        ("/v1/requests", post(actions::submit), &["wait_ms", "early"]),
+        ("/v1/openapi.yaml", get(network::openapi), &[]),
+        ("/v1/status", get(peer::status), &[]),
+        ("/health", get(peer::health), &[]),
+        ("/ready", get(peer::ready), &[]),
+        ("/metrics", get(peer::metrics), &[]),
     ]
 }
 
 fn read_calls() -> Routes {
     vec![
-        ("/v1/network", get(network::network)),
-        ("/v1/matches", post(actions::match_offers)),
-        ("/v1/actions/{id}", get(actions::fate)),
-        ("/v1/balances", get(accounts::balances)),
-        ("/v1/accounts/{account}/orders", get(accounts::orders)),
-        ("/v1/depth", get(markets::depth)),
-        ("/v1/groups", get(groups::health)),
-        ("/v1/stream", get(stream::open)),
+        ("/v1/network", get(network::network), &[]),
+        ("/v1/matches", post(actions::match_offers), &[]),
+        ("/v1/actions/{id}", get(actions::fate), &[]),
+        ("/v1/balances", get(accounts::balances), &["accounts", "assets"]),
+        ("/v1/accounts/{account}/orders", get(accounts::orders), &["asset", "after", "limit"]),
+        ("/v1/depth", get(markets::depth), &["market", "limit", "bids_after", "asks_after"]),
+        ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
+        ("/v1/stream", get(stream::open), &[]),
     ]
 }
 
 fn history_calls() -> Routes {
     vec![
-        ("/v1/genesis", get(network::genesis)),
-        ("/v1/opening", get(network::opening)),
-        ("/v1/demo-traders", get(network::demo_traders)),
-        ("/v1/accounts/{account}/history", get(accounts::history)),
-        ("/v1/accounts/{account}/fills", get(accounts::fills)),
-        ("/v1/trades", get(markets::trades)),
-        ("/v1/candles", get(candles::candles)),
-        ("/v1/offers/{id}/claims", get(claims::claims)),
-        ("/v1/fills/{at}", get(fills::certificate)),
-        ("/v1/records/{at}", get(groups::record)),
-        ("/v1/commits", get(groups::commits)),
+        ("/v1/genesis", get(network::genesis), &[]),
+        ("/v1/opening", get(network::opening), &[]),
+        ("/v1/demo-traders", get(network::demo_traders), &[]),
+        ("/v1/accounts/{account}/history", get(accounts::history), ACCOUNT_PAGE),
+        ("/v1/accounts/{account}/fills", get(accounts::fills), ACCOUNT_PAGE),
+        ("/v1/trades", get(markets::trades), &["market", "from", "limit"]),
+        ("/v1/candles", get(candles::candles), &["market", "interval_ms", "from", "limit"]),
+        ("/v1/offers/{id}/claims", get(claims::claims), &["height", "limit"]),
+        ("/v1/fills/{at}", get(fills::certificate), &[]),
+        ("/v1/records/{at}", get(groups::record), &[]),
+        ("/v1/commits", get(groups::commits), &["asset", "height", "limit", "records"]),
     ]
 }
 
 pub fn router(lanes: &Lanes) -> Router {
     let serve = |lane: &Lane, routes: Routes| -> Router {
-        let add = |router: Router<_>, (path, methods)| router.route(path, methods);
-        let router = routes.into_iter().fold(Router::new(), add);
+        let router = routes.into_iter().fold(Router::new(), |router, (path, methods, known)| {
+            router.route(path, methods.route_layer(Extension(KnownParameters(known))))
+        });
         router.method_not_allowed_fallback(other_method).with_state(lane.app.clone())
     };
     let elsewhere = |lane: &Lane, routes| {
         serve(lane, routes)
             .layer(middleware::from_fn_with_state(lane.runtime.clone(), lanes::cross))
     };
-    serve(&lanes.orders, order_calls().into_iter().chain(page::routes()).collect())
+    let files = page::routes().map(|(path, methods)| (path, methods, &[][..]));
+    serve(&lanes.orders, order_calls().into_iter().chain(files).collect())
         .merge(elsewhere(&lanes.reads, read_calls()))
         .merge(elsewhere(&lanes.history, history_calls()))
         .fallback(async || Code::NotFound.because("there is no such call; see /v1/openapi.yaml"))
@@ -108,16 +113,31 @@ async fn around(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use crate::call::COMMON_PARAMETERS;
+    use serde_json::Value;
+    use std::collections::{BTreeMap, BTreeSet};
 
-    /// The tests on a real network check each path's methods, parameters and answers.
+    /// The tests on a real network check each path's methods and answers.
     #[test]
-    fn the_description_has_exactly_the_routes() {
-        let described: serde_json::Value =
-            serde_norway::from_str(crate::calls::network::OPENAPI).unwrap();
-        let described = described["paths"].as_object().unwrap().keys().map(String::as_str);
+    fn the_description_has_exactly_the_routes_and_their_parameters() {
+        let document: Value = serde_norway::from_str(crate::calls::network::OPENAPI).unwrap();
+        let own_parameters = |path: &Value| -> BTreeSet<String> {
+            let operation = path.get("get").unwrap_or(&path["post"]);
+            let listed = operation["parameters"].as_array().into_iter().flatten();
+            let spelt_out = listed.map(|parameter| match parameter["$ref"].as_str() {
+                Some(shared) => document.pointer(&shared[1..]).unwrap(),
+                None => parameter,
+            });
+            let in_query = spelt_out.filter(|parameter| parameter["in"] == "query");
+            let names = in_query.map(|parameter| parameter["name"].as_str().unwrap());
+            names.filter(|name| !COMMON_PARAMETERS.contains(name)).map(str::to_owned).collect()
+        };
+        let paths = document["paths"].as_object().unwrap();
+        let described = paths.iter().map(|(name, path)| (name.as_str(), own_parameters(path)));
         let routes = [super::order_calls(), super::read_calls(), super::history_calls()].concat();
-        let served: BTreeSet<_> = routes.iter().map(|(path, _)| *path).collect();
-        assert_eq!(described.collect::<BTreeSet<_>>(), served);
+        let served = routes.iter().map(|(path, _, known)| {
+            (*path, known.iter().map(|name| name.to_string()).collect::<BTreeSet<_>>())
+        });
+        assert_eq!(described.collect::<BTreeMap<_, _>>(), served.collect());
     }
 }

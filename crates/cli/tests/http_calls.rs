@@ -166,6 +166,8 @@ fn bad_calls_get_stable_codes() {
         |size| json!({ "owner": who, "actions": [order("sell", size, "60000", json!({}))] });
     let record = text(&api.act(0, draft("1")["actions"][0].clone())["record"]["at"]).to_owned();
     let garbage = json!({ "request": "AAAA", "signature": "0".repeat(128) });
+    let mut odd_fee = draft("1");
+    odd_fee["actions"][0]["fee"] = json!({ "to": who, "ppm": 1, "asset": "EUR" });
     for (path, body, status, code) in [
         ("/v1/requests".into(), Some(api.sign(1, draft("1"))), 400, "bad_signature"),
         ("/v1/requests".into(), Some(garbage), 400, "malformed"),
@@ -175,6 +177,10 @@ fn bad_calls_get_stable_codes() {
         ("/v1/stream".into(), None, 400, "malformed"),
         ("/v1/depth".into(), None, 400, "malformed"),
         ("/v1/depth?market=BTC/EUR&limit=1001".into(), None, 400, "malformed"),
+        (format!("/v1/balances?accounts={who}&at=1"), None, 400, "malformed"),
+        ("/v1/trades?market=BTC/EUR&since=1".into(), None, 400, "malformed"),
+        ("/v1/requests?dry_run=true".into(), Some(api.sign(0, draft("1"))), 400, "malformed"),
+        ("/v1/prepare".into(), Some(odd_fee), 400, "malformed"),
         ("/v1/depth?market=BTC/USD".into(), None, 404, "unknown_market"),
         (format!("/v1/balances?accounts={who}&assets=USD"), None, 404, "unknown_asset"),
         (format!("/v1/actions/9-1-{tag}"), None, 404, "unknown_asset"),

@@ -163,6 +163,8 @@ fn bad_subscriptions_are_refused_one_by_one() {
         ("channel", json!("book"), "malformed"),
         ("after", json!(5), "malformed"),
         ("afer", json!(0), "malformed"),
+        ("side", json!("buy"), "malformed"),
+        ("account", json!(account(0)), "malformed"),
     ] {
         let mut request = tape(field);
         request[field] = value;

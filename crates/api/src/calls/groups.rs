@@ -5,7 +5,7 @@ use crate::render::{merge, text};
 use crate::{bundle::Bundle, call::Call, chain, gateway::Read};
 use axum::response::Response;
 use futures_util::future::join_all;
-use harbourline_types::{Query, Reading, RecordRef};
+use harbourline_types::{PeerId, Query, Reading, RecordRef, Seat};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -25,13 +25,27 @@ fn vitals(call: &Call, read: &Read) -> Option<Value> {
     }))
 }
 
+/// The peers that answer, if the caller wants to know. Three members sign for a group, so a
+/// certified read cannot show whether the fourth is alive.
+async fn roll_call(call: &Call) -> Result<Option<Vec<PeerId>>> {
+    if call.optional("roll_call")? != Some(true) {
+        return Ok(None);
+    }
+    call.app.every_peer.answering().await.map(Some)
+}
+
 pub async fn health(call: Call) -> Result<Response> {
     let groups = call.assets()?;
     let ask = |group: &_| tokio::time::timeout(HEALTH_PATIENCE, call.read(*group, Query::Health));
-    let (mut rows, mut bundle) = (Vec::new(), Bundle::default());
-    for (group, read) in groups.iter().zip(join_all(groups.iter().map(ask)).await) {
+    let (reads, answering) = tokio::join!(join_all(groups.iter().map(ask)), roll_call(&call));
+    let (answering, mut rows, mut bundle) = (answering?, Vec::new(), Bundle::default());
+    for (group, read) in groups.iter().zip(reads) {
         let asset = call.app.render.symbol(*group);
         let mut row = json!({ "asset": asset, "group": group, "reachable": false });
+        if let Some(answering) = &answering {
+            let answers = |seat: &Seat| answering.contains(&PeerId::new(*group, *seat));
+            row["answering"] = Seat::ALL.into_iter().filter(answers).map(|seat| seat.0).collect();
+        }
         match read {
             Ok(Ok(read)) => {
                 row = merge(row, vitals(&call, &read).unwrap_or_default());

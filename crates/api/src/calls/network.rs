@@ -49,7 +49,7 @@ pub async fn opening(call: Call) -> Result<Response> {
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
 
-pub async fn openapi() -> Response {
+pub async fn openapi(_: Call) -> Response {
     ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI).into_response()
 }
 

@@ -14,7 +14,7 @@ pub enum Op {
     Unsubscribe,
 }
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Channel {
     Account,
@@ -57,12 +57,29 @@ impl StreamRequest {
         id.ok_or_else(|| malformed(format!("an id has at most {LONGEST_ID} characters")))
     }
 
+    /// Such a field looks like a filter, and would not be one.
+    fn refuse_other_channels_fields(&self, channel: Channel) -> Result<()> {
+        let is_account = channel == Channel::Account;
+        let misplaced = [
+            ("account", self.account.is_some() && !is_account),
+            ("asset", self.asset.is_some() && !is_account),
+            ("market", self.market.is_some() && is_account),
+            ("side", self.side.is_some() && channel != Channel::Book),
+        ];
+        match misplaced.iter().find(|(_, is_misplaced)| *is_misplaced) {
+            Some((name, _)) => Err(malformed(format!("this channel takes no `{name}`"))),
+            None => Ok(()),
+        }
+    }
+
     pub fn wish(&self, genesis: &Genesis) -> Result<Wish> {
         let half = |side| -> Result<Topic> {
             let (id, market) = genesis.find_market(needed("market", self.market.as_ref())?)?;
             Ok(Topic { group: market.paying_group(side), feed: Feed::Market(id) })
         };
-        let (topic, levels) = match needed("channel", self.channel)? {
+        let channel = needed("channel", self.channel)?;
+        self.refuse_other_channels_fields(channel)?;
+        let (topic, levels) = match channel {
             Channel::Account => {
                 let (group, _) = genesis.find_asset(needed("asset", self.asset.as_ref())?)?;
                 (Topic { group, feed: Feed::Account(needed("account", self.account)?) }, 0)

@@ -9,6 +9,9 @@ import { showGroups } from "./groups.js";
 import { showTicket } from "./ticket.js";
 import { showTrades } from "./trades.js";
 
+/** @type {Record<"live" | "behind" | "lost", [text: string, state: string]>} */
+const STATES = { live: ["Live", "good"], behind: ["Not current", ""], lost: ["Reconnecting", "bad"] };
+
 /**
  * @param {string} text
  * @param {string} state
@@ -45,7 +48,7 @@ async function start() {
   byId("ticket-panel").hidden = traders.length === 0;
   document.querySelector("main")?.classList.toggle("demo", traders.length > 0);
 
-  const streams = new Streams((live) => (live ? report("Live", "good") : report("Reconnecting", "bad")));
+  const streams = new Streams((state) => report(...STATES[state]));
   const market = () => network.markets[Number(field("market").value)];
   follow(["market"], (until) => {
     const shown = market();

@@ -2,15 +2,17 @@
 
 /** @import { Streams } from "./broker.js" */
 /** @import { Level, Market, Side } from "./types.js" */
-import { byId, el, empty, roughly, row, table } from "./dom.js";
+import { byId, el, empty, roughly, row, staleMarker, table } from "./dom.js";
 
 const LEVELS_SHOWN = 8;
+const NAMES = { buy: "Bids", sell: "Asks" };
 
 /**
  * @param {Market} market
  * @param {Record<Side, Map<string, string>>} sides
+ * @param {boolean} isCurrent Only a current book is said to lack offers, or to have a spread.
  */
-function draw(market, sides) {
+function draw(market, sides, isCurrent) {
   /** @type {(side: Side, sign: number) => Level[]} */
   const best = (side, sign) =>
     [...sides[side]]
@@ -18,7 +20,7 @@ function draw(market, sides) {
       .sort((a, b) => sign * (roughly(a.price) - roughly(b.price)))
       .slice(0, LEVELS_SHOWN);
   const [bids, asks] = [best("buy", -1), best("sell", 1)];
-  if (bids.length + asks.length === 0) return empty("No offers yet.");
+  if (bids.length + asks.length === 0) return empty(isCurrent ? "No offers yet." : "");
   const largest = Math.max(...[...bids, ...asks].map((level) => roughly(level.size)));
   /** @type {(level: Level, side: Side) => HTMLElement} */
   const line = ({ price, size }, side) => {
@@ -33,7 +35,7 @@ function draw(market, sides) {
     [`Price (${market.quote})`, `Size (${market.base})`],
     [
       ...asks.toReversed().map((level) => line(level, "sell")),
-      el("tr", "spread", Object.assign(el("td", "", spread), { colSpan: 2 })),
+      el("tr", "spread", Object.assign(el("td", "", isCurrent ? spread : ""), { colSpan: 2 })),
       ...bids.map((level) => line(level, "buy")),
     ],
   );
@@ -46,15 +48,23 @@ function draw(market, sides) {
  */
 export function showBook(streams, market, until) {
   const sides = { buy: new Map(), sell: new Map() };
-  byId("book").replaceChildren();
+  const [isCurrent, mark] = [{ buy: false, sell: false }, staleMarker("book")];
+  const redraw = () => byId("book").replaceChildren(draw(market, sides, isCurrent.buy && isCurrent.sell));
   for (const side of /** @type {Side[]} */ (["buy", "sell"])) {
-    streams.subscribe({ channel: "book", market: market.name, side }, until, (message) => {
-      if (message.type === "snapshot") sides[side].clear();
-      for (const { price, size } of message.levels ?? []) {
-        if (roughly(size) === 0) sides[side].delete(price);
-        else sides[side].set(price, size);
-      }
-      byId("book").replaceChildren(draw(market, sides));
+    streams.subscribe({ channel: "book", market: market.name, side }, until, {
+      hear(message) {
+        if (message.type === "snapshot") sides[side].clear();
+        for (const { price, size } of message.levels ?? []) {
+          if (roughly(size) === 0) sides[side].delete(price);
+          else sides[side].set(price, size);
+        }
+        redraw();
+      },
+      mark(trouble) {
+        isCurrent[side] = !trouble;
+        mark(NAMES[side], trouble);
+        redraw();
+      },
     });
   }
 }

@@ -3,6 +3,9 @@
 /** @import { StreamMessage } from "./types.js" */
 
 const RETRY_MS = 1000;
+/** The broker ends a read after 5 s, and sends a quiet stream's heartbeat every 5 s. */
+const PATIENCE_MS = 7000;
+const NO_ANSWER = "the broker does not answer";
 
 /**
  * @param {string} path
@@ -11,9 +14,12 @@ const RETRY_MS = 1000;
  */
 export async function call(path, parameters = {}, body) {
   const query = new URLSearchParams({ ...parameters, evidence: "false" });
-  const response = await fetch(`v1/${path}?${query}`, body && { method: "POST", body: JSON.stringify(body) });
-  const answer = await response.json();
-  if (!response.ok) throw new Error(answer.error.message);
+  const post = body && { method: "POST", body: JSON.stringify(body) };
+  const signal = AbortSignal.timeout(PATIENCE_MS + Number(parameters.wait_ms ?? 0));
+  const answer = await fetch(`v1/${path}?${query}`, { ...post, signal })
+    .then((response) => response.json())
+    .catch(() => ({ error: { message: NO_ANSWER } }));
+  if (answer.error) throw new Error(answer.error.message);
   return answer;
 }
 
@@ -38,33 +44,76 @@ export function paced(work, pauseMs) {
   };
 }
 
+/**
+ * @typedef {object} Listener
+ * @property {(message: StreamMessage) => void} hear Gets each snapshot and update.
+ * @property {(trouble: string | undefined) => void} mark Is told why the stream is not current, or that it is again.
+ */
+
+/**
+ * @typedef {object} Subscription
+ * @property {object} request
+ * @property {Listener} listener
+ * @property {number} heardAt
+ * @property {number} latest The update that it must reach to be current.
+ * @property {number} [after]
+ * @property {string} [trouble]
+ */
+
 /** Subscriptions on one socket. After any failure each resumes from its last update. */
 export class Streams {
-  /** @type {Map<string, {request: object, after?: number, hear: (message: StreamMessage) => void}>} */
+  /** @type {Map<string, Subscription>} */
   #subscriptions = new Map();
-  /** @type {Set<string>} */
-  #failing = new Set();
   /** @type {WebSocket | undefined} */
   #socket;
+  #heardAt = 0;
+  #isLost = false;
   #count = 0;
   #report;
 
-  /** @param {(live: boolean) => void} report */
+  /** @param {(state: "live" | "behind" | "lost") => void} report */
   constructor(report) {
     this.#report = report;
     this.#connect();
+    setInterval(() => this.#checkSilence(), RETRY_MS / 4);
   }
 
   #connect() {
     const url = new URL("v1/stream", location.href);
     url.protocol = url.protocol.replace("http", "ws");
+    this.#heardAt = performance.now();
     this.#socket = new WebSocket(url);
     this.#socket.onopen = () => this.#subscriptions.forEach((_, id) => this.#ask(id));
     this.#socket.onmessage = (event) => this.#hear(JSON.parse(event.data));
-    this.#socket.onclose = () => {
-      this.#report(false);
-      setTimeout(() => this.#connect(), RETRY_MS);
-    };
+    this.#socket.onclose = () => this.#reconnect();
+  }
+
+  /** A frozen broker never finishes a close, so nothing waits for one. */
+  #reconnect() {
+    if (!this.#socket) return;
+    Object.assign(this.#socket, { onopen: null, onmessage: null, onclose: null }).close();
+    [this.#socket, this.#isLost] = [undefined, true];
+    this.#subscriptions.forEach((subscription) => this.#mark(subscription, NO_ANSWER));
+    setTimeout(() => this.#connect(), RETRY_MS);
+  }
+
+  #checkSilence() {
+    const isOverdue = (/** @type {number} */ heardAt) => performance.now() - heardAt > PATIENCE_MS;
+    for (const subscription of this.#subscriptions.values()) {
+      if (isOverdue(subscription.heardAt)) this.#mark(subscription, subscription.trouble ?? NO_ANSWER);
+    }
+    if (this.#subscriptions.size > 0 && isOverdue(this.#heardAt)) this.#reconnect();
+  }
+
+  /**
+   * @param {Subscription} subscription
+   * @param {string | undefined} trouble
+   */
+  #mark(subscription, trouble) {
+    if (subscription.trouble !== trouble) subscription.listener.mark(trouble);
+    subscription.trouble = trouble;
+    const isBehind = [...this.#subscriptions.values()].some((each) => each.trouble);
+    this.#report(this.#isLost ? "lost" : isBehind ? "behind" : "live");
   }
 
   /** @param {object} message */
@@ -80,32 +129,33 @@ export class Streams {
 
   /** @param {StreamMessage} message */
   #hear(message) {
+    [this.#heardAt, this.#isLost] = [performance.now(), false];
     const subscription = this.#subscriptions.get(message.id);
     if (!subscription) return;
-    if (message.type === "error") {
-      this.#failing.add(message.id);
-      if (["resume_too_old", "not_found"].includes(message.error?.code ?? "")) delete subscription.after;
+    if (message.error) {
+      if (message.error.code === "resume_too_old") delete subscription.after;
       setTimeout(() => this.#ask(message.id), RETRY_MS);
-    } else {
-      this.#failing.delete(message.id);
-      subscription.after = message.sequence;
-      if (message.type === "snapshot" || message.type === "update") subscription.hear(message);
+      return this.#mark(subscription, message.error.code === "timeout" ? "its group is out of reach" : message.error.message);
     }
-    this.#report(this.#failing.size === 0);
+    Object.assign(subscription, { after: message.sequence, heardAt: this.#heardAt });
+    subscription.latest = message.latest ?? subscription.latest;
+    if (message.type === "snapshot" || message.type === "update") subscription.listener.hear(message);
+    this.#mark(subscription, message.sequence < subscription.latest ? "catching up" : undefined);
   }
 
   /**
    * @param {object} request
    * @param {AbortSignal} until
-   * @param {(message: StreamMessage) => void} hear Gets each snapshot and update.
+   * @param {Listener} listener
    */
-  subscribe(request, until, hear) {
+  subscribe(request, until, listener) {
     const id = String(++this.#count);
-    this.#subscriptions.set(id, { request, hear });
+    const subscription = { request, listener, heardAt: performance.now(), latest: 0 };
+    this.#subscriptions.set(id, subscription);
+    this.#mark(subscription, "loading");
     this.#ask(id);
     until.addEventListener("abort", () => {
       this.#subscriptions.delete(id);
-      this.#failing.delete(id);
       this.#send({ op: "unsubscribe", id });
     });
   }

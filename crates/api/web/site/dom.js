@@ -51,6 +51,22 @@ export function table(headings, rows) {
 /** @param {string} text */
 export const empty = (text) => el("p", "empty", text);
 
+/**
+ * Makes a function that dims a panel's part while any of its streams is not current, and says why.
+ * @param {string} id
+ * @returns {(stream: string, trouble: string | undefined) => void}
+ */
+export function staleMarker(id) {
+  /** @type {Map<string, string | undefined>} */
+  const troubles = new Map();
+  return (stream, trouble) => {
+    troubles.set(stream, trouble);
+    const notes = [...troubles].filter(([, why]) => why).map(([name, why]) => `${name} not current: ${why}.`);
+    byId(`${id}-note`).textContent = notes.join(" ");
+    byId(`${id}-panel`).classList.toggle("stale", notes.length > 0);
+  };
+}
+
 /** @param {string} key */
 export const shortKey = (key) => titled(el("span", "", `${key.slice(0, 8)}…`), key);
 

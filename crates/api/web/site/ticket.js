@@ -3,14 +3,16 @@
 /** @import { Streams } from "./broker.js" */
 /** @import { Answer, Balance, DemoTrader, Market, OpenOrder } from "./types.js" */
 import { call, paced } from "./broker.js";
-import { byId, el, field, reason, row, table } from "./dom.js";
+import { byId, el, field, reason, row, staleMarker, table } from "./dom.js";
 import { act } from "./signing.js";
 
 const ORDERS_SHOWN = 6;
+/** An answer can come between the two presses of a double click, so the buttons stay off for this long. */
+const DOUBLE_CLICK_MS = 500;
 
 /** @param {Answer} answer */
 function summary({ status, record, fills, error }) {
-  if (!record) return `Not known yet: ${error?.message}`;
+  if (!record) return `It may still run: ${error?.message}. Press again to find out; it will not run twice.`;
   if (status === "never_ran") return "The order was not admitted in time.";
   if (record.type === "refused") return `Refused: ${record.message}.`;
   if (record.type === "closed") return "Cancelled.";
@@ -26,8 +28,9 @@ function summary({ status, record, fills, error }) {
  * @param {object} action
  */
 async function send(trader, action) {
-  const buttons = document.querySelectorAll("button");
-  buttons.forEach((button) => (button.disabled = true));
+  const buttons = document.querySelectorAll("fieldset");
+  buttons.forEach((set) => (set.disabled = true));
+  const pause = new Promise((resolve) => setTimeout(resolve, DOUBLE_CLICK_MS));
   byId("result").replaceChildren("Signing and sending…");
   try {
     const answer = await act(trader, action);
@@ -36,7 +39,18 @@ async function send(trader, action) {
   } catch (error) {
     byId("result").replaceChildren(el("span", "bad", reason(error)));
   }
-  buttons.forEach((button) => (button.disabled = false));
+  await pause;
+  buttons.forEach((set) => (set.disabled = false));
+}
+
+/**
+ * Runs `work` for a press, but not for the rest of a double click or for a key that is held down.
+ * @param {HTMLElement} button
+ * @param {() => void} work
+ */
+function onPress(button, work) {
+  button.onclick = (event) => event.detail > 1 || work();
+  button.onkeydown = (event) => !(event.repeat && event.key === "Enter");
 }
 
 /**
@@ -58,10 +72,11 @@ async function loadAccount(trader, market, until) {
   const orders = pages.flatMap((page) => page.orders).filter((order) => order.market === market.name);
   const rows = orders.slice(-ORDERS_SHOWN).map((order) => {
     const cancel = el("button", "", "Cancel");
-    cancel.onclick = () => send(trader, { type: "cancel", order: order.id });
+    onPress(cancel, () => send(trader, { type: "cancel", order: order.id }));
     return row([el("span", order.side, order.price), order.size, order.filled, cancel]);
   });
-  const list = [el("h3", "", `Open orders: ${orders.length}`), table(["Price", "Size", "Filled", ""], rows)];
+  const count = `${pages.some((page) => page.next) ? "at least " : ""}${orders.length}`;
+  const list = [el("h3", "", `Open orders: ${count}`), table(["Price", "Size", "Filled", ""], rows)];
   byId("orders").replaceChildren(...(rows.length > 0 ? list : []));
 }
 
@@ -78,13 +93,15 @@ export function showTicket(streams, market, trader, until) {
   field("size").placeholder = `in steps of ${market.size_step}`;
   for (const id of ["balances", "orders"]) byId(id).replaceChildren();
   const refresh = paced(() => loadAccount(trader, market, until), 300);
+  const mark = staleMarker("ticket");
   for (const asset of [market.base, market.quote]) {
-    streams.subscribe({ channel: "account", account: trader.account, asset }, until, refresh);
+    const listener = { hear: refresh, mark: (/** @type {string | undefined} */ trouble) => mark(asset, trouble) };
+    streams.subscribe({ channel: "account", account: trader.account, asset }, until, listener);
   }
   for (const side of ["buy", "sell"]) {
-    byId(side).onclick = () => {
+    onPress(byId(side), () => {
       const [price, size, tif] = ["price", "size", "tif"].map((id) => field(id).value);
       if (field("ticket").reportValidity()) send(trader, { type: "place", market: market.name, side, price, size, tif });
-    };
+    });
   }
 }

@@ -1,10 +1,10 @@
 // The latest trades, and the chart that follows them.
 
 /** @import { Streams } from "./broker.js" */
-/** @import { Candle, Market, Print } from "./types.js" */
+/** @import { Candle, Market, Print, StreamMessage } from "./types.js" */
 import { call, paced } from "./broker.js";
 import { drawChart } from "./chart.js";
-import { byId, clock, el, empty, field, link, row, table } from "./dom.js";
+import { byId, clock, el, empty, field, link, row, staleMarker, table } from "./dom.js";
 
 const TRADES_SHOWN = 14;
 
@@ -44,7 +44,8 @@ export function showTrades(streams, market, until) {
   for (const id of ["trades", "last", "chart"]) byId(id).replaceChildren();
   byId("interval").addEventListener("change", loadChart, { signal: until });
   addEventListener("resize", () => drawChart(market, candles), { signal: until });
-  streams.subscribe({ channel: "trades", market: market.name }, until, (message) => {
+  /** @param {StreamMessage} message */
+  const hear = (message) => {
     if (message.type === "snapshot") {
       loadEarlier();
     } else if (message.trades?.length) {
@@ -55,5 +56,13 @@ export function showTrades(streams, market, until) {
       return;
     }
     loadChart();
+  };
+  const markers = [staleMarker("trades"), staleMarker("chart")];
+  streams.subscribe({ channel: "trades", market: market.name }, until, {
+    hear,
+    mark(trouble) {
+      markers.forEach((mark) => mark("Trades", trouble));
+      byId("last").classList.toggle("stale", Boolean(trouble));
+    },
   });
 }

@@ -17,17 +17,18 @@ export interface Certificate extends Fill { legs: Leg[]; steps: Step[] }
 export interface OpenOrder extends Level { id: string; market: string; side: Side; filled: string }
 export interface Balance { asset: string; free: string; escrowed: string }
 export interface DemoTrader { number: number; account: string; seed: string }
+export interface SignedRequest { request: string; signature: string }
 export interface Failure { code: string; message: string }
 
-export type Group = { asset: string; reachable: false } | {
+export type Group = { asset: string; answering: number[]; reachable: false } | {
   asset: string;
+  answering: number[];
   reachable: true;
   height: number;
   open_fills: number;
   in_doubt: string[];
   resting_offers: number;
   members: Member[];
-  signers: number[];
 };
 
 export interface Answer {
@@ -41,6 +42,7 @@ export interface StreamMessage {
   type: "snapshot" | "resumed" | "update" | "heartbeat" | "unsubscribed" | "error";
   id: string;
   sequence: number;
+  latest?: number;
   levels?: Level[];
   trades?: Print[];
   error?: Failure;

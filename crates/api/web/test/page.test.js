@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -68,6 +68,24 @@ async function place(page, trader, side, size, price) {
   await page.locator("#buy:enabled").waitFor();
 }
 
+/**
+ * Freezes some of this network's peers until the function that it returns is called, or the test ends.
+ * @param {import("node:test").TestContext} context
+ * @param {number[]} peers Four to a group, in the order BTC, EUR, GOLD.
+ */
+function freeze(context, peers) {
+  const tasks = `/proc/${dev.pid}/task`;
+  const children = readdirSync(tasks).flatMap((task) => readFileSync(`${tasks}/${task}/children`, "utf8").match(/\d+/g) ?? []);
+  const pids = peers.map((peer) => children.find((pid) => readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(`/${peer}.toml`)));
+  const signal = (name) => pids.forEach((pid) => process.kill(Number(pid), name));
+  signal("SIGSTOP");
+  context.after(() => signal("SIGCONT"));
+  return () => signal("SIGCONT");
+}
+
+/** @type {(page: Page, selector: string) => Promise<string>} */
+const textOf = (page, selector) => page.locator(selector).innerText();
+
 test("a newcomer trades, and sees the certificate", async (context) => {
   const page = await open(context);
   await shows(page, "#balances", "100.00000000");
@@ -106,6 +124,78 @@ test("a newcomer trades, and sees the certificate", async (context) => {
   await page.screenshot({ path: "screenshots/phone.png", fullPage: true });
   await page.selectOption("#market", { label: "GOLD/BTC" });
   await shows(page, "#trades", "No trades yet");
+});
+
+test("a double click acts once, however soon the answer comes", async (context) => {
+  const page = await open(context);
+  let sent = 0;
+  page.on("request", (request) => request.url().includes("v1/requests") && sent++);
+  /** @type {(button: import("playwright-core").Locator, answer: string) => Promise<void>} */
+  const doubleClick = async (button, answer) => {
+    await button.click();
+    await shows(page, "#result", answer);
+    await page.locator("#buy:enabled").waitFor();
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+  };
+  await page.selectOption("#market", { label: "GOLD/BTC" });
+  await place(page, 2, "sell", "1", "0.05");
+  await shows(page, "#orders", "Open orders: 1");
+  await doubleClick(page.locator("#sell"), "resting in the book");
+  await shows(page, "#orders", "Open orders: 2");
+  await doubleClick(page.locator("#orders button").first(), "Cancelled");
+  await shows(page, "#orders", "Open orders: 1");
+  await place(page, 2, "sell", "5000", "0.05");
+  await shows(page, "#result", "Refused");
+  assert.equal(sent, 4);
+});
+
+test("an order whose answer was lost runs once when it is sent again", async (context) => {
+  const page = await open(context);
+  await page.selectOption("#market", { label: "GOLD/BTC" });
+  await page.route(/v1\/requests/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await place(page, 1, "buy", "1", "0.01");
+  await shows(page, "#result", "It may still run");
+  await page.click("#buy");
+  await shows(page, "#result", "resting in the book");
+  await place(page, 1, "buy", "1", "0.02");
+  await shows(page, "#orders", "0.02");
+  await shows(page, "#orders", "Open orders: 2");
+});
+
+test("a frozen broker is not shown as live", async (context) => {
+  const page = await open(context);
+  await shows(page, ".group", "Healthy");
+  const broker = Number((await textOf(page, "#network")).match(/broker (\d+)/)[1]);
+  const thaw = freeze(context, [broker]);
+  await shows(page, "#connection", "Reconnecting");
+  await shows(page, "#book-panel.stale", "Bids not current: the broker does not answer");
+  await shows(page, "#groups", "Not known: the broker does not answer");
+  assert.doesNotMatch(await textOf(page, "body"), /Live|Healthy|Spread/);
+  await page.screenshot({ path: "screenshots/frozen.png", fullPage: true });
+  thaw();
+  await shows(page, "#connection", "Live");
+  assert.equal(await page.locator(".stale").count(), 0);
+});
+
+test("a silent member and a group out of reach are shown as such", async (context) => {
+  const page = await open(context);
+  const eur = page.locator(".group", { hasText: "EUR" });
+  await eur.getByText("Healthy").waitFor();
+  const thaws = [freeze(context, [6])];
+  await eur.getByText("1 of 4 not answering").waitFor();
+  assert.equal(await eur.locator(".seat:not(.answering)").count(), 1);
+
+  thaws.push(freeze(context, [7]));
+  await page.reload();
+  await eur.getByText("Out of reach").waitFor();
+  await shows(page, "#book-note", "Bids not current: its group is out of reach");
+  await shows(page, "#connection", "Not current");
+  assert.doesNotMatch(await textOf(page, "#book-panel"), /No bids|No offers|Asks not current/);
+  await page.screenshot({ path: "screenshots/out-of-reach.png", fullPage: true });
+  thaws.forEach((thaw) => thaw());
+  await eur.getByText("Healthy").waitFor();
+  await shows(page, "#connection", "Live");
 });
 
 test("the book catches up after its socket breaks", async (context) => {

@@ -105,6 +105,12 @@ impl Core {
         self.pool.iter().filter(|(_, broker)| broker.is_sound()).map(|(peer, _)| peer)
     }
 
+    /// The brokers that are connected, have caught up and answer pings, trusted or not.
+    pub fn answering_brokers(&self) -> impl Iterator<Item = PeerId> {
+        let answers = |broker: &broker::Broker| broker.is_ready() && !broker.is_mute();
+        self.pool.iter().filter(move |(_, broker)| answers(broker)).map(|(peer, _)| peer)
+    }
+
     /// How many actions await their outcome.
     pub fn pending(&self) -> usize {
         self.actions.len()

@@ -15,7 +15,7 @@ pub use watch::*;
 
 use crate::chain::ChainError;
 use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
-use harbourline_types::{ActionId, Approval, Genesis, Reason, Topic};
+use harbourline_types::{ActionId, Approval, Genesis, PeerId, Reason, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
 use std::time::Duration;
@@ -151,9 +151,9 @@ impl Client {
         self.call(move |hub| hub.subscribe(topic, backlog)).await
     }
 
-    /// Whether some broker is connected, ready and trusted.
-    pub async fn has_broker(&self) -> bool {
-        self.call(|hub| hub.driver.core().sound_brokers().next().is_some()).await.unwrap_or(false)
+    /// The brokers that are connected, have caught up and answer pings.
+    pub async fn answering_brokers(&self) -> Vec<PeerId> {
+        self.call(|hub| hub.driver.core().answering_brokers().collect()).await.unwrap_or_default()
     }
 
     /// Passes on a member's consent to a replacement. The group's epoch shows the result.
