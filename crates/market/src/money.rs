@@ -9,7 +9,7 @@ pub fn known(genesis: &Genesis, market: MarketId) -> &Market {
 
 /// The fee on a payment, rounded down.
 pub fn fee_on(paid: Atoms, fee: Option<&Fee>) -> Atoms {
-    fee.map_or(0, |fee| (u128::from(paid) * u128::from(fee.ppm) / 1_000_000) as Atoms)
+    fee.map_or(0, |fee| fee.on(paid))
 }
 
 fn checked_escrow(market: &Market, limit: &Limit, fee: Option<&Fee>) -> Option<Atoms> {

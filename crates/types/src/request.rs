@@ -67,6 +67,13 @@ pub struct Fee {
     pub ppm: u32,
 }
 
+impl Fee {
+    /// The fee on one payment.
+    pub fn on(&self, paid: Atoms) -> Atoms {
+        (u128::from(paid) * u128::from(self.ppm) / 1_000_000) as Atoms
+    }
+}
+
 /// A limit order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Order {

@@ -1,10 +1,11 @@
-//! A certified answer to an action, and the checks that it fits what was signed.
+//! A certified answer to an action, with its fills.
 
-use crate::Evidence;
+use crate::{Evidence, Facts, Misfit, Proven, Signed, Told};
 use harbourline_types::{
-    Account, Action, ActionId, CloseCause, FillCertificate, Genesis, Limit, Lots, Millis, Reason,
-    Record, RecordRef, Terms, TimeInForce, Trade, decides,
+    ActionId, FillCertificate, Genesis, Lots, Millis, Reason, Record, RecordRef, Terms, Trade,
+    decides,
 };
+use std::sync::Arc;
 
 /// A fill whose certificate has been verified (F5).
 #[derive(Clone, Debug)]
@@ -51,6 +52,8 @@ impl Fill {
 #[derive(Clone, Debug)]
 pub struct Answer {
     pub id: ActionId,
+    /// What the action did.
+    pub facts: Facts,
     /// The receipt, completion, acknowledgement or refusal.
     pub record: Record,
     pub at: RecordRef,
@@ -58,24 +61,48 @@ pub struct Answer {
     pub time: Millis,
     /// The fills of an order's claims.
     pub fills: Vec<Fill>,
+    /// The `Admitted` record of its request, if `evidence` holds that.
+    pub admitted: Option<RecordRef>,
     pub evidence: Evidence,
 }
 
 impl Answer {
-    /// The answer at `at`, if it is about `id` and `evidence` proves each of its fills.
+    /// The answer at `at`, if it is to `id` as `signed`, and `evidence` proves each of its fills.
     pub fn assemble(
         genesis: &Genesis,
-        id: ActionId,
+        (id, signed): (ActionId, Option<Signed>),
         at: RecordRef,
         evidence: Evidence,
-    ) -> Option<Answer> {
-        let holder = evidence.holder(at)?;
-        let (record, time) = (holder.get(at)?.clone(), holder.header().time);
-        if record.subject() != Some(id) || at.group != id.group {
-            return None;
-        }
+    ) -> Result<Answer, Misfit> {
+        let holder = evidence.holder(at).ok_or(Misfit::NoAnswer)?;
+        let record = holder.get(at).filter(|record| record.subject() == Some(id));
+        let (record, time) = (record.ok_or(Misfit::NoAnswer)?.clone(), holder.header().time);
         let fills = record.references().iter().map(|at| Fill::assemble(genesis, *at, &evidence));
-        Some(Answer { id, at, time, fills: fills.collect::<Option<_>>()?, record, evidence })
+        let fills: Vec<_> = fills.collect::<Option<_>>().ok_or(Misfit::MissingFill)?;
+        let facts = Facts::of(genesis, &told(at, &record, time, &fills), signed)?;
+        Ok(Answer { id, facts, at, time, fills, record, admitted: None, evidence })
+    }
+
+    /// Where the order's escrow receipt is, if the answer says.
+    pub fn receipt(&self) -> Option<RecordRef> {
+        told(self.at, &self.record, self.time, &[]).receipt()
+    }
+
+    /// Takes the request that ran this action from `proven`, if it is there. It must be the one
+    /// that the answer was checked against, if any.
+    pub fn admit(&mut self, genesis: &Genesis, proven: &Arc<Proven>) -> Result<(), Misfit> {
+        let told = told(self.at, &self.record, self.time, &self.fills);
+        let found = proven.records().iter().find_map(|(at, record)| match record {
+            Record::Admitted(signed) => Some((*at, Signed::admitted(*at, &signed.request, &told)?)),
+            _ => None,
+        });
+        let Some((at, signed)) = found else { return Ok(()) };
+        if self.facts.signed.as_ref().is_some_and(|sent| *sent != signed) {
+            return Err(Misfit::OtherRequest);
+        }
+        (self.facts, self.admitted) = (Facts::of(genesis, &told, Some(signed))?, Some(at));
+        self.evidence.add(proven.clone());
+        Ok(())
     }
 
     /// Why the action was refused, if it was.
@@ -99,78 +126,8 @@ impl Answer {
     pub fn trades(&self) -> impl Iterator<Item = &Trade> {
         self.fills.iter().flat_map(|fill| fill.trades_of(self.id))
     }
-
-    /// Whether this can be the answer to `action` as `signer` signed it.
-    pub fn fits(&self, signer: &Account, action: &Action) -> bool {
-        match (&self.record, action) {
-            (Record::Refused { owner, .. }, _) => owner == signer,
-            (Record::Escrowed(receipt), Action::Place(order)) => {
-                receipt.owner == *signer && receipt.offer == Some(order.limit)
-            }
-            (Record::Completed(completed), _) => {
-                let size = u128::from(completed.filled) + u128::from(completed.resting);
-                completed.owner == *signer && self.traded_as_signed(signer, action, size)
-            }
-            (Record::Closed(closed), Action::Cancel { order }) => {
-                (closed.order, closed.owner, closed.cause)
-                    == (*order, *signer, CloseCause::Cancel(self.id))
-            }
-            (Record::NothingToCancel { owner, order: named, .. }, Action::Cancel { order }) => {
-                (owner, named) == (signer, order)
-            }
-            (
-                Record::Transferred { from, to: paid, amount: sum, .. },
-                Action::Transfer { to, amount },
-            ) => (from, paid, sum) == (signer, to, amount),
-            (
-                Record::Acknowledged { owner, .. },
-                Action::CancelAll { .. }
-                | Action::CancelAllAfter { .. }
-                | Action::GrantKey { .. }
-                | Action::RevokeKey { .. },
-            ) => owner == signer,
-            _ => false,
-        }
-    }
-
-    /// `size` is what the answer says was filled or rests.
-    fn traded_as_signed(&self, owner: &Account, action: &Action, size: u128) -> bool {
-        let leg_fits = |leg: Option<usize>, limit: &Limit, named: &[ActionId], whole: bool| {
-            let in_leg = |trade: &&Trade| leg.is_none_or(|leg| usize::from(trade.leg) == leg);
-            let allowed = |trade: &Trade| {
-                keeps_limit(trade, self.id, owner, limit)
-                    && (named.is_empty() || named.contains(&trade.offer.order))
-            };
-            let lots: u128 = self.trades().filter(in_leg).map(|trade| u128::from(trade.lots)).sum();
-            self.trades().filter(in_leg).all(allowed)
-                && if whole { lots == limit.lots.into() } else { lots <= limit.lots.into() }
-        };
-        match action {
-            Action::Place(order) => {
-                size <= order.limit.lots.into()
-                    && leg_fits(None, &order.limit, &[], order.tif == TimeInForce::Fok)
-            }
-            Action::Take { limit, offer, .. } => {
-                size <= limit.lots.into() && leg_fits(None, limit, &[*offer], false)
-            }
-            Action::Sweep { legs, .. } => {
-                self.trades().all(|trade| usize::from(trade.leg) < legs.len())
-                    && (legs.iter().enumerate())
-                        .all(|(n, leg)| leg_fits(Some(n), &leg.limit, &leg.offers, true))
-            }
-            _ => false,
-        }
-    }
 }
 
-/// Whether `trade` is one that `owner`'s `order` allows.
-pub fn keeps_limit(trade: &Trade, order: ActionId, owner: &Account, limit: &Limit) -> bool {
-    let (party, side) = if trade.claimant.order == order {
-        (&trade.claimant, trade.side)
-    } else {
-        (&trade.offer, trade.side.opposite())
-    };
-    (party.owner, trade.market, side) == (*owner, limit.market, limit.side)
-        && side.accepts(limit.price, trade.price)
-        && trade.lots <= limit.lots
+fn told<'a>(at: RecordRef, record: &'a Record, time: Millis, fills: &'a [Fill]) -> Told<'a> {
+    Told { at, record, time, fills: fills.iter().map(|fill| &fill.terms).collect() }
 }

@@ -91,9 +91,13 @@ impl Evidence {
         self.0.iter().find(|proven| proven.get(at).is_some())
     }
 
-    /// Extracts of just the records in `wanted`, to save or pass on.
+    /// Extracts of just the records in `wanted`, each once, to save or pass on.
     pub fn cut(&self, wanted: &[RecordRef]) -> Vec<Extract> {
-        self.0.iter().filter_map(|proven| proven.cut(|at, _| wanted.contains(&at))).collect()
+        let cut = |proven: &Arc<Proven>| {
+            let is_first = |at| self.holder(at).is_some_and(|first| Arc::ptr_eq(first, proven));
+            proven.cut(|at, _| wanted.contains(&at) && is_first(at))
+        };
+        self.0.iter().filter_map(cut).collect()
     }
 
     pub fn add(&mut self, proven: Arc<Proven>) {

@@ -4,16 +4,20 @@
 mod answer;
 pub mod chain;
 mod evidence;
+mod facts;
 mod gone;
 mod history;
 mod saved;
 pub mod statement;
+mod trade;
 
 pub use answer::*;
 pub use evidence::*;
+pub use facts::*;
 pub use gone::*;
 pub use history::*;
 pub use saved::*;
+pub use trade::*;
 
 /// A group time as people read it: RFC 3339, in UTC.
 pub fn time_text(time: harbourline_types::Millis) -> String {

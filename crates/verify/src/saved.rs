@@ -1,9 +1,10 @@
-//! A certificate file: an answer and its fills, which anyone can check offline.
+//! A certificate file: an answer with its request and its fills, which anyone can check offline.
 
-use crate::{Answer, Proven};
+use crate::{Answer, Evidence, Facts, Fill, Misfit, Proven, Signed, Told};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use harbourline_types::{
-    CertificateError, Extract, FillCertificate, Genesis, NetworkId, Terms, Verifier, codec,
+    CertificateError, Extract, FillCertificate, Genesis, NetworkId, Record, RecordRef, Terms,
+    Verifier, codec,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -17,6 +18,8 @@ pub enum SavedError {
     OtherNetwork(NetworkId),
     #[error(transparent)]
     Invalid(#[from] CertificateError),
+    #[error("its records are genuine, but do not belong together: {0}")]
+    Misfit(#[from] Misfit),
 }
 
 /// The file's JSON. It holds nothing but what is signed, so no part of it can mislead.
@@ -31,9 +34,10 @@ pub struct SavedCertificate {
 }
 
 /// What a certificate file proves.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Proved {
-    pub records: Vec<Arc<Proven>>,
+    /// `None` for a file of fills alone.
+    pub facts: Option<Facts>,
     pub fills: Vec<Terms>,
 }
 
@@ -46,13 +50,34 @@ pub(crate) fn from_text<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     codec::decode(&bytes).map_err(|error| error.to_string())
 }
 
+pub(crate) fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, SavedError> {
+    let parsed = serde_json::from_str(text.trim_start_matches('\u{feff}'));
+    parsed.map_err(|error| SavedError::Malformed(error.to_string()))
+}
+
+/// Verifies encoded extracts.
+pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evidence, SavedError> {
+    let mut evidence = Evidence::default();
+    for text in texts {
+        let extract: Extract = from_text(text).map_err(SavedError::Malformed)?;
+        let extract = verifier.verify(extract).map_err(|_| CertificateError::Forged)?;
+        evidence.add(Proven::new(extract, verifier.genesis().id()));
+    }
+    Ok(evidence)
+}
+
 impl SavedCertificate {
+    /// It holds the signed request if the answer has [`Answer::admitted`].
     pub fn of(genesis: &Genesis, answer: &Answer) -> SavedCertificate {
-        SavedCertificate {
-            network: *genesis.id(),
-            records: answer.evidence.cut(&[answer.at]).iter().map(to_text).collect(),
-            fills: answer.fills.iter().map(|fill| to_text(&fill.certificate())).collect(),
-        }
+        let places: Vec<_> = [answer.at].into_iter().chain(answer.admitted).collect();
+        let records = answer.evidence.cut(&places).iter().map(to_text).collect();
+        SavedCertificate { records, ..SavedCertificate::of_fills(genesis, &answer.fills) }
+    }
+
+    /// A file that proves these fills, and nothing about any order as a whole.
+    pub fn of_fills(genesis: &Genesis, fills: &[Fill]) -> SavedCertificate {
+        let fills = fills.iter().map(|fill| to_text(&fill.certificate())).collect();
+        SavedCertificate { network: *genesis.id(), records: Vec::new(), fills }
     }
 
     pub fn to_json(&self) -> String {
@@ -60,11 +85,10 @@ impl SavedCertificate {
     }
 
     pub fn from_json(text: &str) -> Result<SavedCertificate, SavedError> {
-        let saved = serde_json::from_str(text.trim_start_matches('\u{feff}'));
-        saved.map_err(|error| SavedError::Malformed(error.to_string()))
+        from_json(text)
     }
 
-    /// Checks every signature and proof against `genesis` alone.
+    /// Checks every signature and proof against `genesis` alone, and that they belong together.
     pub fn verify(&self, genesis: &Arc<Genesis>) -> Result<Proved, SavedError> {
         if self.network != *genesis.id() {
             return Err(SavedError::OtherNetwork(self.network));
@@ -73,19 +97,84 @@ impl SavedCertificate {
             return Err(SavedError::Malformed("it is empty".to_owned()));
         }
         let mut verifier = Verifier::new(genesis.clone());
-        let mut proved = Proved { records: Vec::new(), fills: Vec::new() };
-        for text in &self.records {
-            let extract: Extract = from_text(text).map_err(SavedError::Malformed)?;
-            let extract = verifier.verify(extract).map_err(|_| CertificateError::Forged)?;
-            proved.records.push(Proven::new(extract, genesis.id()));
-        }
+        let records = evidence(&mut verifier, &self.records)?;
+        let mut certificates = Vec::<FillCertificate>::new();
         for text in &self.fills {
             let certificate: FillCertificate = from_text(text).map_err(SavedError::Malformed)?;
             certificate.verify(&mut verifier)?;
-            if proved.fills.iter().all(|terms| terms.fill != certificate.terms.fill) {
-                proved.fills.push(certificate.terms);
+            certificates.push(certificate);
+        }
+        certificates.sort_by_key(|certificate| certificate.terms.fill);
+        let facts = match self.records.is_empty() {
+            true => None,
+            false => Some(facts(&mut verifier, &records, &certificates)?),
+        };
+        let mut fills: Vec<_> = certificates.into_iter().map(|proved| proved.terms).collect();
+        fills.dedup();
+        Ok(Proved { facts, fills })
+    }
+}
+
+/// `records` must be one answer, and at most the `Admitted` record of its request besides.
+fn facts(
+    verifier: &mut Verifier,
+    records: &Evidence,
+    certificates: &[FillCertificate],
+) -> Result<Facts, SavedError> {
+    let (mut answers, mut requests) = (Vec::new(), Vec::new());
+    for proven in records.extracts() {
+        for (at, record) in proven.records() {
+            match record {
+                Record::Admitted(signed) => requests.push((*at, signed)),
+                _ => answers.push((*at, record, proven.header().time)),
             }
         }
-        Ok(proved)
+    }
+    let [(at, record, time)] = answers[..] else { return Err(Misfit::NoAnswer.into()) };
+    if !certificates.iter().all(|certificate| precedes(certificate, at)) {
+        return Err(Misfit::StrayFill.into());
+    }
+    let told = Told { at, record, time, fills: certificates.iter().map(|c| &c.terms).collect() };
+    let signed = match requests[..] {
+        [] => None,
+        [(at, signed)] if verifier.all_valid([&**signed]) => {
+            Some(Signed::admitted(at, &signed.request, &told).ok_or(Misfit::OtherRequest)?)
+        }
+        _ => return Err(Misfit::OtherRequest.into()),
+    };
+    Ok(Facts::of(verifier.genesis(), &told, signed)?)
+}
+
+/// Whether the answer's group had taken a step in this fill before it gave the answer. An order
+/// that rests can claim again later, in a match.
+fn precedes(certificate: &FillCertificate, answer: RecordRef) -> bool {
+    let mut records = certificate.evidence.iter().flat_map(Extract::decoded);
+    records.any(|(at, record)| {
+        let is_step = matches!(record, Record::Sent(sent)
+            if matches!(sent.message, harbourline_types::Message::Fill(fill, _) if fill == certificate.terms.fill));
+        is_step && at.group == answer.group && at < answer
+    })
+}
+
+/// A broker's JSON for one fill, as the web page shows it. Only `evidence` is signed.
+#[derive(Deserialize)]
+pub struct ServedFill {
+    at: String,
+    evidence: Vec<String>,
+}
+
+impl ServedFill {
+    pub fn from_json(text: &str) -> Result<ServedFill, SavedError> {
+        from_json(text)
+    }
+
+    /// What the evidence proves of the fill, whatever the other fields say.
+    pub fn verify(&self, genesis: &Arc<Genesis>) -> Result<Proved, SavedError> {
+        let at = self.at.parse().map_err(SavedError::Malformed)?;
+        let mut verifier = Verifier::new(genesis.clone());
+        let mut evidence = evidence(&mut verifier, &self.evidence)?;
+        evidence.gather(at, &mut verifier, |_| None);
+        let fill = Fill::assemble(genesis, at, &evidence).ok_or(CertificateError::Unproven)?;
+        Ok(Proved { facts: None, fills: vec![fill.terms] })
     }
 }

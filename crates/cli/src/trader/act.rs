@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use harbourline_client::{Client, Error, Options};
 use harbourline_types::{
-    Account, Action, ActionId, Fee, Genesis, GroupId, Limit, MarketId, Order, Side, SweepLeg,
-    TimeInForce, limits,
+    Account, Action, ActionId, Fee, Genesis, GroupId, Limit, Order, Side, SweepLeg, TimeInForce,
+    limits,
 };
 use serde_json::json;
 use std::time::Duration;
@@ -28,7 +28,7 @@ struct Acting {
 /// What an action's amounts are in.
 enum About {
     Asset(GroupId),
-    Market(Option<MarketId>),
+    Order,
     MarketOf(ActionId),
 }
 
@@ -39,21 +39,25 @@ impl Acting {
         // What is shown and saved should name this action, so a stale claim too goes to its group.
         let options = Options { group, always_order: true, ..Options::default() };
         let result = client.act(&trader, action, options).await;
-        let answer = match &result {
-            Ok(answer) => answer,
-            Err(Error::Refused { answer, .. }) => &**answer,
+        let mut answer = match &result {
+            Ok(answer) => answer.clone(),
+            Err(Error::Refused { answer, .. }) => (**answer).clone(),
             Err(error) => {
                 self.online.print(show::unanswered(error))?;
                 return Err(error.clone().into());
             }
         };
         let market = match about {
-            About::Asset(_) => None,
-            About::Market(market) => market,
+            About::Asset(_) | About::Order => None,
             About::MarketOf(order) => client.market_of(order).await.ok().flatten(),
         };
-        let printed = self.online.print(show::answer(client.genesis(), answer, market));
-        Save::write(file, client.genesis(), answer)?;
+        let printed = self.online.print(show::answer(client.genesis(), &answer.facts, market));
+        if file.is_some()
+            && let Err(error) = client.add_request(&mut answer).await
+        {
+            anstream::eprintln!("warning: the certificate lacks the signed request: {error}");
+        }
+        Save::write(file, client.genesis(), &answer)?;
         printed.and(result.map(drop).map_err(Into::into))
     }
 }
@@ -125,7 +129,7 @@ impl Place {
             let now = client.time(genesis.markets[limit.market.index()].paying_group(side)).await?;
             order.expires_at = Some(now.saturating_add(lifetime.as_millis() as u64));
         }
-        self.acting.act(&client, Action::Place(order), About::Market(Some(limit.market))).await
+        self.acting.act(&client, Action::Place(order), About::Order).await
     }
 }
 
@@ -157,7 +161,7 @@ impl Take {
             genesis.scales(&genesis.markets[offered.market.index()]).size.parse(&self.size)?;
         let limit = Limit { side: offered.side.opposite(), lots, ..offered };
         let action = Action::Take { limit, offer: self.offer, fee: self.fee.fee() };
-        self.acting.act(&client, action, About::Market(Some(limit.market))).await
+        self.acting.act(&client, action, About::Order).await
     }
 }
 
@@ -197,7 +201,7 @@ impl Sweep {
             .iter()
             .map(|text| leg(&genesis, text).with_context(|| format!("leg {text:?}")));
         let action = Action::Sweep { legs: legs.collect::<Result<_>>()?, fee: self.fee.fee() };
-        self.acting.act(&client, action, About::Market(None)).await
+        self.acting.act(&client, action, About::Order).await
     }
 }
 

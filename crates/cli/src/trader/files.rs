@@ -5,7 +5,7 @@ use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbourline_client::{Answer, SavedCertificate, statement};
+use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
 use harbourline_types::{Genesis, Millis};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -101,8 +101,13 @@ impl Verify {
             if is_csv || statement::starts_as_written(&bytes) {
                 return Ok(show::statement(&genesis, &statement::verify(&genesis, &bytes)?));
             }
-            let saved = SavedCertificate::from_json(str::from_utf8(&bytes)?)?;
-            Ok(show::proved(&genesis, &saved.verify(&genesis)?))
+            let text = str::from_utf8(&bytes)?;
+            if let Ok(served) = ServedFill::from_json(text) {
+                let unchecked = vec!["the file's other fields, which only a broker vouches for"];
+                return Ok(show::proved(&genesis, &served.verify(&genesis)?, unchecked));
+            }
+            let proved = SavedCertificate::from_json(text)?.verify(&genesis)?;
+            Ok(show::proved(&genesis, &proved, Vec::new()))
         };
         self.offline.print(check().with_context(|| format!("{name} does not verify"))?)
     }

@@ -2,9 +2,12 @@
 
 use super::report::Report;
 use harbourline_client::statement::Statement;
-use harbourline_client::{Answer, Error, Proved, Standing, time_text};
+use harbourline_client::{
+    Answer, Effect, Error, Facts, OrderFacts, OwnTrade, Proved, Signed, Standing, Status, time_text,
+};
 use harbourline_types::{
-    ActionId, Fate, FillId, Genesis, GroupId, Limit, Lots, MarketId, MarketScales, Record, Trade,
+    Account, Action, ActionId, Atoms, Fate, Genesis, GroupId, Limit, Lots, MarketId, MarketScales,
+    Party, Side,
 };
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -39,114 +42,129 @@ impl<'a> Names<'a> {
         [name.unwrap_or_default(), limit.side.to_string(), size, price.unwrap_or_default()]
     }
 
-    fn trade(&mut self, fill: FillId, trade: &Trade) -> Report {
-        let Trade { market, side, price, lots, .. } = *trade;
-        let [market, _, size, price] = self.limit(&Limit { market, side, price, lots });
-        let mut parties = [trade.claimant, trade.offer];
-        if side == harbourline_types::Side::Sell {
-            parties.reverse();
-        }
-        let [buyer, seller] = parties;
-        let taker = if *trade.taker() == buyer { "buyer" } else { "seller" };
-        let text = format!(
-            "fill {fill}: {size} {market} at {price}, certificate verified\n  buyer  {}\n  seller {}",
+    /// An amount of an asset, and its symbol.
+    pub fn amount(&self, group: GroupId, atoms: Atoms) -> (String, &'a str) {
+        let asset = &self.genesis.assets[group.index()];
+        (asset.scale().format(atoms), &asset.symbol)
+    }
+
+    /// A trade as `owner` sees it.
+    pub fn trade(&mut self, owner: Account, trade: &OwnTrade) -> Report {
+        let OwnTrade { id, side, price, lots, .. } = *trade;
+        let [market, _, size, price] = self.limit(&Limit { market: id.market, side, price, lots });
+        let own = Party { order: trade.order, owner };
+        let [buyer, seller] = match side {
+            Side::Buy => [own, trade.counterparty],
+            Side::Sell => [trade.counterparty, own],
+        };
+        let taker = if trade.is_taker == (side == Side::Buy) { "buyer" } else { "seller" };
+        let mut text = format!(
+            "trade {id}: {size} {market} at {price}, certificate verified\n  buyer  {}\n  seller {}",
             buyer.owner, seller.owner
         );
-        let json = json!({
-            "fill": fill.to_string(), "market": market, "size": size, "price": price, "taker": taker,
+        let mut json = json!({
+            "id": id.to_string(), "fill": id.fill.to_string(), "market": market, "size": size,
+            "price": price, "taker": taker,
             "buyer": buyer.owner, "buy_order": buyer.order.to_string(),
             "seller": seller.owner, "sell_order": seller.order.to_string(),
         });
+        if let Some(atoms) = trade.fee {
+            let paying = self.genesis.markets[id.market.index()].paying_group(side);
+            let (fee, symbol) = self.amount(paying, atoms);
+            if atoms > 0 {
+                text += &format!("\n  fee    {fee} {symbol}");
+            }
+            (json["fee"], json["fee_asset"]) = (fee.into(), symbol.into());
+        }
         Report::new(text, json)
     }
 
-    /// An answer's record. `market` gives its sizes their unit.
-    fn record(&mut self, group: GroupId, record: &Record, market: Option<MarketId>) -> Report {
-        let (status, detail, mut json) = match record {
-            Record::Escrowed(receipt) => {
-                let [market, side, size, price] =
-                    receipt.offer.map(|o| self.limit(&o)).unwrap_or_default();
-                let detail = format!("{side} {size} {market} at {price}");
+    fn order(&mut self, order: &OrderFacts) -> (String, Value) {
+        // The legs of a sweep over several markets have no common unit.
+        if order.market.is_none() && order.filled > 0 && order.resting == 0 {
+            let whole = order.status == Status::Filled;
+            return (if whole { "every leg" } else { "in several markets" }.to_owned(), json!({}));
+        }
+        let [filled, resting] = [order.filled, order.resting].map(|n| self.size(order.market, n));
+        let mut detail = format!("{filled} traded, {resting} left in the book");
+        let mut json = json!({ "filled": filled, "resting": resting });
+        if let Some(lots) = order.released {
+            let released = self.size(order.market, lots);
+            if lots > 0 {
+                detail += &format!(", {released} released");
+            }
+            json["released"] = released.into();
+        }
+        if let Some(limit) = &order.limit {
+            let [market, side, size, price] = self.limit(limit);
+            let asked = format!("{side} {size} {market} at {price}");
+            let is_untouched = order.resting == limit.lots;
+            detail = if is_untouched { asked } else { format!("{detail}\n  order {asked}") };
+            (json["market"], json["side"]) = (market.into(), side.into());
+            (json["size"], json["price"]) = (size.into(), price.into());
+        }
+        (detail, json)
+    }
+
+    /// `market` gives a cancel's sizes their unit.
+    fn effect(&mut self, facts: &Facts, market: Option<MarketId>) -> (String, Value) {
+        match facts.effect {
+            Effect::Order(order) => {
+                self.order(&OrderFacts { market: order.market.or(market), ..order })
+            }
+            Effect::Refused(reason) => (reason.to_string(), json!({ "reason": reason })),
+            Effect::Cancelled { order, filled, released } => {
+                let [filled, released] = [filled, released].map(|lots| self.size(market, lots));
                 (
-                    "resting",
-                    detail,
-                    json!({ "market": market, "side": side, "resting": size, "price": price }),
+                    format!("order {order} had {filled} filled, and {released} released"),
+                    json!({ "order": order.to_string(), "filled": filled, "released": released }),
                 )
             }
-            // The legs of a sweep over several markets have no common unit.
-            Record::Completed(done) if market.is_none() && done.filled > 0 && done.resting == 0 => {
-                ("filled", "every leg".to_owned(), json!({}))
+            Effect::NothingToCancel { order } => {
+                (format!("order {order} is not open"), json!({ "order": order.to_string() }))
             }
-            Record::Completed(done) => {
-                let status = match (done.filled, done.resting) {
-                    (_, 1..) => "resting",
-                    (0, 0) => "unfilled",
-                    (1.., 0) => "filled",
-                };
-                let [filled, resting] =
-                    [done.filled, done.resting].map(|lots| self.size(market, lots));
-                let detail = format!("{filled} traded, {resting} left in the book");
-                (status, detail, json!({ "filled": filled, "resting": resting }))
-            }
-            Record::Refused { reason, .. } => {
-                ("refused", reason.to_string(), json!({ "reason": reason }))
-            }
-            Record::Closed(closed) => {
-                let [filled, released] =
-                    [closed.filled, closed.released].map(|lots| self.size(market, lots));
-                let order = closed.order.to_string();
-                let detail = format!("order {order} had {filled} filled, and {released} released");
+            Effect::Transferred { to, amount } => {
+                let (from, (amount, symbol)) = (facts.owner, self.amount(facts.id.group, amount));
                 (
-                    "cancelled",
-                    detail,
-                    json!({ "order": order, "filled": filled, "released": released }),
-                )
-            }
-            Record::NothingToCancel { order, .. } => (
-                "nothing_to_cancel",
-                format!("order {order} is not open"),
-                json!({ "order": order.to_string() }),
-            ),
-            Record::Transferred { from, to, amount, .. } => {
-                let asset = &self.genesis.assets[group.index()];
-                let (symbol, amount) = (&asset.symbol, asset.scale().format(*amount));
-                let detail = format!("{amount} {symbol}\n  from {from}\n  to   {to}");
-                (
-                    "transferred",
-                    detail,
+                    format!("{amount} {symbol}\n  from {from}\n  to   {to}"),
                     json!({ "asset": symbol, "amount": amount, "from": from, "to": to }),
                 )
             }
-            Record::Acknowledged { closed, .. } => {
-                ("acknowledged", format!("{closed} orders closed"), json!({ "closed": closed }))
+            Effect::Acknowledged { closed } => {
+                (format!("{closed} orders closed"), json!({ "closed": closed }))
             }
-            other => {
-                return Report::new(
-                    format!("{other:?}"),
-                    json!({ "record": format!("{other:?}") }),
-                );
-            }
-        };
-        let id = record.subject().map(|id| id.to_string()).unwrap_or_default();
+        }
+    }
+
+    /// What an action did, less its trades.
+    fn head(&mut self, facts: &Facts, market: Option<MarketId>) -> Report {
+        let (detail, mut json) = self.effect(facts, market);
+        let (id, status) = (facts.id.to_string(), facts.status());
         let text = format!("{}: {detail}\n  id {id}", status.replace('_', " "));
         (json["id"], json["status"]) = (id.into(), status.into());
-        Report::new(text, json)
+        let Some(Signed { action: Action::Sweep { legs, .. }, .. }) = &facts.signed else {
+            return Report::new(text, json);
+        };
+        let legs = legs.iter().map(|leg| {
+            let [market, side, size, price] = self.limit(&leg.limit);
+            let text = format!("  leg {side} {size} {market} at {price}");
+            Report::new(
+                text,
+                json!({ "market": market, "side": side, "size": size, "price": price }),
+            )
+        });
+        Report::new(text, json).with("legs", Report::list(legs))
+    }
+
+    fn trades(&mut self, facts: &Facts) -> Report {
+        Report::list(facts.trades.iter().map(|trade| self.trade(facts.owner, trade)))
     }
 }
 
-/// The market of `trades`, if they have just one.
-fn only_market<'a>(mut trades: impl Iterator<Item = &'a Trade>) -> Option<MarketId> {
-    trades.next().map(|first| first.market).filter(|market| trades.all(|t| t.market == *market))
-}
-
-/// `market` gives sizes their unit, if the answer's trades do not.
-pub fn answer(genesis: &Genesis, answer: &Answer, market: Option<MarketId>) -> Report {
+/// `market` gives sizes their unit, if the facts do not.
+pub fn answer(genesis: &Genesis, facts: &Facts, market: Option<MarketId>) -> Report {
     let mut names = Names::new(genesis);
-    let market = market.or_else(|| only_market(answer.trades()));
-    let head = names.record(answer.at.group, &answer.record, market);
-    let trades =
-        answer.fills.iter().flat_map(|f| f.trades_of(answer.id).map(|t| (f.terms.fill, t)));
-    head.with("trades", Report::list(trades.map(|(fill, trade)| names.trade(fill, trade))))
+    names.head(facts, market).with("trades", names.trades(facts))
 }
 
 /// The text form is empty, since the error itself is printed.
@@ -155,7 +173,7 @@ pub fn unanswered(error: &Error) -> Report {
         Error::NeverRan { id, .. } => ("never_ran", Some(id), false),
         Error::Forgotten(id) => ("forgotten", Some(id), false),
         Error::Overloaded { id, .. } => ("overloaded", Some(id), true),
-        Error::Conflict(id) => ("conflict", Some(id), false),
+        Error::Conflict(id) => ("conflict", Some(id), true),
         Error::Unresolved(id) => ("unresolved", Some(id), true),
         _ => ("not_sent", None, false),
     };
@@ -186,28 +204,29 @@ pub fn standing(genesis: &Genesis, id: ActionId, standing: &Standing) -> Report 
             ("in_doubt", "in doubt: its group cannot learn how its fill ended".into(), json!({}))
         }
         Fate::Answered { filled, open, .. } => {
-            let receipt = standing.answer.as_ref().and_then(|answer| match &answer.record {
-                Record::Escrowed(receipt) => receipt.offer.map(|offer| offer.market),
-                _ => only_market(answer.trades()),
+            let answered = standing.answer.as_ref().and_then(|answer| match answer.facts.effect {
+                Effect::Order(order) => order.market,
+                _ => None,
             });
-            market = open.as_ref().map(|open| open.limit.market).or(receipt);
+            market = open.as_ref().map(|open| open.limit.market).or(answered);
             let filled = Names::new(genesis).size(market, *filled);
             let fate = if open.is_some() { "open" } else { "done" };
+            let answer = if standing.answer.is_some() { "was" } else { "is no longer kept" };
             (
                 fate,
-                format!("{fate}, with {filled} filled; its answer was"),
+                format!("{fate}, with {filled} filled; its answer {answer}"),
                 json!({ "filled": filled }),
             )
         }
     };
     (json["id"], json["fate"]) = (id.to_string().into(), fate.into());
-    let first = standing.answer.as_ref().map(|first| answer(genesis, first, market));
+    let first = standing.answer.as_ref().map(|first| answer(genesis, &first.facts, market));
     Report::new(text, json).with("answer", first.unwrap_or(Report::new("", Value::Null)))
 }
 
 pub fn cancelled(answers: Vec<(GroupId, Answer)>) -> Report {
-    let closed = answers.iter().map(|(_, answer)| match answer.record {
-        Record::Acknowledged { closed, .. } => u64::from(closed),
+    let closed = answers.iter().map(|(_, answer)| match answer.facts.effect {
+        Effect::Acknowledged { closed } => u64::from(closed),
         _ => 0,
     });
     let closed: u64 = closed.sum();
@@ -228,21 +247,38 @@ fn verified(genesis: &Genesis) -> Report {
     Report::new(text, json!({ "verified": true, "network": genesis.id() }))
 }
 
-pub fn proved(genesis: &Genesis, proved: &Proved) -> Report {
+/// `unchecked` lists what the kind of file leaves open.
+pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> Report {
     let mut names = Names::new(genesis);
-    let trades =
-        || proved.fills.iter().flat_map(|terms| terms.trades.iter().map(|t| (terms.fill, t)));
-    let records = proved.records.iter().flat_map(|proven| {
-        proven.records().iter().map(|(at, record)| (proven.header().time, at.group, record))
-    });
-    let records = Report::list(records.map(|(time, group, record)| {
-        let is_own = |trade: &&Trade| record.subject() == Some(trade.claimant.order);
-        let market = only_market(trades().map(|(_, trade)| trade).filter(is_own));
-        let time = Report::new(format!("  at {}", time_text(time)), time_text(time).into());
-        names.record(group, record, market).with("time", time)
-    }));
-    let trades = Report::list(trades().map(|(fill, trade)| names.trade(fill, trade)));
-    verified(genesis).with("records", records).with("trades", trades)
+    let (records, trades) = match &proved.facts {
+        Some(facts) => {
+            if facts.signed.is_none() {
+                unchecked.push("what was asked, since the file lacks the signed request");
+            }
+            let time = time_text(facts.time);
+            let time = Report::new(format!("  at {time}"), time.into());
+            let owner = Report::new(format!("  account {}", facts.owner), json!(facts.owner));
+            let group = &genesis.assets[facts.id.group.index()].symbol;
+            let group = Report::new(format!("  said by the {group} group"), json!(group));
+            let head = names
+                .head(facts, None)
+                .with("account", owner)
+                .with("group", group)
+                .with("time", time);
+            (Some(head), names.trades(facts))
+        }
+        None => {
+            unchecked.push("the orders' limits, fees and other fills");
+            let trades =
+                proved.fills.iter().flat_map(|terms| OwnTrade::of_claimants(genesis, terms));
+            (None, Report::list(trades.map(|(owner, trade)| names.trade(owner, &trade))))
+        }
+    };
+    let unchecked =
+        unchecked.iter().map(|what| Report::new(format!("not shown: {what}"), json!(what)));
+    (verified(genesis).with("records", Report::list(records.into_iter())))
+        .with("trades", trades)
+        .with("not_shown", Report::list(unchecked))
 }
 
 pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {

@@ -196,7 +196,9 @@ impl Core {
         let Some(&number) = self.jobs.questions.get(&id) else { return };
         // Reads are unsigned, so a broker could put our id on another question.
         let purpose = match (&self.jobs.table[&number].work, reading) {
-            (Work::Match(_, purpose), Reading::Match { .. }) => *purpose,
+            (Work::Match(hint, purpose), Reading::Match { .. }) if matches!(query, Query::Book { market, .. } if *market == hint.market) => {
+                *purpose
+            }
             (Work::Read(..), Reading::Match { .. }) => return,
             (Work::Read(read, purpose), _) if read.query == *query => *purpose,
             _ => return,

@@ -3,7 +3,7 @@
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use super::receive::AtHand;
-use crate::{Answer, Event, Evidence, Outcome, Proven, fetches};
+use crate::{Answer, Event, Evidence, Outcome, Proven, Signed, fetches};
 use harbourline_types::{ActionId, Fate, PeerId, Record, RecordRef, SignedRequest};
 use std::sync::Arc;
 
@@ -234,8 +234,9 @@ impl Core {
         let (tag, early_fills) = (pending.tag, std::mem::take(&mut pending.early_fills));
         let Some((signed, position)) = pending.request.take() else { return };
         let (owner, action) = (&signed.request.owner, &signed.request.actions[position].1);
-        let answer = Answer::assemble(&self.genesis, id, gathering.root, gathering.evidence);
-        let Some(answer) = answer.filter(|answer| answer.fits(owner, action)) else {
+        let sent = (id, Some(Signed::at(&signed.request, position)));
+        let Ok(answer) = Answer::assemble(&self.genesis, sent, gathering.root, gathering.evidence)
+        else {
             return self.finish(id, Outcome::Conflict);
         };
         self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);

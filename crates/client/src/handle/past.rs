@@ -3,9 +3,10 @@
 use super::hub::ReplyResult;
 use super::{Client, Error};
 use crate::{ACCOUNT_PAGE, Certified, fetches};
-use crate::{AccountCommit, Evidence, Fill, Options, Proven, Reply};
+use crate::{AccountCommit, Answer, Evidence, Fill, Options, Proven, Reply, Unserved};
 use harbourline_types::{
-    Account, ActionId, Claimed, Fetch, GroupId, Height, Record, RecordRef, Select, Verifier,
+    Account, ActionId, Claimed, Fetch, FillStage, Filled, GroupId, Height, Record, RecordRef,
+    Select, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -16,6 +17,18 @@ pub struct HistoryPage {
     pub commits: Vec<AccountCommit>,
     /// Where the next page starts; `None` at the account's beginning.
     pub next: Option<Height>,
+}
+
+/// How many records before an action's first are searched for its request, at the first try. Each
+/// further try takes this many times more.
+const LOOK_BACK: u32 = 8;
+
+/// `None` if the custodians no longer keep what was asked for.
+pub(super) fn unless_pruned<T>(fetched: Result<T, Error>) -> Result<Option<T>, Error> {
+    match fetched {
+        Err(Error::Unserved(Unserved::NoSuchHistory)) => Ok(None),
+        other => other.map(Some),
+    }
 }
 
 impl Client {
@@ -56,10 +69,72 @@ impl Client {
         }
     }
 
+    /// The answer at `at`, with its request if that can be found.
+    pub(super) async fn answer_at(&self, id: ActionId, at: RecordRef) -> Result<Answer, Error> {
+        let answer = Answer::assemble(&self.genesis, (id, None), at, self.evidence(at).await?);
+        let mut answer = answer.map_err(|_| Error::Nonsense)?;
+        unless_pruned(self.add_request(&mut answer).await)?;
+        Ok(answer)
+    }
+
+    /// Adds the group's record of the signed request to an answer, so that a saved certificate
+    /// shows what was asked. A refusal or cancel that had to wait does not say where that is, and
+    /// stays without.
+    pub async fn add_request(&self, answer: &mut Answer) -> Result<(), Error> {
+        let first = answer.receipt().unwrap_or(answer.at);
+        let (mut end, mut span) = (first.index, LOOK_BACK);
+        while answer.admitted.is_none() && end > 0 {
+            let start = end.saturating_sub(span);
+            let places: Vec<_> = (start..end).map(|index| RecordRef { index, ..first }).collect();
+            let proven = self.records(&places).await?.pop().ok_or(Error::Nonsense)?;
+            answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
+            let admits = |at: &RecordRef| matches!(proven.get(*at), Some(Record::Admitted(signed)) if signed.request.group == at.group);
+            end = if places.iter().any(admits) { 0 } else { start };
+            span = (span * LOOK_BACK).min(MAX_PAGE);
+        }
+        Ok(())
+    }
+
     /// The certificate behind a [`harbourline_types::Filled`] record from a history or a trade
-    /// feed. `None` for any other record, and for one pair's settlement of a wider fill.
+    /// feed; `None` for any other record. For one pair's settlement of a wider fill it is the
+    /// certificate of the whole fill.
     pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>, Error> {
-        Ok(Fill::assemble(&self.genesis, at, &self.evidence(at).await?))
+        let evidence = self.evidence(at).await?;
+        let Some(Record::Filled(filled)) = evidence.get(at) else { return Ok(None) };
+        if filled.stage != FillStage::PairSettled {
+            return Ok(Fill::assemble(&self.genesis, at, &evidence));
+        }
+        let Some(whole) = self.certified_before(at, filled).await? else { return Ok(None) };
+        let fill = Fill::assemble(&self.genesis, whole, &self.evidence(whole).await?);
+        Ok(fill.filter(|fill| filled.terms.trades.iter().all(|t| fill.terms.trades.contains(t))))
+    }
+
+    /// Where the group certified the fill that a pair settled at `at` (F7). Both records are in
+    /// the history of every party, and the claimant's is the shorter between them.
+    async fn certified_before(
+        &self,
+        at: RecordRef,
+        settled: &Filled,
+    ) -> Result<Option<RecordRef>, Error> {
+        let Some(trade) = settled.terms.trades.first() else { return Ok(None) };
+        let is_whole = |record: &Record| {
+            matches!(record, Record::Filled(whole)
+                if (whole.terms.fill, whole.stage) == (settled.terms.fill, FillStage::Certified))
+        };
+        let (mut next, mut opened) = (Some(at.height), None);
+        while next.is_some() {
+            let page = self.history(at.group, trade.claimant.owner, next, LOOK_BACK).await?;
+            for commit in &page.commits {
+                let time = commit.proven.header().time;
+                if time < *opened.get_or_insert(time.saturating_sub(settled.held_ms)) {
+                    return Ok(None);
+                } else if let Some((at, _)) = commit.records().find(|(_, r)| is_whole(r)) {
+                    return Ok(Some(*at));
+                }
+            }
+            next = page.next;
+        }
+        Ok(None)
     }
 
     /// One or more whole commits of a group, from the height `from` on.
@@ -99,7 +174,8 @@ impl Client {
     }
 
     /// Up to `most` results of claims on an offer, newest first (C1). They go back from the
-    /// record `from`, or else from the last claim if the offer is still open.
+    /// record `from`, or else from the last claim if the offer is still open, as far as history
+    /// is kept.
     pub async fn claims(
         &self,
         offer: ActionId,
@@ -112,7 +188,8 @@ impl Client {
         };
         let mut claims = Vec::new();
         while let Some(at) = next.filter(|_| claims.len() < most) {
-            let Certified { value: Record::Claimed(value), proof } = self.record(at).await? else {
+            let found = unless_pruned(self.record(at).await)?;
+            let Some(Certified { value: Record::Claimed(value), proof }) = found else {
                 break;
             };
             if value.offer != offer || at.group != offer.group {

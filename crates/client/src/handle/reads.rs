@@ -1,6 +1,7 @@
 //! Certified reads of a group's present state (R3).
 
 use super::hub::{Hub, ReplyResult};
+use super::past::unless_pruned;
 use super::{Client, Error, PerGroup};
 use crate::{Answer, Certified, Core, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
@@ -25,7 +26,7 @@ pub struct Book {
     pub asks: Vec<Level>,
 }
 
-/// An action's certified fate, with its verified answer if it has one.
+/// An action's certified fate, with its verified answer if it has one that is still kept.
 #[derive(Clone, Debug)]
 pub struct Standing {
     pub fate: Certified<Fate>,
@@ -147,10 +148,7 @@ impl Client {
     pub async fn fate(&self, id: ActionId) -> Result<Standing, Error> {
         let fate = self.fate_alone(id).await?;
         let answer = match fate.value {
-            Fate::Answered { answer, .. } => {
-                let evidence = self.evidence(answer).await?;
-                Some(Answer::assemble(&self.genesis, id, answer, evidence).ok_or(Error::Nonsense)?)
-            }
+            Fate::Answered { answer, .. } => unless_pruned(self.answer_at(id, answer).await)?,
             _ => None,
         };
         Ok(Standing { fate, answer })
@@ -174,18 +172,17 @@ impl Client {
 
     /// The market of an order that rests, or lately did.
     pub async fn market_of(&self, order: ActionId) -> Result<Option<MarketId>, Error> {
-        let Fate::Answered { answer, .. } = self.fate_alone(order).await?.value else {
-            return Ok(None);
+        let answer = match self.fate_alone(order).await?.value {
+            Fate::Answered { open: Some(open), .. } => return Ok(Some(open.limit.market)),
+            Fate::Answered { answer, .. } => answer,
+            _ => return Ok(None),
         };
-        let mut record = self.record(answer).await?.value;
-        if let Record::Completed(completed) = record {
-            record = self.record(completed.receipt).await?.value;
+        let mut record = unless_pruned(self.record(answer).await)?.map(|found| found.value);
+        if let Some(Record::Completed(completed)) = record {
+            record = unless_pruned(self.record(completed.receipt).await)?.map(|found| found.value);
         }
-        Ok(if let Record::Escrowed(receipt) = record {
-            receipt.offer.map(|o| o.market)
-        } else {
-            None
-        })
+        let Some(Record::Escrowed(receipt)) = record else { return Ok(None) };
+        Ok(receipt.offer.map(|offer| offer.market))
     }
 
     /// The group that holds `side`'s offers in a market (O3).

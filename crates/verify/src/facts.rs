@@ -1,0 +1,381 @@
+//! What an answer proves. Signatures show who said each record; [`Facts::of`] shows that the
+//! records belong together, and to what the trader signed. Nothing else about an answer is shown.
+
+use crate::OwnTrade;
+use harbourline_types::{
+    Account, Action, ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, Genesis, GroupId,
+    Limit, Lots, MarketId, Millis, Party, PublicKey, Reason, Record, RecordRef, Request, Terms,
+    TimeInForce, Trade,
+};
+
+/// Why genuine records prove nothing together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    #[error("the record is not the answer to an action")]
+    NoAnswer,
+    #[error("the answer is about an action or an order that its group does not hold")]
+    WrongGroup,
+    #[error("a fill that the answer lists is missing, repeated or unproven")]
+    MissingFill,
+    #[error("a fill is not one of this answer's")]
+    StrayFill,
+    #[error("the answer's sizes differ from its fills")]
+    WrongSize,
+    #[error("the request is not the one that this answer is to")]
+    OtherRequest,
+    #[error("the answer is not what the signed action allows")]
+    NotAsSigned,
+}
+
+fn require(holds: bool, misfit: Misfit) -> Result<(), Misfit> {
+    if holds { Ok(()) } else { Err(misfit) }
+}
+
+/// One action of a signed request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signed {
+    pub id: ActionId,
+    pub owner: Account,
+    /// The owner's own key, or a trading key.
+    pub key: PublicKey,
+    pub action: Action,
+}
+
+impl Signed {
+    /// The action at `position`, which `request` must have.
+    pub fn at(request: &Request, position: usize) -> Signed {
+        let (client_id, action) = &request.actions[position];
+        let (id, key) = (request.action_id(*client_id), request.signing_key());
+        Signed { id, owner: request.owner, key, action: action.clone() }
+    }
+
+    /// The action that `told` answers, if the `Admitted` record at `at` is the one that ran it.
+    ///
+    /// A used id is skipped, but its request is admitted if another of its actions is new (O1). So
+    /// a request counts only if it has one action, or stands before the receipt in its commit.
+    pub fn admitted(at: RecordRef, request: &Request, told: &Told) -> Option<Signed> {
+        let id = told.record.subject().filter(|id| id.group == at.group)?;
+        let precedes = |receipt: RecordRef| at.height == receipt.height && at < receipt;
+        let ran = request.actions.len() == 1 || told.receipt().is_some_and(precedes);
+        let position = request.identified().position(|(found, _)| found == id)?;
+        ran.then(|| Signed::at(request, position))
+    }
+}
+
+/// What a group said about an action, with all signatures already checked. Each form of answer is
+/// reduced to this.
+#[derive(Clone, Debug)]
+pub struct Told<'a> {
+    pub at: RecordRef,
+    pub record: &'a Record,
+    pub time: Millis,
+    /// The terms of the fills that the record lists, each proved by its certificate.
+    pub fills: Vec<&'a Terms>,
+}
+
+impl Told<'_> {
+    /// Where the order's escrow receipt is, if the answer says.
+    pub fn receipt(&self) -> Option<RecordRef> {
+        match self.record {
+            Record::Escrowed(_) => Some(self.at),
+            Record::Completed(completed) => Some(completed.receipt),
+            _ => None,
+        }
+    }
+}
+
+/// All that an answer proves, as of `time`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Facts {
+    pub id: ActionId,
+    pub owner: Account,
+    /// The group's time when it answered.
+    pub time: Millis,
+    /// `None` if the request is not at hand. The limit, the size and the fees are then unknown.
+    pub signed: Option<Signed>,
+    pub effect: Effect,
+    /// The trades that the action made as it arrived.
+    pub trades: Vec<OwnTrade>,
+}
+
+/// What an action did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Order(OrderFacts),
+    /// It changed nothing.
+    Refused(Reason),
+    Cancelled {
+        order: ActionId,
+        filled: Lots,
+        released: Lots,
+    },
+    NothingToCancel {
+        order: ActionId,
+    },
+    /// In the asset of the action's group.
+    Transferred {
+        to: Account,
+        amount: Atoms,
+    },
+    /// `closed` counts a cancel-all's orders.
+    Acknowledged {
+        closed: u32,
+    },
+}
+
+/// An order, take or sweep when it was answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderFacts {
+    pub status: Status,
+    /// As signed. A sweep has none.
+    pub limit: Option<Limit>,
+    /// The one market that the sizes are in, if there is one and it is known.
+    pub market: Option<MarketId>,
+    pub filled: Lots,
+    pub resting: Lots,
+    /// What neither filled nor rests, if the signed size is known.
+    pub released: Option<Lots>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// Some of it is in the book.
+    Resting,
+    /// All of it traded.
+    Filled,
+    /// Part of it traded, and the rest is released.
+    Cancelled,
+    /// Nothing traded, and all is released.
+    Unfilled,
+    /// It traded and is over. Without its request, nothing shows whether all of it did.
+    Traded,
+}
+
+impl Status {
+    pub fn word(self) -> &'static str {
+        match self {
+            Status::Resting => "resting",
+            Status::Filled => "filled",
+            Status::Cancelled => "cancelled",
+            Status::Unfilled => "unfilled",
+            Status::Traded => "traded",
+        }
+    }
+}
+
+impl Facts {
+    /// Checks that `told` hangs together and answers `signed`, and says what it proves.
+    pub fn of(genesis: &Genesis, told: &Told, signed: Option<Signed>) -> Result<Facts, Misfit> {
+        let id = told.record.subject().filter(|_| told.record.is_answer());
+        let id = id.ok_or(Misfit::NoAnswer)?;
+        require(id.group == told.at.group, Misfit::WrongGroup)?;
+        require(told.fills.len() == told.record.references().len(), Misfit::MissingFill)?;
+        let action = signed.as_ref().map(|signed| &signed.action);
+        let case = Case { genesis, told, group: id.group, action };
+        let (owner, effect) = case.effect()?;
+        let is_its_request = |signed: &Signed| (signed.id, signed.owner) == (id, owner);
+        require(signed.as_ref().is_none_or(is_its_request), Misfit::OtherRequest)?;
+        let fee = |paid| action.map(|action| fee_of(action).map_or(0, |fee| fee.on(paid)));
+        let trades = told.fills.iter().flat_map(|terms| OwnTrade::of_claimants(genesis, terms));
+        let trades = trades.map(|(_, trade)| OwnTrade { fee: fee(trade.paid), ..trade }).collect();
+        Ok(Facts { id, owner, time: told.time, signed, effect, trades })
+    }
+
+    /// One word for what the action did.
+    pub fn status(&self) -> &'static str {
+        match &self.effect {
+            Effect::Order(order) => order.status.word(),
+            Effect::Refused(_) => "refused",
+            Effect::Cancelled { .. } => "cancelled",
+            Effect::NothingToCancel { .. } => "nothing_to_cancel",
+            Effect::Transferred { .. } => "transferred",
+            Effect::Acknowledged { .. } => "acknowledged",
+        }
+    }
+}
+
+fn fee_of(action: &Action) -> Option<Fee> {
+    match action {
+        Action::Place(order) => order.fee,
+        Action::Take { fee, .. } | Action::Sweep { fee, .. } => *fee,
+        _ => None,
+    }
+}
+
+fn may_rest(action: &Action) -> bool {
+    use TimeInForce::{Gtc, PostOnly};
+    matches!(action, Action::Place(order) if matches!(order.tif, Gtc | PostOnly))
+}
+
+/// What an action asks of one market.
+struct Demand<'a> {
+    limit: &'a Limit,
+    named: &'a [ActionId],
+    is_whole: bool,
+}
+
+/// An action's demands, by leg. Only orders have any.
+fn demands(action: &Action) -> Vec<Demand<'_>> {
+    match action {
+        Action::Place(order) => {
+            vec![Demand {
+                limit: &order.limit,
+                named: &[],
+                is_whole: order.tif == TimeInForce::Fok,
+            }]
+        }
+        Action::Take { limit, offer, .. } => {
+            vec![Demand { limit, named: std::slice::from_ref(offer), is_whole: false }]
+        }
+        Action::Sweep { legs, .. } => (legs.iter())
+            .map(|leg| Demand { limit: &leg.limit, named: &leg.offers, is_whole: true })
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// An answer under examination.
+struct Case<'a> {
+    genesis: &'a Genesis,
+    told: &'a Told<'a>,
+    group: GroupId,
+    action: Option<&'a Action>,
+}
+
+impl Case<'_> {
+    /// Fails if the action is known and is not one that `fits`.
+    fn answers(&self, fits: impl FnOnce(&Action) -> bool) -> Result<(), Misfit> {
+        require(self.action.is_none_or(fits), Misfit::NotAsSigned)
+    }
+
+    fn cancels(&self, order: ActionId) -> Result<(), Misfit> {
+        require(order.group == self.group, Misfit::WrongGroup)?;
+        self.answers(|action| *action == Action::Cancel { order })
+    }
+
+    fn effect(&self) -> Result<(Account, Effect), Misfit> {
+        Ok(match self.told.record {
+            Record::Escrowed(receipt) => (receipt.owner, Effect::Order(self.receipt(receipt)?)),
+            Record::Completed(done) => (done.owner, Effect::Order(self.completion(done)?)),
+            &Record::Refused { owner, reason, .. } => (owner, Effect::Refused(reason)),
+            Record::Closed(closed) if matches!(closed.cause, CloseCause::Cancel(_)) => {
+                let (order, filled, released) = (closed.order, closed.filled, closed.released);
+                self.cancels(order)?;
+                (closed.owner, Effect::Cancelled { order, filled, released })
+            }
+            &Record::NothingToCancel { owner, order, .. } => {
+                self.cancels(order)?;
+                (owner, Effect::NothingToCancel { order })
+            }
+            &Record::Transferred { from, to, amount, .. } => {
+                self.answers(|action| *action == Action::Transfer { to, amount })?;
+                (from, Effect::Transferred { to, amount })
+            }
+            &Record::Acknowledged { owner, closed, .. } => {
+                use Action::{Cancel, Place, Sweep, Take, Transfer};
+                self.answers(|action| {
+                    !matches!(
+                        action,
+                        Place(_) | Cancel { .. } | Take { .. } | Sweep { .. } | Transfer { .. }
+                    )
+                })?;
+                (owner, Effect::Acknowledged { closed })
+            }
+            _ => return Err(Misfit::NoAnswer),
+        })
+    }
+
+    fn pays_for(&self, limit: &Limit) -> bool {
+        self.genesis.market(limit.market).is_some_and(|m| m.paying_group(limit.side) == self.group)
+    }
+
+    fn receipt(&self, receipt: &Escrowed) -> Result<OrderFacts, Misfit> {
+        let limit = receipt.offer.ok_or(Misfit::NoAnswer)?;
+        require(self.pays_for(&limit), Misfit::WrongGroup)?;
+        self.answers(|action| may_rest(action) && *demands(action)[0].limit == limit)?;
+        Ok(OrderFacts {
+            status: Status::Resting,
+            limit: Some(limit),
+            market: Some(limit.market),
+            filled: 0,
+            resting: limit.lots,
+            released: Some(0),
+        })
+    }
+
+    fn trades(&self) -> impl Iterator<Item = &Trade> {
+        self.told.fills.iter().flat_map(|terms| &terms.trades)
+    }
+
+    fn completion(&self, done: &Completed) -> Result<OrderFacts, Misfit> {
+        let &Completed { id, owner, filled, resting, .. } = done;
+        let mut fills: Vec<_> = self.told.fills.iter().map(|terms| terms.fill).collect();
+        fills.sort_unstable();
+        require(fills.is_sorted_by(|a, b| a < b), Misfit::MissingFill)?;
+        let is_own = |trade: &Trade| trade.claimant == Party { order: id, owner };
+        require(self.trades().all(is_own), Misfit::StrayFill)?;
+        // An order that rests can be hit while it arrives, and those fills are not listed.
+        let traded = sum(self.trades());
+        let is_exact = traded == filled.into() && resting == 0;
+        let may_rest = self.action.is_none_or(may_rest);
+        require(is_exact || may_rest && traded <= filled.into(), Misfit::WrongSize)?;
+
+        let released = self.action.map(|action| self.released(action, done)).transpose()?;
+        let status = match (filled, resting, released) {
+            (_, 1.., _) => Status::Resting,
+            (0, ..) => Status::Unfilled,
+            (.., Some(0)) => Status::Filled,
+            (.., Some(_)) => Status::Cancelled,
+            (.., None) => Status::Traded,
+        };
+        let limit = match self.action {
+            Some(Action::Place(order)) => Some(order.limit),
+            Some(Action::Take { limit, .. }) => Some(*limit),
+            _ => None,
+        };
+        let market = limit.map(|limit| limit.market).or_else(|| only_market(self.trades()));
+        Ok(OrderFacts { status, limit, market, filled, resting, released })
+    }
+
+    /// Checks each trade against its leg as signed, and gives the size that is left over.
+    fn released(&self, action: &Action, done: &Completed) -> Result<Lots, Misfit> {
+        let demands = demands(action);
+        let first = demands.first().ok_or(Misfit::NotAsSigned)?;
+        require(self.pays_for(first.limit), Misfit::WrongGroup)?;
+        let allowed = |trade: &Trade| {
+            demands.get(usize::from(trade.leg)).is_some_and(|Demand { limit, named, .. }| {
+                keeps_limit(trade, done.id, &done.owner, limit)
+                    && (named.is_empty() || named.contains(&trade.offer.order))
+            })
+        };
+        require(self.trades().all(allowed), Misfit::NotAsSigned)?;
+        let is_met = |(leg, demand): (u16, &Demand)| {
+            !demand.is_whole
+                || sum(self.trades().filter(|t| t.leg == leg)) == demand.limit.lots.into()
+        };
+        require((0..).zip(&demands).all(is_met), Misfit::NotAsSigned)?;
+        let size: u128 = demands.iter().map(|demand| u128::from(demand.limit.lots)).sum();
+        let left = size.checked_sub(u128::from(done.filled) + u128::from(done.resting));
+        left.and_then(|left| left.try_into().ok()).ok_or(Misfit::NotAsSigned)
+    }
+}
+
+fn sum<'a>(trades: impl Iterator<Item = &'a Trade>) -> u128 {
+    trades.map(|trade| u128::from(trade.lots)).sum()
+}
+
+fn only_market<'a>(mut trades: impl Iterator<Item = &'a Trade>) -> Option<MarketId> {
+    trades.next().map(|first| first.market).filter(|market| trades.all(|t| t.market == *market))
+}
+
+/// Whether `trade` is one that `owner`'s `order` allows.
+pub fn keeps_limit(trade: &Trade, order: ActionId, owner: &Account, limit: &Limit) -> bool {
+    let (party, side) = if trade.claimant.order == order {
+        (&trade.claimant, trade.side)
+    } else {
+        (&trade.offer, trade.side.opposite())
+    };
+    (party.owner, trade.market, side) == (*owner, limit.market, limit.side)
+        && side.accepts(limit.price, trade.price)
+        && trade.lots <= limit.lots
+}
