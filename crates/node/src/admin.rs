@@ -65,6 +65,7 @@ pub enum Fault {
         ms: i64,
     },
     Filter(Filter),
+    Delay(Delay),
 }
 
 impl std::str::FromStr for Fault {
@@ -72,6 +73,14 @@ impl std::str::FromStr for Fault {
     fn from_str(text: &str) -> Result<Fault, serde_json::Error> {
         serde_json::from_str(text)
     }
+}
+
+/// Holds back the frames for some peers, as distance does. The default holds none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Delay {
+    pub to: Vec<PeerId>,
+    pub ms: u16,
 }
 
 /// Loses traffic with no sign to either side, as a partition does. The default loses none.

@@ -2,6 +2,7 @@
 
 use crate::admin::{Fault, Status};
 use crate::clock::{Alarm, Clock};
+use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
 use crate::memory::Reserve;
 use crate::net::{self, Network};
@@ -36,6 +37,7 @@ pub struct Driver {
     handle: Handle,
     inbox: Receiver<Message>,
     net: Network,
+    delayed: DelayLine,
     store: Store,
     jobs: Sender<Job>,
     executor: Sender<Job>,
@@ -85,6 +87,7 @@ impl Driver {
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
             reserve: Reserve::new()?,
+            delayed: DelayLine::default(),
             stopping: false,
             network_id,
             allow_faults,
@@ -112,6 +115,7 @@ impl Driver {
             Fault::Lie(lie) => self.peer.set_lie(lie)?,
             Fault::ClockOffset { ms } => self.clock.offset_ms = ms,
             Fault::Filter(filter) => self.net.set_filter(filter),
+            Fault::Delay(delay) => self.delayed.set(delay),
         }
         Ok(())
     }
@@ -134,6 +138,9 @@ impl Driver {
             self.take_input(&ready)?;
             self.peer.poll(self.clock.now(), &mut effects);
             effects.drain(..).try_for_each(|effect| self.apply(effect))?;
+            while let Some((to, frame)) = self.delayed.release(started) {
+                self.net.send(to, &frame);
+            }
             self.net.flush();
 
             let (counters, took) = (&mut self.net.counters, started.elapsed().as_micros() as u64);
@@ -155,7 +162,8 @@ impl Driver {
 
     fn wait(&mut self, ready: &mut Events, may_sleep: bool) -> io::Result<()> {
         let core = self.peer.next_wake().and_then(|reading| self.clock.instant(reading));
-        let deadline = core.into_iter().fold(self.net.next_wake(), Instant::min);
+        let wakes = core.into_iter().chain(self.delayed.next_wake());
+        let deadline = wakes.fold(self.net.next_wake(), Instant::min);
         let sleep = may_sleep && !self.stopping && self.alarm.set(deadline)?;
         match self.poll.poll(ready, (!sleep).then_some(Duration::ZERO)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
@@ -185,7 +193,11 @@ impl Driver {
 
     fn apply(&mut self, effect: Effect) -> Result<()> {
         match effect {
-            Effect::Send { to, frame } => self.net.send(to, &frame),
+            Effect::Send { to, frame } => {
+                if let Some(frame) = self.delayed.pass(Instant::now(), to, frame) {
+                    self.net.send(to, &frame);
+                }
+            }
             Effect::Reply { session, frame } => self.net.reply(session, &frame),
             Effect::Close(session) => self.net.end_session(session),
             Effect::Rest { peer, micros } => self.net.rest(peer, Duration::from_micros(micros)),

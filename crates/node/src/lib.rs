@@ -6,6 +6,7 @@
 pub mod admin;
 mod clock;
 mod config;
+mod delay;
 mod driver;
 mod handle;
 mod http;

@@ -18,7 +18,7 @@ pub use command::{Args, run};
 pub use exchange::{Balances, Exchange};
 pub use id_set::IdSet;
 pub use model::*;
-pub use placement::{big_traders, placement};
+pub use placement::{big_traders, placement, site_of};
 pub use reader::{Error, Reader};
 pub use source::{Lines, Source};
 pub use writer::Writer;

@@ -47,8 +47,7 @@ pub fn placement(setup: &Setup, big_traders: &[u32], machines: usize, sites: usi
     for peer in busiest_first {
         let has_room = |&machine: &usize| hosted[machine].len() * machines + machine < peers;
         let load = |machine: usize| hosted[machine].iter().map(|&peer| loads[peer]).sum::<u64>();
-        let (group, member) = (peer / GROUP_SIZE, peer % GROUP_SIZE);
-        let site = if member == RESTING_SEAT { group } else { member } % sites;
+        let site = site_of(peer, sites);
         let best = (0..machines).filter(has_room).min_by_key(|&machine| {
             (has_group(&hosted[machine], peer), machine % sites != site, load(machine))
         });
@@ -58,6 +57,12 @@ pub fn placement(setup: &Setup, big_traders: &[u32], machines: usize, sites: usi
         peers.iter().for_each(|&peer| machine_of[peer] = machine);
     }
     machine_of
+}
+
+/// The site at which `peer` belongs. A group's working members are at different ones.
+pub fn site_of(peer: usize, sites: usize) -> usize {
+    let (group, member) = (peer / GROUP_SIZE, peer % GROUP_SIZE);
+    (if member == RESTING_SEAT { group } else { member }) % sites
 }
 
 fn has_group(hosted: &[usize], peer: usize) -> bool {

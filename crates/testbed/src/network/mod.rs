@@ -16,6 +16,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use harbourline_node::admin::Delay;
+use harbourline_trace::site_of;
 use harbourline_types::PeerId;
 
 pub use founding::{GENESIS_FILE, URLS_FILE, clear_folder, found, opening, publish_urls};
@@ -40,6 +42,25 @@ pub struct Settings {
     pub allow_faults: bool,
     /// The TOML of their config's `tuning` table.
     pub tuning: String,
+    pub sites: Option<Sites>,
+}
+
+/// Distance between peers that run side by side.
+#[derive(Clone, Copy)]
+pub struct Sites {
+    pub count: usize,
+    /// The peers of the whole network.
+    pub peers: usize,
+    /// What a frame takes from one site to another.
+    pub delay_ms: u16,
+}
+
+impl Sites {
+    fn delay_from(self, from: PeerId) -> Delay {
+        let is_far =
+            |to: &PeerId| site_of(to.index(), self.count) != site_of(from.index(), self.count);
+        Delay { to: (0..self.peers as u16).map(PeerId).filter(is_far).collect(), ms: self.delay_ms }
+    }
 }
 
 /// The running peers. They die when this is dropped, or when the thread that started them ends.

@@ -48,6 +48,8 @@ pub struct Peer {
     data: PathBuf,
     config: PathBuf,
     allow_faults: bool,
+    /// In force from the start of each process.
+    delay: Option<Fault>,
     process: Option<Process>,
     /// Waited for only at the restart, so that a fault's peers all die at the same moment.
     killed: Option<Process>,
@@ -72,13 +74,15 @@ impl Peer {
         (file.listen, file.http) = (Some(listeners.link), listeners.http);
         file.tuning = toml::from_str(&settings.tuning)?;
         file.save(&config)?;
-        let allow_faults = settings.allow_faults;
+        let delay = settings.sites.map(|sites| Fault::Delay(sites.delay_from(id)));
+        let allow_faults = settings.allow_faults || delay.is_some();
         let (imposed, earlier_runs) = Default::default();
         let mut peer = Peer {
             id,
             data,
             config,
             allow_faults,
+            delay,
             process: None,
             killed: None,
             imposed,
@@ -103,6 +107,9 @@ impl Peer {
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "--config"]).arg(&self.config);
             command.args(self.allow_faults.then_some("--allow-faults"));
+            if let Some(delay) = &self.delay {
+                command.args(["--fault", &serde_json::to_string(delay)?]);
+            }
             self.process = Some(Process::start(command, &self.log())?);
         }
         if wanted.paused != self.imposed.paused {

@@ -25,7 +25,7 @@ use harbourline_trace::Source;
 use harbourline_types::{Opening, PeerId};
 use serde::Serialize;
 
-use crate::network::{self, Network, Settings, Usage, ports};
+use crate::network::{self, Network, Settings, Sites, Usage, ports};
 use crate::visitor::Visitor;
 use hosts::{Hosts, Start};
 use load::{Load, Results, Share};
@@ -63,6 +63,10 @@ pub struct Args {
     /// Spread every group over this many sites. --hosts must name one machine of each in turn.
     #[arg(long, default_value = "1", value_name = "N")]
     pub sites: std::num::NonZeroUsize,
+    /// Hold each frame between two of the --sites for this long, so that one machine can stand in
+    /// for them all.
+    #[arg(long, value_name = "MS", requires = "sites")]
+    pub site_delay_ms: Option<u16>,
     /// The TCP port on the first host at which the hosts meet.
     #[arg(long, default_value_t = 9797, value_name = "PORT")]
     pub meeting_port: u16,
@@ -171,7 +175,9 @@ impl<'a> Replay<'a> {
             addresses.into_iter().map(|(_, at)| at).unzip();
         let genesis = network::found(dir, &plan.setup, &opening, &addresses, None)?;
         let allow_faults = args.allow_faults || !plan.faults.is_empty();
-        let settings = Settings { allow_faults, tuning: args.tuning.join("\n") };
+        let (count, peers) = (args.sites.get(), plan.setup.peers());
+        let sites = args.site_delay_ms.map(|delay_ms| Sites { count, peers, delay_ms });
+        let settings = Settings { allow_faults, tuning: args.tuning.join("\n"), sites };
         let mut network = Network::start(dir, own.iter().copied().zip(listeners), &settings)?;
         network.wait_until_ready(READY_TIMEOUT)?;
         if args.http {
