@@ -1,4 +1,4 @@
-//! `replay --follow`.
+//! What a replay reports beside the waits: the age of followed books, and where the time goes.
 
 mod replaying;
 
@@ -13,4 +13,23 @@ fn followed_books_are_timed() {
     run.assert_clean();
     assert!(run.count("/views/deltas") > 10);
     assert!(run.json("report")["views"]["p99_ms"].as_f64() > Some(0.0));
+}
+
+#[test]
+fn the_stages_of_a_takers_wait_show_the_distance_between_sites() {
+    let run = Run::new();
+    let trace = "gen:assets=2,traders=500,rate=300,fills=100,seconds=3";
+    let replay = run.start(trace, &["--sites", "3", "--site-delay-ms", "30"]);
+    assert_succeeded(&replay.wait_with_output().unwrap());
+    run.assert_clean();
+    let report = run.json("report");
+    let stages = report["stages"].as_array().unwrap();
+    let ms = |name: &str| {
+        let named = stages.iter().filter(|stage| stage["stage"].as_str().unwrap().contains(name));
+        named.map(|stage| stage["median_ms"].as_f64().unwrap()).sum::<f64>()
+    };
+    assert!(ms("order") >= 60.0 && ms("claim") >= 60.0, "{stages:?}");
+    for cause in ["frames/ordering", "frames/streams", "syncs/inputs", "commits/streams"] {
+        assert!(run.count(&format!("/causes/{cause}")) > 0, "{cause}");
+    }
 }

@@ -3,6 +3,7 @@
 
 use crate::Handle;
 use anyhow::{Context, Result, anyhow};
+use harbourline_peer::sampling::Sighting;
 use harbourline_types::{NetworkId, PeerId, io::Lie};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{self, File, Permissions};
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 /// The socket's name in the data directory.
 pub const SOCKET: &str = "admin.sock";
-const MAX_LINE: u64 = 4 << 20;
+const MAX_LINE: u64 = 8 << 20;
 const PATIENCE: Duration = Duration::from_secs(6);
 
 /// What a running peer says of itself.
@@ -99,12 +100,18 @@ pub struct Filter {
 #[serde(rename_all = "snake_case")]
 enum Call {
     Status,
+    Sightings,
     Inject(Fault),
 }
 
 /// The status of the peer that runs on `data_dir`.
 pub fn status(data_dir: &Path) -> Result<Status> {
     call(data_dir, &Call::Status)
+}
+
+/// When sampled orders passed that peer, in microseconds since 1970. Only a test network has any.
+pub fn sightings(data_dir: &Path) -> Result<Vec<Sighting>> {
+    call(data_dir, &Call::Sightings)
 }
 
 /// Injects a fault into the peer that runs on `data_dir`.
@@ -145,6 +152,7 @@ fn answer(stream: &UnixStream, handle: &Handle) -> io::Result<()> {
     let text = |error: anyhow::Error| format!("{error:#}");
     match read_line(stream) {
         Ok(Call::Status) => write_line(stream, &handle.status().map_err(text)),
+        Ok(Call::Sightings) => write_line(stream, &handle.sightings().map_err(text)),
         Ok(Call::Inject(fault)) => write_line(stream, &handle.inject(fault).map_err(text)),
         Err(error) => write_line(stream, &Err::<(), _>(error.to_string())),
     }

@@ -9,6 +9,7 @@ use crate::net::{self, Network};
 use crate::syncs::Syncs;
 use crate::{Config, process};
 use anyhow::{Context, Result, bail, ensure};
+use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
 use harbourline_store::{Options, Store, StoreError};
 use harbourline_types::NetworkId;
@@ -20,7 +21,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 const WAKER: Token = Token(0);
 const ALARM: Token = Token(1);
@@ -181,6 +182,7 @@ impl Driver {
                 Message::Event(event) => self.tell(event),
                 Message::DiskFailed(error) => return Err(error).context("the disk failed"),
                 Message::Status(answer) => drop(answer.send(self.status())),
+                Message::Sightings(answer) => drop(answer.send(self.sightings())),
                 Message::Inject(fault, answer) => drop(answer.send(self.inject(fault))),
                 Message::Stop => self.stopping = true,
             }
@@ -216,6 +218,14 @@ impl Driver {
             self.syncs.answered(&mut self.net.counters);
         }
         self.peer.handle(self.clock.now(), event);
+    }
+
+    fn sightings(&self) -> Vec<Sighting> {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let origin = wall.saturating_sub(self.clock.now().monotonic);
+        let mut sightings = self.peer.sightings();
+        sightings.iter_mut().for_each(|Sighting(.., at)| *at += origin);
+        sightings
     }
 
     fn status(&self) -> Status {

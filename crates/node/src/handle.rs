@@ -2,6 +2,7 @@
 
 use crate::admin::{Fault, Status};
 use anyhow::{Context, Result};
+use harbourline_peer::sampling::Sighting;
 use harbourline_store::StoreError;
 use harbourline_types::io::Event;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ pub(crate) enum Message {
     Event(Event),
     DiskFailed(StoreError),
     Status(Sender<Status>),
+    Sightings(Sender<Vec<Sighting>>),
     Inject(Fault, Sender<Result<()>>),
     Stop,
 }
@@ -40,6 +42,10 @@ impl Handle {
     /// Asks the peer to stop cleanly.
     pub fn stop(&self) {
         self.send(Message::Stop);
+    }
+
+    pub(crate) fn sightings(&self) -> Result<Vec<Sighting>> {
+        self.ask(Message::Sightings)
     }
 
     pub(crate) fn inject(&self, fault: Fault) -> Result<()> {

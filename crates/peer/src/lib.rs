@@ -5,6 +5,7 @@
 
 mod admission;
 mod broker;
+mod causes;
 mod events;
 mod feeds;
 mod gateway;
@@ -16,6 +17,7 @@ mod outbox;
 mod peer;
 mod poll;
 mod routing;
+pub mod sampling;
 mod status;
 mod tuning;
 pub mod wire;

@@ -7,6 +7,7 @@ use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
 use crate::routing::pairing::next_hop;
+use crate::sampling::Point;
 use crate::wire::PeerMessage;
 use harbourline_types::{GroupId, Input, PeerId, Reason, Seat};
 
@@ -35,6 +36,9 @@ impl Peer {
             return self.forward(PeerId::new(group, self.id.seat()), input, urgent);
         }
         self.counters.brokered += ids.len() as u64;
+        for id in ids.iter().filter(|_| urgent) {
+            self.sampler.brokered(now, id, Point::Received);
+        }
         if let Some(first) = ids.first() {
             let route = self.routes.seat(now, group, &self.health);
             self.routes.sent(now, *first, input.clone(), urgent, route);

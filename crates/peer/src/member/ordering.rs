@@ -54,6 +54,9 @@ impl Peer {
             (true, false) => Urgency::Urgent,
             (false, false) => Urgency::Lazy,
         };
+        if urgency != Urgency::Lazy {
+            self.sampler.queued(self.now.monotonic, &input);
+        }
         let copy = (!is_stream).then(|| Input::clone(&input));
         if self.replica.submit(input, urgency, self.now).is_err()
             && let Some(input) = copy

@@ -1,6 +1,7 @@
 //! What waits to go to other peers. A packet costs far more than its bytes, so each message says
 //! how long it can wait, and all that waits for a link leaves in one frame.
 
+use crate::causes::Cause;
 use crate::history::record_cache::Bundle;
 use crate::routing::due::Due;
 use crate::tuning::LinkTuning;
@@ -40,6 +41,8 @@ struct Link {
     frames: Vec<Vec<u8>>,
     bundle: Bundle,
     due: Due,
+    /// What it is due for.
+    cause: Cause,
     last_sent: Micros,
 }
 
@@ -62,7 +65,7 @@ impl Links {
     }
 
     pub fn send(&mut self, now: Micros, to: PeerId, priority: Priority, message: &PeerMessage) {
-        self.schedule(now, to, priority).push(message);
+        self.schedule(now, to, priority, Cause::of_message(message)).push(message);
     }
 
     /// Notes that `peer` has been sent something that it should answer.
@@ -78,10 +81,11 @@ impl Links {
 
     /// The records that will go to `to`.
     pub fn bundle(&mut self, now: Micros, to: PeerId, priority: Priority) -> &mut Bundle {
-        &mut self.schedule(now, to, priority).bundle
+        let cause = if priority == Priority::Idle { Cause::Upkeep } else { Cause::Answers };
+        &mut self.schedule(now, to, priority, cause).bundle
     }
 
-    fn schedule(&mut self, now: Micros, to: PeerId, priority: Priority) -> &mut Link {
+    fn schedule(&mut self, now: Micros, to: PeerId, priority: Priority, cause: Cause) -> &mut Link {
         let LinkTuning { idle_wait_us, tick_us, .. } = self.tuning;
         let link = &mut self.links[to.index()];
         let due = match priority {
@@ -95,6 +99,9 @@ impl Links {
         if link.due.at().is_none() {
             self.waiting.push(to);
         }
+        if link.due.at().is_none_or(|earlier| due < earlier) {
+            link.cause = cause;
+        }
         link.due.by(due);
         link
     }
@@ -104,7 +111,7 @@ impl Links {
     }
 
     /// Gives out the frames that are due.
-    pub fn flush(&mut self, now: Micros, mut emit: impl FnMut(PeerId, Bytes)) {
+    pub fn flush(&mut self, now: Micros, mut emit: impl FnMut(PeerId, Bytes, Cause)) {
         self.waiting.retain(|&to| {
             let link = &mut self.links[to.index()];
             if !link.due.take(now) {
@@ -114,7 +121,7 @@ impl Links {
                 let extracts = link.bundle.take();
                 link.push(&PeerMessage::Extracts(extracts));
             }
-            link.frames.drain(..).for_each(|frame| emit(to, frame.into()));
+            link.frames.drain(..).for_each(|frame| emit(to, frame.into(), link.cause));
             link.last_sent = now;
             false
         });
@@ -150,7 +157,7 @@ mod tests {
     /// The number of messages in each frame that leaves.
     fn flush(links: &mut Links, now: Micros) -> Vec<usize> {
         let mut frames = Vec::new();
-        links.flush(now, |_, frame| frames.push(decode_frame(&frame).unwrap().len()));
+        links.flush(now, |_, frame, _| frames.push(decode_frame(&frame).unwrap().len()));
         frames
     }
 

@@ -13,10 +13,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use harbourline_node::admin::Delay;
+use harbourline_node::admin::{self, Delay};
+use harbourline_peer::sampling::Sighting;
 use harbourline_trace::site_of;
 use harbourline_types::PeerId;
 
@@ -121,6 +122,15 @@ impl Network {
     /// Kills, restarts, pauses, wakes, cuts off or corrupts `peer`, as `conditions` require.
     pub fn impose(&mut self, peer: PeerId, conditions: Conditions) -> anyhow::Result<()> {
         self.peers.get_mut(&peer).context("the peer is on another machine")?.impose(conditions)
+    }
+
+    /// What the peers saw of sampled orders, timed from `start`.
+    pub fn sightings(&self, start: Instant) -> Vec<Sighting> {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let start = wall.saturating_sub(start.elapsed()).as_micros() as u64;
+        let seen = self.peers.keys().flat_map(|&peer| admin::sightings(&data_dir(&self.dir, peer)));
+        let timed = |Sighting(order, point, at)| Sighting(order, point, at.saturating_sub(start));
+        seen.flatten().map(timed).collect()
     }
 
     /// Stops every peer in good order.

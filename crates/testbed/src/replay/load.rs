@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use foldhash::HashSet;
 use harbourline_audit::Witness;
 use harbourline_client::{self as client, Driver, Event, Evidence, Fill, SubmitError};
+use harbourline_peer::sampling::sample_key;
 use harbourline_trace::Timed;
 use harbourline_types::{ActionId, Genesis, Micros, PeerId, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
 use super::signing::{Keys, Translator};
+use super::stages::Samples;
 use super::tally::{Outcome, Tally};
 use super::views::{self, Views};
 
@@ -44,6 +46,7 @@ pub struct Results {
     pub witnesses: HashSet<Witness>,
     pub effort: Effort,
     pub views: Views,
+    pub samples: Samples,
 }
 
 /// How hard the clients had to work.
@@ -59,6 +62,7 @@ impl Results {
     pub fn merge(&mut self, other: Results) {
         self.tally.merge(other.tally);
         self.views.merge(other.views);
+        self.samples.merge(other.samples);
         self.witnesses.extend(other.witnesses);
         self.effort.resent += other.effort.resent;
         self.effort.latest_send_us = self.effort.latest_send_us.max(other.effort.latest_send_us);
@@ -225,6 +229,11 @@ impl Sender<'_> {
                 self.mean_wait_us = (self.mean_wait_us * 63 + wait_us) / 64;
                 let outcome = &mut self.outcomes[tag as usize];
                 (outcome.answered_us, outcome.refusal) = (Some(now_us), refusal);
+                let sample = sample_key(&id).filter(|_| outcome.fills > 0);
+                self.results
+                    .samples
+                    .takers
+                    .extend(sample.map(|key| (key, now_us - wait_us, now_us)));
             }
             Event::LateFill { id, tag, fill } => {
                 self.witness(&fill.evidence);

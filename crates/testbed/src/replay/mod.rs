@@ -2,12 +2,14 @@
 
 mod auditing;
 mod balances;
+mod causes;
 mod faults;
 mod hosts;
 mod load;
 mod plan;
 mod report;
 mod signing;
+mod stages;
 mod tally;
 mod views;
 
@@ -242,11 +244,12 @@ impl<'a> Replay<'a> {
     fn conclude(
         self,
         start: Start,
-        results: Results,
+        mut results: Results,
         replayer: Usage,
         problem: Option<String>,
     ) -> anyhow::Result<(Hosts, Option<Report>)> {
         let Replay { plan, mut hosts, founded, network, .. } = self;
+        results.samples.sightings = network.sightings(start.instant);
         let dir = network.dir().to_owned();
         let (name, problems) = (hosts.names[hosts.index].clone(), problem.into_iter().collect());
         let host =
@@ -258,7 +261,7 @@ impl<'a> Replay<'a> {
         let report = hosts.is_first().then(|| {
             let witnesses: Vec<_> = all.witnesses.into_iter().collect();
             let audit = audit::combine(&founded.genesis, summaries, &witnesses, &Scope::default());
-            Report::new(plan, start.wall, (&all.tally, &all.views), &audit, reports)
+            Report::new(plan, start.wall, (&all.tally, &all.views, &all.samples), &audit, reports)
         });
         Ok((hosts, report))
     }

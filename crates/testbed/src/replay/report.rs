@@ -8,9 +8,11 @@ use harbourline_types::{Millis, PeerId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::causes::Causes;
 use super::faults::outages;
 use super::load::Effort;
 use super::plan::Plan;
+use super::stages::{Samples, Stages};
 use super::tally::{Counts, Row, Tally};
 use super::views::{Staleness, Views};
 use crate::network::{PeerReport, Usage};
@@ -47,6 +49,8 @@ pub struct Report {
     ops: BTreeMap<String, Row>,
     tags: BTreeMap<String, Row>,
     views: Option<Staleness>,
+    stages: Stages,
+    causes: Causes,
     timeline: Vec<Second>,
     hosts: Vec<HostRow>,
 }
@@ -99,7 +103,7 @@ impl Report {
     pub fn new(
         plan: &Plan,
         start: Millis,
-        (tally, views): (&Tally, &Views),
+        (tally, views, samples): (&Tally, &Views, &Samples),
         audit: &audit::Report,
         hosts: Vec<HostReport>,
     ) -> Report {
@@ -114,6 +118,12 @@ impl Report {
         }
         let total = tally.total.row();
         let holds = audit.groups.iter().map(|group| longest_hold(plan, start, group));
+        let disk_mb = peers().map(|peer| peer.disk_mb).sum();
+        let hosts: Vec<_> = hosts.into_iter().map(HostRow::from).collect();
+        let mut causes = Causes::default();
+        for PeerRow { peer, status, .. } in hosts.iter().flat_map(|host| &host.peers) {
+            status.iter().for_each(|status| causes.add(*peer, status));
+        }
         Report {
             peers: plan.setup.peers(),
             machines: hosts.len(),
@@ -128,16 +138,18 @@ impl Report {
             longest_pending_ms: holds.max().unwrap_or(0),
             cpu_seconds: usage.cpu_seconds,
             max_peer_rss_mb: usage.peak_rss_mb,
-            disk_mb: peers().map(|peer| peer.disk_mb).sum(),
+            disk_mb,
             ops: rows(&tally.ops),
             tags: rows(&tally.tags),
             views: views.staleness(),
+            stages: samples.stages(),
+            causes,
             timeline: tally
                 .seconds
                 .iter()
                 .map(|(&second, row)| Second { second, row: row.row() })
                 .collect(),
-            hosts: hosts.into_iter().map(HostRow::from).collect(),
+            hosts,
         }
     }
 
@@ -182,6 +194,7 @@ impl fmt::Display for Report {
             }
             writeln!(f)?;
         }
+        write!(f, "{}{}", self.stages, self.causes)?;
         write!(f, "fills: {}", self.fills)?;
         if let Some(instant) = self.instant_fills.filter(|&fills| fills > 0) {
             let percent = 100.0 * self.fills as f64 / instant as f64;

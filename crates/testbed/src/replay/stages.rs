@@ -1,0 +1,152 @@
+//! Where takers' waits go: joins what the clients and the peers saw of a sample of orders.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use harbourline_peer::sampling::{Pass, Point, Progress, Sighting};
+use harbourline_types::Micros;
+use serde::{Deserialize, Serialize};
+
+/// The stage from the last point that a peer saw to the client's having checked the answer.
+const TO_CLIENT: &str = "to client";
+
+/// Sampled orders. Times count from the start of the trace.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Samples {
+    /// Each order that took something, when it was due and when it was answered.
+    pub takers: Vec<(u64, Micros, Micros)>,
+    pub sightings: Vec<Sighting>,
+}
+
+/// The mean time in one stage: of the middle fifth of the takers, and of the slowest 1%.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Stage {
+    stage: String,
+    median_ms: f64,
+    slowest_ms: f64,
+}
+
+/// The stages in the order of the path. Each column adds up to those takers' mean wait.
+#[derive(Serialize)]
+pub struct Stages(Vec<Stage>);
+
+/// The time before each point of one order's path, and with `None` the time after the last.
+type Path = Vec<(Option<Point>, Micros)>;
+
+fn name(point: Option<Point>) -> String {
+    let (pass, progress) = match point {
+        None => return TO_CLIENT.into(),
+        Some(Point::Received) => return "to broker".into(),
+        Some(Point::Answered) => return "answer route".into(),
+        Some(Point::Member(pass, progress)) => (pass, progress),
+    };
+    let pass = match pass {
+        Pass::Order => "order",
+        Pass::Claim => "claim",
+        Pass::Grant => "grant",
+    };
+    let progress = match progress {
+        Progress::Queued => "route",
+        Progress::Proposed => "queue",
+        Progress::Executed => "commit",
+        Progress::Certified => "certify",
+    };
+    format!("{pass} {progress}")
+}
+
+/// A point that was passed after the answer was not on the way to it.
+fn path(passed: &BTreeMap<Point, Micros>, due: Micros, answered: Micros) -> Path {
+    let end = passed.get(&Point::Answered).map_or(answered, |&at| at.min(answered));
+    let points = passed.iter().filter(|(_, at)| **at <= end).map(|(point, at)| (Some(*point), *at));
+    let mut last = due;
+    let since_last = |(point, at): (_, Micros)| {
+        let took = at.saturating_sub(last);
+        last += took;
+        (point, took)
+    };
+    points.chain([(None, answered)]).map(since_last).collect()
+}
+
+fn mean_ms(paths: &[Path], stage: Option<Point>) -> f64 {
+    let times = paths.iter().flatten().filter(|(point, _)| *point == stage);
+    times.map(|(_, took)| took).sum::<Micros>() as f64 / 1000.0 / paths.len().max(1) as f64
+}
+
+impl Samples {
+    pub fn merge(&mut self, other: Samples) {
+        self.takers.extend(other.takers);
+        self.sightings.extend(other.sightings);
+    }
+
+    /// The paths of the takers whose brokers still remember them, quickest first.
+    fn paths(&self) -> Vec<Path> {
+        let mut passed = BTreeMap::<u64, BTreeMap<Point, Micros>>::new();
+        for &Sighting(order, point, at) in &self.sightings {
+            let first = passed.entry(order).or_default().entry(point).or_insert(at);
+            *first = at.min(*first);
+        }
+        let queued = Point::Member(Pass::Order, Progress::Queued);
+        let path = |&(order, due, answered): &(u64, Micros, Micros)| {
+            let passed = passed.get(&order).filter(|passed| passed.contains_key(&queued))?;
+            Some(path(passed, due, answered))
+        };
+        let mut paths: Vec<Path> = self.takers.iter().filter_map(path).collect();
+        paths.sort_by_key(|path| path.iter().map(|(_, took)| took).sum::<Micros>());
+        paths
+    }
+
+    pub fn stages(&self) -> Stages {
+        let paths = self.paths();
+        let count = paths.len();
+        let middle = &paths[count * 2 / 5..(count * 3).div_ceil(5)];
+        let slowest = &paths[count * 99 / 100..];
+        let mut points: Vec<_> = paths.iter().flatten().map(|(point, _)| *point).collect();
+        points.sort_unstable_by_key(|point| (point.is_none(), *point));
+        points.dedup();
+        let stage = |point| Stage {
+            stage: name(point),
+            median_ms: mean_ms(middle, point),
+            slowest_ms: mean_ms(slowest, point),
+        };
+        Stages(points.into_iter().map(stage).collect())
+    }
+}
+
+impl fmt::Display for Stages {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.0.is_empty() {
+            writeln!(f, "{:<19}{:>10}{:>12}", "a taker's ms", "median", "slowest 1%")?;
+        }
+        self.0.iter().try_for_each(|Stage { stage, median_ms, slowest_ms }| {
+            writeln!(f, "{stage:<19}{median_ms:>10.1}{slowest_ms:>12.1}")
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_is_shared_among_the_points_that_were_passed_before_the_answer() {
+        let (mut samples, order) = (Samples::default(), |step| Point::Member(Pass::Order, step));
+        for key in 0..100 {
+            let proposed = if key == 7 { 50_000 } else { 4_000 };
+            samples.takers.push((key, 1_000, proposed + 3_000));
+            let seen = [
+                (order(Progress::Queued), 2_000),
+                (order(Progress::Queued), 3_000),
+                (order(Progress::Proposed), proposed),
+                (order(Progress::Certified), 90_000),
+            ];
+            samples.sightings.extend(seen.map(|(point, at)| Sighting(key, point, at)));
+        }
+        let expected = [("order route", 1., 1.), ("order queue", 2., 48.), (TO_CLIENT, 3., 3.)];
+        let stage = |(stage, median_ms, slowest_ms): (&str, _, _)| Stage {
+            stage: stage.into(),
+            median_ms,
+            slowest_ms,
+        };
+        assert_eq!(samples.stages().0, expected.map(stage));
+    }
+}
