@@ -21,6 +21,7 @@ pub struct Certified {
 pub struct Verifier {
     pub genesis: Genesis,
     pub network: Digest,
+    /// The hashes of the headers already checked, each with its signatures.
     signed: Mutex<HashSet<Digest>>,
 }
 
@@ -31,8 +32,8 @@ impl Verifier {
 
     /// The records of an encoded extract, if it is valid.
     pub fn open(&self, bytes: &[u8]) -> Result<Vec<Certified>> {
-        let (extract, rest): (Extract, _) = postcard::take_from_bytes(bytes)?;
-        ensure!(rest.is_empty(), "bytes follow the extract");
+        let extract: Extract = postcard::from_bytes(bytes)?;
+        ensure!(encode(&extract) == bytes, "the extract is padded, or bytes follow it");
         let digest = self.check_signatures(&extract)?;
         ensure!(
             root(&extract)? == extract.header.root.0,
@@ -41,7 +42,9 @@ impl Verifier {
         let header = &extract.header;
         let decode = |(index, bytes): &(u32, Vec<u8>)| {
             let at = Ref { group: header.group, height: header.height, index: *index };
-            let record = postcard::from_bytes(bytes)
+            let record: Option<Record> = postcard::from_bytes(bytes).ok();
+            let record = record
+                .filter(|record| bytes.starts_with(&encode(record)))
                 .with_context(|| format!("record {at:?} is not as documented"))?;
             Ok(Certified { at, time: header.time, header: digest, record })
         };
@@ -55,7 +58,8 @@ impl Verifier {
         );
         let signed = message(Domain::Header, self.network, &extract.header);
         let digest = hash(&signed);
-        if self.signed.lock().unwrap().contains(&digest) {
+        let seen = hash(&encode(&(digest, &extract.signatures)));
+        if self.signed.lock().unwrap().contains(&seen) {
             return Ok(digest);
         }
         let asset =
@@ -68,7 +72,7 @@ impl Verifier {
                 .ok()
                 .context("a signature is false")?;
         }
-        self.signed.lock().unwrap().insert(digest);
+        self.signed.lock().unwrap().insert(seen);
         Ok(digest)
     }
 }

@@ -33,9 +33,10 @@ fn certifies(vector: &Value, edit: impl Fn(&mut Certified)) -> bool {
 fn only_valid_extracts_open() {
     let vectors = vectors();
     assert_eq!(vectors["network"], format!("{:?}", verifier().network));
-    let mut verdicts = Vec::new();
+    // One verifier sees them all, so that what it remembers of a valid one cannot excuse another.
+    let (verifier, mut verdicts) = (verifier(), Vec::new());
     for extract in vectors["extracts"].as_array().unwrap() {
-        let opened = verifier().open(&encoded(extract));
+        let opened = verifier.open(&encoded(extract));
         if !opened
             .as_ref()
             .is_err_and(|error| error.to_string().contains("does not follow handovers"))

@@ -196,7 +196,7 @@ fn keys_transfers_and_mistakes() {
     dev.text("carol", &format!("deposit eur 100.5 {dave}"));
     dev.fails("alice", &format!("deposit EUR 1 {dave}"), "not the key of EUR's reserve");
     dev.text("dave", "withdraw EUR 0.25");
-    dev.text("dave", &format!("transfer EUR 0.25 {alice}"));
+    dev.text("dave", &format!("transfer EUR 0.25 {}", alice.to_lowercase()));
     assert_eq!(dev.text("dave", "balances"), "ASSET  FREE    ESCROWED\nEUR    100.00  0.00\n");
 
     let sell = format!("sell BTC/EUR 1 70000 --account {alice}");
@@ -207,7 +207,9 @@ fn keys_transfers_and_mistakes() {
     dev.text("alice", &format!("key revoke {dave} --asset BTC"));
     dev.fails("dave", &sell, "may not do this");
 
+    let last = if dave.ends_with('0') { '1' } else { '0' };
     for (line, message) in [
+        (&*format!("transfer EUR 1 {}{last}", &dave[..63]), "it was mistyped"),
         ("sell BTC/USD 1 1", "it has BTC/EUR, GOLD/EUR, GOLD/BTC"),
         ("sell BTC/EUR 0.0005 60000", "not a multiple of 0.001 BTC"),
         ("sell BTC/EUR 1 60,000", "not a plain decimal"),

@@ -12,6 +12,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("malformed message: {0} bytes after its end")]
     Trailing(usize),
+    #[error("malformed message: a number in it has more bytes than it needs")]
+    Overlong,
 }
 
 /// Encodes `value`.
@@ -58,6 +60,14 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         (value, []) => Ok(value),
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
     }
+}
+
+/// Decodes a value that is signed or proves something, and so has one encoding. Postcard itself
+/// lets a varint be padded, which is the only way to a longer one.
+pub fn decode_canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let value = decode(bytes)?;
+    let size = postcard::serialize_with_flavor(&value, postcard::ser_flavors::Size::default())?;
+    (size == bytes.len()).then_some(value).ok_or(DecodeError::Overlong)
 }
 
 /// A frame from the network, which may not swell in memory as it is decoded.
@@ -116,9 +126,10 @@ impl<'a> postcard::de_flavors::Flavor<'a> for Frame<'a> {
     }
 }
 
-/// Declares a fixed-size byte string: hex as text, a length and the raw bytes in binary.
+/// Declares a fixed-size byte string: hex as text, a length and the raw bytes in binary. A last
+/// argument checks the text that a value was read from.
 macro_rules! byte_string {
-    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+    ($(#[$doc:meta])* $name:ident, $len:expr $(, $check:path)?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub [u8; $len]);
@@ -141,6 +152,7 @@ macro_rules! byte_string {
                 let mut bytes = [0; $len];
                 hex::decode_to_slice(text, &mut bytes)
                     .map_err(|_| format!("expected {} hex digits", $len * 2))?;
+                $($check(&Self(bytes), text)?;)?
                 Ok(Self(bytes))
             }
         }

@@ -57,7 +57,9 @@ impl Extract {
     /// The records, decoded. Only an over-faulted group signs one that does not decode; such a
     /// record is left out.
     pub fn decoded(&self) -> impl Iterator<Item = (RecordRef, Record)> {
-        let decode = |(i, bytes): &(u32, Bytes)| Some((self.place(*i), codec::decode(bytes).ok()?));
+        let decode = |(i, bytes): &(u32, Bytes)| {
+            Some((self.place(*i), codec::decode_canonical(bytes).ok()?))
+        };
         self.records.iter().filter_map(decode)
     }
 

@@ -45,9 +45,9 @@ pub(crate) fn to_text(value: &impl Serialize) -> String {
     BASE64_STANDARD.encode(codec::encode(value))
 }
 
-pub(crate) fn from_text<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+pub(crate) fn from_text<T: Serialize + DeserializeOwned>(text: &str) -> Result<T, String> {
     let bytes = BASE64_STANDARD.decode(text).map_err(|error| error.to_string())?;
-    codec::decode(&bytes).map_err(|error| error.to_string())
+    codec::decode_canonical(&bytes).map_err(|error| error.to_string())
 }
 
 pub(crate) fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, SavedError> {
@@ -61,7 +61,12 @@ pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evid
     for text in texts {
         let extract: Extract = from_text(text).map_err(SavedError::Malformed)?;
         let extract = verifier.verify(extract).map_err(|_| CertificateError::Forged)?;
-        evidence.add(Proven::new(extract, verifier.genesis().id()));
+        let proven = Proven::new(extract, verifier.genesis().id());
+        if proven.records().len() < proven.extract().records.len() {
+            let why = "a record in it is malformed, or needs a newer release to read";
+            return Err(SavedError::Malformed(why.to_owned()));
+        }
+        evidence.add(proven);
     }
     Ok(evidence)
 }

@@ -52,7 +52,8 @@ impl Key {
             Key::Grant(args) => return args.run(true).await,
             Key::Revoke(args) => return args.run(false).await,
         };
-        Report::new(key.public(), json!({ "account": key.public() })).print(json)
+        let shown = key.public().checksummed();
+        Report::new(&shown, json!({ "account": key.public(), "checksummed": shown })).print(json)
     }
 }
 

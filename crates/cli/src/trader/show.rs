@@ -60,7 +60,8 @@ impl<'a> Names<'a> {
         let taker = if trade.is_taker == (side == Side::Buy) { "buyer" } else { "seller" };
         let mut text = format!(
             "trade {id}: {size} {market} at {price}, certificate verified\n  buyer  {}\n  seller {}",
-            buyer.owner, seller.owner
+            buyer.owner.checksummed(),
+            seller.owner.checksummed()
         );
         let mut json = json!({
             "id": id.to_string(), "fill": id.fill.to_string(), "market": market, "size": size,
@@ -126,7 +127,11 @@ impl<'a> Names<'a> {
             Effect::Transferred { to, amount } => {
                 let (from, (amount, symbol)) = (facts.owner, self.amount(facts.id.group, amount));
                 (
-                    format!("{amount} {symbol}\n  from {from}\n  to   {to}"),
+                    format!(
+                        "{amount} {symbol}\n  from {}\n  to   {}",
+                        from.checksummed(),
+                        to.checksummed()
+                    ),
                     json!({ "asset": symbol, "amount": amount, "from": from, "to": to }),
                 )
             }
@@ -257,7 +262,8 @@ pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> R
             }
             let time = time_text(facts.time);
             let time = Report::new(format!("  at {time}"), time.into());
-            let owner = Report::new(format!("  account {}", facts.owner), json!(facts.owner));
+            let owner =
+                Report::new(format!("  account {}", facts.owner.checksummed()), json!(facts.owner));
             let group = &genesis.assets[facts.id.group.index()].symbol;
             let group = Report::new(format!("  said by the {group} group"), json!(group));
             let head = names
@@ -296,7 +302,10 @@ pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
             time_text(closing.proof.header().time),
         ]
     });
-    let account = Report::new(format!("account {}", statement.account), json!(statement.account));
+    let account = Report::new(
+        format!("account {}", statement.account.checksummed()),
+        json!(statement.account),
+    );
     let columns = ["asset", "changes", "earlier_changes", "free", "escrowed", "as_of"];
     verified(genesis).with("account", account).with("assets", Report::table(columns, rows))
 }
