@@ -4,7 +4,7 @@ use crate::error::{Code, Error, Result};
 use harbourline_client::{Client, Config, HistoryPage, Options, Proven, Reply, Sent};
 use harbourline_types::{
     Account, ActionId, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis, PeerId, Query,
-    Reading, Record, RecordRef, Select, SignedRequest, Tag, Topic,
+    Reading, RecordRef, Select, SignedRequest, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -97,8 +97,7 @@ impl Read {
     fn find(reply: Reply, is_ours: impl Fn(&ActionId, &Query) -> bool) -> Result<Read> {
         let Reply::Reading(reading, proven) = reply else { return Err(Error::senseless()) };
         let found = proven.records().iter().find(|(_, record)| {
-            matches!(record, Record::Reading { id, query, reading: given }
-                if is_ours(id, query) && *given == reading)
+            record.reading().is_some_and(|it| is_ours(&it.id, it.query) && *it.reading == reading)
         });
         Ok(Read { at: found.ok_or_else(Error::senseless)?.0, reading, proven })
     }

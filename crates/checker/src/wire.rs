@@ -128,6 +128,7 @@ formats! {
         PairAborted { fill: FillId, with: u16 },
         Gone(Vec<(Id, u64)>),
         Rules(u8),
+        Provisional { id: Id, query: Query, reading: Reading, in_doubt: Vec<FillId> },
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }
@@ -142,13 +143,13 @@ formats! {
     }
     pub enum Query {
         Health, Balances(Vec<Key>), Fate(Id), OpenOrders { owner: Key, after: Option<Id>, limit: u32 },
-        Book { market: u16, after: Option<u64>, levels: u32 },
+        Book { market: u16, after: Option<u64>, levels: u32 }, Holdings(Vec<Key>),
     }
     pub enum Reading {
         Health { open_fills: u64, in_doubt: Vec<FillId>, resting_offers: u64 },
         Balances(Vec<Holding>), Fate(Fate), OpenOrders(Vec<OpenOrder>),
         Book { sequence: u64, last: Option<Ref>, levels: Vec<(u64, u64)> },
-        Match { opened: bool },
+        Match { opened: bool }, Holdings(Vec<(Holding, u64)>),
     }
     #[derive(Copy)] pub struct Holding { pub free: u64, pub escrowed: u64, pub sequence: u64, pub height: u64 }
     #[derive(Copy)]
@@ -156,7 +157,7 @@ formats! {
         BadSignature, Malformed, UnknownMarket, WrongGroup, ZeroAmount, Overflow, InsufficientFunds, NotAuthorised,
         FeeTooHigh, TooLate, Expired, CancelledFirst, NothingToReplace, WouldTake, OfferGone, NotEnoughOffered,
         Contended, GroupUnreachable, FillAborted, TooManyOpen, AbortBudget, Overloaded, RateLimited, CatchingUp,
-        SelfTrade, Superseded, TooManyOffers,
+        SelfTrade, Superseded, TooManyOffers, InDoubt,
     }
 
     pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }
@@ -165,7 +166,9 @@ formats! {
         pub claimant: Party, pub offer: Party, pub offer_is_taker: bool,
     }
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
-    pub enum Message { Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep } }
+    pub enum Message {
+        Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
+    }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,
         Decided { terms: Option<Digest> },

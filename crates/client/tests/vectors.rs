@@ -151,6 +151,13 @@ fn records() -> Vec<Record> {
             Reading::Health { open_fills: 1, in_doubt: vec![fill], resting_offers: 5 },
         ),
         read(Query::Balances(vec![owner]), Reading::Balances(vec![balance])),
+        Record::Provisional {
+            id,
+            query: Query::Holdings(vec![owner]),
+            reading: Reading::Holdings(vec![Holding { balance, tally: u64::MAX - 6 }]),
+            in_doubt: vec![fill],
+        },
+        Record::Refused { id, owner, reason: Reason::InDoubt },
         read(Query::Fate(id), Reading::Fate(fate)),
         read(
             Query::OpenOrders { owner, after: None, limit: 1000 },

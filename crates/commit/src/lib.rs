@@ -19,7 +19,9 @@ mod protocol;
 mod round;
 pub mod samples;
 mod shape;
+mod undecided;
 mod world;
 
 pub use engine::{Engine, State};
 pub use event::Event;
+pub use undecided::Undecided;

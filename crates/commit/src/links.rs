@@ -62,6 +62,14 @@ impl Links {
         self.with(to).tops.insert(market, price);
     }
 
+    pub fn drop_top(&mut self, to: GroupId, market: MarketId) {
+        self.with(to).tops.remove(&market);
+    }
+
+    pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {
+        self.with(to).send(to, message, out);
+    }
+
     pub fn flush(&mut self, out: &mut Output) {
         self.0.iter_mut().for_each(|(to, link)| link.flush(*to, out));
     }

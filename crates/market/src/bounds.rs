@@ -16,6 +16,11 @@ pub const MAX_QUEUE: usize = 4096;
 pub const MAX_PLACES: usize = 256;
 /// Cancels that wait on one order, and cancel-alls under way for one account.
 pub const MAX_WAITING: usize = 256;
+/// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
+pub const MAX_WAITING_ACTIONS: usize = 16_384;
+/// Reads that wait, a read of balances counting once for each account (S2). Past it, one that must
+/// wait gets a provisional answer.
+pub const MAX_WAITING_READS: usize = 16_384;
 
 /// Orders that one commit closes by expiry, and again by cancel-all. The rest wait for the next.
 pub(crate) const CLOSES_PER_COMMIT: usize = 1024;

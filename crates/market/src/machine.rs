@@ -20,7 +20,8 @@ impl Exchange {
         match input {
             Input::Request { request, broker } => self.admit(request, (seat, *broker), ahead, out),
             Input::Stream(extract) => self.engine.receive(extract, out),
-            Input::Read(read) => self.read(read, out),
+            Input::Read(read) if out.rules().has(Rule::OwnFills) => self.hold_read(read, out),
+            Input::Read(read) => self.read(read, Vec::new(), out),
             Input::Match(hint) => self.take_hint(hint, out),
             Input::Approval(approval) => {
                 self.core.succession.approve(&self.genesis, self.group, approval);
@@ -83,7 +84,7 @@ impl Exchange {
             self.follow_through(out);
         }
         for market in std::mem::take(&mut self.offers.touched) {
-            self.tell_top(market);
+            self.tell_top(market, out);
             self.publish_if_due(market, out);
         }
         self.scratch.claimed.clear();
@@ -110,7 +111,9 @@ impl Machine for Exchange {
         let mut balance_reads = Vec::new();
         for (seat, input) in inputs {
             match input {
-                Input::Read(read @ Read { query: Query::Balances(_), .. }) => {
+                Input::Read(read @ Read { query: Query::Balances(_), .. })
+                    if !out.rules().has(Rule::OwnFills) =>
+                {
                     balance_reads.push(read)
                 }
                 _ => self.take_input(seat, input, &mut ahead, out),
@@ -123,12 +126,14 @@ impl Machine for Exchange {
         self.fire_switches(out);
         self.continue_purges(out);
         self.serve_waiters(out);
+        self.resume_actions(out);
         self.tend_markets(out);
         self.publish_gone(out);
         self.engine.end_commit(out);
         self.accounts.chain(out);
         // Only now does each account's sequence number cover its amounts.
-        balance_reads.into_iter().for_each(|read| self.read(read, out));
+        balance_reads.into_iter().for_each(|read| self.read(read, Vec::new(), out));
+        self.resume_reads(out);
         self.core.succession.conclude(out);
         self.memory.forget(self.core.now, self.genesis.timings.fate_retention_ms);
     }
@@ -138,6 +143,7 @@ impl Machine for Exchange {
         let due = [
             behind.then_some(self.core.now),
             self.engine.next_timer(),
+            self.core.waits.wake_at,
             self.offers.next_expiry().map(|(time, _)| time),
             self.core.timers.first().map(|(time, _)| *time),
             self.switches.first().map(|(time, _)| *time),

@@ -8,29 +8,32 @@ use crate::tables::Mark;
 use harbourline_commit::Event;
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Fee, FillId, FillKind, FillStage, Filled, GroupId, Limit, Output,
-    Party, Reason, Record, RecordRef, Trade, limits::MAX_TRADES, participants,
+    Party, Reason, Record, RecordRef, Rule, Trade, limits::MAX_TRADES, participants,
 };
 use std::collections::BTreeMap;
 
 impl Exchange {
     pub(crate) fn take_event(&mut self, event: Event, out: &mut Output) {
         match event {
-            Event::FundsWanted { fill, open } => {
-                if let Err(reason) = self.fund(fill, open, out) {
-                    self.engine.refuse(fill, reason, out);
-                }
-            }
+            Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
             Event::GrantWanted { fill, open } => self.take_claim(fill, open, out),
             Event::Certified(filled) => self.certify(filled, out),
             Event::Settle { with, filled } => self.settle(with, filled, out),
             Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
             Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
             Event::Top { from, market, price } => self.take_top(from, market, price),
+            Event::TopWanted { market, height } => {
+                self.scratch.tops_wanted.insert(market, height);
+                self.offers.touched.insert(market);
+            }
+            Event::TopAnswered { market, height } => {
+                self.core.waits.tops.entry(market).or_default().answered = height;
+            }
         }
     }
 
     /// The order whose escrow this group has staked on `fill`, unless it is one that rests.
-    fn taker_in(&self, fill: FillId) -> Option<ActionId> {
+    pub(crate) fn taker_in(&self, fill: FillId) -> Option<ActionId> {
         let order = self.core.holds.get(&fill)?.first_leg().claimant.order;
         self.core.takers.get(&order).is_some_and(|taker| taker.fill == Some(fill)).then_some(order)
     }
@@ -81,6 +84,9 @@ impl Exchange {
                 fees.entry(payer.order).or_insert((payer.owner, fee.to, 0)).2 += amount;
             }
             self.print(fill, at, trade);
+        }
+        if out.rules().has(Rule::OwnFills) {
+            self.tally(with, &filled.terms);
         }
         self.credit(&filled, at);
         out.push(Record::Filled(filled));

@@ -62,7 +62,9 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
                 other => other,
             }
         }
-        Message::Top { price, .. } => *price = Some(rng.random_range(0..200)),
+        Message::Top { price, .. } | Message::FreshTop { price, .. } => {
+            *price = Some(rng.random_range(0..200))
+        }
         _ => {}
     }
 }

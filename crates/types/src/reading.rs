@@ -5,6 +5,9 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 
+/// Fills that a provisional reading names. Any more are left unnamed.
+pub const MAX_IN_DOUBT: usize = 16;
+
 /// A question for the group `id.group`. The asker picks `id.tag` at random, so an answer that
 /// carries it is newer than the question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub enum Query {
     OpenOrders { owner: Account, after: Option<ActionId>, limit: u32 },
     /// The best levels of this group's half of a market that are worse than `after`.
     Book { market: MarketId, after: Option<Ticks>, levels: u32 },
+    /// As `Balances`, with what shows whether several groups' answers belong together.
+    Holdings(Vec<Account>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +54,27 @@ pub enum Reading {
     Match {
         opened: bool,
     },
+    /// In the order asked.
+    Holdings(Vec<Holding>),
+}
+
+/// What a record says in answer to a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadAnswer<'a> {
+    pub id: ActionId,
+    pub query: &'a Query,
+    pub reading: &'a Reading,
+    /// Undecided fills that may have happened, and that the reading leaves out (S2).
+    pub in_doubt: &'a [FillId],
+}
+
+/// An account's balance in one group, and its tally there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub balance: Balance,
+    /// Each trade that settles changes it. Over all of an account's groups, tallies sum to zero
+    /// modulo 2^64 unless some fill shows in one group and not yet in another (S4).
+    pub tally: u64,
 }
 
 /// An account's holdings in one group.

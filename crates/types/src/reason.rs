@@ -72,4 +72,6 @@ pub enum Reason {
     Superseded,
     #[error("filling all of it would take more offers than one fill may")]
     TooManyOffers,
+    #[error("the free balance is too small, unless a fill that is still in doubt adds to it")]
+    InDoubt,
 }

@@ -2,7 +2,8 @@
 
 use crate::{
     Account, ActionId, Atoms, Envelope, Fate, FillId, GoneOffer, GroupId, Handover, Height, Level,
-    Limit, Lots, MarketId, Query, Reading, Reason, RecordRef, Side, SignedRequest, Terms, Ticks,
+    Limit, Lots, MarketId, Query, ReadAnswer, Reading, Reason, RecordRef, Side, SignedRequest,
+    Terms, Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -94,6 +95,14 @@ pub enum Record {
     Gone(Vec<GoneOffer>),
     /// These rules hold from this commit on, of which it is the first record (V1).
     Rules(crate::Rules),
+    /// A [`Record::Reading`] that leaves out fills whose outcome this group has yet to learn,
+    /// though it has waited (S2). It names at most [`crate::MAX_IN_DOUBT`] of them.
+    Provisional {
+        id: ActionId,
+        query: Query,
+        reading: Reading,
+        in_doubt: Vec<FillId>,
+    },
 }
 
 /// The escrow receipt.
@@ -251,7 +260,21 @@ impl Record {
             | Record::Transferred { id, .. }
             | Record::Acknowledged { id, .. }
             | Record::Skipped { id, .. }
-            | Record::Reading { id, .. } => Some(*id),
+            | Record::Reading { id, .. }
+            | Record::Provisional { id, .. } => Some(*id),
+            _ => None,
+        }
+    }
+
+    /// This record as the answer to a read, if it is one.
+    pub fn reading(&self) -> Option<ReadAnswer<'_>> {
+        match self {
+            Record::Reading { id, query, reading } => {
+                Some(ReadAnswer { id: *id, query, reading, in_doubt: &[] })
+            }
+            Record::Provisional { id, query, reading, in_doubt } => {
+                Some(ReadAnswer { id: *id, query, reading, in_doubt })
+            }
             _ => None,
         }
     }

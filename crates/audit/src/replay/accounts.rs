@@ -81,8 +81,12 @@ impl Accounts {
     }
 
     pub fn check_reading(&self, query: &Query, reading: &Reading) -> Check {
-        let (Query::Balances(accounts), Reading::Balances(balances)) = (query, reading) else {
-            return Ok(());
+        let (accounts, balances) = match (query, reading) {
+            (Query::Balances(accounts), Reading::Balances(all)) => (accounts, all.clone()),
+            (Query::Holdings(accounts), Reading::Holdings(all)) => {
+                (accounts, all.iter().map(|holding| holding.balance).collect())
+            }
+            _ => return Ok(()),
         };
         accounts.iter().zip(balances).try_for_each(|(account, read)| {
             let ours = self.balances.get(account).copied().unwrap_or_default();

@@ -74,8 +74,11 @@ impl Actions {
                 .is_some_and(|ids| ids.iter().any(|id| self.admitted.contains_key(id))),
             CloseCause::Replaced => {
                 let latest = self.latest.iter().filter(|signed| signed.request.owner == *owner);
-                let mut actions = latest.flat_map(|signed| &signed.request.actions);
-                actions.any(|(_, a)| matches!(a, Action::Place(new) if new.replaces == Some(order)))
+                let latest = latest.flat_map(|signed| &signed.request.actions).map(|(_, a)| a);
+                // An order that has had to wait was admitted some commits ago (S1).
+                let waiting = self.admitted.values().filter(|(signer, _)| signer == owner);
+                let mut actions = latest.chain(waiting.map(|(_, action)| action));
+                actions.any(|a| matches!(a, Action::Place(new) if new.replaces == Some(order)))
             }
             _ => false,
         }

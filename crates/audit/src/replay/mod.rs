@@ -109,7 +109,9 @@ impl Replay {
             Record::PairAborted { fill, with } => self.aborted(fill, Some(with)),
             Record::Closing { order, owner, cause, .. } => self.closing(order, &owner, cause),
             Record::Account(change) => self.accounts.check_change(&change, self.at.height),
-            Record::Reading { query, reading, .. } => self.accounts.check_reading(&query, &reading),
+            Record::Reading { query, reading, .. } | Record::Provisional { query, reading, .. } => {
+                self.accounts.check_reading(&query, &reading)
+            }
             Record::Handover(_) => {
                 self.epoch += 1;
                 Ok(())

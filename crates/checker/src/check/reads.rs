@@ -16,7 +16,9 @@ pub fn readings<'a>(
         .iter()
         .filter_map(|event| if let Event::Read { call, .. } = event { Some(call) } else { None });
     calls.flat_map(|call| call.records()).filter_map(|found| match &found.record {
-        Record::Reading { query, reading, .. } => Some((found, query, reading)),
+        Record::Reading { query, reading, .. } | Record::Provisional { query, reading, .. } => {
+            Some((found, query, reading))
+        }
         _ => None,
     })
 }
@@ -44,7 +46,8 @@ pub fn current(view: &View, tally: &mut Tally) {
             .last()
             .map_or(0, |it| it.1);
         let fresh = records.iter().any(|found| {
-            matches!(&found.record, Record::Reading { id, query: asked, .. } if id.tag == *nonce && asked == query)
+            matches!(&found.record, Record::Reading { id, query: asked, .. } | Record::Provisional { id, query: asked, .. }
+                if id.tag == *nonce && asked == query)
                 && found.at.group == *group
                 && found.at.height > known
         });

@@ -49,7 +49,10 @@ impl Timeline {
         for event in events {
             let Event::Read { nonce, call, .. } = event else { continue };
             for found in call.records() {
-                let Record::Reading { id, .. } = found.record else { continue };
+                let (Record::Reading { id, .. } | Record::Provisional { id, .. }) = found.record
+                else {
+                    continue;
+                };
                 // A broker may add old readings to its answer, so only the one with the call's nonce was made during it.
                 let (sent_ms, back_ms) = match id.tag == *nonce {
                     true => (call.sent_us / 1000, call.back_us.div_ceil(1000)),

@@ -155,9 +155,11 @@ impl<'a> Brokers<'a> {
 
 fn reading(call: &Call, group: u16) -> Result<&Reading> {
     let mut readings = call.records().iter().filter_map(|found| match found {
-        Certified { at, record: Record::Reading { reading, .. }, .. } if at.group == group => {
-            Some(reading)
-        }
+        Certified {
+            at,
+            record: Record::Reading { reading, .. } | Record::Provisional { reading, .. },
+            ..
+        } if at.group == group => Some(reading),
         _ => None,
     });
     readings.next().with_context(|| format!("no reading of group {group}: {:?}", call.reply))

@@ -168,7 +168,8 @@ impl Core {
             // Only the group that admits an action can speak of it.
             let Some(id) = record.subject().filter(|id| id.group == at.group) else { continue };
             match record {
-                Record::Reading { query, reading, .. } => {
+                Record::Reading { query, reading, .. }
+                | Record::Provisional { query, reading, .. } => {
                     if let (Query::Fate(action), Reading::Fate(fate)) = (query, reading)
                         && action.group == at.group
                     {

@@ -8,7 +8,9 @@ use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::settings::Settings;
 use crate::bounds::MAX_ACCOUNTS;
 use crate::tables::Paged;
-use harbourline_types::{Account, AccountChange, Atoms, Balance, Millis, Output, Reason, Record};
+use harbourline_types::{
+    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, version,
+};
 use serde::{Deserialize, Serialize};
 use std::hint::black_box;
 
@@ -22,6 +24,7 @@ pub struct Holder {
     name: Name,
     pub open_orders: u32,
     balance: Balance,
+    tally: u64,
 }
 
 /// An account as a snapshot holds it.
@@ -31,6 +34,8 @@ pub struct Saved {
     balance: Balance,
     open_orders: u32,
     settings: Option<Box<Settings>>,
+    #[serde(deserialize_with = "version::added_in_2")]
+    tally: u64,
 }
 
 pub struct Accounts {
@@ -62,18 +67,18 @@ impl Accounts {
     pub fn freeze(&self) -> impl ExactSizeIterator<Item = Option<Saved>> + use<> {
         let names = self.directory.names().clone();
         let save = move |(holder, settings): (Option<Holder>, _)| {
-            let Holder { name, open_orders, balance } = holder?;
-            Some(Saved { account: names[name], balance, open_orders, settings })
+            let Holder { name, open_orders, balance, tally } = holder?;
+            Some(Saved { account: names[name], balance, open_orders, settings, tally })
         };
         self.table.clone().into_cells().zip(self.settings.clone().into_cells()).map(save)
     }
 
     /// Gives an account the next number.
     pub fn push(&mut self, saved: Saved) -> AccountNo {
-        let Saved { account, balance, open_orders, settings } = saved;
+        let Saved { account, balance, open_orders, settings, tally } = saved;
         let name = self.directory.file(&account, AccountNo(self.len()));
         self.settings.push(settings);
-        AccountNo(self.table.push(Some(Holder { name, open_orders, balance })))
+        AccountNo(self.table.push(Some(Holder { name, open_orders, balance, tally })))
     }
 
     pub fn len(&self) -> u32 {
@@ -138,7 +143,7 @@ impl Accounts {
 
     fn create(&mut self, account: &Account, free: Atoms) -> AccountNo {
         let balance = Balance { free, ..Balance::default() };
-        self.push(Saved { account: *account, balance, open_orders: 0, settings: None })
+        self.push(Saved { account: *account, balance, open_orders: 0, settings: None, tally: 0 })
     }
 
     /// The account's number, which it gets now if it has none.
@@ -177,6 +182,16 @@ impl Accounts {
             Some(number) => self.get(number).balance,
             None => Balance { free: self.directory.opening_balance(account), ..Balance::default() },
         }
+    }
+
+    pub fn holding(&self, account: &Account) -> Holding {
+        let tally = self.find(account).map_or(0, |number| self.get(number).tally);
+        Holding { balance: self.balance(account), tally }
+    }
+
+    pub fn add_to_tally(&mut self, number: AccountNo, share: u64) {
+        let tally = &mut self.get_mut(number).tally;
+        *tally = tally.wrapping_add(share);
     }
 
     /// Moves free atoms into escrow.

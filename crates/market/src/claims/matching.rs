@@ -38,7 +38,7 @@ impl Exchange {
 
     /// M3: a better price goes out at once, since it may cross. A worse one costs at most a claim
     /// that finds nothing, so it waits for the answer to a claim, or for a timer.
-    pub(crate) fn tell_top(&mut self, market: MarketId) {
+    pub(crate) fn tell_top(&mut self, market: MarketId, out: &mut Output) {
         let ((side, other), now) = (self.half(market), self.core.now);
         let best = self.offers.book(market).best().into_iter().chain(self.best_tied(market)).min();
         let price = best.map(|best| rank(side, best));
@@ -46,7 +46,10 @@ impl Exchange {
         let cross = self.core.crosses.entry(market).or_default();
         let improved =
             best.is_some_and(|best| cross.told.is_none_or(|told| best < rank(side, told)));
-        if price == cross.told {
+        if let Some(height) = self.scratch.tops_wanted.remove(&market) {
+            (cross.told, cross.tell_by) = (price, None);
+            self.engine.answer_top(other, (market, height), price, out);
+        } else if price == cross.told {
             cross.tell_by = None;
         } else if improved || rides_along || cross.tell_by.is_some_and(|time| time <= now) {
             (cross.told, cross.tell_by) = (price, None);

@@ -4,8 +4,8 @@ use crate::state::Exchange;
 use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Account, Action, ActionId, Balance, OpenOrder, Output, Query, Read, Reading, Record, Request,
-    TimeInForce, limits::MAX_PAGE,
+    Account, Action, ActionId, Balance, FillId, Holding, OpenOrder, Output, Query, Read, Reading,
+    Record, Request, TimeInForce, limits::MAX_PAGE,
 };
 use serde::Serialize;
 
@@ -22,9 +22,9 @@ pub struct Counts {
 }
 
 impl Exchange {
-    pub(crate) fn read(&mut self, read: &Read, out: &mut Output) {
-        let is_too_long =
-            matches!(&read.query, Query::Balances(all) if all.len() > MAX_PAGE as usize);
+    /// Answers a read now. The answer is provisional if it leaves out fills that are `in_doubt`.
+    pub(crate) fn read(&mut self, read: &Read, in_doubt: Vec<FillId>, out: &mut Output) {
+        let is_too_long = matches!(&read.query, Query::Balances(all) | Query::Holdings(all) if all.len() > MAX_PAGE as usize);
         if read.id.group != self.group || is_too_long {
             return;
         }
@@ -37,13 +37,20 @@ impl Exchange {
             Query::Balances(all) => {
                 Reading::Balances(all.iter().map(|a| self.balance(a)).collect())
             }
+            Query::Holdings(all) => {
+                Reading::Holdings(all.iter().map(|a| self.holding(a)).collect())
+            }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 Reading::OpenOrders(self.open_orders(owner, after.as_ref(), *limit))
             }
             Query::Book { market, after, levels } => self.read_book(*market, *after, *levels, out),
         };
-        out.push(Record::Reading { id: read.id, query: read.query.clone(), reading });
+        let (id, query) = (read.id, read.query.clone());
+        out.push(match in_doubt.is_empty() {
+            true => Record::Reading { id, query, reading },
+            false => Record::Provisional { id, query, reading, in_doubt },
+        });
     }
 
     fn open_orders(&self, owner: &Account, after: Option<&ActionId>, limit: u32) -> Vec<OpenOrder> {
@@ -58,18 +65,22 @@ impl Exchange {
         self.accounts.balance(account)
     }
 
+    /// The same, with the account's tally (S4).
+    pub fn holding(&self, account: &Account) -> Holding {
+        self.accounts.holding(account)
+    }
+
     /// The streams and fills of this group.
     pub fn engine(&self) -> &Engine {
         &self.engine
     }
 
-    /// Whether `request` would probably open a fill.
+    /// Whether `request` would probably go on to wait for another group.
     pub fn would_claim(&self, request: &Request) -> bool {
         request.actions.iter().any(|(_, action)| match action {
             Action::Place(order) => match order.tif {
-                TimeInForce::Gtc => self.crosses(&order.limit),
+                TimeInForce::Gtc | TimeInForce::PostOnly => self.crosses(&order.limit),
                 TimeInForce::Ioc | TimeInForce::Fok => true,
-                TimeInForce::PostOnly => false,
             },
             other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
         })

@@ -28,7 +28,7 @@ impl Exchange {
         }
         let timely = self.is_in_window(request.admit_by);
         let mut admitted = false;
-        for (_, action) in &request.actions {
+        for position in 0..request.actions.len() {
             let id = ahead.next(self);
             let fate = self.fate(&id);
             if !timely || fate != Fate::NotYet {
@@ -39,9 +39,7 @@ impl Exchange {
                 out.push(Record::Admitted(signed.clone()));
             }
             let party = Party { order: id, owner: request.owner };
-            if let Err(reason) = self.run(party, action, signed, source, out) {
-                self.refuse(party, reason, out);
-            }
+            self.run_or_wait(party, (signed, position), source, out);
             self.follow_through(out);
         }
     }
@@ -51,7 +49,8 @@ impl Exchange {
         ahead.is_some_and(|ahead| ahead <= self.genesis.timings.admit_window_ms)
     }
 
-    fn run(
+    /// It may be called again for an action that it has refused, if that waits (S1).
+    pub(crate) fn run(
         &mut self,
         party: Party,
         action: &Action,
@@ -82,7 +81,7 @@ impl Exchange {
         if amount == 0 {
             return Err(Reason::ZeroAmount);
         }
-        let payer = self.accounts.funded(&party.owner, amount)?;
+        let payer = self.funded(&party.owner, amount)?;
         let payee = self.accounts.enter_if_room(to)?;
         self.accounts.pay(payer, payee, amount);
         let Party { order: id, owner: from } = party;

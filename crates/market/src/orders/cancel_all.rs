@@ -24,6 +24,7 @@ impl Exchange {
             return Err(Reason::UnknownMarket);
         }
         let Some(account) = self.accounts.find(&party.owner) else {
+            self.stop_waiting_orders(&party.owner, market, out);
             self.acknowledge(party, 0, out);
             return Ok(());
         };
@@ -42,6 +43,8 @@ impl Exchange {
         market: Option<MarketId>,
         out: &mut Output,
     ) {
+        let owner = *self.accounts.key(account);
+        self.stop_waiting_orders(&owner, market, out);
         let (began, closing) = (Mark::next(out), Vec::new());
         let purge = Purge { id, market, began, cursor: None, scanning: true, closed: 0, closing };
         self.advance_purge(account, purge, self.scratch.closes_left, out);

@@ -13,6 +13,7 @@ impl Exchange {
         if order.group != self.group {
             return Err(Reason::WrongGroup);
         }
+        self.cancel_waiting(Party { order: *order, ..party }, out);
         let slot = self.slot_of(order);
         let owner = match slot {
             Some(slot) => Some(self.offers[slot].owner),

@@ -33,7 +33,7 @@ impl Exchange {
         }
         let replaced = order.replaces.map(|old| self.replaceable(party, old)).transpose()?;
         let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
-        let owner = self.accounts.funded(&party.owner, amount.saturating_sub(freed))?;
+        let owner = self.funded(&party.owner, amount.saturating_sub(freed))?;
         let full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
             || self.offers.len() >= MAX_ORDERS;
         match order.tif {
@@ -72,7 +72,7 @@ impl Exchange {
         if offer.group != self.half(limit.market).1 {
             return Err(Reason::OfferGone);
         }
-        let owner = self.accounts.funded(&party.owner, amount)?;
+        let owner = self.funded(&party.owner, amount)?;
         self.can_claim(limit)?;
         let legs = vec![self.leg(party, *limit, vec![*offer])];
         self.stake(owner, Open { kind: FillKind::Partial, legs }, *fee, None, out);

@@ -48,7 +48,7 @@ impl Exchange {
             return Err(Reason::WrongGroup);
         }
         let amount = self.stake_of(legs, &self.share(legs), fee).ok_or(Reason::Overflow)?;
-        self.accounts.funded(&first.claimant.owner, amount)
+        self.funded(&first.claimant.owner, amount)
     }
 
     /// The last time at which this group funds an attempt at another group's sweep.

@@ -1,5 +1,6 @@
 //! The ledger's state. The rules that change it are in `orders`, `claims`, `settlement` and `feeds`.
 
+mod exposure;
 mod handover;
 mod hold;
 mod markets;
@@ -7,12 +8,15 @@ mod memory;
 mod purge;
 pub(crate) mod snapshot;
 mod taker;
+mod waits;
 
+pub(crate) use exposure::{Exposure, Exposures, Subject};
 pub(crate) use hold::Hold;
 pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
 pub(crate) use memory::Ended;
 pub(crate) use purge::Purge;
 pub(crate) use taker::{Source, Taker};
+pub(crate) use waits::{Arrival, UnfundedSweep, WaitingRequest, Waits};
 
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Slot;
@@ -21,8 +25,8 @@ use crate::tables::Mark;
 use handover::Succession;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Account, ActionId, FillId, Genesis, GoneOffer, GroupId, Market, MarketId, Millis, Opening,
-    Rules, Side, version,
+    Account, ActionId, FillId, Genesis, GoneOffer, GroupId, Height, Market, MarketId, Millis,
+    Opening, Rules, Side, version,
 };
 use memory::Memory;
 use serde::{Deserialize, Serialize};
@@ -59,7 +63,7 @@ pub(crate) struct Core {
     pub now: Millis,
     pub holds: BTreeMap<FillId, Hold>,
     pub takers: BTreeMap<ActionId, Box<Taker>>,
-    /// Cancels and cancel-alls that have no answer yet, each cancel with its order.
+    /// The actions that have no answer yet and hold no escrow, each cancel with its order.
     pub waiting: BTreeMap<ActionId, Option<ActionId>>,
     /// For an order, the cancels that its end will leave with nothing to cancel.
     pub watchers: BTreeMap<ActionId, Vec<(ActionId, Account)>>,
@@ -75,6 +79,8 @@ pub(crate) struct Core {
     /// The rules of the last commit.
     #[serde(deserialize_with = "version::added_in_2")]
     pub rules: Rules,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub waits: Waits,
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].
@@ -109,6 +115,10 @@ pub(crate) struct Scratch {
     pub closes_left: usize,
     /// The offers that this commit has ended.
     pub gone: Vec<GoneOffer>,
+    /// As of when this commit first wanted them.
+    pub exposures: Option<Exposures>,
+    /// Markets whose other group has asked for our best price, and at which of its heights (S3).
+    pub tops_wanted: BTreeMap<MarketId, Height>,
 }
 
 impl Exchange {

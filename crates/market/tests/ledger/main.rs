@@ -15,3 +15,4 @@ mod script;
 mod shelter;
 mod sweeps;
 mod traces;
+mod waiting;

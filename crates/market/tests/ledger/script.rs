@@ -140,14 +140,17 @@ impl Script {
         self.act(trader, group, Action::Sweep { legs: legs.collect(), fee: None })
     }
 
-    pub fn read(&mut self, group: GroupId, query: Query) -> Reading {
+    /// Sends a read, and returns the id that its answer will have.
+    pub fn ask(&mut self, group: GroupId, query: Query) -> ActionId {
         self.sent += 1;
         let id = ActionId::new(group, 0, &PublicKey([0; 32]), self.sent);
         self.send(group, Input::Read(Read { id, query }));
-        match self.answer(id) {
-            Record::Reading { reading, .. } => reading,
-            other => panic!("{other:?}"),
-        }
+        id
+    }
+
+    pub fn read(&mut self, group: GroupId, query: Query) -> Reading {
+        let id = self.ask(group, query);
+        self.answer(id).reading().expect("a read is answered by a reading").reading.clone()
     }
 
     /// Waits for an action's first answer.

@@ -46,7 +46,7 @@ pub fn weight(input: &Input) -> u64 {
         Input::Request { request, .. } => request.request.actions.iter().map(of_action).sum(),
         Input::Stream(extract) => 4 * HEADER_COST as usize + extract.records.len(),
         Input::Read(read) => match &read.query {
-            Query::Balances(accounts) => 4 + accounts.len() / 4,
+            Query::Balances(accounts) | Query::Holdings(accounts) => 4 + accounts.len() / 4,
             Query::OpenOrders { limit, .. } => 4 + *limit as usize / 4,
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
             Query::Health | Query::Fate(_) => 4,

@@ -19,7 +19,7 @@ fn more_may_follow(answer: &Record) -> bool {
     match answer {
         Record::Escrowed(receipt) => receipt.offer.is_some(),
         Record::Completed(completed) => completed.resting > 0,
-        Record::Skipped { .. } | Record::Reading { .. } => true,
+        Record::Skipped { .. } | Record::Reading { .. } | Record::Provisional { .. } => true,
         _ => false,
     }
 }
@@ -171,7 +171,9 @@ impl Peer {
         };
         let (answer, timer) = match record {
             Record::Completed(_) => (Answer::Fill, &mut self.stages.fill),
-            Record::Reading { .. } => (Answer::Reading, &mut self.stages.receipt),
+            Record::Reading { .. } | Record::Provisional { .. } => {
+                (Answer::Reading, &mut self.stages.receipt)
+            }
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
         if let Some(sent) = self.routes.answered(self.now.monotonic, &id, answer, from.seat()) {

@@ -47,7 +47,8 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
     let mut answers = BTreeMap::<ActionId, (RecordRef, &Record)>::new();
     for (at, _, record) in records.iter().filter(|(at, ..)| is_sound(world, &[at.group])) {
         let decides = record.is_answer()
-            && !matches!(record, Record::Skipped { .. } | Record::Reading { .. });
+            && !matches!(record, Record::Skipped { .. })
+            && record.reading().is_none();
         if let Some(id) = record.subject().filter(|id| decides && id.group == at.group) {
             ensure!(answers.insert(id, (*at, record)).is_none(), "{id} is answered twice");
         }

@@ -41,10 +41,8 @@ struct Line {
 
 /// The account and balance of a certified read of one account.
 pub(super) fn balance_in(record: &Record) -> Option<(Account, Balance)> {
-    let Record::Reading {
-        query: Query::Balances(asked), reading: Reading::Balances(found), ..
-    } = record
-    else {
+    let answer = record.reading()?;
+    let (Query::Balances(asked), Reading::Balances(found)) = (answer.query, answer.reading) else {
         return None;
     };
     asked.first().copied().zip(found.first().copied())

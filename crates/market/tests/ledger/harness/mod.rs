@@ -210,7 +210,8 @@ impl Net {
             if let Some(action) = record.subject().filter(|_| record.is_answer()) {
                 let first =
                     self.answers.entry(action).or_insert_with(|| (self.now, record.clone()));
-                let is_repeat = matches!(record, Record::Skipped { .. } | Record::Reading { .. });
+                let is_repeat =
+                    matches!(record, Record::Skipped { .. }) || record.reading().is_some();
                 let was_early = matches!(first.1, Record::Skipped { fate: Fate::NotYet, .. });
                 assert!(is_repeat || was_early || first.1 == record, "{first:?}, then {record:?}");
             }

@@ -1,0 +1,228 @@
+//! What a certificate says holds for whatever the client does next (S).
+
+use crate::harness::Conditions;
+use crate::script::*;
+use harbourline_types::*;
+
+const SELLER: u64 = 0;
+const BUYER: u64 = 1;
+const SINK: u64 = 2;
+
+fn empty(s: &mut Script, trader: u64, group: GroupId) {
+    let paid = s.act(trader, group, Action::Transfer { to: account(SINK), amount: FUNDS });
+    assert_eq!(s.outcome(paid), Ok(0));
+}
+
+/// The buyer holds the certificate for 10 lots, its only base. The base group has not heard.
+fn bought(groups: u16) -> (Script, ActionId) {
+    let mut s = Script::with(groups, 3, Conditions { restores: 0.2, ..Conditions::CALM }, 1);
+    empty(&mut s, BUYER, BASE);
+    let ask = s.rest(SELLER, sell(100, 10));
+    let order = s.place(BUYER, buy(100, 10), Ioc);
+    s.run_for(12);
+    s.cut.insert(BASE);
+    assert_eq!(s.outcome(order), Ok(10));
+    assert_eq!(s.holds(BUYER, BASE), (-(FUNDS as i64), 0));
+    (s, ask)
+}
+
+fn market_of(s: &Script, base_and_quote: [u16; 2]) -> u16 {
+    let is_it = |market: &Market| [market.base.0, market.quote.0] == base_and_quote;
+    s.genesis.markets.iter().position(is_it).unwrap() as u16
+}
+
+fn is_pending(s: &mut Script, id: ActionId) -> bool {
+    s.run_for(20);
+    !s.answers.contains_key(&id)
+}
+
+#[test]
+fn proceeds_can_be_spent_on_the_certificate() {
+    let spenders: [fn(&mut Script) -> ActionId; 3] = [
+        |s| s.place(BUYER, sell(200, 10), Gtc),
+        |s| s.place(BUYER, sell(200, 10), Ioc),
+        |s| s.act(BUYER, BASE, Action::Transfer { to: account(SINK), amount: 100 }),
+    ];
+    for spend in spenders {
+        let (mut s, _) = bought(2);
+        let next = spend(&mut s);
+        assert!(is_pending(&mut s, next));
+        assert_eq!(s.groups[0].exchange.fate(&next), Fate::Pending { in_doubt: false });
+        s.cut.clear();
+        assert_eq!(s.outcome(next), Ok(0));
+        s.finish();
+    }
+}
+
+#[test]
+fn an_action_that_no_fill_could_fund_is_refused_at_once() {
+    let (mut s, _) = bought(2);
+    let (began, greedy) = (s.now, s.place(BUYER, sell(200, 11), Gtc));
+    assert_eq!(s.outcome(greedy), Err(Reason::InsufficientFunds));
+    assert!(s.now - began < 10);
+    s.finish();
+}
+
+#[test]
+fn proceeds_are_spent_once_and_in_the_order_of_the_request() {
+    let (mut s, _) = bought(2);
+    let offer = |lots| Action::Place(Order::new(sell(200, lots), Gtc));
+    let request = s.request(BUYER, BASE, vec![offer(6), offer(6), offer(4)]);
+    s.submit(BUYER, &request);
+    s.run_for(20);
+    s.submit(BUYER, &request);
+    s.cut.clear();
+    let outcomes: Vec<_> = request.identified().map(|(id, _)| s.outcome(id)).collect();
+    assert_eq!(outcomes, [Ok(0), Err(Reason::InsufficientFunds), Ok(0)]);
+    s.finish();
+}
+
+#[test]
+fn a_waiting_order_can_be_replaced() {
+    let (mut s, _) = bought(2);
+    let old = s.place(BUYER, sell(200, 10), Gtc);
+    s.run_for(10);
+    let new = s.order(BUYER, Order { replaces: Some(old), ..Order::new(sell(300, 10), Gtc) });
+    assert!(is_pending(&mut s, new));
+    s.cut.clear();
+    assert_eq!(s.outcome(new), Ok(0));
+    assert_eq!(s.closed(old), Some((CloseCause::Replaced, 0, 10)));
+    s.finish();
+}
+
+#[test]
+fn a_stop_ends_a_waiting_order_at_once() {
+    let key = fixture::trader_key(9).public();
+    let stops: [&dyn Fn(ActionId) -> Action; 4] = [
+        &|order| Action::Cancel { order },
+        &|_| Action::CancelAll { market: None },
+        &|_| Action::CancelAllAfter { after_ms: Some(1) },
+        &|_| Action::RevokeKey { key },
+    ];
+    for stop in stops {
+        let (mut s, _) = bought(2);
+        s.act(BUYER, BASE, Action::GrantKey { key });
+        s.run_for(10);
+        let order = vec![Action::Place(Order::new(sell(200, 10), Gtc))];
+        let request = Request { signer: Some(key), ..s.request(BUYER, BASE, order) };
+        let order = s.submit(9, &request);
+        assert!(is_pending(&mut s, order));
+        s.act(BUYER, BASE, stop(order));
+        assert!(!is_pending(&mut s, order));
+        assert!(s.outcome(order).is_err());
+        s.finish();
+        assert_eq!(s.holds(BUYER, BASE), (100 - FUNDS as i64, 0));
+    }
+}
+
+#[test]
+fn reads_show_the_fill_of_a_certificate() {
+    let (mut s, ask) = bought(2);
+    let reads = [
+        Query::Balances(vec![account(BUYER)]),
+        Query::Fate(ask),
+        Query::OpenOrders { owner: account(SELLER), after: None, limit: 10 },
+        Query::Book { market: MarketId(0), after: None, levels: 10 },
+    ];
+    let ids = reads.map(|query| s.ask(BASE, query));
+    let bystander = s.ask(BASE, Query::Balances(vec![account(SINK)]));
+    assert!(!is_pending(&mut s, bystander));
+    s.cut.clear();
+    let readings = ids.map(|id| match s.answer(id) {
+        Record::Reading { reading, .. } => reading,
+        other => panic!("{other:?}"),
+    });
+    assert!(matches!(&readings[0], Reading::Balances(all) if all[0].free == 100));
+    assert!(matches!(readings[1], Reading::Fate(Fate::Answered { filled: 10, open: None, .. })));
+    assert_eq!(readings[2], Reading::OpenOrders(Vec::new()));
+    assert!(matches!(&readings[3], Reading::Book { levels, .. } if levels.is_empty()));
+    s.finish();
+}
+
+#[test]
+fn the_wait_is_bounded_and_then_the_answer_says_what_is_in_doubt() {
+    let (mut s, _) = bought(2);
+    let began = s.now;
+    let order = s.place(BUYER, sell(200, 10), Gtc);
+    let read = s.ask(BASE, Query::Balances(vec![account(BUYER)]));
+    assert_eq!(s.outcome(order), Err(Reason::InDoubt));
+    let fill = FillId { home: QUOTE, sequence: 1 };
+    assert_eq!(s.answer(read).reading().unwrap().in_doubt, [fill]);
+    assert!(s.now - began <= s.genesis.timings.appeal_after_ms);
+    s.finish();
+}
+
+#[test]
+fn a_maker_that_the_panel_has_paid_is_not_told_that_it_has_nothing() {
+    let mut s = Script::with(8, 3, Conditions::CALM, 1);
+    empty(&mut s, SELLER, QUOTE);
+    s.rest(SELLER, sell(100, 10));
+    s.place(BUYER, buy(100, 10), Ioc);
+    s.run_for(7);
+    s.cut.insert(QUOTE);
+    s.run_for(6_000);
+    assert_eq!((s.settled(BASE).len(), s.settled(QUOTE).len()), (1, 0));
+    let bid = s.place(SELLER, buy(50, 10), Gtc);
+    assert_eq!(s.outcome(bid), Err(Reason::InDoubt));
+    s.finish();
+}
+
+#[test]
+fn a_sweep_finds_its_funds_in_a_group_that_is_not_its_home() {
+    let (mut s, _) = bought(3);
+    s.cut.clear();
+    // The lost Ready holds up its stream, so the sweep's Open must come from a third group.
+    let first = on(market_of(&s, [1, 2]), buy(100, 1));
+    s.place(SINK, Limit { side: Side::Sell, ..first }, Gtc);
+    s.rest(SINK, buy(90, 10));
+    let sweep = s.sweep(BUYER, &[(first, &[]), (sell(90, 10), &[])]);
+    assert_eq!(s.outcome(sweep), Ok(11));
+    s.finish();
+}
+
+#[test]
+fn a_post_only_order_is_refused_only_by_a_price_that_is_still_there() {
+    let mut s = Script::new(2, 3);
+    let ask = s.rest(SELLER, sell(100, 10));
+    let crossing = s.place(BUYER, buy(100, 10), PostOnly);
+    assert_eq!(s.outcome(crossing), Err(Reason::WouldTake));
+    let cancel = s.cancel(SELLER, ask);
+    s.answer(cancel);
+    let bid = s.place(SELLER, buy(100, 10), PostOnly);
+    assert_eq!(s.outcome(bid), Ok(0));
+    s.finish();
+    assert_eq!(s.closed(bid), None);
+}
+
+#[test]
+fn a_post_only_order_that_cannot_be_checked_says_so() {
+    let mut s = Script::new(2, 3);
+    s.rest(SELLER, sell(100, 10));
+    s.cut.insert(BASE);
+    let bid = s.place(BUYER, buy(100, 10), PostOnly);
+    assert_eq!(s.outcome(bid), Err(Reason::GroupUnreachable));
+    s.finish();
+}
+
+#[test]
+fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
+    for seed in 0..20 {
+        let mut s = Script::with(4, 3, Conditions { delay_ms: (1, 40), ..Conditions::CALM }, seed);
+        let legs = [[0, 1], [2, 3]].map(|ends| on(market_of(&s, ends), buy(100, 1)));
+        legs.iter().for_each(|leg| _ = s.rest(SELLER, Limit { side: Side::Sell, ..*leg }));
+        s.sweep(BUYER, &legs.map(|leg| (leg, &[][..])));
+        for _ in 0..400 {
+            s.run_for(1);
+            let all = s.groups.iter().map(|group| group.exchange.holding(&account(BUYER)));
+            let (tally, moved) =
+                all.fold((0u64, 0), |(tally, moved), Holding { balance, tally: t }| {
+                    (
+                        tally.wrapping_add(t),
+                        moved + u32::from(balance.free + balance.escrowed != FUNDS),
+                    )
+                });
+            assert_eq!(tally == 0, moved % 4 == 0, "seed {seed}: {moved} groups have settled");
+        }
+        assert_eq!(s.trades, 2);
+    }
+}
