@@ -192,7 +192,7 @@ impl Draft {
         let ahead = VALID_FOR_MS.min(genesis.timings.admit_window_ms / 2);
         let admit_by = self.admit_by.unwrap_or(now + ahead);
         let signer = self.signer.filter(|signer| *signer != self.owner);
-        let request = Request { owner: self.owner, signer, group, admit_by, actions };
+        let request = Request { signer, ..Request::new(self.owner, group, admit_by, actions) };
         let fits = request.within_limits();
         fits.then_some(request).ok_or_else(|| malformed("a sweep must be a request's only action"))
     }

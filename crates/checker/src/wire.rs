@@ -129,6 +129,10 @@ formats! {
         Gone(Vec<(Id, u64)>),
         Rules(u8),
         Provisional { id: Id, query: Query, reading: Reading, in_doubt: Vec<FillId> },
+        PartlyAdmitted,
+        Duplicate,
+        Effects { id: Id, owner: Key, replaced: Option<(Id, u64, u64, u64)>, own_offers: Vec<Id> },
+        Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }
@@ -158,6 +162,7 @@ formats! {
         FeeTooHigh, TooLate, Expired, CancelledFirst, NothingToReplace, WouldTake, OfferGone, NotEnoughOffered,
         Contended, GroupUnreachable, FillAborted, TooManyOpen, AbortBudget, Overloaded, RateLimited, CatchingUp,
         SelfTrade, Superseded, TooManyOffers, InDoubt,
+        Stopped, AlreadyFilled, UnusableAccount,
     }
 
     pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }
@@ -168,6 +173,7 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
+        Note,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,

@@ -79,8 +79,7 @@ async fn a_jump_of_the_groups_clock_costs_no_order() {
 async fn a_signed_request_may_be_brought_twice() {
     let Served { client, .. } = Served::start(Manner::Honest).await;
     let (owner, actions) = (trader().account(), vec![(1, order(Ioc)), (2, order(Gtc))]);
-    let request =
-        Request { owner, signer: None, group: GroupId(1), admit_by: START + 9000, actions };
+    let request = Request::new(owner, GroupId(1), START + 9000, actions);
     let signed = Arc::new(request.sign(client.genesis().id(), &fixture::trader_key(0)));
     let (first, second) =
         tokio::join!(client.send_signed(signed.clone()), client.send_signed(signed));

@@ -53,12 +53,13 @@ fn requests(genesis: &Genesis) -> Value {
     let place = vec![Action::Place(Order::new(LIMIT, TimeInForce::Ioc))];
     let sweep =
         vec![Action::Sweep { legs: vec![SweepLeg { limit: LIMIT, offers: vec![order] }], fee }];
-    let vector = |(trader, actions): (u64, Vec<Action>)| {
+    let vector = |(trader, actions, stamp, extras): (u64, Vec<Action>, _, _)| {
         let (key, owner) = (fixture::trader_key(trader), party(0, 1).owner);
         let (signer, actions) =
             (Some(key.public()).filter(|key| *key != owner), (1..).zip(actions).collect());
-        let signed = Request { owner, signer, group: GroupId(1), admit_by: TIME, actions }
-            .sign(genesis.id(), &key);
+        let signed =
+            Request { signer, stamp, extras, ..Request::new(owner, GroupId(1), TIME, actions) }
+                .sign(genesis.id(), &key);
         json!({
             "seed": hex::encode(key.seed()),
             "request": signed.request,
@@ -68,7 +69,13 @@ fn requests(genesis: &Genesis) -> Value {
             "ids": signed.request.identified().map(|(id, _)| id.to_string()).collect::<Vec<_>>(),
         })
     };
-    [(0, place.clone()), (2, place), (0, batch), (0, sweep)].map(vector).into()
+    let stamp = Some(Stamp { time: TIME - 15_000, session: 0xdead_beef, sequence: 300 });
+    let named = |position, id: &str| (position, Extra::ClientId(id.parse().unwrap()));
+    let extras = vec![named(0, "quote-17"), (0, Extra::FullSize), named(3, "42")];
+    let stamped = [(0, place.clone(), stamp, Vec::new()), (2, batch.clone(), stamp, extras)];
+    let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)];
+    let plain = plain.into_iter().map(|(trader, actions)| (trader, actions, None, Vec::new()));
+    plain.chain(stamped).map(vector).collect()
 }
 
 fn records() -> Vec<Record> {
@@ -82,6 +89,15 @@ fn records() -> Vec<Record> {
         reserved: 2,
         expires_at: None,
         last_claim: Some(at),
+    };
+    let client_id = ClientId::from(42);
+    let detail = OrderDetail {
+        open: open.clone(),
+        post_only: true,
+        fee: None,
+        placed_at: TIME,
+        counted: 3,
+        client_id: Some(client_id),
     };
     let fate = Fate::Answered { answer: at, filled: 1, open: Some(open.clone()) };
     let levels = vec![Level { price: 6000, lots: 6 }];
@@ -172,6 +188,28 @@ fn records() -> Vec<Record> {
         Record::FeePaid { fill, order: id, from: owner, to: party(1, 0).owner, amount: 6 },
         Record::PairAborted { fill, with: GroupId(0) },
         Record::Gone(vec![GoneOffer { offer: id, named_until: TIME }]),
+        Record::Duplicate(Box::new(Duplicate {
+            id,
+            owner,
+            first: id,
+            same: true,
+            fate: Fate::Pending { in_doubt: false },
+        })),
+        Record::Effects(Box::new(Effects {
+            id,
+            owner,
+            replaced: Some(Replaced { order: id, filled: 1, reserved: 2, counted: 3 }),
+            own_offers: vec![party(0, 0).order],
+        })),
+        Record::Stopped { owner, market: Some(market), by: Some(id) },
+        Record::Refused { id, owner, reason: Reason::UnusableAccount },
+        read(
+            Query::Orders {
+                owner,
+                which: Which::Named { signer: None, client_id: client_id.into() },
+            },
+            Reading::Orders(vec![detail]),
+        ),
     ]
 }
 

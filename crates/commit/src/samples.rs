@@ -34,13 +34,12 @@ pub fn sweep(genesis: &Genesis, legs: &[(u16, u16)], lots: u64) -> Open {
     let limits = || legs.iter().map(|ends| limit(genesis, *ends, lots));
     let wanted = limits().map(|limit| SweepLeg { limit, offers: Vec::new() }).collect();
     let key = fixture::trader_key(0);
-    let request = Request {
-        owner: key.public(),
-        signer: None,
-        group: GroupId(legs[0].0),
-        admit_by: 0,
-        actions: vec![(1, Action::Sweep { legs: wanted, fee: None })],
-    };
+    let request = Request::new(
+        key.public(),
+        GroupId(legs[0].0),
+        0,
+        vec![(1, Action::Sweep { legs: wanted, fee: None })],
+    );
     let claimant = Party { order: request.action_id(1), owner: request.owner };
     let kind = FillKind::Sweep(Arc::new(request.sign(genesis.id(), &key)));
     Open { kind, legs: limits().map(|limit| leg(claimant, limit)).collect() }

@@ -8,6 +8,8 @@ pub const MAX_CLIENT_FRAME: usize = 1 << 20;
 pub const MAX_FRAME_FIELDS: usize = 2 << 20;
 /// Actions under one signature.
 pub const MAX_ACTIONS: usize = 256;
+/// Bytes in a client id.
+pub const MAX_CLIENT_ID: usize = 64;
 /// Legs in a sweep.
 pub const MAX_LEGS: usize = 64;
 /// Offers that one sweep may name, over all its legs.

@@ -1,7 +1,8 @@
 //! Reads that go through a group's order, so that their answers are certified and current (R3).
 
 use crate::{
-    Account, ActionId, Atoms, FillId, Height, Limit, Lots, MarketId, Millis, RecordRef, Ticks,
+    Account, ActionId, Atoms, ClientId, Fee, FillId, Height, Limit, Lots, MarketId, Millis,
+    PublicKey, RecordRef, Ticks,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,8 @@ pub enum Query {
     Book { market: MarketId, after: Option<Ticks>, levels: u32 },
     /// As `Balances`, with what shows whether several groups' answers belong together.
     Holdings(Vec<Account>),
+    /// An account's open orders, with all that it takes to place them again.
+    Orders { owner: Account, which: Which },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +59,7 @@ pub enum Reading {
     },
     /// In the order asked.
     Holdings(Vec<Holding>),
+    Orders(Vec<OrderDetail>),
 }
 
 /// What a record says in answer to a read.
@@ -106,7 +110,7 @@ pub enum Fate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenOrder {
     pub id: ActionId,
-    /// As signed.
+    /// As its receipt has it.
     pub limit: Limit,
     pub filled: Lots,
     /// Held by fills that are not yet settled.
@@ -114,6 +118,34 @@ pub struct OpenOrder {
     pub expires_at: Option<Millis>,
     /// The last [`crate::Claimed`] record on this offer.
     pub last_claim: Option<RecordRef>,
+}
+
+/// The orders that [`Query::Orders`] asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Which {
+    /// By ascending id.
+    Page {
+        after: Option<ActionId>,
+        limit: u32,
+    },
+    Id(ActionId),
+    /// The one that the owner, or its trading key `signer`, gave this client id.
+    Named {
+        signer: Option<PublicKey>,
+        client_id: Box<ClientId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderDetail {
+    pub open: OpenOrder,
+    pub post_only: bool,
+    pub fee: Option<Fee>,
+    /// The time of its receipt.
+    pub placed_at: Millis,
+    /// What the orders that it replaced took off its signed size (O3).
+    pub counted: Lots,
+    pub client_id: Option<ClientId>,
 }
 
 /// The size that rests at one price.

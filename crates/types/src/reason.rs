@@ -74,4 +74,10 @@ pub enum Reason {
     TooManyOffers,
     #[error("the free balance is too small, unless a fill that is still in doubt adds to it")]
     InDoubt,
+    #[error("the order was signed before a cancel-all, or before the dead man's switch fired")]
+    Stopped,
+    #[error("the order to replace has already filled the whole of the new size")]
+    AlreadyFilled,
+    #[error("nobody can sign for the account to be paid")]
+    UnusableAccount,
 }

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    /// A request with at least one new action, so that anyone can check what its owner signed.
+    /// A request whose actions now run, so that anyone can check what its owner signed. Under the
+    /// first rules it is enough that one of them does.
     Admitted(Arc<SignedRequest>),
     Escrowed(Escrowed),
     Completed(Completed),
@@ -103,6 +104,21 @@ pub enum Record {
         reading: Reading,
         in_doubt: Vec<FillId>,
     },
+    /// As [`Record::Admitted`], but the actions at the positions `skipped` do not run as they stand
+    /// here, because their ids were used before (O1).
+    PartlyAdmitted {
+        request: Arc<SignedRequest>,
+        skipped: Vec<u8>,
+    },
+    Duplicate(Box<crate::Duplicate>),
+    Effects(Box<crate::Effects>),
+    /// None of the owner's earlier orders, in one market or in all, takes on another fill (O8).
+    Stopped {
+        owner: Account,
+        market: Option<MarketId>,
+        /// The cancel-all; none for the dead man's switch.
+        by: Option<ActionId>,
+    },
 }
 
 /// The escrow receipt.
@@ -124,7 +140,7 @@ pub struct Completed {
     pub owner: Account,
     /// Its escrow receipt.
     pub receipt: RecordRef,
-    /// The [`Filled`] records of its claims.
+    /// The [`Filled`] records of its claims, and last its [`crate::Effects`] if it had any.
     pub fills: Vec<RecordRef>,
     pub filled: Lots,
     /// What stays in the book. All other size is released.
@@ -262,6 +278,7 @@ impl Record {
             | Record::Skipped { id, .. }
             | Record::Reading { id, .. }
             | Record::Provisional { id, .. } => Some(*id),
+            Record::Duplicate(duplicate) => Some(duplicate.id),
             _ => None,
         }
     }

@@ -1,8 +1,8 @@
 //! What a trader signs (O1).
 
 use crate::{
-    Account, ActionId, Atoms, Digest, Domain, GroupId, Lots, MarketId, Millis, NetworkId,
-    PublicKey, SecretKey, Signature, Tag, Ticks, limits,
+    Account, ActionId, Atoms, Digest, Domain, Extra, Extras, GroupId, Lots, MarketId, Millis,
+    NetworkId, PublicKey, SecretKey, Signature, Stamp, Tag, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -141,18 +141,46 @@ pub enum Action {
 
 /// One or more actions for one group, under one signature. Each is admitted at most once, in
 /// order, and succeeds or fails by itself.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
     pub owner: Account,
     /// A trading key that signs in the owner's place.
     pub signer: Option<PublicKey>,
     pub group: GroupId,
     pub admit_by: Millis,
-    /// Each with its client id.
+    /// Each with the number that its id is made from.
     pub actions: Vec<(u64, Action)>,
+    /// Only requests in the first release's form lack one.
+    pub stamp: Option<Stamp>,
+    /// Each with the position of its action, ascending. They need a stamp.
+    pub extras: Vec<(u8, Extra)>,
 }
 
 impl Request {
+    /// A request for its owner to sign, with no stamp so far.
+    pub fn new(
+        owner: Account,
+        group: GroupId,
+        admit_by: Millis,
+        actions: Vec<(u64, Action)>,
+    ) -> Request {
+        Request { owner, signer: None, group, admit_by, actions, stamp: None, extras: Vec::new() }
+    }
+
+    /// The extras of the action at `position`.
+    pub fn extras_of(&self, position: usize) -> Extras<'_> {
+        let before = |position| self.extras.partition_point(|(at, _)| usize::from(*at) < position);
+        Extras(self.extras.get(before(position)..before(position + 1)).unwrap_or_default())
+    }
+
+    /// Adds an action with its extras. The request must have room.
+    pub fn push(&mut self, number: u64, action: Action, extras: impl IntoIterator<Item = Extra>) {
+        let (position, first) = (self.actions.len() as u8, self.extras.len());
+        self.actions.push((number, action));
+        self.extras.extend(extras.into_iter().map(|extra| (position, extra)));
+        self.extras[first..].sort_by_key(|(_, extra)| extra.rank());
+    }
+
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
         Domain::Request.message(network, self)
     }
@@ -162,13 +190,14 @@ impl Request {
         self.signer.unwrap_or(self.owner)
     }
 
-    /// The id of this request's action with `client_id`. A trading key has ids of its own, so a
+    /// The id of this request's action with `number`. A trading key has ids of its own, so a
     /// stranger who signs in the owner's name cannot use up one of the owner's.
-    pub fn action_id(&self, client_id: u64) -> ActionId {
-        ActionId::new(self.group, self.admit_by, &self.namer(), client_id)
+    pub fn action_id(&self, number: u64) -> ActionId {
+        ActionId::new(self.group, self.admit_by, &self.namer(), number)
     }
 
-    fn namer(&self) -> Account {
+    /// Whose ids and client ids the actions have.
+    pub fn namer(&self) -> Account {
         match self.signer {
             None => self.owner,
             Some(signer) => PublicKey(Digest::of([self.owner.0, signer.0].as_flattened()).0),
@@ -179,7 +208,7 @@ impl Request {
     pub fn ids<'a>(requests: impl Iterator<Item = &'a Request> + Clone) -> Vec<ActionId> {
         let tags = Tag::all(requests.clone().flat_map(|request| {
             let namer = request.namer();
-            request.actions.iter().map(move |(client_id, _)| (namer, *client_id))
+            request.actions.iter().map(move |(number, _)| (namer, *number))
         }));
         let each = requests.flat_map(|request| std::iter::repeat_n(request, request.actions.len()));
         let id = |(tag, r): (Tag, &Request)| ActionId { admit_by: r.admit_by, group: r.group, tag };
@@ -188,7 +217,7 @@ impl Request {
 
     /// The actions with their ids.
     pub fn identified(&self) -> impl Iterator<Item = (ActionId, &Action)> {
-        self.actions.iter().map(|(client_id, action)| (self.action_id(*client_id), action))
+        self.actions.iter().map(|(number, action)| (self.action_id(*number), action))
     }
 
     /// Whether the request's shape is within [`limits`].
@@ -202,7 +231,15 @@ impl Request {
             }
             _ => true,
         };
-        (1..=limits::MAX_ACTIONS).contains(&self.actions.len()) && self.actions.iter().all(fits)
+        (1..=limits::MAX_ACTIONS).contains(&self.actions.len())
+            && self.actions.iter().all(fits)
+            && self.extras_fit()
+    }
+
+    fn extras_fit(&self) -> bool {
+        let has_action = |(at, _): &(u8, Extra)| usize::from(*at) < self.actions.len();
+        self.extras.is_sorted_by(|a, b| (a.0, a.1.rank()) < (b.0, b.1.rank()))
+            && self.extras.last().is_none_or(|last| self.stamp.is_some() && has_action(last))
     }
 
     pub fn sign(self, network: &NetworkId, key: &SecretKey) -> SignedRequest {

@@ -91,7 +91,10 @@ impl Replay {
 
     fn record(&mut self, record: Record) -> Check {
         match record {
-            Record::Admitted(request) => self.admitted(request),
+            Record::Admitted(request) | Record::PartlyAdmitted { request, .. } => {
+                self.admitted(request)
+            }
+            Record::Duplicate(_) | Record::Effects(_) | Record::Stopped { .. } => Ok(()),
             Record::Escrowed(receipt) => self.escrowed(&receipt),
             Record::Completed(completed) => self.completed(&completed),
             Record::Refused { id, reason, .. } => self.refused(id, reason),

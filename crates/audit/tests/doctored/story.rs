@@ -191,8 +191,7 @@ impl Story {
 
     pub fn request(&self, group: u16, owner: u64, client_id: u64, action: Action) -> SignedRequest {
         let (group, actions) = (GroupId(group), vec![(client_id, action)]);
-        let request =
-            Request { owner: trader(owner), signer: None, group, admit_by: TIME, actions };
+        let request = Request::new(trader(owner), group, TIME, actions);
         request.sign(self.network.genesis.id(), &trader_key(owner))
     }
 

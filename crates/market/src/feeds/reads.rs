@@ -1,11 +1,12 @@
 //! Certified reads (R3), and the uncertified hints that a peer may take from its own copy.
 
+use crate::book::offer::Slot;
 use crate::state::Exchange;
 use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Account, Action, ActionId, Balance, FillId, Holding, OpenOrder, Output, Query, Read, Reading,
-    Record, Request, TimeInForce, limits::MAX_PAGE,
+    Account, Action, Balance, FillId, Holding, OrderDetail, Output, Query, Read, Reading, Record,
+    Request, TimeInForce, Which, limits::MAX_PAGE,
 };
 use serde::Serialize;
 
@@ -42,8 +43,13 @@ impl Exchange {
             }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
-                Reading::OpenOrders(self.open_orders(owner, after.as_ref(), *limit))
+                let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });
+                let view = |slot| self.offers[slot].view(self.group);
+                Reading::OpenOrders(page.into_iter().map(view).collect())
             }
+            Query::Orders { owner, which } => Reading::Orders(
+                self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
+            ),
             Query::Book { market, after, levels } => self.read_book(*market, *after, *levels, out),
         };
         let (id, query) = (read.id, read.query.clone());
@@ -53,11 +59,32 @@ impl Exchange {
         });
     }
 
-    fn open_orders(&self, owner: &Account, after: Option<&ActionId>, limit: u32) -> Vec<OpenOrder> {
-        let Some(owner) = self.accounts.find(owner) else { return Vec::new() };
-        let page =
-            self.offers.owned(owner, after.map(Key::from)).take(limit.min(MAX_PAGE) as usize);
-        page.map(|(_, slot, _)| self.offers[slot].view(self.group)).collect()
+    fn orders(&self, owner: &Account, which: &Which) -> Vec<Slot> {
+        let Some(number) = self.accounts.find(owner) else { return Vec::new() };
+        let one = match which {
+            Which::Page { after, limit } => {
+                let owned = self.offers.owned(number, after.as_ref().map(Key::from));
+                return owned
+                    .take(MAX_PAGE.min(*limit) as usize)
+                    .map(|(_, slot, _)| slot)
+                    .collect();
+            }
+            Which::Id(order) => self.slot_of(order),
+            Which::Named { .. } => None,
+        };
+        one.into_iter().filter(|slot| self.offers[*slot].owner == number).collect()
+    }
+
+    fn detail(&self, slot: Slot) -> OrderDetail {
+        let offer = &self.offers[slot];
+        OrderDetail {
+            open: offer.view(self.group),
+            post_only: offer.post_only,
+            fee: offer.activity().fee,
+            placed_at: offer.escrowed_at,
+            counted: 0,
+            client_id: None,
+        }
     }
 
     /// An account's holdings, as of the last commit.

@@ -42,7 +42,9 @@ impl Exchange {
                 self.exposure(named.chain([Subject::AnyBalance]))
             }
             Query::Fate(order) => self.exposure([Subject::Order(*order)]),
-            Query::OpenOrders { owner, .. } => self.exposure([Subject::Orders(*owner)]),
+            Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } => {
+                self.exposure([Subject::Orders(*owner)])
+            }
             Query::Book { market, .. } => self.exposure([Subject::Book(*market)]),
         }
     }

@@ -102,11 +102,13 @@ impl Dice<'_> {
         }
         let is_agent = self.rng.random_bool(0.2);
         let request = Request {
-            owner: if is_agent { self.trader() } else { account(signer) },
             signer: is_agent.then(|| account(signer)),
-            group: self.group,
-            admit_by: self.admit_by(),
-            actions,
+            ..Request::new(
+                if is_agent { self.trader() } else { account(signer) },
+                self.group,
+                self.admit_by(),
+                actions,
+            )
         };
         (signer, request)
     }

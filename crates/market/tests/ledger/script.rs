@@ -76,13 +76,7 @@ impl Script {
     pub fn request(&mut self, trader: u64, group: GroupId, actions: Vec<Action>) -> Request {
         let actions: Vec<_> = (self.sent..).zip(actions).collect();
         self.sent += actions.len() as u64;
-        Request {
-            owner: account(trader),
-            signer: None,
-            group,
-            admit_by: self.now + 10_000,
-            actions,
-        }
+        Request::new(account(trader), group, self.now + 10_000, actions)
     }
 
     /// Signs with the key of `signer`, sends, and returns the first action's id.

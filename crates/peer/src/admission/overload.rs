@@ -70,7 +70,7 @@ mod tests {
     fn request(action: Action) -> Input {
         let key = fixture::trader_key(0);
         let (owner, group, actions) = (key.public(), GroupId(0), vec![(1, action)]);
-        let request = Request { owner, signer: None, group, admit_by: 1, actions };
+        let request = Request::new(owner, group, 1, actions);
         let request = request.sign(&harbourline_types::Digest::ZERO, &key).into();
         Input::Request { request, broker: PeerId(0) }
     }

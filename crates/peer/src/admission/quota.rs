@@ -1,7 +1,7 @@
 //! What inputs cost, and the rates that they count against.
 
 use crate::Map;
-use harbourline_types::{Action, Input, Micros, Query};
+use harbourline_types::{Action, Input, Micros, Query, Which};
 use std::hash::Hash;
 
 const SECOND: Micros = 1_000_000;
@@ -47,9 +47,10 @@ pub fn weight(input: &Input) -> u64 {
         Input::Stream(extract) => 4 * HEADER_COST as usize + extract.records.len(),
         Input::Read(read) => match &read.query {
             Query::Balances(accounts) | Query::Holdings(accounts) => 4 + accounts.len() / 4,
-            Query::OpenOrders { limit, .. } => 4 + *limit as usize / 4,
+            Query::OpenOrders { limit, .. }
+            | Query::Orders { which: Which::Page { limit, .. }, .. } => 4 + *limit as usize / 4,
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
-            Query::Health | Query::Fate(_) => 4,
+            Query::Health | Query::Fate(_) | Query::Orders { .. } => 4,
         },
         Input::Match(_) => 4,
         Input::Approval(_) | Input::Revise => 1000,

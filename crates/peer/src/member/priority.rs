@@ -65,8 +65,7 @@ mod tests {
         let (key, group) = (fixture::trader_key(0), GroupId(0));
         let overtakes = |actions: &[&Action]| {
             let actions = (1..).zip(actions.iter().copied().cloned()).collect();
-            let request =
-                Request { owner: key.public(), signer: None, group, admit_by: 1, actions };
+            let request = Request::new(key.public(), group, 1, actions);
             let request = request.sign(&Digest::ZERO, &key).into();
             may_overtake(&Input::Request { request, broker: PeerId(0) })
         };

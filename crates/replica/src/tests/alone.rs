@@ -261,7 +261,7 @@ fn a_member_that_keeps_sending_far_blocks_is_caught_and_one_with_a_backlog_is_no
 fn g1_a_block_with_a_forged_request_in_either_half_is_void() {
     let (owner, actions) =
         (fixture::trader_key(0).public(), vec![(1, Action::CancelAll { market: None })]);
-    let request = Request { owner, signer: None, group: GroupId(0), admit_by: 0, actions };
+    let request = Request::new(owner, GroupId(0), 0, actions);
     let request = Arc::new(request.sign(genesis().id(), &fixture::trader_key(1)));
     let forged = Input::Request { request, broker: PeerId(3) };
     for (author, place) in [(3, 0), (3, 1), (2, 0), (2, 1), (1, 0), (1, 1)] {

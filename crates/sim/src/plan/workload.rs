@@ -380,11 +380,13 @@ impl Act {
     ) -> Act {
         let group = admitting_group(&plan.network.genesis, &action, Some(asset)).unwrap_or(asset);
         let request = Request {
-            owner: trader_key(owner).public(),
             signer: signer.map(|key| trader_key(key).public()),
-            group,
-            admit_by: EPOCH + (at / SECOND + 15) * 1_000,
-            actions: Vec::new(),
+            ..Request::new(
+                trader_key(owner).public(),
+                group,
+                EPOCH + (at / SECOND + 15) * 1_000,
+                Vec::new(),
+            )
         };
         let client_id = at * 1_000 + plan.calls.len() as u64;
         let (id, broker) = (request.action_id(client_id), PeerId(0));

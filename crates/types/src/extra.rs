@@ -1,0 +1,95 @@
+//! What a request may say of an action besides its own fields.
+
+use crate::{Digest, limits::MAX_CLIENT_ID};
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+/// An option of one action. A new option is a new variant, so the request keeps its form.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Extra {
+    /// No other action of the signer runs under this id while this one is open, or for a minute
+    /// after (O9).
+    ClientId(ClientId),
+    /// A replacement has all of its size, whatever the old order has filled (O3).
+    FullSize,
+}
+
+impl Extra {
+    /// The variant's number. An action's extras ascend by it, so none is said twice.
+    pub(crate) fn rank(&self) -> u8 {
+        match self {
+            Extra::ClientId(_) => 0,
+            Extra::FullSize => 1,
+        }
+    }
+}
+
+/// The extras of one action.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Extras<'a>(pub(crate) &'a [(u8, Extra)]);
+
+impl<'a> Extras<'a> {
+    pub fn client_id(self) -> Option<&'a ClientId> {
+        self.0.iter().find_map(|(_, extra)| match extra {
+            Extra::ClientId(id) => Some(id),
+            Extra::FullSize => None,
+        })
+    }
+
+    pub fn is_full_size(self) -> bool {
+        self.0.iter().any(|(_, extra)| *extra == Extra::FullSize)
+    }
+}
+
+/// A trader's own name for an action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "ArrayString<MAX_CLIENT_ID>")]
+pub struct ClientId(ArrayString<MAX_CLIENT_ID>);
+
+/// Text that cannot be a [`ClientId`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a client id has 1 to {MAX_CLIENT_ID} bytes")]
+pub struct BadClientId;
+
+impl ClientId {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// An action's number that follows from this id: a decimal number stands for itself.
+    pub fn number(&self) -> u64 {
+        let hashed = || {
+            let hash = Digest::of(self.0.as_bytes()).0;
+            u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number"))
+        };
+        self.0.parse().ok().filter(|n| *self == ClientId::from(*n)).unwrap_or_else(hashed)
+    }
+}
+
+impl TryFrom<ArrayString<MAX_CLIENT_ID>> for ClientId {
+    type Error = BadClientId;
+
+    fn try_from(text: ArrayString<MAX_CLIENT_ID>) -> Result<ClientId, BadClientId> {
+        if text.is_empty() { Err(BadClientId) } else { Ok(ClientId(text)) }
+    }
+}
+
+impl std::str::FromStr for ClientId {
+    type Err = BadClientId;
+
+    fn from_str(text: &str) -> Result<ClientId, BadClientId> {
+        ArrayString::from(text).map_err(|_| BadClientId)?.try_into()
+    }
+}
+
+impl From<u64> for ClientId {
+    fn from(number: u64) -> ClientId {
+        number.to_string().parse().expect("a number has 1 to 20 digits")
+    }
+}
+
+impl std::fmt::Display for ClientId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}

@@ -1,0 +1,109 @@
+//! The two encodings of a [`Request`]. The first starts with the owner's key, and so with its
+//! length. The second has an empty string of bytes there, then the same fields, then its own.
+
+use crate::{PublicKey, Request};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::{SerializeStruct, Serializer};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// The fields of the second form, with its mark.
+const MOST_FIELDS: usize = 8;
+
+impl Serialize for Request {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let is_marked = self.stamp.is_some() && !to.is_human_readable();
+        let mut fields = to.serialize_struct("Request", MOST_FIELDS)?;
+        if is_marked {
+            fields.serialize_field("mark", "")?;
+        }
+        fields.serialize_field("owner", &self.owner)?;
+        fields.serialize_field("signer", &self.signer)?;
+        fields.serialize_field("group", &self.group)?;
+        fields.serialize_field("admit_by", &self.admit_by)?;
+        fields.serialize_field("actions", &self.actions)?;
+        if let Some(stamp) = &self.stamp {
+            fields.serialize_field("stamp", stamp)?;
+            fields.serialize_field("extras", &self.extras)?;
+        }
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Request {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Request, D::Error> {
+        from.deserialize_tuple(MOST_FIELDS, EitherForm)
+    }
+}
+
+struct EitherForm;
+
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a request ends early"))
+}
+
+impl<'de> Visitor<'de> for EitherForm {
+    type Value = Request;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("an encoded request")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
+        let first: &[u8] = next(&mut fields)?;
+        let owner = match first {
+            [] => next(&mut fields)?,
+            key => PublicKey(key.try_into().map_err(A::Error::custom)?),
+        };
+        let (signer, group, admit_by, actions) = next(&mut fields)?;
+        let mut request = Request { signer, ..Request::new(owner, group, admit_by, actions) };
+        if first.is_empty() {
+            (request.stamp, request.extras) = (Some(next(&mut fields)?), next(&mut fields)?);
+        }
+        Ok(request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::*;
+
+    fn plain() -> Request {
+        let actions = vec![(7, Action::CancelAll { market: None }); 2];
+        Request::new(PublicKey([9; 32]), GroupId(1), 5, actions)
+    }
+
+    fn stamped(extras: Vec<(u8, Extra)>) -> Request {
+        Request { stamp: Some(Stamp { time: 1, session: 2, sequence: 3 }), extras, ..plain() }
+    }
+
+    #[test]
+    fn each_form_is_told_by_its_first_byte_and_decodes_to_itself() {
+        let old = [&[32][..], &[9; 32], &[0, 1, 5, 2, 7, 5, 0, 7, 5, 0]].concat();
+        let new = [&[0][..], &old, &[1, 2, 3, 1, 1, 0, 2, b'4', b'2']].concat();
+        let named = stamped(vec![(1, Extra::ClientId(42.into()))]);
+        for (request, bytes) in [(plain(), old), (named, new)] {
+            assert_eq!(codec::encode(&request), bytes);
+            assert_eq!(codec::decode::<Request>(&bytes).unwrap(), request);
+            assert!(codec::decode::<Request>(&bytes[..bytes.len() - 1]).is_err());
+        }
+    }
+
+    #[test]
+    fn extras_need_a_stamp_and_an_action_and_are_said_once() {
+        let name = || Extra::ClientId(1.into());
+        assert!(stamped(vec![(0, name()), (0, Extra::FullSize), (1, name())]).within_limits());
+        assert!(!Request { stamp: None, ..stamped(vec![(0, name())]) }.within_limits());
+        assert!(!stamped(vec![(2, name())]).within_limits());
+        assert!(!stamped(vec![(0, name()), (0, name())]).within_limits());
+        assert!(!stamped(vec![(1, name()), (0, name())]).within_limits());
+    }
+
+    #[test]
+    fn a_client_id_has_1_to_64_bytes_and_a_number_of_its_own() {
+        let decode = |length| codec::decode::<ClientId>(&codec::encode(&"x".repeat(length)));
+        assert_eq!([0, 1, 64, 65].map(|length| decode(length).is_ok()), [false, true, true, false]);
+        let number = |text: &str| text.parse::<ClientId>().unwrap().number();
+        assert_eq!(number("7"), 7);
+        assert_ne!(number("07"), 7);
+    }
+}

@@ -1,0 +1,27 @@
+//! When a request was signed (O8).
+
+use crate::Millis;
+use serde::{Deserialize, Serialize};
+
+/// The moment of signing. No client knows a group's time exactly, so `time` orders only the
+/// requests of different sessions. Those of one session are ordered by `sequence`, with no clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The group's time, as far as the signer knows it to have come.
+    pub time: Millis,
+    /// Drawn at random by each client when it starts.
+    pub session: u32,
+    /// Rises with each request of the session.
+    pub sequence: u64,
+}
+
+impl Stamp {
+    /// Whether this was signed before `other`.
+    pub fn precedes(&self, other: &Stamp) -> bool {
+        if self.session == other.session {
+            self.sequence < other.sequence
+        } else {
+            self.time < other.time
+        }
+    }
+}
