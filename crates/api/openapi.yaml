@@ -159,8 +159,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [balances, evidence]
+                required: [balances, whole, evidence]
                 properties:
+                  whole: {type: boolean, description: "Whether every fill shows in all of an account's assets or in none. The broker reads up to four times to make it so."}
                   balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
@@ -557,7 +558,7 @@ components:
       enum: [bad_signature, malformed, unknown_market, wrong_group, zero_amount, overflow, insufficient_funds,
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
-        rate_limited, catching_up, self_trade, superseded, too_many_offers]
+        rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -569,11 +570,13 @@ components:
     Place: {type: string, pattern: "^[0-9]{1,4}-[0-9]{1,19}-[0-9]{1,9}$", description: "Where a record stands: GROUP-HEIGHT-INDEX."}
     Side: {type: string, enum: [buy, sell]}
     Evidence: {type: array, items: {$ref: "#/components/schemas/Base64"}, description: "Encoded Extracts, in no order. One commit may appear in several. If a referenced record cannot be had in 2 s, as when its group is cut off, the answer lists its place in `missing`."}
+    InDoubt: {type: array, items: {type: string}, description: "Ids of undecided fills that the reading leaves out, though the group has waited for them. Nearly always empty."}
     Certified:
       type: object
       required: [at, time, evidence]
       properties:
         at: {$ref: "#/components/schemas/Place", description: The Reading record.}
+        in_doubt: {$ref: "#/components/schemas/InDoubt"}
         time: {$ref: "#/components/schemas/Time"}
         evidence: {$ref: "#/components/schemas/Evidence"}
     Network:
@@ -723,6 +726,7 @@ components:
         free: {$ref: "#/components/schemas/Decimal"}
         escrowed: {$ref: "#/components/schemas/Decimal"}
         sequence: {type: integer, description: How many changes the account has had in this asset.}
+        in_doubt: {$ref: "#/components/schemas/InDoubt"}
         at: {$ref: "#/components/schemas/Place"}
         time: {$ref: "#/components/schemas/Time"}
     Change:

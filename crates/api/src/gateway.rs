@@ -93,6 +93,12 @@ impl Read {
         self.proven.header().time
     }
 
+    /// The undecided fills that the reading leaves out.
+    pub fn in_doubt(&self) -> &[harbourline_types::FillId] {
+        let answer = self.proven.get(self.at).and_then(|record| record.reading());
+        answer.map_or(&[], |answer| answer.in_doubt)
+    }
+
     /// Finds the record in an extract that may hold other callers' readings too.
     fn find(reply: Reply, is_ours: impl Fn(&ActionId, &Query) -> bool) -> Result<Read> {
         let Reply::Reading(reading, proven) = reply else { return Err(Error::senseless()) };

@@ -203,3 +203,55 @@ fn bad_calls_get_stable_codes() {
     assert_eq!(api.submit(0, &first)[0]["status"], "answered");
     assert_eq!(api.submit(0, &second)[0]["error"]["code"], "conflict");
 }
+
+#[test]
+fn what_a_certificate_says_holds_at_once_through_another_broker() {
+    let (api, trader, ioc) = (Api::start(), 7, || json!({ "tif": "ioc" }));
+    let act = |broker, action| {
+        let signed = api.sign(trader, json!({ "owner": account(trader), "actions": [action] }));
+        api.submit(broker, &signed)[0].take()
+    };
+    let gift = json!({ "type": "transfer", "to": account(trader), "amount": "9000" });
+    api.submit(1, &api.sign(2, json!({ "owner": account(2), "asset": "EUR", "actions": [gift] })));
+    api.act(0, order("sell", "10", "60000", json!({})));
+    api.act(1, order("buy", "10", "59990", json!({})));
+    for round in 0..20 {
+        // Both are signed beforehand, so that nothing stands between the certificate and its use.
+        let draft = |action| json!({ "owner": account(trader), "actions": [action] });
+        let sale = api.sign(trader, draft(order("sell", "0.1", "59990", ioc())));
+        let bought = act(round % 12, order("buy", "0.1", "60000", ioc()));
+        assert_eq!(bought["record"]["filled_lots"], "100", "{bought}");
+        let sold = api.submit((round + 5) % 12, &sale)[0].take();
+        assert_eq!(sold["record"]["filled_lots"], "100", "{sold}");
+        let held = api.get(&format!("/v1/balances?accounts={}&assets=BTC,EUR", account(trader)));
+        let free = json!(["0.00000000", format!("{}.00", 8999 - round)]);
+        assert_eq!((column(&held["balances"], "free"), &held["whole"]), (free, &json!(true)));
+    }
+}
+
+#[test]
+fn balances_that_are_read_during_sweeps_add_up_or_say_that_they_may_not() {
+    let api = Api::start();
+    let leg = |market, side, price| json!({ "market": market, "side": side, "size": "1", "price": price });
+    api.act(0, order("sell", "50", "100", json!({})));
+    api.act(0, order("buy", "50", "100", json!({ "market": "GOLD/EUR" })));
+    let legs = [leg("BTC/EUR", "buy", "100"), leg("GOLD/EUR", "sell", "100")];
+    std::thread::scope(|scope| {
+        let sweeps = scope.spawn(|| {
+            (0..30).for_each(|_| _ = api.act(1, json!({ "type": "sweep", "legs": legs })));
+        });
+        let mut is_last = false;
+        while !std::mem::replace(&mut is_last, sweeps.is_finished()) {
+            let held = api.get(&format!("/v1/balances?accounts={}", account(1)));
+            let total = |row: &Value| {
+                ["free", "escrowed"].map(|f| text(&row[f]).parse::<f64>().unwrap()).iter().sum()
+            };
+            let totals: Vec<f64> = items(&held["balances"]).iter().map(total).collect();
+            let adds_up = totals[0] + totals[2] == 1_100.0 && totals[1] == 10_000_000.0;
+            assert!(adds_up || held["whole"] == false, "{held}");
+        }
+    });
+    let held = api.get(&format!("/v1/balances?accounts={}&assets=BTC,GOLD", account(1)));
+    let free = json!(["130.00000000", "970.0000"]);
+    assert_eq!((column(&held["balances"], "free"), &held["whole"]), (free, &json!(true)));
+}

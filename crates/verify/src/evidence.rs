@@ -68,6 +68,14 @@ pub struct Certified<T> {
     pub proof: Arc<Proven>,
 }
 
+impl<T> Certified<T> {
+    /// The undecided fills that a reading may leave out, though its group has waited for them (S2).
+    pub fn in_doubt(&self) -> Vec<harbourline_types::FillId> {
+        let readings = self.proof.records().iter().filter_map(|(_, record)| record.reading());
+        readings.flat_map(|reading| reading.in_doubt).copied().collect()
+    }
+}
+
 /// The extracts that back an answer. They may hold other traders' records too.
 #[derive(Clone, Debug, Default)]
 pub struct Evidence(SmallVec<[Arc<Proven>; 3]>);

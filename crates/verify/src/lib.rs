@@ -7,6 +7,7 @@ mod evidence;
 mod facts;
 mod gone;
 mod history;
+mod holdings;
 mod saved;
 pub mod statement;
 mod trade;
@@ -16,6 +17,7 @@ pub use evidence::*;
 pub use facts::*;
 pub use gone::*;
 pub use history::*;
+pub use holdings::*;
 pub use saved::*;
 pub use trade::*;
 

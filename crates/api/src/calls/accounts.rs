@@ -5,12 +5,15 @@ use crate::bundle::Bundle;
 use crate::call::{Call, malformed, parse};
 use crate::chain::{Head, add_change, page_length};
 use crate::error::{Error, Result};
+use crate::gateway::Read;
 use crate::render::{Render, maybe, merge, text};
 use axum::response::Response;
 use futures_util::future::try_join_all;
-use harbourline_client::AccountCommit;
 use harbourline_client::chain::Cursor;
-use harbourline_types::{Account, Feed, FillStage, Query, Reading, Record, Topic};
+use harbourline_client::{AccountCommit, HoldingRounds};
+use harbourline_types::{
+    Account, Feed, FillStage, GroupId, Holding, Query, Reading, Record, Topic,
+};
 use serde_json::{Value, json};
 
 const MOST_ACCOUNTS: usize = 200;
@@ -25,13 +28,11 @@ pub async fn balances(call: Call) -> Result<Response> {
     let groups = call.assets()?;
     let is_wide = groups.len() * accounts.len() > MOST_ACCOUNTS;
     let _turn = if is_wide { Some(call.app.history_turn().await?) } else { None };
-    let ask = |group| call.read(group, Query::Balances(accounts.clone()));
-    let reads = try_join_all(groups.into_iter().map(ask)).await?;
+    let (reads, is_whole) = read_together(&call, &groups, &accounts).await?;
     let (render, mut rows, mut bundle) = (&call.app.render, Vec::new(), Bundle::default());
     for read in reads {
-        let Reading::Balances(balances) = &read.reading else { return Err(Error::senseless()) };
         let group = read.at.group;
-        for (account, balance) in accounts.iter().zip(balances) {
+        for (account, Holding { balance, .. }) in accounts.iter().zip(holdings(&read)?) {
             let (asset, sequence) = (render.symbol(group), balance.sequence);
             let row = json!({ "account": account, "asset": asset, "sequence": sequence });
             let holdings = render.holdings(group, balance.free, balance.escrowed);
@@ -39,7 +40,39 @@ pub async fn balances(call: Call) -> Result<Response> {
         }
         bundle.add(read.at, &read.proven);
     }
-    call.proven(json!({ "balances": rows }), bundle).await
+    call.proven(json!({ "balances": rows, "whole": is_whole }), bundle).await
+}
+
+/// Reads each group, and again while a fill shows by halves. Says whether none does (S4).
+async fn read_together(
+    call: &Call,
+    groups: &[GroupId],
+    accounts: &[Account],
+) -> Result<(Vec<Read>, bool)> {
+    let query = if groups.len() > 1 { Query::Holdings } else { Query::Balances };
+    let mut rounds = HoldingRounds::default();
+    loop {
+        let ask = |group: &GroupId| call.read(*group, query(accounts.to_vec()));
+        let reads = try_join_all(groups.iter().map(ask)).await?;
+        let mut tallies = vec![Vec::new(); accounts.len()];
+        for read in &reads {
+            tallies.iter_mut().zip(holdings(read)?).for_each(|(own, held)| own.push(held.tally));
+        }
+        let is_provisional = reads.iter().any(|read| !read.in_doubt().is_empty());
+        if let Some(is_whole) = rounds.judge(tallies, is_provisional) {
+            return Ok((reads, is_whole));
+        }
+    }
+}
+
+fn holdings(read: &Read) -> Result<Vec<Holding>> {
+    match &read.reading {
+        Reading::Holdings(all) => Ok(all.clone()),
+        Reading::Balances(all) => {
+            Ok(all.iter().map(|&balance| Holding { balance, tally: 0 }).collect())
+        }
+        _ => Err(Error::senseless()),
+    }
 }
 
 pub async fn orders(call: Call) -> Result<Response> {

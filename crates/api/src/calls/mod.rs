@@ -13,7 +13,9 @@ pub mod peer;
 use crate::{gateway::Read, render};
 use serde_json::{Value, json};
 
-/// `fields`, with the place and time of the reading that they come from.
+/// `fields`, with the place and time of the reading that they come from, and what it leaves out.
 fn certified(read: &Read, fields: Value) -> Value {
-    render::merge(fields, json!({ "at": render::text(read.at), "time": read.time() }))
+    let in_doubt: Value = read.in_doubt().iter().map(render::text).collect();
+    let source = json!({ "at": render::text(read.at), "time": read.time(), "in_doubt": in_doubt });
+    render::merge(fields, source)
 }

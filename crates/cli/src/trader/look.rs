@@ -6,8 +6,18 @@ use super::report::Report;
 use super::show;
 use anyhow::Result;
 use clap::Args;
-use harbourline_types::{ActionId, ClaimResult, Level, Limit, Side};
+use harbourline_types::{ActionId, ClaimResult, FillId, Level, Limit, Side};
 use serde_json::json;
+use std::collections::BTreeSet;
+
+/// Names the undecided fills that an answer leaves out.
+fn note_doubt(fills: impl IntoIterator<Item = FillId>) {
+    let fills: BTreeSet<_> = fills.into_iter().collect();
+    if !fills.is_empty() {
+        let fills: Vec<_> = fills.iter().map(FillId::to_string).collect();
+        eprintln!("this leaves out fills that are in doubt: {}", fills.join(", "));
+    }
+}
 
 #[derive(Args)]
 pub struct Markets {
@@ -42,8 +52,12 @@ pub struct Holdings {
 impl Holdings {
     pub async fn balances(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
-        let results = client.balances(&self.assets.groups(&genesis)?, self.signer.account()?).await;
-        self.online.print_each(&genesis, results, |balances| {
+        let read = client.balances(&self.assets.groups(&genesis)?, self.signer.account()?).await;
+        if !read.is_whole && read.each.iter().all(|(_, balance)| balance.is_ok()) {
+            eprintln!("a fill is still settling, so it may show in one asset and not in another");
+        }
+        self.online.print_each(&genesis, read.each, |balances| {
+            note_doubt(balances.iter().flat_map(|(_, balance)| balance.in_doubt()));
             let rows = balances.iter().filter_map(|(group, balance)| {
                 let (asset, balance) = (&genesis.assets[group.index()], balance.value);
                 let [free, escrowed] =
@@ -140,6 +154,7 @@ impl Fate {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), file) = (self.online.connect()?, self.save.prepare()?);
         let standing = client.fate(self.id).await?;
+        note_doubt(standing.fate.in_doubt());
         self.online.print(show::standing(&genesis, self.id, &standing))?;
         match &standing.answer {
             Some(answer) => Save::write(file, &genesis, answer),

@@ -45,7 +45,7 @@ pub fn check(genesis: &Arc<Genesis>, answer: &Value, nonce: Option<&str>, closed
                 let proof = filled.proof.iter().map(|at| (at.group, &records[at]));
                 decides(genesis, &filled.terms, proof).unwrap();
             }
-            Record::Reading { id, .. } => {
+            Record::Reading { id, .. } | Record::Provisional { id, .. } => {
                 assert!(nonce.is_none_or(|nonce| nonce.starts_with(&id.tag.to_string())));
                 readings += 1;
             }

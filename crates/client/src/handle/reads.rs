@@ -3,12 +3,29 @@
 use super::hub::{Hub, ReplyResult};
 use super::past::unless_pruned;
 use super::{Client, Error, PerGroup};
-use crate::{Answer, Certified, Core, Options, Reply, SubmitError, Ticket};
+use crate::{Answer, Certified, Core, HoldingRounds, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
-    Account, ActionId, Balance, Fate, GroupId, Level, MarketId, OpenOrder, Query, Reading, Record,
-    RecordRef, Side, io::Now, limits::MAX_PAGE,
+    Account, ActionId, Balance, Fate, GroupId, Holding, Level, MarketId, OpenOrder, Query, Reading,
+    Record, RecordRef, Side, io::Now, limits::MAX_PAGE,
 };
 use tokio::sync::oneshot;
+
+/// One account's balances in several assets.
+#[derive(Debug)]
+pub struct Balances {
+    pub each: PerGroup<Certified<Balance>>,
+    /// Whether every fill shows in all of them or in none. If not, their sum means little.
+    pub is_whole: bool,
+}
+
+impl IntoIterator for Balances {
+    type Item = (GroupId, Result<Certified<Balance>, Error>);
+    type IntoIter = std::vec::IntoIter<Self::Item>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.each.into_iter()
+    }
+}
 
 /// Some levels of one half of a book, best first.
 #[derive(Clone, Debug)]
@@ -97,14 +114,33 @@ impl Client {
         .await
     }
 
-    /// An account's balance in each of `assets`.
-    pub async fn balances(
-        &self,
-        assets: &[GroupId],
-        account: Account,
-    ) -> PerGroup<Certified<Balance>> {
-        self.in_each(assets, |client, asset| async move { client.balance(asset, account).await })
-            .await
+    /// An account's balance in each of `assets`. It reads again while a fill shows by halves.
+    pub async fn balances(&self, assets: &[GroupId], account: Account) -> Balances {
+        let mut rounds = HoldingRounds::default();
+        loop {
+            let ask = |client: Client, asset| async move { client.holding(asset, account).await };
+            let round = self.in_each(assets, ask).await;
+            let read = || round.iter().filter_map(|(_, holding)| holding.as_ref().ok());
+            let is_lacking =
+                read().count() < round.len() || read().any(|it| !it.in_doubt().is_empty());
+            let tallies = read().map(|holding| holding.value.tally).collect();
+            if let Some(is_whole) = rounds.judge(vec![tallies], is_lacking) {
+                let balance = |Certified { value, proof }: Certified<Holding>| Certified {
+                    value: value.balance,
+                    proof,
+                };
+                let each = round.into_iter().map(|(asset, read)| (asset, read.map(balance)));
+                return Balances { each: each.collect(), is_whole };
+            }
+        }
+    }
+
+    async fn holding(&self, asset: GroupId, account: Account) -> Result<Certified<Holding>, Error> {
+        self.read_as((asset, Query::Holdings(vec![account])), |reading| match reading {
+            Reading::Holdings(holdings) => holdings.first().copied(),
+            _ => None,
+        })
+        .await
     }
 
     /// Up to `limit` of the orders that give `asset`, by ascending id.

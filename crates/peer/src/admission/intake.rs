@@ -72,11 +72,13 @@ impl Peer {
                 Err(Reason::Malformed)
             }
             // The ledger would not answer it, and the route would get the blame.
-            (_, Input::Read(Read { query: Query::Balances(accounts), .. }))
-                if accounts.len() > limits::MAX_PAGE as usize =>
-            {
-                Err(Reason::Malformed)
-            }
+            (
+                _,
+                Input::Read(Read {
+                    query: Query::Balances(accounts) | Query::Holdings(accounts),
+                    ..
+                }),
+            ) if accounts.len() > limits::MAX_PAGE as usize => Err(Reason::Malformed),
             (Asker::Client(_), _) if !self.is_ready() => Err(Reason::CatchingUp),
             (Asker::Client(_), _) => Ok(()),
             // A peer speaks for its own group's brokers and streams only.

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bounds;
+mod follow_ups;
 mod liveness;
 mod signatures;
 mod witnesses;
@@ -68,6 +69,7 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     let records: Vec<_> = histories.records().collect();
     if settled {
         answers::check(world, &records)?;
+        follow_ups::check(world, &records)?;
         bounds::check(world, &report)?;
     }
     let mut counts = BTreeMap::from([("fills".to_owned(), report.fills)]);
@@ -86,6 +88,7 @@ fn rare_path(record: &Record) -> Option<String> {
     match record {
         Record::Claimed(claimed) => Some(format!("claim {}", variant(&claimed.result))),
         Record::Closing { cause, .. } => Some(format!("close waits {}", variant(cause))),
+        Record::Provisional { .. } => Some("provisional reading".to_owned()),
         Record::PairAborted { .. } => Some("pair aborted".to_owned()),
         Record::Sent(envelope) => match &envelope.message {
             Message::Fill(_, Step::GiveUp) => Some("step give up".to_owned()),

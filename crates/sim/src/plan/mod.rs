@@ -2,11 +2,13 @@
 //! and fault, so that over many seeds each kind meets each other without a crowd around them.
 
 mod faults;
+mod spending;
 mod workload;
 
 #[cfg(test)]
 pub use faults::members;
 pub use faults::{Cut, DiskFate, Fault, Kind, Stage};
+pub use spending::SPENDER;
 pub use workload::{Act, Call, Race, order};
 
 use crate::{MILLISECOND, Rng, SECOND};
@@ -28,6 +30,8 @@ pub struct Plan {
     /// By time.
     pub calls: Vec<(Micros, Call)>,
     pub races: Vec<Race>,
+    /// Whether the clients act at once on each certificate that they get.
+    pub follows_up: bool,
     /// Each with its start and end.
     pub faults: Vec<(Micros, Micros, Fault)>,
     /// By then every call has been made, and every fault that will end has ended.
@@ -58,6 +62,7 @@ impl Plan {
             conditions,
             calls: Vec::new(),
             races: Vec::new(),
+            follows_up: false,
             faults: Vec::new(),
             healed_at: 0,
             faulty: BTreeSet::new(),
@@ -86,6 +91,10 @@ impl Plan {
         }
         if rng.random_ratio(1, 6) {
             workload::draw_stale_claims(&mut plan, rng, traded);
+        }
+        plan.follows_up = rng.random_ratio(1, 3);
+        if plan.follows_up {
+            spending::draw(&mut plan, rng);
         }
         let ends =
             plan.faults.iter().map(|(from, to, _)| if *to == Micros::MAX { from } else { to });

@@ -20,6 +20,7 @@ pub struct Client {
     pub(super) poll_at: Micros,
     /// The ends of its reads, with the height of each reading.
     pub readings: BTreeMap<Ticket, Option<(u64, Reading)>>,
+    pub proofs: BTreeMap<Ticket, Arc<harbourline_client::Proven>>,
 }
 
 /// An action, and what became of it.
@@ -35,7 +36,7 @@ impl Client {
         let config =
             Config { brokers: genesis.peers().choose_multiple(rng, 2), ..Config::default() };
         let core = Core::new(genesis.clone(), config, rng.random());
-        Client { core, poll_at: 0, readings: BTreeMap::new() }
+        Client { core, poll_at: 0, readings: BTreeMap::new(), proofs: BTreeMap::new() }
     }
 }
 
@@ -132,9 +133,17 @@ impl World<'_> {
         match event {
             Event::Outcome { id, tag, outcome } => {
                 self.log(format_args!("{id} ends: {}", crate::check::describe(&outcome)));
+                if let Outcome::Answered(answer) = &outcome
+                    && self.plan.follows_up
+                {
+                    self.follow_up(client, answer);
+                }
                 self.sent[tag as usize - self.forgotten].ended = Some((self.now, outcome));
             }
             Event::Reply { ticket, result, .. } => {
+                if let Ok(Reply::Reading(_, proof)) = &result {
+                    self.clients[client].proofs.insert(ticket, proof.clone());
+                }
                 let reading = match result {
                     Ok(Reply::Reading(reading, proof)) => Some((proof.header().height, reading)),
                     _ => None,

@@ -3,6 +3,7 @@
 mod ambush;
 mod clients;
 mod faults;
+mod follow_ups;
 mod links;
 mod processes;
 mod seats;
@@ -75,6 +76,7 @@ pub struct World<'a> {
     pub clients: Vec<Client>,
     /// Every action that a client took on.
     pub sent: Vec<Sent>,
+    pub follow_ups: follow_ups::FollowUps,
     /// `None` in a run too long to remember them.
     pub signatures: Option<Signatures>,
     /// How many actions have been dropped from the front of `sent`.
@@ -100,6 +102,7 @@ impl<'a> World<'a> {
             processes: genesis.peers().map(|id| Process::new(id, fixture::peer_key(id))).collect(),
             clients: (0..CLIENTS).map(|_| Client::new(genesis, &mut rng)).collect(),
             sent: Vec::new(),
+            follow_ups: Default::default(),
             signatures: Some(Signatures::default()),
             forgotten: 0,
             rng,

@@ -1,0 +1,38 @@
+//! What a certificate says holds for whatever a client does next (S).
+
+use crate::world::World;
+use anyhow::{Result, ensure};
+use harbourline_client::{Certified, Outcome};
+use harbourline_types::{FillStage, Millis, Reason, Record, RecordRef};
+use std::collections::BTreeMap;
+
+pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<()> {
+    if world.plan.over_faulted.is_some() {
+        return Ok(());
+    }
+    let mut settled_at = BTreeMap::new();
+    for (at, _, record) in records {
+        let Record::Filled(filled) = record else { continue };
+        let market = &world.plan.network.genesis.markets[filled.terms.trades[0].market.index()];
+        let with = if market.base == at.group { market.quote } else { market.base };
+        if filled.stage != FillStage::Certified {
+            settled_at.insert((filled.terms.fill, at.group, with), at.height);
+        }
+    }
+    for read in &world.follow_ups.reads {
+        let Some(proof) = world.clients[read.client].proofs.get(&read.ticket) else { continue };
+        let (fill, group) = (read.fill, read.group);
+        let settled = settled_at.get(&(fill, group, read.with));
+        let is_shown = settled.is_some_and(|height| *height <= proof.header().height);
+        let is_named = Certified { value: (), proof: proof.clone() }.in_doubt().contains(&fill);
+        ensure!(is_shown || is_named, "a read of group {group} leaves out the certified {fill}");
+    }
+    for sent in world.sent.iter().filter(|sent| world.follow_ups.spends.contains(&sent.id)) {
+        let Some((_, Outcome::Answered(answer))) = &sent.ended else { continue };
+        let is_in_doubt = answer.refusal() == Some(Reason::InDoubt);
+        let is_excused = is_in_doubt && !world.plan.disturbed.is_empty();
+        let is_paid = answer.refusal().is_none();
+        ensure!(is_paid || is_excused, "{} cannot spend what a certificate gave it", sent.id);
+    }
+    Ok(())
+}

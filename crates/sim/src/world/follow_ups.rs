@@ -1,0 +1,80 @@
+//! What the other client does the moment that one has a certificate, through any broker.
+
+use super::World;
+use crate::plan::{Act, CLIENTS, Call, SPENDER};
+use harbourline_client::{Answer, Options, Ticket};
+use harbourline_types::{
+    Action, ActionId, FillId, GroupId, PeerId, Query, SEATS, Trade, fixture::trader_key,
+};
+use rand::Rng as _;
+
+#[derive(Default)]
+pub struct FollowUps {
+    pub reads: Vec<LaterRead>,
+    /// Transfers of just what a certificate gave their owner.
+    pub spends: Vec<ActionId>,
+}
+
+/// A read of something that `fill` changes in `group`, made after its certificate.
+pub struct LaterRead {
+    pub fill: FillId,
+    pub group: GroupId,
+    /// The other group of the trade.
+    pub with: GroupId,
+    pub client: usize,
+    pub ticket: Ticket,
+}
+
+impl World<'_> {
+    pub(super) fn follow_up(&mut self, client: usize, answer: &Answer) {
+        let client = (client + 1) % CLIENTS;
+        for terms in answer.fills.iter().map(|fill| &fill.terms) {
+            let trade = terms.trades[self.rng.random_range(0..terms.trades.len())];
+            self.read_after(client, terms.fill, &trade);
+            if trade.claimant.owner == trader_key(SPENDER).public() {
+                self.spend_proceeds(client, &terms.trades);
+            }
+        }
+    }
+
+    fn any_broker(&mut self) -> PeerId {
+        PeerId(self.rng.random_range(0..self.plan.groups() * SEATS as u16))
+    }
+
+    fn read_after(&mut self, client: usize, fill: FillId, trade: &Trade) {
+        let market = &self.plan.network.genesis.markets[trade.market.index()];
+        let (pays, makes) =
+            (market.paying_group(trade.side), market.paying_group(trade.side.opposite()));
+        let Trade { claimant, offer, market, .. } = *trade;
+        let questions = [
+            (pays, Query::Balances(vec![claimant.owner])),
+            (pays, Query::Balances(vec![offer.owner])),
+            (makes, Query::Holdings(vec![claimant.owner])),
+            (makes, Query::Fate(offer.order)),
+            (makes, Query::OpenOrders { owner: offer.owner, after: None, limit: 10 }),
+            (makes, Query::Book { market, after: None, levels: 1 }),
+        ];
+        for (group, query) in questions {
+            let options = Options { broker: Some(self.any_broker()), ..Options::default() };
+            let (core, now) = self.client(client);
+            if let Ok(ticket) = core.read(now, group, query, options) {
+                let with = if group == pays { makes } else { pays };
+                self.follow_ups.reads.push(LaterRead { fill, group, with, client, ticket });
+            }
+        }
+    }
+
+    fn spend_proceeds(&mut self, client: usize, trades: &[Trade]) {
+        let market = &self.plan.network.genesis.markets[trades[0].market.index()];
+        let gets = trades[0].side.opposite();
+        let amount = trades.iter().filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
+        let action = Action::Transfer { to: trader_key(1).public(), amount };
+        let act = Act::new(self.plan, self.now, (SPENDER, None), action, market.paying_group(gets));
+        let client_id = self.fresh();
+        let act = Act { client, broker: self.any_broker(), client_id, own_clock: true, ..act };
+        let sent = self.sent.len();
+        if self.call(Call::Act(act)).is_ok() {
+            self.follow_ups.spends.extend(self.sent.get(sent).map(|sent| sent.id));
+        }
+    }
+}
