@@ -52,11 +52,10 @@ impl Signed {
     /// The action that `told` answers, if the `Admitted` record at `at` is the one that ran it.
     ///
     /// A used id is skipped, but its request is admitted if another of its actions is new (O1). So
-    /// a request counts only if it has one action, or stands before the receipt in its commit.
+    /// a request counts only if it has one action, or stands before the receipt.
     pub fn admitted(at: RecordRef, request: &Request, told: &Told) -> Option<Signed> {
         let id = told.record.subject().filter(|id| id.group == at.group)?;
-        let precedes = |receipt: RecordRef| at.height == receipt.height && at < receipt;
-        let ran = request.actions.len() == 1 || told.receipt().is_some_and(precedes);
+        let ran = request.actions.len() == 1 || told.receipt().is_some_and(|receipt| at < receipt);
         let position = request.identified().position(|(found, _)| found == id)?;
         ran.then(|| Signed::at(request, position))
     }
@@ -202,6 +201,11 @@ fn fee_of(action: &Action) -> Option<Fee> {
     }
 }
 
+fn is_setting(action: &Action) -> bool {
+    use Action::{CancelAll, CancelAllAfter, GrantKey, RevokeKey};
+    matches!(action, CancelAll { .. } | CancelAllAfter { .. } | GrantKey { .. } | RevokeKey { .. })
+}
+
 fn may_rest(action: &Action) -> bool {
     use TimeInForce::{Gtc, PostOnly};
     matches!(action, Action::Place(order) if matches!(order.tif, Gtc | PostOnly))
@@ -272,13 +276,7 @@ impl Case<'_> {
                 (from, Effect::Transferred { to, amount })
             }
             &Record::Acknowledged { owner, closed, .. } => {
-                use Action::{Cancel, Place, Sweep, Take, Transfer};
-                self.answers(|action| {
-                    !matches!(
-                        action,
-                        Place(_) | Cancel { .. } | Take { .. } | Sweep { .. } | Transfer { .. }
-                    )
-                })?;
+                self.answers(is_setting)?;
                 (owner, Effect::Acknowledged { closed })
             }
             _ => return Err(Misfit::NoAnswer),
