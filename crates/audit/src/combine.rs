@@ -82,6 +82,7 @@ struct Group<'a> {
     summary: &'a GroupSummary,
     votes: Map<RecordRef, &'a Vote>,
     open: Set<FillId>,
+    aborted: Set<(FillId, Option<GroupId>)>,
     named: Set<(u64, harbourline_types::Tag)>,
     certified: Map<FillId, &'a Filled>,
 }
@@ -93,6 +94,7 @@ impl<'a> Group<'a> {
             summary,
             votes: evidence.votes.iter().map(|(at, vote)| (*at, vote)).collect(),
             open: summary.report.open_fills.iter().copied().collect(),
+            aborted: evidence.aborted.iter().copied().collect(),
             named: evidence.named.iter().copied().collect(),
             certified: evidence.certificates.iter().map(|(_, f)| (f.terms.fill, f)).collect(),
         }
@@ -100,6 +102,10 @@ impl<'a> Group<'a> {
 
     fn id(&self) -> GroupId {
         self.summary.report.group
+    }
+
+    fn has_aborted(&self, fill: FillId, with: GroupId) -> bool {
+        [None, Some(with)].iter().any(|legs| self.aborted.contains(&(fill, *legs)))
     }
 
     fn settlements(&self, with: GroupId) -> Option<Vec<Settlement>> {
@@ -142,7 +148,13 @@ impl Whole<'_> {
         };
         own.iter().find_map(|settled| {
             let twin = other.binary_search_by_key(&settled.fill, |twin| twin.fill);
-            let checked = self.settlement(settled, theirs, twin.ok().map(|at| &other[at]));
+            let checked = match twin.ok().map(|at| &other[at]) {
+                None if theirs.has_aborted(settled.fill, ours.id()) => {
+                    let (fill, other) = (settled.fill, theirs.id());
+                    Err(fault!(AllOrNone, "fill {fill} settled here, but group {other} aborted it"))
+                }
+                twin => self.settlement(settled, theirs, twin),
+            };
             Some(checked.err()?.at(record_at(ours.id(), settled.at)))
         })
     }
@@ -180,7 +192,7 @@ impl Whole<'_> {
         let votes: Vec<_> = filled.proof.iter().filter_map(vote).collect();
         let proven = certify(self.genesis, &filled.terms, &votes);
         require!(proven, FillCertificate, "neither all participants nor a panel agreed to {fill}");
-        if filled.stage != FillStage::Certified || self.live {
+        if filled.stage != FillStage::Certified {
             return Ok(());
         }
         let markets = filled.terms.trades.iter().map(|trade| trade.market);
@@ -189,6 +201,7 @@ impl Whole<'_> {
         for group in groups.unwrap_or_default() {
             let agrees = match group.certified.get(&fill) {
                 Some(theirs) => theirs.terms == filled.terms,
+                None if self.live => !group.aborted.contains(&(fill, None)),
                 None => group.open.contains(&fill),
             };
             require!(agrees, AllOrNone, "group {} did not certify sweep {fill}", group.id());

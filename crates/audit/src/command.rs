@@ -14,9 +14,12 @@ pub struct Args {
     /// Audit a live network through this broker's HTTP API.
     #[arg(long, value_name = "URL", conflicts_with = "dir")]
     pub from: Option<String>,
-    /// The genesis file that the broker must serve. Without it, check the id that is printed.
+    /// With --from, your own copy of the network's genesis file.
+    #[arg(long, value_name = "FILE", env = "HARBOURLINE_GENESIS", default_value = "genesis.json")]
+    pub genesis: PathBuf,
+    /// Trust only the certificate authorities in this PEM file [default: the system's].
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
-    pub genesis: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
 }
 
 /// Audits the network under `dir`.
@@ -27,8 +30,13 @@ pub fn audit_dir(dir: &Path) -> anyhow::Result<Report> {
     Ok(report)
 }
 
-fn audit_live(url: &str, genesis: Option<&Path>) -> anyhow::Result<Report> {
-    let (network, report) = audit_url(url, genesis.map(load_genesis).transpose()?)?;
+fn audit_live(url: &str, args: &Args) -> anyhow::Result<Report> {
+    let genesis = load_genesis(&args.genesis).context(
+        "a broker could serve any network, so give --genesis or set HARBOURLINE_GENESIS",
+    )?;
+    let read = |path| std::fs::read(path).with_context(|| format!("cannot read {path:?}"));
+    let ca = args.ca.as_ref().map(read).transpose()?;
+    let (network, report) = audit_url(url, ca.as_deref(), genesis)?;
     println!("network {:?}, id {}", network.genesis.name, network.genesis.id());
     Ok(report)
 }
@@ -36,8 +44,8 @@ fn audit_live(url: &str, genesis: Option<&Path>) -> anyhow::Result<Report> {
 /// Prints the findings, and fails if a promise is broken.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let report = match &args.from {
-        Some(url) => audit_live(url, args.genesis.as_deref())?,
-        None => audit_dir(&args.dir.context("give a folder or --from")?)?,
+        Some(url) => audit_live(url, &args)?,
+        None => audit_dir(args.dir.as_ref().context("give a folder or --from")?)?,
     };
     let commits: u64 = report.groups.iter().map(|group| group.height).sum();
     let records: u64 = report.groups.iter().map(|group| group.records).sum();

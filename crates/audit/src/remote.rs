@@ -9,6 +9,7 @@ use harbourline_types::{
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
 const LARGEST_ANSWER: u64 = 1 << 30;
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -23,7 +24,7 @@ struct Broker {
 /// Each group's history, up to a header that the group certified after the audit began.
 struct RemoteHistory<'a> {
     broker: &'a Broker,
-    genesis: &'a Genesis,
+    genesis: &'a Arc<Genesis>,
     heads: Vec<Header>,
     failure: OnceLock<anyhow::Error>,
 }
@@ -44,10 +45,24 @@ fn persist<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<Option<T
     attempt()
 }
 
+fn authorities(pem: &[u8]) -> Result<RootCerts> {
+    let mut certificates = Vec::new();
+    for item in ureq::tls::parse_pem(pem) {
+        if let PemItem::Certificate(certificate) = item.context("the CA file is not PEM")? {
+            certificates.push(certificate);
+        }
+    }
+    ensure!(!certificates.is_empty(), "the CA file holds no certificate");
+    Ok(RootCerts::new_with_certs(&certificates))
+}
+
 impl Broker {
-    fn new(url: &str) -> Broker {
+    /// It trusts the system's certificate authorities, or else only those in the PEM text `ca`.
+    fn new(url: &str, ca: Option<&[u8]>) -> Result<Broker> {
+        let roots = ca.map_or(Ok(RootCerts::PlatformVerifier), authorities)?;
         let config = ureq::Agent::config_builder().timeout_global(Some(PATIENCE)).max_redirects(0);
-        Broker { agent: config.build().into(), url: url.trim_end_matches('/').to_owned() }
+        let config = config.tls_config(TlsConfig::builder().root_certs(roots).build());
+        Ok(Broker { agent: config.build().into(), url: url.trim_end_matches('/').to_owned() })
     }
 
     fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<u8>> {
@@ -65,7 +80,7 @@ impl Broker {
 
     fn extracts(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<Extract>> {
         let answer: Answer = serde_json::from_slice(&self.get(path, query)?)?;
-        let decode = |text: &String| Ok(codec::decode(&BASE64_STANDARD.decode(text)?)?);
+        let decode = |text: &String| Ok(codec::decode_canonical(&BASE64_STANDARD.decode(text)?)?);
         answer.evidence.iter().map(decode).collect()
     }
 
@@ -87,7 +102,8 @@ impl Broker {
 }
 
 impl RemoteHistory<'_> {
-    /// One or more commits, at the heights from `from` on.
+    /// One or more commits, at the heights from `from` on. They are verified here, so that what
+    /// the broker spoils is not held against the group.
     fn page(&self, head: &Header, from: Height) -> Result<Vec<StoredCommit>> {
         let symbol = &self.genesis.assets[head.group.index()].symbol;
         let limit = (head.height - from + 1).min(MAX_PAGE.into());
@@ -95,12 +111,21 @@ impl RemoteHistory<'_> {
         let query =
             [("asset", &**symbol), ("height", &height), ("limit", &most), ("records", "false")];
         let attempt = || {
-            let extracts = self.broker.extracts("/v1/commits", &query)?.into_iter();
-            let run = extracts.zip(from..from + limit).map_while(|(extract, height)| {
-                let records = extract.records.into_iter().map(|(_, bytes)| bytes).collect();
-                let commit = StoredCommit { header: extract.header, records };
-                (commit.header.header.height == height).then_some(commit)
-            });
+            let extracts = self.broker.extracts("/v1/commits", &query)?;
+            let is_whole = |Extract { header, records, .. }: &Extract| {
+                (header.header.group, header.header.records as usize) == (head.group, records.len())
+            };
+            ensure!(
+                extracts.iter().all(is_whole)
+                    && Verifier::new(self.genesis.clone()).all_valid(&extracts),
+                "the broker altered or left out records of {symbol}, from commit {from} on; try another broker"
+            );
+            let run =
+                extracts.into_iter().zip(from..from + limit).map_while(|(extract, height)| {
+                    let records = extract.records.into_iter().map(|(_, bytes)| bytes).collect();
+                    let commit = StoredCommit { header: extract.header, records };
+                    (commit.header.header.height == height).then_some(commit)
+                });
             Ok(Some(run.collect::<Vec<_>>()).filter(|run| !run.is_empty()))
         };
         persist(attempt)?.ok_or_else(|| {
@@ -122,14 +147,11 @@ impl History for RemoteHistory<'_> {
     }
 }
 
-/// Audits the network of the broker at `url`, from its founding to now. The genesis file is the
-/// broker's own unless one is given.
-pub fn audit_url(url: &str, genesis: Option<Genesis>) -> Result<(Network, Report)> {
-    let broker = Broker::new(url);
+/// Audits the network of `genesis`, from its founding to now, through the broker at `url`.
+pub fn audit_url(url: &str, ca: Option<&[u8]>, genesis: Genesis) -> Result<(Network, Report)> {
+    let (broker, genesis) = (Broker::new(url, ca)?, Arc::new(genesis));
     let served = Genesis::from_json(&String::from_utf8(broker.get("/v1/genesis", &[])?)?)?;
-    let is_expected = genesis.is_none_or(|genesis| genesis.id() == served.id());
-    ensure!(is_expected, "the broker serves another network, {}", served.id());
-    let genesis = Arc::new(served);
+    ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
     let opening = Arc::new(Opening::from_bytes(&broker.get("/v1/opening", &[])?, &genesis)?);
     let heads = broker.heads(&genesis)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();

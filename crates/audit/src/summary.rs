@@ -40,6 +40,8 @@ pub(crate) struct Evidence {
     /// By the other group.
     pub settlements: BTreeMap<GroupId, Settlements>,
     pub streams: BTreeMap<GroupId, StreamEnd>,
+    /// The fills that ended here unsettled: for the legs with one group, or for all.
+    pub aborted: Vec<(FillId, Option<GroupId>)>,
     /// Messages that a certificate may cite, but for each [`Settlement::ready`].
     pub votes: Vec<(RecordRef, Vote)>,
     /// Fills certified by a panel or by more than two groups.

@@ -2,45 +2,109 @@
 
 mod calling;
 
+use base64::prelude::*;
 use calling::{Api, order};
-use serde_json::json;
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use harbourline_types::{Extract, codec};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 
-/// The URL of a proxy that asks `broker` for `rewrite(path)` in place of each path.
-fn proxy(broker: String, rewrite: fn(&str) -> String) -> String {
+/// Answers each path, given a way to ask the true broker.
+type Manner = fn(&str, &dyn Fn(&str) -> Vec<u8>) -> Vec<u8>;
+
+/// The address of a proxy for `broker`. `wrap` may add TLS.
+fn proxy<S: Read + Write>(
+    broker: String,
+    manner: Manner,
+    wrap: impl Fn(TcpStream) -> S + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let ask = move |path: &str| {
+        ureq::get(format!("{broker}{path}")).call().unwrap().body_mut().read_to_vec().unwrap()
+    };
     std::thread::spawn(move || {
-        for mut socket in listener.incoming().flatten() {
-            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+        for mut socket in listener.incoming().flatten().map(wrap) {
+            let lines = BufReader::new(&mut socket).lines().map_while(Result::ok);
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            let path = rewrite(head[0].split(' ').nth(1).unwrap());
-            let mut answer = ureq::get(format!("{broker}{path}")).call().unwrap();
-            socket.write_all(b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n").unwrap();
-            std::io::copy(&mut answer.body_mut().as_reader(), &mut socket).unwrap();
+            let Some(first) = head.first() else { continue };
+            let body = manner(first.split(' ').nth(1).unwrap(), &ask);
+            let length = body.len();
+            write!(
+                socket,
+                "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n"
+            )
+            .unwrap();
+            socket.write_all(&body).and_then(|()| socket.flush()).unwrap();
         }
     });
-    url
+    address
+}
+
+fn audit(api: &Api, url: &str, more: &[&str]) -> Result<(), String> {
+    let output =
+        api.command(&[&["audit", "--from", url, "--genesis", "net/genesis.json"], more].concat());
+    output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+fn drop_a_record(path: &str, ask: &dyn Fn(&str) -> Vec<u8>) -> Vec<u8> {
+    if !path.starts_with("/v1/commits?asset=EUR") {
+        return ask(path);
+    }
+    let mut answer: Value = serde_json::from_slice(&ask(path)).unwrap();
+    let first = &mut answer["evidence"][0];
+    let bytes = BASE64_STANDARD.decode(first.as_str().unwrap()).unwrap();
+    let mut extract: Extract = codec::decode(&bytes).unwrap();
+    extract.records.pop();
+    *first = BASE64_STANDARD.encode(codec::encode(&extract)).into();
+    answer.to_string().into()
 }
 
 #[test]
-fn a_broker_cannot_cut_an_audit_short() {
+fn a_broker_cannot_cut_an_audit_short_or_have_a_group_blamed() {
     let api = Api::start();
     api.act(0, order("sell", "1", "60000", json!({})));
     api.act(1, order("buy", "1", "60000", json!({})));
-    let audit = |rewrite| {
-        let output = api.command(&["audit", "--from", &proxy(api.urls[0].clone(), rewrite)]);
-        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    let through = |manner| {
+        audit(&api, &format!("http://{}", proxy(api.urls[0].clone(), manner, |plain| plain)), &[])
     };
-    assert_eq!(audit(str::to_owned), (true, String::new()));
+    assert_eq!(through(|path, ask| ask(path)), Ok(()));
+    let stale: Manner = |path, ask| ask(path.split("?nonce=").next().unwrap());
+    let short: Manner = |path, ask| match path.starts_with("/v1/commits?asset=EUR") {
+        true => ask("/v1/commits?asset=EUR&limit=1"),
+        false => ask(path),
+    };
+    for (manner, expected) in [
+        (stale, "no current answer from BTC"),
+        (short, "does not give commit 2 of EUR"),
+        (drop_a_record, "the broker altered or left out records of EUR"),
+    ] {
+        let said = through(manner).unwrap_err();
+        assert!(said.contains(expected) && !said.contains("audit failed"), "{said}");
+    }
+    let unanchored = api.command(&["audit", "--from", &api.urls[0]]);
+    assert!(String::from_utf8(unanchored.stderr).unwrap().contains("give --genesis"));
+}
 
-    let (passed, said) = audit(|path| path.replace("nonce=", "ignored="));
-    assert!(!passed && said.contains("no current answer from BTC"), "{said}");
-
-    let (passed, said) = audit(|path| match path.starts_with("/v1/commits?asset=EUR") {
-        true => "/v1/commits?asset=EUR&limit=1".into(),
-        false => path.into(),
-    });
-    assert!(!passed && said.contains("does not give commit 2 of EUR"), "{said}");
+#[test]
+fn a_broker_behind_a_private_authority_is_audited_once_that_is_trusted() {
+    let api = Api::start();
+    let mut authority = rcgen::CertificateParams::default();
+    authority.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let [own, key] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap());
+    let authority = rcgen::CertifiedIssuer::self_signed(authority, own).unwrap();
+    let server = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let chain = vec![server.signed_by(&key, &authority).unwrap().into()];
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider);
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = Arc::new(config.with_single_cert(chain, key.into()).unwrap());
+    let tls = move |socket| {
+        rustls::StreamOwned::new(rustls::ServerConnection::new(config.clone()).unwrap(), socket)
+    };
+    let url = format!("https://{}", proxy(api.urls[0].clone(), |path, ask| ask(path), tls));
+    std::fs::write(api.dir.path().join("ca.pem"), authority.pem()).unwrap();
+    assert!(audit(&api, &url, &[]).is_err());
+    assert_eq!(audit(&api, &url, &["--ca", "ca.pem"]), Ok(()));
 }

@@ -173,6 +173,7 @@ impl Replay {
 
     /// The fill ends unsettled, for the legs with one group or with all.
     pub(super) fn aborted(&mut self, id: FillId, with: Option<GroupId>) -> Check {
+        self.evidence.aborted.push((id, with));
         let Some(mut fill) = self.fills.take(id) else { return Ok(()) };
         if fill.certified.is_some() {
             self.irregular(fault!(AllOrNone, "a leg of sweep {id} aborts after its certificate"));

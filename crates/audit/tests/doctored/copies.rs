@@ -135,3 +135,20 @@ fn a_folder_is_audited_and_a_damaged_or_missing_group_is_named() {
     fs::remove_dir_all(dir.path().join("peers/1")).unwrap();
     names(audit_dir(dir.path()).unwrap(), Promise::NothingLost, 1);
 }
+
+#[test]
+fn a_leg_that_one_group_paid_and_the_other_aborted_fails_on_a_live_network_too() {
+    let aborted = |fill| vec![Record::Aborted { fill, held_ms: 0 }];
+    let mut sweep = Story::sweep();
+    sweep.groups[1][2] = aborted(SWEEP);
+    // A certificate of the panel's, whose votes lie beyond what was read.
+    let mut appealed = Story::trade();
+    appealed.groups[0].truncate(2);
+    appealed.groups[0].push(aborted(FILL));
+    appealed.filled(at(1, 2, 1)).proof = vec![at(2, 1, 0), at(0, 9, 0)];
+    for story in [sweep, appealed] {
+        let live = Scope { live: true, ..Scope::default() };
+        let report = audit(&story.network, &story.sign(), &[], &live);
+        assert!(report.verdict().contains("aborted it"), "{}", report.verdict());
+    }
+}
