@@ -23,6 +23,11 @@ pub struct Config {
     pub max_pending: usize,
     /// A broker to dial with this key and address, whatever the network publishes.
     pub local: Option<(PeerId, Member)>,
+    /// Addresses of peers to learn handovers from, for when the known addresses are out of date.
+    pub seeds: Vec<String>,
+    /// Where handovers are kept from one run to the next. If unset, that is under
+    /// `~/.local/state/harbourline`, or for a test network nowhere.
+    pub roster_file: Option<std::path::PathBuf>,
 }
 
 impl Default for Config {
@@ -33,6 +38,8 @@ impl Default for Config {
             valid_for_ms: VALID_FOR_MS,
             max_pending: 2_000_000,
             local: None,
+            seeds: Vec::new(),
+            roster_file: None,
         }
     }
 }

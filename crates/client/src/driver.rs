@@ -1,14 +1,15 @@
 //! A [`Core`] on real sockets and a real clock.
 
+use crate::connection::{Dialled, converse, dial};
 use crate::{Config, Core, Event, Output};
-use bytes::{Bytes, BytesMut};
-use harbourline_link::{frame, keyfile, tls};
-use harbourline_types::{Genesis, Member, NetworkId, PeerId, io::Now, limits};
+use bytes::Bytes;
+use harbourline_link::{keyfile, roster_file, wire::Mismatch};
+use harbourline_types::{Genesis, Member, PeerId, io::Now};
 use hashbrown::HashMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -17,11 +18,19 @@ const UNSENT_FRAMES: usize = 8192;
 /// Frames that may wait for the next turn. Past this the sockets are not read.
 const UNREAD_FRAMES: usize = 256;
 
-/// A frame from a connection, or `None` at its end.
-struct Incoming {
-    peer: PeerId,
-    connection: u64,
-    frame: Option<Bytes>,
+/// How long a seed has to answer, and how soon it is tried again.
+const SEED_TIME: Duration = Duration::from_secs(4);
+const SEED_GAP: Duration = Duration::from_secs(1);
+
+enum Incoming {
+    /// A frame from a connection, or `None` at its end.
+    Frame {
+        peer: PeerId,
+        connection: u64,
+        frame: Option<Bytes>,
+    },
+    Stranger(Bytes),
+    Unfit(Mismatch),
 }
 
 struct Connection {
@@ -44,18 +53,33 @@ pub struct Driver {
     connections: HashMap<PeerId, Connection>,
     dialled: u64,
     local: Option<(PeerId, Member)>,
+    /// The seeds that are yet to be asked.
+    seeds: Vec<String>,
+    roster_file: Option<PathBuf>,
+    mismatch: Option<Mismatch>,
     sender: mpsc::Sender<Incoming>,
     incoming: mpsc::Receiver<Incoming>,
     outputs: Vec<Output>,
 }
 
 impl Driver {
-    /// Fails only if the operating system gives no randomness.
+    /// Fails if the roster file is damaged, or the operating system gives no randomness.
     pub fn new(genesis: Arc<Genesis>, config: Config) -> io::Result<Driver> {
         let (sender, incoming) = mpsc::channel(UNREAD_FRAMES);
+        let (local, seeds) = (config.local.clone(), config.seeds.clone());
+        let is_lasting = !genesis.test_network && local.is_none();
+        let usual = || roster_file::of_user(genesis.id()).filter(|_| is_lasting);
+        let roster_file = config.roster_file.clone().or_else(usual);
+        let mut core = Core::new(genesis.clone(), config, keyfile::generate()?.seed());
+        if let Some(path) = &roster_file {
+            core.recall(&roster_file::load(path, &genesis)?);
+        }
         Ok(Driver {
-            local: config.local.clone(),
-            core: Core::new(genesis, config, keyfile::generate()?.seed()),
+            core,
+            local,
+            seeds,
+            roster_file,
+            mismatch: None,
             started: Instant::now(),
             connections: HashMap::new(),
             dialled: 0,
@@ -68,6 +92,11 @@ impl Driver {
     /// The core, for calls. They take effect at the next turn.
     pub fn core(&mut self) -> &mut Core {
         &mut self.core
+    }
+
+    /// Why a broker could not be talked to, unless another one can.
+    pub fn mismatch(&self) -> Option<Mismatch> {
+        self.mismatch.clone().filter(|_| self.core.sound_brokers().next().is_none())
     }
 
     /// The time to give the core.
@@ -106,6 +135,8 @@ impl Driver {
         }
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
+        self.store_roster();
+        std::mem::take(&mut self.seeds).into_iter().for_each(|seed| self.ask_seed(seed));
         for output in outputs.drain(..) {
             match output {
                 Output::Connect { peer, member } => self.connect(peer, member),
@@ -125,12 +156,26 @@ impl Driver {
         self.outputs = outputs;
     }
 
-    fn receive(&mut self, now: Now, Incoming { peer, connection, frame }: Incoming) {
-        if self.connections.get(&peer).is_some_and(|current| current.number == connection) {
-            match frame {
-                Some(frame) => self.core.handle_frame(now, peer, &frame),
-                None => self.closed(now, peer),
+    /// This comes before the turn's events, so no caller acts on an epoch that a restart forgets.
+    fn store_roster(&mut self) {
+        let genesis = self.core.genesis().clone();
+        if let (Some(roster), Some(path)) = (self.core.take_roster_news(), &self.roster_file)
+            && let Err(error) = roster_file::save(path, &genesis, roster)
+        {
+            tracing::warn!(%error, "the handovers could not be stored");
+        }
+    }
+
+    fn receive(&mut self, now: Now, incoming: Incoming) {
+        match incoming {
+            Incoming::Frame { peer, connection, .. }
+                if self.connections.get(&peer).is_none_or(|open| open.number != connection) => {}
+            Incoming::Frame { peer, frame: Some(frame), .. } => {
+                self.core.handle_frame(now, peer, &frame)
             }
+            Incoming::Frame { peer, frame: None, .. } => self.closed(now, peer),
+            Incoming::Stranger(frame) => self.core.handle_stranger(now, &frame),
+            Incoming::Unfit(mismatch) => self.mismatch = Some(mismatch),
         }
     }
 
@@ -146,61 +191,41 @@ impl Driver {
         let (frames, outgoing) = mpsc::channel(UNSENT_FRAMES);
         let sender = self.sender.clone();
         let task = tokio::spawn(async move {
-            let deliver = |frame| sender.send(Incoming { peer, connection, frame });
+            let deliver = |frame| sender.send(Incoming::Frame { peer, connection, frame });
             let pass_on = |frame| async { drop(deliver(Some(frame)).await) };
-            if let Err(error) = converse(&network, &member, outgoing, pass_on).await {
+            let talk = async {
+                match dial(&network, &member.address, Some(member.key)).await? {
+                    Dialled::Broker(stream) => converse(*stream, outgoing, pass_on).await?,
+                    other => report(other, &sender).await,
+                }
+                io::Result::Ok(())
+            };
+            if let Err(error) = talk.await {
                 tracing::debug!(%peer, address = member.address, %error, "connection ended");
             }
             drop(deliver(None).await);
         });
         self.connections.insert(peer, Connection { number: connection, frames, task });
     }
-}
 
-async fn converse<F: Future<Output = ()>>(
-    network: &NetworkId,
-    member: &Member,
-    outgoing: mpsc::Receiver<Bytes>,
-    pass_on: impl Fn(Bytes) -> F,
-) -> io::Result<()> {
-    let socket = tokio::net::TcpStream::connect(&member.address).await?;
-    socket.set_nodelay(true)?;
-    let connector = tokio_rustls::TlsConnector::from(tls::client_config(network, member.key));
-    let (reader, writer) = tokio::io::split(connector.connect(tls::server_name(), socket).await?);
-    tokio::select! {
-        result = read_frames(reader, pass_on) => result,
-        result = write_frames(writer, outgoing) => result,
+    /// Dials `address` until it answers, for the handovers that it knows.
+    fn ask_seed(&self, address: String) {
+        let (network, sender) = (*self.core.genesis().id(), self.sender.clone());
+        tokio::spawn(async move {
+            while !sender.is_closed() {
+                match tokio::time::timeout(SEED_TIME, dial(&network, &address, None)).await {
+                    Ok(Ok(dialled)) => return report(dialled, &sender).await,
+                    _ => tokio::time::sleep(SEED_GAP).await,
+                }
+            }
+        });
     }
 }
 
-async fn read_frames<F: Future<Output = ()>>(
-    mut reader: impl AsyncRead + Unpin,
-    pass_on: impl Fn(Bytes) -> F,
-) -> io::Result<()> {
-    let mut buffer = BytesMut::new();
-    loop {
-        while let Some(frame) =
-            frame::take(&mut buffer, limits::MAX_PEER_FRAME).map_err(io::Error::other)?
-        {
-            pass_on(frame).await;
-        }
-        buffer.reserve(16 << 10);
-        if reader.read_buf(&mut buffer).await? == 0 {
-            return Ok(());
-        }
+async fn report(dialled: Dialled, sender: &mpsc::Sender<Incoming>) {
+    match dialled {
+        Dialled::Broker(_) => {}
+        Dialled::Stranger(frame) => drop(sender.send(Incoming::Stranger(frame)).await),
+        Dialled::Unfit(mismatch) => drop(sender.send(Incoming::Unfit(mismatch)).await),
     }
-}
-
-async fn write_frames(
-    mut writer: impl AsyncWrite + Unpin,
-    mut outgoing: mpsc::Receiver<Bytes>,
-) -> io::Result<()> {
-    let (mut frames, mut bytes) = (Vec::new(), Vec::new());
-    while outgoing.recv_many(&mut frames, 64).await > 0 {
-        frames.drain(..).for_each(|next| frame::put(&next, &mut bytes));
-        writer.write_all(&bytes).await?;
-        writer.flush().await?;
-        bytes.clear();
-    }
-    Ok(())
 }

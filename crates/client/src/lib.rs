@@ -8,6 +8,7 @@
 //! The checks themselves are in `harbourline-verify`, which this crate exports too.
 
 mod call;
+mod connection;
 mod driver;
 mod engine;
 mod handle;

@@ -1,5 +1,6 @@
 //! A client's connection without a runtime, for tools that ask one question.
 
+use crate::wire::{Agreement, Notice};
 use crate::{frame, tls};
 use bytes::{Bytes, BytesMut};
 use harbourline_types::{NetworkId, PublicKey, limits};
@@ -16,13 +17,8 @@ pub struct Session {
 }
 
 impl Session {
-    /// Connects to `address`, where the holder of `broker` must answer.
-    pub fn open(
-        address: &str,
-        network: &NetworkId,
-        broker: PublicKey,
-        timeout: Duration,
-    ) -> io::Result<Session> {
+    /// Connects to whichever peer of `network` is at `address`. See [`Session::key`].
+    pub fn open(address: &str, network: &NetworkId, timeout: Duration) -> io::Result<Session> {
         let deadline = Instant::now() + timeout;
         let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in address.to_socket_addrs()? {
@@ -30,9 +26,23 @@ impl Session {
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
-        let tls = ClientConnection::new(tls::client_config(network, broker), tls::server_name());
+        let tls = ClientConnection::new(tls::client_config(network), tls::server_name());
         let stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
-        Ok(Session { stream, buffer: BytesMut::new(), deadline })
+        let mut session = Session { stream, buffer: BytesMut::new(), deadline };
+        while session.stream.conn.is_handshaking() {
+            session.arm()?;
+            session.stream.conn.complete_io(&mut session.stream.sock).map_err(name_timeout)?;
+        }
+        let mismatch = match Agreement::of(&session.stream.conn, network) {
+            Agreement::Notice => Some(Notice::read(&session.receive()?, network)),
+            agreement => agreement.mismatch(),
+        };
+        mismatch.map_or(Ok(session), |mismatch| Err(io::Error::other(mismatch)))
+    }
+
+    /// The key that the peer proved.
+    pub fn key(&self) -> Option<PublicKey> {
+        tls::remote_key(&self.stream.conn)
     }
 
     /// Sends one frame.

@@ -1,4 +1,4 @@
-//! How peers and clients connect: TLS 1.3 with pinned Ed25519 keys, and frames inside it.
+//! How peers and clients connect: TLS 1.3 with raw Ed25519 keys, and frames inside it.
 //!
 //! Nothing here needs a runtime. A tokio client passes [`tls::client_config`] to `tokio-rustls`.
 
@@ -6,6 +6,8 @@ pub mod address;
 pub mod blocking;
 pub mod frame;
 pub mod keyfile;
+pub mod roster_file;
 pub mod tls;
+pub mod wire;
 
 pub use rustls;

@@ -1,8 +1,11 @@
-//! TLS 1.3 with raw public keys (RFC 7250). A dialler names the one key that it will accept. A
-//! peer also proves its own key; a client proves none. Both must name the same protocol version
-//! and network, by ALPN.
+//! TLS 1.3 with raw public keys (RFC 7250). A peer proves its key; a client proves none.
+//!
+//! Any key passes the handshake, since a seat's new holder has yet to show the handover that seated
+//! it. So whoever dials must compare [`remote_key`] with the seat's before it believes or says
+//! anything but handovers, which prove themselves.
 
-use harbourline_types::{NetworkId, PublicKey, SecretKey, Signature, codec::FORMAT_VERSION};
+use crate::wire;
+use harbourline_types::{NetworkId, PublicKey, SecretKey, Signature};
 use rustls::client::ResolvesClientCert;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring};
@@ -34,14 +37,14 @@ pub fn server_name() -> ServerName<'static> {
     ServerName::IpAddress(Ipv4Addr::UNSPECIFIED.into())
 }
 
-/// For a client that dials the holder of `broker`.
-pub fn client_config(network: &NetworkId, broker: PublicKey) -> Arc<ClientConfig> {
-    dialler(network, broker, None)
+/// For a client that dials a broker.
+pub fn client_config(network: &NetworkId) -> Arc<ClientConfig> {
+    dialler(network, None)
 }
 
-/// For the holder of `own` that dials the holder of `remote`.
-pub fn peer_config(network: &NetworkId, own: &SecretKey, remote: PublicKey) -> Arc<ClientConfig> {
-    dialler(network, remote, Some(own))
+/// For the holder of `own` that dials another peer.
+pub fn peer_config(network: &NetworkId, own: &SecretKey) -> Arc<ClientConfig> {
+    dialler(network, Some(own))
 }
 
 /// For a peer's port. Any dialler is let in; [`remote_key`] says which key it proved, if any.
@@ -51,7 +54,7 @@ pub fn server_config(network: &NetworkId, own: &SecretKey) -> Arc<ServerConfig> 
         .expect("the provider supports TLS 1.3")
         .with_client_cert_verifier(Arc::new(AnyKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(own))));
-    config.alpn_protocols = vec![protocol(network)];
+    config.alpn_protocols = wire::names(network);
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Arc::new(config)
@@ -62,24 +65,14 @@ pub fn remote_key(connection: &CommonState) -> Option<PublicKey> {
     parse(connection.peer_certificates()?.first()?).ok()
 }
 
-/// Whether a finished handshake agreed on the version and network. A different one fails the
-/// handshake, but TLS lets a dialler name none.
-pub fn agreed(connection: &CommonState) -> bool {
-    connection.alpn_protocol().is_some()
-}
-
-fn protocol(network: &NetworkId) -> Vec<u8> {
-    format!("harbourline/{FORMAT_VERSION}/{network}").into_bytes()
-}
-
-fn dialler(network: &NetworkId, remote: PublicKey, own: Option<&SecretKey>) -> Arc<ClientConfig> {
+fn dialler(network: &NetworkId, own: Option<&SecretKey>) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Pinned(remote)))
+        .with_custom_certificate_verifier(Arc::new(AnyKey))
         .with_client_cert_resolver(Arc::new(OwnKey(own.map(identity))));
-    config.alpn_protocols = vec![protocol(network)];
+    config.alpn_protocols = wire::names(network);
     config.resumption = rustls::client::Resumption::disabled();
     Arc::new(config)
 }
@@ -172,9 +165,9 @@ macro_rules! verifies_ed25519 {
 }
 
 #[derive(Debug)]
-struct Pinned(PublicKey);
+struct AnyKey;
 
-impl ServerCertVerifier for Pinned {
+impl ServerCertVerifier for AnyKey {
     fn verify_server_cert(
         &self,
         info: &CertificateDer,
@@ -183,17 +176,11 @@ impl ServerCertVerifier for Pinned {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match parse(info)? {
-            key if key == self.0 => Ok(ServerCertVerified::assertion()),
-            key => Err(Error::General(format!("the peer has the key {key}, not {}", self.0))),
-        }
+        parse(info).map(|_| ServerCertVerified::assertion())
     }
 
     verifies_ed25519!();
 }
-
-#[derive(Debug)]
-struct AnyKey;
 
 impl ClientCertVerifier for AnyKey {
     fn client_auth_mandatory(&self) -> bool {
@@ -219,6 +206,7 @@ impl ClientCertVerifier for AnyKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::Agreement;
     use harbourline_types::Digest;
     use rustls::{ClientConnection, Connection, ServerConnection};
 
@@ -237,37 +225,42 @@ mod tests {
         to.process_new_packets().map(drop)
     }
 
-    /// Dials the holder of key 1, and returns the key that it saw.
-    fn handshake(config: Arc<ClientConfig>) -> Result<Option<PublicKey>, Error> {
+    /// Dials the holder of key 1, and returns the key that it saw and what it agreed to.
+    fn handshake(config: Arc<ClientConfig>) -> Result<(Option<PublicKey>, Agreement), Error> {
         let mut client = ClientConnection::new(config, server_name())?.into();
         let mut server = ServerConnection::new(server_config(&NETWORK, &key(1)))?.into();
         for _ in 0..2 {
             carry(&mut client, &mut server)?;
             carry(&mut server, &mut client)?;
         }
-        assert!(!server.is_handshaking() && agreed(&server));
-        Ok(remote_key(&server))
+        assert!(!server.is_handshaking() && remote_key(&client) == Some(key(1).public()));
+        Ok((remote_key(&server), Agreement::of(&server, &NETWORK)))
     }
 
     #[test]
     fn a_peer_proves_its_key_and_a_client_none() {
-        let peer = peer_config(&NETWORK, &key(2), key(1).public());
-        assert_eq!(handshake(peer), Ok(Some(key(2).public())));
-        assert_eq!(handshake(client_config(&NETWORK, key(1).public())), Ok(None));
+        let newest = Agreement::Wire(*harbourline_types::version::WIRE.end());
+        assert_eq!(handshake(peer_config(&NETWORK, &key(2))), Ok((Some(key(2).public()), newest)));
+        assert_eq!(handshake(client_config(&NETWORK)), Ok((None, newest)));
     }
 
     #[test]
-    fn another_key_or_network_fails_the_handshake() {
-        let error = handshake(client_config(&NETWORK, key(3).public())).unwrap_err();
-        assert!(error.to_string().contains("the peer has the key"), "{error}");
-        let other = client_config(&Digest([2; 32]), key(1).public());
-        assert_eq!(handshake(other), Err(Error::NoApplicationProtocol));
+    fn a_caller_that_shares_no_version_or_network_is_let_in_only_to_be_told() {
+        let offering = |names: &[&str]| {
+            let mut config = (*client_config(&NETWORK)).clone();
+            config.alpn_protocols = names.iter().map(|name| name.as_bytes().to_vec()).collect();
+            handshake(Arc::new(config)).map(|(_, agreement)| agreement)
+        };
+        let [first, future] = [1, 99].map(|version| format!("harbourline/{version}/{NETWORK}"));
+        assert_eq!(offering(&[&first]), Ok(Agreement::Outdated));
+        assert_eq!(offering(&[&future, "harbourline/notice", &first]), Ok(Agreement::Notice));
+        assert_eq!(handshake(client_config(&Digest([2; 32]))), Ok((None, Agreement::Notice)));
     }
 
     #[test]
     fn showing_a_key_without_its_secret_fails_the_handshake() {
         let stolen = CertifiedKey::new(identity(&key(2)).cert.clone(), Arc::new(Signs(key(3))));
-        let mut config = (*client_config(&NETWORK, key(1).public())).clone();
+        let mut config = (*client_config(&NETWORK)).clone();
         config.client_auth_cert_resolver = Arc::new(OwnKey(Some(Arc::new(stolen))));
         assert_eq!(handshake(Arc::new(config)), Err(CertificateError::BadSignature.into()));
     }

@@ -9,6 +9,7 @@ use crate::net::{self, Network};
 use crate::syncs::Syncs;
 use crate::{Config, process};
 use anyhow::{Context, Result, bail, ensure};
+use harbourline_link::roster_file;
 use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
 use harbourline_store::{Options, Store, StoreError};
@@ -80,6 +81,10 @@ impl Driver {
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
         let clock = Clock::new();
+        let roster = roster_file::load(&roster_file::beside(&config.genesis), &setup.genesis)?;
+        for lineage in roster.lineages() {
+            handle.send(Message::Event(Event::Lineage(lineage.to_vec())));
+        }
         Ok(Driver {
             net: net.with_context(|| format!("listening on {listen}"))?,
             peer: Peer::open(setup, recovered, clock.now())?,
@@ -203,7 +208,7 @@ impl Driver {
             Effect::Reply { session, frame } => self.net.reply(session, &frame),
             Effect::Close(session) => self.net.end_session(session),
             Effect::Rest { peer, micros } => self.net.rest(peer, Duration::from_micros(micros)),
-            Effect::Reseat { peer, member } => self.net.reseat(peer, member),
+            Effect::Reseat(committee) => self.net.reseat(committee),
             Effect::Disk(DiskOp::Sync(token)) => self.syncs.ask(token, &mut self.store),
             Effect::Disk(op) => self.store.submit(op),
             Effect::Job(job) => ensure!(self.jobs.send(job).is_ok(), "a background job failed"),

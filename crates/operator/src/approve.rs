@@ -90,10 +90,15 @@ struct OwnPeer<'a> {
 impl OwnPeer<'_> {
     /// Sends `messages`, and returns the group's members as the peer knows them.
     fn committee(&self, messages: Vec<ClientMessage>) -> Result<Committee> {
-        let report = remote::ask(self.genesis, (&self.address, self.key), messages, TIMEOUT)
+        let report = remote::ask(self.genesis, &self.address, messages, TIMEOUT)
             .with_context(|| format!("asking your peer at {}", self.address))?;
-        let mut committee = self.genesis.committee(self.id.group()).context("no such group")?;
-        remote::follow(self.genesis, &mut committee, &report.handovers);
+        ensure!(report.key == Some(self.key), "another peer than yours is at {}", self.address);
+        let group = self.id.group();
+        let lineage =
+            report.lineages.iter().find(|each| harbourline_types::group_of(each) == Some(group));
+        let mut verifier = harbourline_types::Verifier::new(self.genesis.clone().into());
+        let committee = verifier.committee(group, lineage.map_or(&[], Vec::as_slice));
+        let committee = Committee::clone(&*committee.context("its handovers do not verify")?);
         let current = report.status.ready && report.status.epoch <= committee.epoch();
         ensure!(
             current || committee.key(self.id.seat()) != Some(self.key),

@@ -7,6 +7,7 @@ mod descriptor;
 mod files;
 mod found;
 mod member;
+mod network;
 mod remote;
 mod spec;
 mod status;

@@ -1,10 +1,10 @@
 //! `harbourline status`: asks every peer, and sums their word up by group.
 
-use crate::{files, remote};
-use anyhow::{Result, ensure};
-use harbourline_node::{Config, admin, load_genesis, seat_name};
+use crate::{files, network::Network};
+use anyhow::{Context, Result, ensure};
+use harbourline_node::{Config, admin, seat_name};
 use harbourline_peer::Status;
-use harbourline_types::{Committee, Genesis, Member, PeerId, QUORUM, SEATS};
+use harbourline_types::{GroupId, Member, PeerId, QUORUM, SEATS};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -21,6 +21,9 @@ pub struct Args {
     /// A peer's config file, to use its genesis file and addresses
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Any running peer, to learn from it where the members are now
+    #[arg(long, value_name = "HOST:PORT", env = "HARBOURLINE_PEER", value_delimiter = ',')]
+    peer: Vec<String>,
     /// Show all that the config's own peer knows, as JSON, from its admin socket
     #[arg(long, requires = "config")]
     local: bool,
@@ -68,32 +71,31 @@ pub fn run(args: Args) -> Result<()> {
     if args.local {
         return files::print(&serde_json::to_string_pretty(&admin::status(&config.data_dir)?)?);
     }
-    let genesis = load_genesis(&config.genesis)?;
-    let groups = survey(&genesis, &config, Duration::from_millis(args.timeout_ms.into()));
+    let (mut network, timeout) =
+        (Network::load(&config)?, Duration::from_millis(args.timeout_ms.into()));
+    for address in &args.peer {
+        let report = network.ask(address, timeout).with_context(|| format!("asking {address}"))?;
+        network.learn(&report);
+    }
+    let groups = survey(&mut network, timeout);
+    network.remember();
     files::print(&if args.json { serde_json::to_string_pretty(&groups)? } else { table(&groups) })?;
     let stopped: Vec<_> = groups.iter().filter(|g| g.ready < QUORUM).map(|g| &*g.asset).collect();
     ensure!(stopped.is_empty(), "fewer than {QUORUM} members are ready in {}", stopped.join(", "));
     Ok(())
 }
 
-/// Asks the founders, and then any member that a verified handover puts in a founder's place.
-fn survey(genesis: &Genesis, config: &Config, timeout: Duration) -> Vec<Group> {
-    let mut committees: Vec<_> = genesis.groups().filter_map(|g| genesis.committee(g)).collect();
-    let mut rows = BTreeMap::<PeerId, Row>::new();
+/// Asks the known members, and then any that a verified handover puts in their place.
+fn survey(network: &mut Network, timeout: Duration) -> Vec<Group> {
+    let (genesis, mut rows) = (network.genesis.clone(), BTreeMap::<PeerId, Row>::new());
     loop {
-        let holder =
-            |peer: PeerId| &committees[peer.group().index()].members()[peer.seat().index()];
-        let unasked =
-            genesis.peers().filter(|p| rows.get(p).is_none_or(|r| r.member != *holder(*p)));
-        let unasked: Vec<_> =
-            unasked.take(AT_ONCE).map(|peer| (peer, holder(peer).clone())).collect();
+        let is_unasked = |p: &PeerId| rows.get(p).is_none_or(|r| r.member != *network.member(*p));
+        let unasked = genesis.peers().filter(is_unasked).take(AT_ONCE);
+        let unasked: Vec<_> = unasked.map(|peer| (peer, network.member(peer).clone())).collect();
         if unasked.is_empty() {
             break;
         }
-        let ask = |Member { address, key, .. }: &Member| {
-            let address = config.addresses.get(address).unwrap_or(address);
-            remote::ask(genesis, (address, *key), Vec::new(), timeout)
-        };
+        let ask = |member: &Member| network.ask(&member.address, timeout);
         let reports: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = unasked.iter().map(|(_, m)| scope.spawn(|| ask(m))).collect();
             threads
@@ -102,27 +104,26 @@ fn survey(genesis: &Genesis, config: &Config, timeout: Duration) -> Vec<Group> {
                 .collect()
         });
         for ((peer, member), report) in unasked.into_iter().zip(reports) {
-            let error = report.as_ref().err().map(|error| format!("{error:#}"));
-            let status = report.ok().map(|report| {
-                committees.iter_mut().for_each(|c| remote::follow(genesis, c, &report.handovers));
-                report.status
-            });
-            rows.insert(peer, Row { seat: seat_name(genesis, peer), member, status, error });
+            report.iter().for_each(|report| network.learn(report));
+            let status = report.and_then(|report| Network::status_of(&member, report));
+            let error = status.as_ref().err().map(|error| format!("{error:#}"));
+            let seat = seat_name(&genesis, peer);
+            rows.insert(peer, Row { seat, member, status: status.ok(), error });
         }
     }
     let mut rows = rows.into_values();
-    let group = |committee| Group::new(genesis, committee, rows.by_ref().take(SEATS).collect());
-    committees.iter().map(group).collect()
+    let group = |group| Group::new(network, group, rows.by_ref().take(SEATS).collect());
+    genesis.groups().map(group).collect()
 }
 
 impl Group {
-    fn new(genesis: &Genesis, committee: &Committee, peers: Vec<Row>) -> Group {
+    fn new(network: &Network, group: GroupId, peers: Vec<Row>) -> Group {
         let reports = || peers.iter().filter_map(|row| row.status.as_ref());
         let most = |field: fn(&Status) -> u64| reports().map(field).max().unwrap_or(0);
         let unheard = (0..).zip(&peers).filter(|(_, row)| row.status.is_none()).map(|row| row.0);
         Group {
-            asset: genesis.assets[committee.group().index()].symbol.clone(),
-            epoch: committee.epoch(),
+            asset: network.genesis.assets[group.index()].symbol.clone(),
+            epoch: network.roster.epoch(group),
             ready: reports().filter(|status| status.ready).count(),
             height: most(|status| status.height),
             lag: most(|status| status.lag),

@@ -11,13 +11,11 @@ impl Peer {
     pub(crate) fn learn_lineage(&mut self, lineage: &[Handover]) {
         let Some(group) = lineage.first().map(|first| first.replacement.group) else { return };
         let known = self.lineages.get(&group).map_or(0, Vec::len);
-        if lineage.len() <= known || self.replica.verifier().committee(group, lineage).is_none() {
+        if lineage.len() <= known {
             return;
         }
-        for Handover { replacement, .. } in &lineage[known..] {
-            let (peer, member) = (PeerId::new(group, replacement.seat), replacement.member.clone());
-            self.effects.push(Effect::Reseat { peer, member });
-        }
+        let Some(committee) = self.replica.verifier().committee(group, lineage) else { return };
+        self.effects.push(Effect::Reseat(committee));
         self.lineages.insert(group, lineage.to_vec());
         self.outbox.sessions.send_to_all(&BrokerMessage::Lineage(lineage.to_vec()));
         // No peer knows a new member's key, so those who do must introduce it: to their

@@ -1,5 +1,9 @@
 //! Who speaks for a group, and how that changes.
 
+mod roster;
+
+pub use roster::*;
+
 use crate::{Domain, GroupId, NetworkId, PublicKey, QUORUM, SEATS, Seat, Signature, limits};
 use serde::{Deserialize, Serialize};
 
@@ -99,9 +103,12 @@ impl Committee {
         if !self.admits(replacement) || !signers.iter().all(|(key, s)| key.verify(&message, s)) {
             return None;
         }
-        let mut next = self.clone();
-        next.members[replacement.seat.index()] = replacement.member.clone();
-        next.lineage.push(handover.clone());
-        Some(next)
+        Some(self.clone().after_verified(handover))
+    }
+
+    pub(crate) fn after_verified(mut self, handover: &Handover) -> Committee {
+        self.members[handover.replacement.seat.index()] = handover.replacement.member.clone();
+        self.lineage.push(handover.clone());
+        self
     }
 }

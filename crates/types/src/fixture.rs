@@ -1,9 +1,10 @@
 //! Test networks, whose keys follow from a name and so are no secret.
 
 use crate::{
-    Asset, CertifiedCommit, Digest, Fund, Genesis, GenesisError, GenesisFile, GroupId, Header,
-    Height, Market, Member, Millis, Opening, PeerId, Record, Seat, SecretKey, SignedHeader,
-    StoredCommit, Timings, codec, merkle::Tree,
+    Asset, CertifiedCommit, Committee, Digest, Fund, Genesis, GenesisError, GenesisFile, GroupId,
+    Handover, Header, Height, Market, Member, Millis, NetworkId, Opening, PeerId, Record,
+    Replacement, SEATS, Seat, SecretKey, Signatures, SignedHeader, StoredCommit, Timings, codec,
+    merkle::Tree,
 };
 use bytes::Bytes;
 use std::sync::Arc;
@@ -78,13 +79,65 @@ pub fn certify(
     previous: Digest,
     records: &[Record],
 ) -> CertifiedCommit {
-    let records: Vec<Bytes> = records.iter().map(|record| codec::encode(record).into()).collect();
-    let tree = Tree::new(&records);
-    let (count, root) = (records.len() as u32, tree.root());
-    let header = Header { group, epoch: 0, height, time, records: count, root, previous };
-    let message = header.message(genesis.id());
-    let sign = |seat| (seat, peer_key(PeerId::new(group, seat)).sign(&message));
-    let signatures = [Seat(0), Seat(1), Seat(2)].map(sign);
-    let header = Arc::new(SignedHeader { header, signatures, lineage: Vec::new() });
-    CertifiedCommit { stored: StoredCommit { header, records }, tree }
+    Succession::new(genesis, group).certify((height, time), previous, records)
+}
+
+/// The key of the `generation`th holder of a test network's seat. The founder's is the 0th.
+pub fn successor_key(peer: PeerId, generation: u16) -> SecretKey {
+    key("peer", u64::from(generation) << 16 | u64::from(peer.0))
+}
+
+/// A test network's group, with its members' keys, as they are replaced.
+#[derive(Clone)]
+pub struct Succession {
+    network: NetworkId,
+    committee: Committee,
+    keys: [SecretKey; SEATS],
+}
+
+impl Succession {
+    pub fn new(genesis: &Genesis, group: GroupId) -> Succession {
+        let committee = genesis.committee(group).expect("the test network has this group");
+        let keys = Seat::ALL.map(|seat| peer_key(PeerId::new(group, seat)));
+        Succession { network: *genesis.id(), committee, keys }
+    }
+
+    pub fn lineage(&self) -> &[Handover] {
+        self.committee.lineage()
+    }
+
+    /// The first three members hand `seat` to the [`successor_key`] of that generation.
+    pub fn replace(&mut self, seat: Seat, generation: u16) {
+        let (group, epoch) = (self.committee.group(), self.committee.epoch() + 1);
+        let key = successor_key(PeerId::new(group, seat), generation);
+        let member = Member { key: key.public(), ..self.committee.members()[seat.index()].clone() };
+        let replacement = Replacement { group, epoch, seat, member };
+        let approvals = self.sign(&replacement.message(&self.network));
+        self.committee =
+            self.committee.clone().after_verified(&Handover { replacement, approvals });
+        self.keys[seat.index()] = key;
+    }
+
+    fn sign(&self, message: &[u8]) -> Signatures {
+        [Seat(0), Seat(1), Seat(2)].map(|seat| (seat, self.keys[seat.index()].sign(message)))
+    }
+
+    /// Signs `records` as the first three members.
+    pub fn certify(
+        &self,
+        (height, time): (Height, Millis),
+        previous: Digest,
+        records: &[Record],
+    ) -> CertifiedCommit {
+        let records: Vec<Bytes> =
+            records.iter().map(|record| codec::encode(record).into()).collect();
+        let (group, epoch) = (self.committee.group(), self.committee.epoch());
+        let tree = Tree::new(&records);
+        let (count, root) = (records.len() as u32, tree.root());
+        let header = Header { group, epoch, height, time, records: count, root, previous };
+        let signatures = self.sign(&header.message(&self.network));
+        let header =
+            Arc::new(SignedHeader { header, signatures, lineage: self.lineage().to_vec() });
+        CertifiedCommit { stored: StoredCommit { header, records }, tree }
+    }
 }

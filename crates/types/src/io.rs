@@ -1,9 +1,10 @@
 //! What a peer's core asks of the world and hears from it. The real node and the simulator both
 //! speak this.
 
-use crate::{Height, Member, Micros, Millis, PeerId};
+use crate::{Committee, Handover, Height, Micros, Millis, PeerId};
 use bytes::Bytes;
 use std::any::Any;
+use std::sync::Arc;
 
 /// The time, as the driver tells it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub enum Event {
     LinkUp(PeerId),
     /// The connection broke, or could not be made.
     LinkDown(PeerId),
+    /// A group's handovers, learned outside any frame: from a greeting, or from a roster file.
+    Lineage(Vec<Handover>),
     SessionOpened(SessionId),
     SessionFrame {
         session: SessionId,
@@ -53,11 +56,8 @@ pub enum Effect {
     },
     /// Closes a session after its queued frames.
     Close(SessionId),
-    /// From now on `member` holds this peer's seat: use its key and address.
-    Reseat {
-        peer: PeerId,
-        member: Member,
-    },
+    /// From now on these are their group's members: use their keys and addresses.
+    Reseat(Arc<Committee>),
     /// Reads nothing from this peer for so long. It only saves work, so a driver may ignore it.
     Rest {
         peer: PeerId,

@@ -100,7 +100,10 @@ impl Verifier {
             return Some(known.clone());
         }
         let (founding, network) = (self.genesis.committee(group)?, self.genesis.id());
-        let found = Arc::new(lineage.iter().try_fold(founding, |c, h| c.after(network, h))?);
+        let checked = known.into_iter().flat_map(|known| known.lineage());
+        let shared = checked.zip(lineage).take_while(|(ours, theirs)| ours == theirs).count();
+        let start = lineage[..shared].iter().fold(founding, Committee::after_verified);
+        let found = Arc::new(lineage[shared..].iter().try_fold(start, |c, h| c.after(network, h))?);
         if known.is_none_or(|known| known.epoch() <= found.epoch()) {
             self.latest.insert(group, found.clone());
         }

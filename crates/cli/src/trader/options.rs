@@ -4,7 +4,7 @@ use super::report::Report;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_client::{Client, Config, PerGroup, Trader};
-use harbourline_link::keyfile;
+use harbourline_link::{keyfile, roster_file};
 use harbourline_types::{Account, Genesis, GroupId, Millis};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -49,6 +49,11 @@ impl Offline {
         Ok(genesis.context("no network (give --genesis or set HARBOURLINE_GENESIS)")?.into())
     }
 
+    /// Where the handovers that have been seen since the genesis file are kept.
+    pub fn roster_file(&self) -> PathBuf {
+        roster_file::beside(&self.genesis)
+    }
+
     pub fn print(&self, report: Report) -> Result<()> {
         report.print(self.json)
     }
@@ -61,6 +66,9 @@ pub struct Online {
     /// The broker to use first, such as BTC/0; others take over if it fails [default: any]
     #[arg(long, value_name = "ASSET/SEAT", env = "HARBOURLINE_BROKER", value_delimiter = ',', help_heading = HEADING)]
     broker: Vec<String>,
+    /// Any running peer, to learn from it where the members are now
+    #[arg(long, value_name = "HOST:PORT", env = "HARBOURLINE_PEER", value_delimiter = ',', help_heading = HEADING)]
+    peer: Vec<String>,
     /// How long to wait for each answer [default: 10s for a read, 30s for an action]
     #[arg(long, value_name = "DURATION", value_parser = duration, help_heading = HEADING)]
     timeout: Option<Duration>,
@@ -71,7 +79,9 @@ impl Online {
         let genesis = self.offline.genesis()?;
         let broker = |name: &String| harbourline_node::parse_seat(&genesis, name);
         let brokers = self.broker.iter().map(broker).collect::<Result<_>>()?;
-        let client = Client::connect(genesis.clone(), Config { brokers, ..Config::default() })?;
+        let (seeds, roster_file) = (self.peer.clone(), Some(self.offline.roster_file()));
+        let config = Config { brokers, seeds, roster_file, ..Config::default() };
+        let client = Client::connect(genesis.clone(), config)?;
         Ok((self.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout)), genesis))
     }
 

@@ -7,6 +7,7 @@ mod feeds;
 mod jobs;
 mod judge;
 mod late;
+mod members;
 mod pace;
 mod pool;
 mod random;
@@ -22,7 +23,7 @@ use crate::GoneOffers;
 use crate::{Config, Event, Options, Output, SubmitError, Ticket};
 use harbourline_types::{
     ActionId, Approval, BrokerMessage, ClientMessage, Fetch, Genesis, GroupId, MarketId, Match,
-    Micros, Millis, PeerId, Query, Read, Tag, Verifier, io::Now,
+    Micros, Millis, PeerId, Query, Read, Roster, Tag, Verifier, io::Now,
 };
 use hashbrown::HashMap;
 use jobs::{Jobs, Purpose, Work};
@@ -35,6 +36,8 @@ pub struct Core {
     genesis: Arc<Genesis>,
     config: Config,
     verifier: Verifier,
+    roster: Roster,
+    roster_has_news: bool,
     random: Random,
     now: Now,
     clocks: Vec<clock::GroupClock>,
@@ -56,6 +59,8 @@ impl Core {
         let mut random = Random::new(seed);
         Core {
             verifier: Verifier::new(genesis.clone()),
+            roster: Roster::default(),
+            roster_has_news: false,
             now: Now::default(),
             clocks: vec![Default::default(); genesis.assets.len()],
             pool: pool::Pool::new(&genesis, &config, random.number() as u16),

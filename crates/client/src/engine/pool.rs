@@ -18,7 +18,6 @@ const TIMING_GAP: Micros = 1_000 * MS;
 pub struct Pool {
     /// The holder of every seat, as far as is known.
     members: Vec<Member>,
-    epochs: Vec<u32>,
     by_peer: Vec<Option<Box<Broker>>>,
     order: Vec<PeerId>,
     /// The broker for calls that prefer none. It changes only when it fails.
@@ -39,7 +38,6 @@ impl Pool {
     pub fn new(genesis: &Genesis, config: &Config, cursor: u16) -> Pool {
         let members: Vec<_> = genesis.assets.iter().flat_map(|a| a.members.clone()).collect();
         let mut pool = Pool {
-            epochs: vec![0; genesis.assets.len()],
             by_peer: members.iter().map(|_| None).collect(),
             members,
             order: Vec::new(),
@@ -194,13 +192,8 @@ impl Pool {
         }
     }
 
-    pub fn epoch(&self, group: GroupId) -> u32 {
-        self.epochs.get(group.index()).copied().unwrap_or(0)
-    }
-
     /// Follows a group to a later epoch.
     pub fn reseat(&mut self, committee: &Committee, now: Micros) {
-        self.epochs[committee.group().index()] = committee.epoch();
         for (seat, member) in Seat::ALL.into_iter().zip(committee.members()) {
             let peer = PeerId::new(committee.group(), seat);
             if self.members[peer.index()] != *member {

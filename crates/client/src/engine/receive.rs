@@ -4,8 +4,8 @@ use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use crate::{Event, Proven, Reply, Ticket, Unserved, reply_to};
 use harbourline_types::{
-    ActionId, BrokerMessage, Extract, GroupId, Handover, PeerId, Query, Reading, Reason, Record,
-    RecordRef, codec, io::Now,
+    ActionId, BrokerMessage, Extract, GroupId, PeerId, Query, Reading, Reason, Record, RecordRef,
+    codec, io::Now,
 };
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -87,7 +87,8 @@ impl Core {
                 }
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
                 BrokerMessage::Busy { token } => busy.push((peer, token)),
-                BrokerMessage::Lineage(lineage) => self.follow(peer, &lineage),
+                BrokerMessage::Lineage(lineage) if self.learn_lineage(&lineage) => {}
+                BrokerMessage::Lineage(_) => self.caught_lying(peer),
                 BrokerMessage::Welcome { .. }
                 | BrokerMessage::Goodbye(_)
                 | BrokerMessage::Status(_) => {}
@@ -99,7 +100,7 @@ impl Core {
             let signed = &proven.extract().header;
             self.clocks[signed.header.group.index()]
                 .reached(signed.header.time, self.now.monotonic);
-            self.learn_epoch(signed.header.group, &signed.lineage);
+            self.learn_lineage(&signed.lineage);
             self.gone.learn(self.now.monotonic, proven);
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));
         }
@@ -144,22 +145,6 @@ impl Core {
             deliveries.push(Delivery { peer, token, extracts });
         }
         deliveries
-    }
-
-    fn follow(&mut self, peer: PeerId, lineage: &[Handover]) {
-        if lineage.first().is_some_and(|first| !self.learn_epoch(first.replacement.group, lineage))
-        {
-            self.caught_lying(peer);
-        }
-    }
-
-    /// Returns false if the lineage is news and does not verify.
-    fn learn_epoch(&mut self, group: GroupId, lineage: &[Handover]) -> bool {
-        if lineage.len() <= self.pool.epoch(group) as usize {
-            return true;
-        }
-        let committee = self.verifier.committee(group, lineage);
-        committee.map(|committee| self.pool.reseat(&committee, self.now.monotonic)).is_some()
     }
 
     /// Acts on the records that answer something.

@@ -2,6 +2,7 @@
 //! handshake, so a full house of clients never keeps a peer out.
 
 use super::{HANDSHAKE_TIME, Id, Network, Role, Stream, Timer};
+use harbourline_link::wire::{Agreement, Mismatch, Notice};
 use harbourline_link::{address::subscriber, rustls::ServerConnection, tls};
 use hashbrown::HashMap;
 use mio::net::{TcpListener, TcpStream};
@@ -68,11 +69,28 @@ impl Network {
     /// After the handshake, a dialler with no key is a client. One with a key will say hello.
     pub(super) fn identify(&mut self, id: Id) {
         let Some(connection) = self.connections.get(&id) else { return };
-        match &connection.stream.tls {
-            tls if tls.is_handshaking() => {}
-            tls if !tls::agreed(tls) => self.close(id, &"it named no protocol"),
-            tls if tls::remote_key(tls).is_none() => self.open_session(id, connection.source),
-            _ => {}
+        let (tls, network) = (&connection.stream.tls, *self.settings.genesis.id());
+        if tls.is_handshaking() {
+            return;
+        }
+        match (Agreement::of(tls, &network), tls::remote_key(tls)) {
+            (Agreement::Wire(_), None) => self.open_session(id, connection.source),
+            (Agreement::Wire(_), Some(_)) => {}
+            (Agreement::Outdated, None) => {
+                self.set_role(id, Role::Outdated);
+                self.welcome_outdated(id);
+            }
+            (Agreement::Outdated, Some(key)) => {
+                let mismatch = Mismatch::Older(1);
+                self.close(id, &mismatch);
+                let holder = self.settings.genesis.peers().find(|p| self.member(*p).key == key);
+                holder.into_iter().for_each(|peer| self.note_mismatch(peer, mismatch.clone()));
+            }
+            (Agreement::Notice, _) => {
+                self.writer(id).into_iter().for_each(|stream| stream.push(&Notice::own(&network)));
+                self.end_session(id);
+            }
+            (Agreement::None, _) => self.close(id, &"it named no protocol"),
         }
     }
 }

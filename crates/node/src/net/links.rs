@@ -1,14 +1,13 @@
 //! The one two-way connection to each peer, dialled by whichever side first has something to say.
 //!
-//! After TLS the dialler sends a [`Hello`], and sends no frames until it gets one back. If both
+//! After TLS the dialler sends a hello, and sends no frames until it gets one back. If both
 //! dial at once, the lower-numbered peer answers only while its own hello is unsent. So exactly
 //! one connection comes up, and no frame is lost on the other.
 
 use super::{Id, Network, Role, Stream, Timer};
-use harbourline_link::{frame, rustls::ClientConnection, tls};
-use harbourline_types::{Member, PeerId, codec, io::Event};
+use harbourline_link::{frame, rustls::ClientConnection, tls, wire::Mismatch};
+use harbourline_types::{PeerId, io::Event};
 use mio::{Waker, net::TcpStream};
-use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -32,12 +31,6 @@ const MAX_BACKLOG: usize = 32 << 20;
 const MAX_WAITING: usize = 4 << 20;
 /// Processes with one key that are heard at once.
 const MAX_RUNS: usize = 2;
-
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    peer: PeerId,
-    run: u64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -63,7 +56,6 @@ struct Up {
 }
 
 pub struct Link {
-    member: Member,
     /// Oldest first. There are two after the peer restarts, until the dead one is found out, or if
     /// twins share its key. Frames go to all, so neither twin can push the other out.
     up: Vec<Up>,
@@ -73,21 +65,23 @@ pub struct Link {
     last_wanted: Option<Instant>,
     next_dial: Instant,
     failures: u32,
+    /// Why it could not be talked to, as last logged.
+    mismatch: Option<Mismatch>,
     /// Nothing is read from the peer before this.
     pub rested_at: Instant,
 }
 
 impl Link {
-    pub fn new(member: Member, now: Instant) -> Link {
+    pub fn new(now: Instant) -> Link {
         let (up, waiting) = (Vec::new(), Some(Vec::new()));
         Link {
-            member,
             up,
             dial: None,
             waiting,
             last_wanted: None,
             next_dial: now,
             failures: 0,
+            mismatch: None,
             rested_at: now,
         }
     }
@@ -157,19 +151,28 @@ impl Network {
         }
     }
 
-    /// From now on only `member`'s key is accepted for `peer`.
-    pub fn reseat(&mut self, peer: PeerId, member: Member) {
-        let Some(link) = self.links.get_mut(peer.index()).filter(|link| link.member != member)
-        else {
-            return;
-        };
-        tracing::info!(%peer, member.firm, %member.key, member.address, "a seat has a new holder");
-        (link.member, link.failures) = (member, 0);
+    /// Drops the connections to a seat that has a new holder, and dials that one without delay.
+    pub(super) fn relink(&mut self, peer: PeerId) {
+        let link = &mut self.links[peer.index()];
+        (link.failures, link.next_dial) = (0, self.now);
+        link.dial.take_if(|dial| !matches!(dial, Dial::Connection(_)));
+        let wanted = link.last_wanted.is_some();
         let mut open: Vec<_> = link.up.iter().map(|up| up.id).collect();
         if let Some(Dial::Connection(id)) = link.dial {
             open.push(id);
         }
         open.into_iter().for_each(|id| self.close(id, &"its seat has a new holder"));
+        if wanted {
+            self.schedule_dial(peer, self.now);
+        }
+    }
+
+    /// Says once why `peer` is refused, however often either side dials.
+    pub(super) fn note_mismatch(&mut self, peer: PeerId, mismatch: Mismatch) {
+        if self.links[peer.index()].mismatch.replace(mismatch.clone()).as_ref() != Some(&mismatch) {
+            let seat = crate::seat_name(&self.settings.genesis, peer);
+            tracing::error!(seat, why = %mismatch, "refusing a peer");
+        }
     }
 
     fn schedule_dial(&mut self, peer: PeerId, due: Instant) {
@@ -190,7 +193,7 @@ impl Network {
         link.next_dial = self.now + backoff.mul_f32(rand::random_range(0.5..1.0));
         link.failures = link.failures.saturating_add(1);
         link.dial = Some(Dial::LookingUp);
-        let address = &link.member.address;
+        let address = &self.member(peer).address;
         let address = self.settings.addresses.get(address).unwrap_or(address);
         let started = match address.parse() {
             Ok(address) => self.connect(peer, &[address]),
@@ -214,11 +217,9 @@ impl Network {
         let turn = link.failures.saturating_sub(1) as usize % addresses.len().max(1);
         let address = addresses.get(turn).filter(|_| !self.cut_off_from(peer));
         let address = *address.ok_or(io::ErrorKind::HostUnreachable)?;
-        let config =
-            tls::peer_config(self.settings.genesis.id(), &self.settings.key, link.member.key);
         let socket = TcpStream::connect(address)?;
-        let tls = ClientConnection::new(config, tls::server_name()).map_err(io::Error::other)?;
-        let mut stream = Stream::new(socket, tls.into())?;
+        let tls = ClientConnection::new(self.dialler.clone(), tls::server_name());
+        let mut stream = Stream::new(socket, tls.map_err(io::Error::other)?.into())?;
         stream.give_up_after(UNACKNOWLEDGED_TIME)?;
         stream.blocked = true;
         let role = Role::Dialled(peer, Stage::Connecting);
@@ -231,32 +232,9 @@ impl Network {
         self.filter.deaf_to.contains(&peer) && self.filter.mute_to.contains(&peer)
     }
 
-    /// Says hello on a connection that we dialled, once TLS is up.
-    pub(super) fn greet(&mut self, id: Id, peer: PeerId) {
-        if self.connections.get(&id).is_some_and(|open| !open.stream.tls.is_handshaking()) {
-            self.say_hello(id);
-            self.set_role(id, Role::Dialled(peer, Stage::Greeted));
-        }
-    }
-
-    fn say_hello(&mut self, id: Id) {
-        let hello = codec::encode(&Hello { peer: self.settings.id, run: self.run });
-        self.writer(id).into_iter().for_each(|stream| stream.push(&hello));
-    }
-
-    pub(super) fn take_hello(&mut self, id: Id, frame: &[u8]) {
+    /// Brings up a connection whose other end has proved to be this `run` of `peer`.
+    pub(super) fn take_hello(&mut self, id: Id, peer: PeerId, run: u64) {
         let Some(connection) = self.connections.get(&id) else { return };
-        let key = tls::remote_key(&connection.stream.tls);
-        let holds_seat = |Hello { peer, .. }: &Hello| {
-            let expected =
-                !matches!(connection.role, Role::Dialled(dialled, _) if dialled != *peer);
-            let link =
-                self.links.get(peer.index()).filter(|_| expected && *peer != self.settings.id);
-            link.is_some_and(|link| Some(link.member.key) == key)
-        };
-        let Some(Hello { peer, run }) = codec::decode(frame).ok().filter(holds_seat) else {
-            return self.close(id, &"its key does not hold the seat that it names");
-        };
         let dialled = connection.role != Role::Accepted;
         if !dialled {
             if self.cut_off_from(peer) || self.own_dial_wins(peer, run) {
@@ -265,7 +243,7 @@ impl Network {
             if let Err(error) = connection.stream.give_up_after(UNACKNOWLEDGED_TIME) {
                 return self.close(id, &error);
             }
-            self.say_hello(id);
+            self.say_hello(id, peer);
         }
         self.link_up(peer, Up { id, run, since: self.now, dialled });
     }
@@ -290,6 +268,7 @@ impl Network {
             replaced.extend((own != new.id).then_some(own));
         }
         link.up.push(new);
+        link.mismatch = None;
         let waiting = link.waiting.replace(Vec::new()).unwrap_or_default();
         replaced.iter().for_each(|id| drop(self.connections.remove(id)));
         self.set_role(new.id, Role::Peer(peer));
@@ -313,10 +292,11 @@ impl Network {
     }
 
     pub(super) fn dial_failed(&mut self, peer: PeerId, why: &dyn Display) {
-        let link = &mut self.links[peer.index()];
-        if link.failures >= 8 && link.failures.is_power_of_two() {
-            tracing::warn!(%peer, link.member.address, link.failures, %why, "cannot reach a peer");
+        let (failures, address) = (self.links[peer.index()].failures, &self.member(peer).address);
+        if failures >= 8 && failures.is_power_of_two() {
+            tracing::warn!(%peer, address, failures, %why, "cannot reach a peer");
         }
+        let link = &mut self.links[peer.index()];
         (link.dial, link.waiting) = (None, Some(Vec::new()));
         self.link_down(peer);
     }

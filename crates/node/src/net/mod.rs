@@ -1,7 +1,9 @@
 //! All of a peer's connections, on one port and one thread.
 
 mod admit;
+mod greeting;
 mod links;
+mod outdated;
 mod reading;
 mod sessions;
 mod stream;
@@ -10,8 +12,11 @@ mod tests;
 
 use crate::Limits;
 use crate::admin::{Counters, Filter};
-use harbourline_link::{rustls::ServerConfig, tls};
-use harbourline_types::{Genesis, PeerId, SecretKey, io::Event};
+use harbourline_link::{
+    rustls::{ClientConfig, ServerConfig},
+    tls,
+};
+use harbourline_types::{Committee, Genesis, PeerId, SecretKey, io::Event};
 use hashbrown::HashMap;
 use links::{Link, Resolver};
 use mio::net::TcpListener;
@@ -49,6 +54,8 @@ enum Role {
     Accepted,
     /// Whatever it sends is ignored, until it closes or its time is up.
     Ignored,
+    /// A client of the first version, which is turned away until its time is up.
+    Outdated,
     Peer(PeerId),
     Session,
 }
@@ -79,6 +86,9 @@ pub struct Network {
     registry: Registry,
     listener: TcpListener,
     server: Arc<ServerConfig>,
+    dialler: Arc<ClientConfig>,
+    /// Each group's members, as far as greetings and the core have shown them.
+    committees: Vec<Arc<Committee>>,
     /// Tells this process from another with the same key.
     run: u64,
     connections: HashMap<Id, Connection>,
@@ -103,15 +113,21 @@ impl Network {
         let mut listener = admit::listen(settings.listen)?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         let now = Instant::now();
-        let members = settings.genesis.assets.iter().flat_map(|asset| &asset.members);
+        let genesis = settings.genesis.clone();
         Ok(Network {
             registry: registry.try_clone()?,
             listener,
             server: tls::server_config(settings.genesis.id(), &settings.key),
+            dialler: tls::peer_config(genesis.id(), &settings.key),
+            committees: genesis
+                .groups()
+                .filter_map(|g| genesis.committee(g))
+                .map(Arc::new)
+                .collect(),
             run: rand::random(),
             connections: HashMap::new(),
             last_id: LISTENER.0 as Id,
-            links: members.map(|member| Link::new(member.clone(), now)).collect(),
+            links: genesis.peers().map(|_| Link::new(now)).collect(),
             resolver: Resolver::new(waker),
             strangers: Vec::new(),
             sessions: sessions::Census::new(&settings),
@@ -245,7 +261,7 @@ impl Network {
             Role::Dialled(peer, _) => self.dial_failed(peer, why),
             Role::Peer(peer) => self.link_broke(peer, id, why),
             Role::Session => self.session_ended(id, source),
-            Role::Accepted | Role::Ignored => {
+            Role::Accepted | Role::Ignored | Role::Outdated => {
                 tracing::debug!(%source, %why, "closed a stranger's connection");
                 self.strangers.retain(|stranger| stranger.0 != id);
             }

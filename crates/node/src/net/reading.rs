@@ -1,6 +1,6 @@
 //! Reads the sockets that are ready, fairly, and cuts what comes into frames.
 
-use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, links};
+use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, greeting, links, outdated};
 use harbourline_link::frame;
 use harbourline_types::{io::Event, limits};
 use std::io;
@@ -13,8 +13,6 @@ const STRANGERS_TURN: usize = 1 << 20;
 /// What a read counts for at least, and what one that may cost a key exchange counts for.
 const READ_COST: usize = 1 << 10;
 const HANDSHAKE_COST: usize = 32 << 10;
-/// Bytes in a frame from someone who is not yet known.
-const MAX_GREETING: usize = 64;
 
 impl Network {
     pub(super) fn note_ready(&mut self, event: &mio::event::Event) {
@@ -52,7 +50,7 @@ impl Network {
                     continue;
                 }
                 Role::Accepted => (STRANGER_READ, Some(HANDSHAKE_COST)),
-                Role::Session | Role::Ignored => (STRANGER_READ, Some(READ_COST)),
+                Role::Session | Role::Ignored | Role::Outdated => (STRANGER_READ, Some(READ_COST)),
             };
             let read = connection.stream.read(&mut self.scratch[..size], &mut self.counters);
             // A short read has emptied the socket, so new data will bring a new event.
@@ -91,7 +89,8 @@ impl Network {
             let limit = match *role {
                 Role::Peer(_) => limits::MAX_PEER_FRAME,
                 Role::Session => limits::MAX_CLIENT_FRAME,
-                Role::Accepted | Role::Dialled(..) => MAX_GREETING,
+                Role::Accepted | Role::Dialled(..) => greeting::MAX_BYTES,
+                Role::Outdated => outdated::MAX_BYTES,
                 Role::Ignored => return stream.incoming.clear(),
             };
             match (frame::take(&mut stream.incoming, limit), *role) {
@@ -101,7 +100,8 @@ impl Network {
                     self.events.push(Event::Frame { from, frame })
                 }
                 (Ok(Some(frame)), Role::Session) => self.session_frame(id, frame),
-                (Ok(Some(frame)), _) => self.take_hello(id, &frame),
+                (Ok(Some(frame)), Role::Outdated) => self.answer_outdated(id, &frame),
+                (Ok(Some(frame)), _) => self.take_greeting(id, &frame),
                 (Err(_), Role::Session) => {
                     self.say_goodbye(id, harbourline_types::Reason::Malformed)
                 }

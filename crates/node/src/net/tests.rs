@@ -3,7 +3,7 @@
 use super::*;
 use harbourline_link::blocking::Session;
 use harbourline_types::limits;
-use harbourline_types::{BrokerMessage, Member, Opening, Reason, codec, fixture};
+use harbourline_types::{BrokerMessage, GroupId, Opening, Reason, Seat, Verifier, codec, fixture};
 use mio::Poll;
 use std::io::Write;
 use std::thread;
@@ -15,6 +15,7 @@ enum Heard {
     Frame(u16, Vec<u8>),
     Up(u16),
     Down(u16),
+    Epoch(usize),
     Opened(Id),
     Said(Id, Vec<u8>),
     Closed(Id),
@@ -63,6 +64,10 @@ impl Host {
         self.net.settings.addresses.insert(published, other.address());
     }
 
+    fn reseat(&mut self, group: &fixture::Succession) {
+        self.net.reseat(Verifier::new(genesis()).committee(GroupId(0), group.lineage()).unwrap());
+    }
+
     fn send(&mut self, to: u16, frame: &[u8]) {
         self.net.send(PeerId(to), frame);
     }
@@ -75,6 +80,7 @@ impl Host {
             Event::Frame { from, frame } => Frame(from.0, frame.into()),
             Event::LinkUp(peer) => Up(peer.0),
             Event::LinkDown(peer) => Down(peer.0),
+            Event::Lineage(lineage) => Epoch(lineage.len()),
             Event::SessionOpened(id) => Opened(id),
             Event::SessionFrame { session, frame } => Said(session, frame.into()),
             Event::SessionClosed(id) => Closed(id),
@@ -88,9 +94,9 @@ impl Host {
 
     /// Runs a client on another thread while this host turns.
     fn client<T: Send + 'static>(&mut self, act: fn(&mut Session) -> T) -> (Session, T) {
-        let (address, key) = (self.address(), self.net.settings.key.public());
+        let address = self.address();
         let client = thread::spawn(move || {
-            let mut session = Session::open(&address, genesis().id(), key, PATIENCE).unwrap();
+            let mut session = Session::open(&address, genesis().id(), PATIENCE).unwrap();
             let result = act(&mut session);
             (session, result)
         });
@@ -226,17 +232,14 @@ fn a_peer_that_does_not_read_loses_its_link_and_not_our_memory() {
 #[test]
 fn only_the_key_that_holds_a_seat_is_heard() {
     let (mut a, mut old) = linked();
-    let key = SecretKey::from_seed([9; 32]);
-    let mut new = Host::with_key(1, key.clone());
+    let mut new = Host::with_key(1, fixture::successor_key(PeerId(1), 1));
     new.knows(&a);
     new.send(0, b"early");
     until(&mut [&mut a, &mut new], |hosts| hosts[1].heard.contains(&Down(0)));
     assert_eq!(a.heard, []);
 
-    a.net.reseat(
-        PeerId(1),
-        Member { firm: "new".into(), key: key.public(), address: new.address() },
-    );
+    a.knows(&new);
+    a.reseat(&replaced(&[1]));
     until(&mut [&mut a, &mut old, &mut new], |hosts| hosts[2].heard.contains(&Up(0)));
     old.heard.clear();
     old.send(0, b"old");
@@ -245,6 +248,30 @@ fn only_the_key_that_holds_a_seat_is_heard() {
         h[0].has(1, b"new") && h[1].heard.contains(&Down(0))
     });
     assert!(!a.has(1, b"old") && !a.has(1, b"early"));
+    assert!(old.heard.contains(&Epoch(1)), "a retired key is told so");
+}
+
+/// The group after these seats were handed over.
+fn replaced(seats: &[u8]) -> fixture::Succession {
+    let mut group = fixture::Succession::new(&genesis(), GroupId(0));
+    seats.iter().for_each(|seat| group.replace(Seat(*seat), 1));
+    group
+}
+
+#[test]
+fn a_new_key_proves_its_seat_to_a_peer_that_was_away_whichever_dials() {
+    for newcomer_dials in [false, true] {
+        let (mut away, mut new) =
+            (Host::new(0), Host::with_key(1, fixture::successor_key(PeerId(1), 1)));
+        new.reseat(&replaced(&[3, 1, 2]));
+        match newcomer_dials {
+            true => (new.knows(&away), new.send(0, b"")),
+            false => (away.knows(&new), away.send(1, b"")),
+        };
+        let linked = |h: &[&mut Host]| h[0].heard.contains(&Up(1)) && h[1].heard.contains(&Up(0));
+        until(&mut [&mut away, &mut new], linked);
+        assert!(away.heard.contains(&Epoch(3)));
+    }
 }
 
 #[test]

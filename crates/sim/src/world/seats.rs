@@ -5,7 +5,7 @@ use crate::MILLISECOND;
 use anyhow::Result;
 use harbourline_store::MemoryDisk;
 use harbourline_types::{
-    Approval, Member, PeerId, PublicKey, Replacement, Seat, SecretKey, fixture::peer_key,
+    Approval, Committee, Member, PeerId, Replacement, Seat, SecretKey, fixture::peer_key,
 };
 
 fn successor(peer: PeerId) -> SecretKey {
@@ -40,9 +40,13 @@ impl World<'_> {
         if was_up { self.start(peer.index()) } else { Ok(()) }
     }
 
-    /// `process` now expects `key` of `peer`, and drops any link with another.
-    pub(super) fn reseat(&mut self, process: usize, peer: PeerId, key: PublicKey) {
-        self.processes[process].reseated.insert(peer, key);
+    /// `process` now expects these members' keys, and drops any link with another.
+    pub(super) fn reseat(&mut self, process: usize, committee: &Committee) {
+        for new in committee.lineage().iter().map(|handover| &handover.replacement) {
+            self.processes[process]
+                .reseated
+                .insert(PeerId::new(new.group, new.seat), new.member.key);
+        }
         for other in 0..self.processes.len() {
             if !self.recognises(process, other) {
                 self.reset(Node::Process(process), Node::Process(other));

@@ -1,0 +1,91 @@
+//! One TLS connection to a broker.
+
+use bytes::{Bytes, BytesMut};
+use harbourline_link::wire::{Agreement, Mismatch, Notice};
+use harbourline_link::{frame, tls};
+use harbourline_types::{NetworkId, PublicKey, limits};
+use std::io;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+/// Who answered a dial.
+pub enum Dialled {
+    Broker(Box<TlsStream<TcpStream>>),
+    /// A peer with another key than was expected, and the first frame that it sent.
+    Stranger(Bytes),
+    Unfit(Mismatch),
+}
+
+pub async fn dial(
+    network: &NetworkId,
+    address: &str,
+    expected: Option<PublicKey>,
+) -> io::Result<Dialled> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let connector = TlsConnector::from(tls::client_config(network));
+    let mut stream = connector.connect(tls::server_name(), socket).await?;
+    let (agreement, key) = (Agreement::of(stream.get_ref().1, network), stream.get_ref().1);
+    if let Some(mismatch) = agreement.mismatch() {
+        return Ok(Dialled::Unfit(mismatch));
+    }
+    if agreement != Agreement::Notice && tls::remote_key(key) == expected {
+        return Ok(Dialled::Broker(Box::new(stream)));
+    }
+    let frame = read_frame(&mut stream, &mut BytesMut::new()).await?;
+    Ok(match agreement {
+        Agreement::Notice => Dialled::Unfit(Notice::read(&frame, network)),
+        _ => Dialled::Stranger(frame),
+    })
+}
+
+/// Carries frames both ways until either way ends.
+pub async fn converse<F: Future<Output = ()>>(
+    stream: TlsStream<TcpStream>,
+    outgoing: mpsc::Receiver<Bytes>,
+    pass_on: impl Fn(Bytes) -> F,
+) -> io::Result<()> {
+    let ((mut reader, writer), mut buffer) = (tokio::io::split(stream), BytesMut::new());
+    let read = async {
+        loop {
+            pass_on(read_frame(&mut reader, &mut buffer).await?).await;
+        }
+    };
+    tokio::select! {
+        result = read => result,
+        result = write_frames(writer, outgoing) => result,
+    }
+}
+
+async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut BytesMut,
+) -> io::Result<Bytes> {
+    loop {
+        if let Some(frame) =
+            frame::take(buffer, limits::MAX_PEER_FRAME).map_err(io::Error::other)?
+        {
+            return Ok(frame);
+        }
+        buffer.reserve(16 << 10);
+        if reader.read_buf(buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+}
+
+async fn write_frames(
+    mut writer: impl AsyncWrite + Unpin,
+    mut outgoing: mpsc::Receiver<Bytes>,
+) -> io::Result<()> {
+    let (mut frames, mut bytes) = (Vec::new(), Vec::new());
+    while outgoing.recv_many(&mut frames, 64).await > 0 {
+        frames.drain(..).for_each(|next| frame::put(&next, &mut bytes));
+        writer.write_all(&bytes).await?;
+        writer.flush().await?;
+        bytes.clear();
+    }
+    Ok(())
+}

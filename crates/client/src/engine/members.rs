@@ -1,0 +1,51 @@
+//! Follows the replacement of members, and decides whose signatures still count (T1, T2).
+
+use super::Core;
+use harbourline_types::{BrokerMessage, Handover, Kinship, Roster, codec, group_of, io::Now};
+
+impl Core {
+    /// The handovers that this client knows.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The roster, if it has grown since the last call. A driver should then store it.
+    pub fn take_roster_news(&mut self) -> Option<&Roster> {
+        std::mem::take(&mut self.roster_has_news).then_some(&self.roster)
+    }
+
+    /// Starts from a roster that was stored, and has been verified.
+    pub fn recall(&mut self, roster: &Roster) {
+        roster.lineages().for_each(|lineage| self.adopt(lineage));
+    }
+
+    /// Takes the first frame from a peer whose key is not known to hold a seat. Only handovers are
+    /// believed, since they prove themselves.
+    pub fn handle_stranger(&mut self, now: Now, frame: &[u8]) {
+        self.now = now;
+        let messages = codec::Frame::new(frame).only::<Vec<BrokerMessage>>().unwrap_or_default();
+        for message in messages {
+            if matches!(message, BrokerMessage::Lineage(lineage) if !self.learn_lineage(&lineage)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns false if the lineage does not verify, or contradicts the known one.
+    pub(super) fn learn_lineage(&mut self, lineage: &[Handover]) -> bool {
+        let kinship = self.roster.learn(&mut self.verifier, lineage);
+        if kinship == Some(Kinship::Later) {
+            self.adopt(lineage);
+            self.roster_has_news = true;
+        }
+        matches!(kinship, Some(Kinship::Known | Kinship::Later))
+    }
+
+    pub(super) fn adopt(&mut self, lineage: &[Handover]) {
+        if let Some(committee) = group_of(lineage).and_then(|g| self.verifier.committee(g, lineage))
+        {
+            self.roster.set(lineage);
+            self.pool.reseat(&committee, self.now.monotonic);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! A roster on disk: the handovers that have been seen since the genesis file. They prove
+//! themselves, so the file can be passed to someone whose genesis file has gone out of date.
+
+use harbourline_types::{Genesis, Handover, Kinship, NetworkId, Roster, Verifier};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Contents {
+    network: NetworkId,
+    lineages: Vec<Vec<Handover>>,
+}
+
+/// Where the roster that goes with a genesis file is kept.
+pub fn beside(genesis_file: &Path) -> PathBuf {
+    genesis_file.with_extension("roster.json")
+}
+
+/// Where this user's roster of a network is kept, for a program that names no file.
+pub fn of_user(network: &NetworkId) -> Option<PathBuf> {
+    let named = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let named = named.filter(|directory| directory.is_absolute());
+    let state = named.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(state.join("harbourline").join(format!("{network}.roster.json")))
+}
+
+/// Reads and verifies a roster. A file that is missing, or is another network's, is an empty one.
+pub fn load(path: &Path, genesis: &Arc<Genesis>) -> io::Result<Roster> {
+    let read = || {
+        let text = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roster::default()),
+            text => text?,
+        };
+        let Contents { network, lineages } = serde_json::from_slice(&text)?;
+        let (mut roster, mut verifier) = (Roster::default(), Verifier::new(genesis.clone()));
+        let mut lineages = lineages.iter().filter(|_| network == *genesis.id());
+        match lineages.all(|each| roster.learn(&mut verifier, each) == Some(Kinship::Later)) {
+            true => Ok(roster),
+            false => Err(io::Error::new(ErrorKind::InvalidData, "a handover does not verify")),
+        }
+    };
+    read().map_err(|error| about(path, &error))
+}
+
+/// Durably adds what `roster` knows beyond the file. Many programs may do so at once.
+pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<()> {
+    let write = || {
+        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        let directory = directory.unwrap_or(Path::new("."));
+        fs::create_dir_all(directory)?;
+        let lock = File::open(directory)?;
+        lock.lock()?;
+        let stored = load(path, genesis)?;
+        let mut merged = stored.clone();
+        let news = roster.lineages().filter(|each| stored.kinship(each) == Kinship::Later);
+        news.for_each(|lineage| merged.set(lineage));
+        if merged == stored {
+            return Ok(());
+        }
+        let lineages = merged.lineages().map(<[_]>::to_vec).collect();
+        let mut draft = tempfile::NamedTempFile::new_in(directory)?;
+        let text = serde_json::to_string_pretty(&Contents { network: *genesis.id(), lineages })?;
+        writeln!(draft, "{text}")?;
+        draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        lock.sync_all()
+    };
+    match roster.lineages().next() {
+        Some(_) => write().map_err(|error| about(path, &error)),
+        None => Ok(()),
+    }
+}
+
+fn about(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("roster file {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{GroupId, Seat, fixture};
+
+    #[test]
+    fn a_stored_lineage_is_only_ever_extended() {
+        let (directory, genesis) =
+            (tempfile::tempdir().unwrap(), fixture::small_network(2, 1, 1).0);
+        let path = beside(&directory.path().join("genesis.json"));
+        let after = |generation, seats: &[u8]| {
+            let mut group = fixture::Succession::new(&genesis, GroupId(1));
+            seats.iter().for_each(|seat| group.replace(Seat(*seat), generation));
+            let mut roster = Roster::default();
+            roster.set(group.lineage());
+            roster
+        };
+        for roster in [after(1, &[0]), after(1, &[0, 1]), after(1, &[0]), after(2, &[0, 1, 2])] {
+            save(&path, &genesis, &roster).unwrap();
+        }
+        assert_eq!(load(&path, &genesis).unwrap(), after(1, &[0, 1]));
+
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("peer", "beer")).unwrap();
+        assert!(load(&path, &genesis).unwrap_err().to_string().contains("does not verify"));
+    }
+}

@@ -1,0 +1,139 @@
+//! How two peers learn who the other is (T3).
+//!
+//! Each first sends the handovers of its own group and of the other's, and then its hello. So a
+//! seat's new holder can prove itself to a peer that has never heard of it, and a retired one is
+//! told.
+
+use super::{Id, Network, Role, links::Stage};
+use harbourline_link::tls;
+use harbourline_link::wire::{Agreement, Notice};
+use harbourline_types::{
+    Committee, Handover, Kinship, Member, PeerId, Seat, codec, io::Event, kinship,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Bytes in a frame from someone who is not yet known. The largest handover fits.
+pub const MAX_BYTES: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+enum Greeting {
+    Handover(Box<Handover>),
+    Hello { peer: PeerId, run: u64 },
+}
+
+impl Network {
+    /// The holder of a seat of this network.
+    pub(super) fn member(&self, peer: PeerId) -> &Member {
+        &self.committees[peer.group().index()].members()[peer.seat().index()]
+    }
+
+    /// From now on only these members' keys are accepted, unless later ones are known.
+    pub fn reseat(&mut self, committee: Arc<Committee>) {
+        for peer in self.adopt(committee) {
+            self.relink(peer);
+        }
+    }
+
+    /// Returns the seats that have changed.
+    fn adopt(&mut self, committee: Arc<Committee>) -> Vec<PeerId> {
+        let group = committee.group();
+        if kinship(self.committees[group.index()].lineage(), committee.lineage()) == Kinship::Known
+        {
+            return Vec::new();
+        }
+        let before = std::mem::replace(&mut self.committees[group.index()], committee);
+        let mut changed = Seat::ALL.map(|seat| PeerId::new(group, seat)).to_vec();
+        changed.retain(|peer| *self.member(*peer) != before.members()[peer.seat().index()]);
+        for &peer in &changed {
+            let Member { firm, key, address } = self.member(peer);
+            tracing::info!(%peer, firm, %key, address, "a seat has a new holder");
+        }
+        changed
+    }
+
+    /// Says hello on a connection that we dialled, once TLS is up.
+    pub(super) fn greet(&mut self, id: Id, peer: PeerId) {
+        let Some(open) = self.connections.get(&id) else { return };
+        if open.stream.tls.is_handshaking() {
+            return;
+        }
+        let agreement = Agreement::of(&open.stream.tls, self.settings.genesis.id());
+        if let Some(mismatch) = agreement.mismatch() {
+            self.close(id, &mismatch);
+            return self.note_mismatch(peer, mismatch);
+        }
+        self.say_hello(id, peer);
+        self.set_role(id, Role::Dialled(peer, Stage::Greeted));
+    }
+
+    pub(super) fn say_hello(&mut self, id: Id, to: PeerId) {
+        self.say_handovers(id, to);
+        self.say(id, &Greeting::Hello { peer: self.settings.id, run: self.run });
+    }
+
+    fn say_handovers(&mut self, id: Id, to: PeerId) {
+        let mut groups = vec![self.settings.id.group(), to.group()];
+        groups.dedup();
+        for group in groups {
+            let committee = self.committees.get(group.index()).cloned();
+            for handover in committee.iter().flat_map(|committee| committee.lineage()) {
+                self.say(id, &Greeting::Handover(Box::new(handover.clone())));
+            }
+        }
+    }
+
+    fn say(&mut self, id: Id, greeting: &Greeting) {
+        self.writer(id).into_iter().for_each(|stream| stream.push(&codec::encode(greeting)));
+    }
+
+    pub(super) fn take_greeting(&mut self, id: Id, frame: &[u8]) {
+        let Some(open) = self.connections.get(&id) else { return };
+        let (tls, network) = (&open.stream.tls, self.settings.genesis.id());
+        if let (Role::Dialled(peer, _), Agreement::Notice) =
+            (open.role, Agreement::of(tls, network))
+        {
+            let mismatch = Notice::read(frame, network);
+            self.close(id, &mismatch);
+            return self.note_mismatch(peer, mismatch);
+        }
+        match codec::decode(frame) {
+            Ok(Greeting::Handover(handover)) => self.take_handover(id, &handover),
+            Ok(Greeting::Hello { peer, run }) if self.holds_seat(id, peer) => {
+                self.take_hello(id, peer, run);
+            }
+            Ok(Greeting::Hello { peer, .. }) if open.role == Role::Accepted => {
+                self.say_handovers(id, peer);
+                self.end_session(id);
+            }
+            _ => self.close(id, &"its key does not hold the seat"),
+        }
+    }
+
+    /// A stranger can make this peer check one bad handover, and then loses its connection.
+    fn take_handover(&mut self, id: Id, handover: &Handover) {
+        let known = self.committees.get(handover.replacement.group.index());
+        let Some(known) = known.filter(|known| known.epoch() < handover.replacement.epoch) else {
+            return;
+        };
+        let Some(next) = known.after(self.settings.genesis.id(), handover) else {
+            return self.close(id, &"its handovers do not follow from those that are known");
+        };
+        self.events.push(Event::Lineage(next.lineage().to_vec()));
+        for peer in self.adopt(Arc::new(next)) {
+            // The connection that brings the news may well be to the new holder.
+            if self.role(id) != Some(Role::Dialled(peer, Stage::Greeted)) {
+                self.relink(peer);
+            }
+        }
+    }
+
+    fn holds_seat(&self, id: Id, peer: PeerId) -> bool {
+        self.connections.get(&id).is_some_and(|open| {
+            !matches!(open.role, Role::Dialled(dialled, _) if dialled != peer)
+                && peer != self.settings.id
+                && peer.index() < self.links.len()
+                && tls::remote_key(&open.stream.tls) == Some(self.member(peer).key)
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! A network as this machine knows it: its genesis file, and the roster beside that.
+
+use crate::remote::{self, Report};
+use anstream::eprintln;
+use anyhow::{Result, ensure};
+use harbourline_link::roster_file;
+use harbourline_node::{Config, load_genesis};
+use harbourline_peer::Status;
+use harbourline_types::{Genesis, Member, PeerId, Roster, Verifier};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Network {
+    pub genesis: Arc<Genesis>,
+    pub roster: Roster,
+    verifier: Verifier,
+    roster_file: PathBuf,
+    addresses: BTreeMap<String, String>,
+}
+
+impl Network {
+    pub fn load(config: &Config) -> Result<Network> {
+        let genesis = Arc::new(load_genesis(&config.genesis)?);
+        let roster_file = roster_file::beside(&config.genesis);
+        Ok(Network {
+            roster: roster_file::load(&roster_file, &genesis)?,
+            verifier: Verifier::new(genesis.clone()),
+            addresses: config.addresses.clone(),
+            roster_file,
+            genesis,
+        })
+    }
+
+    /// The present holder of one of this network's seats.
+    pub fn member(&self, peer: PeerId) -> &Member {
+        self.roster.member(&self.genesis, peer).expect("the seat is of this network")
+    }
+
+    /// Asks whoever is at a published address.
+    pub fn ask(&self, address: &str, timeout: Duration) -> Result<Report> {
+        let address = self.addresses.get(address).map_or(address, String::as_str);
+        remote::ask(&self.genesis, address, Vec::new(), timeout)
+    }
+
+    /// Adopts the report's handovers that verify and extend the known ones.
+    pub fn learn(&mut self, report: &Report) {
+        for lineage in &report.lineages {
+            self.roster.learn(&mut self.verifier, lineage);
+        }
+    }
+
+    /// The report's status, if it came from `member`.
+    pub fn status_of(member: &Member, report: Report) -> Result<Status> {
+        let found = report.key.map(|key| key.to_string()).unwrap_or_default();
+        ensure!(report.key == Some(member.key), "the peer has the key {found}, not {}", member.key);
+        Ok(report.status)
+    }
+
+    /// Stores what has been learned. A failure does not spoil the command's own work.
+    pub fn remember(&self) {
+        if let Err(error) = roster_file::save(&self.roster_file, &self.genesis, &self.roster) {
+            eprintln!("warning: {error}");
+        }
+    }
+}
