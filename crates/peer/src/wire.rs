@@ -62,6 +62,9 @@ pub enum PeerMessage {
         id: ActionId,
         proofs: Vec<Extract>,
     },
+    /// Answered at once with the receiver's wall clock (G5).
+    AskTime,
+    Time(harbourline_types::Millis),
 }
 
 /// The messages of an untrusted frame.

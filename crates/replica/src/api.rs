@@ -122,6 +122,9 @@ pub enum Event {
         seat: Seat,
         member: Member,
     },
+    /// Ask [`crate::WITNESSES`] peers of other groups for their wall clocks, and give the answers to
+    /// [`crate::Replica::handle_time`].
+    AskTime,
     /// The peer must stop.
     Halt(String),
 }

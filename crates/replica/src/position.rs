@@ -1,6 +1,6 @@
 //! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
 
-use harbourline_types::{Digest, Handover, Height, Rules};
+use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, EpochRound};
@@ -9,6 +9,8 @@ use crate::order::{BlockRef, Dag, Frontier, GroupTime, Schedule, Seats};
 
 /// Requests that start a checkpoint: enough that one comes from an honest member.
 const CHECKPOINT_REQUESTS: usize = 2;
+/// How far a block's reading may be ahead of its commit's time.
+const AHEAD: Millis = 1_000;
 
 /// The same at every member after the same round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +79,16 @@ impl Position {
         let deferred = thin
             && !self.deferred.flag()
             && committed.iter().filter_map(head).any(|head| head.has_work());
-        let ordered = self.frontier.advance(dag, if deferred { &[] } else { committed });
+        let is_fresh = self.rules().has(Rule::FreshClocks);
+        let reading = |id: &BlockRef| Some((id.author, head(id)?.clock));
+        // G5: a member that was paused or cut off may join a round whose other blocks are old. Its
+        // block waits for the next round, whose votes came after it.
+        let latest = self.time.shown_by(committed.iter().filter_map(reading)).saturating_add(AHEAD);
+        let is_timely =
+            |id: &&BlockRef| !is_fresh || head(id).is_none_or(|head| head.clock <= latest);
+        let timely: Vec<_> =
+            committed.iter().filter(|_| !deferred).filter(is_timely).copied().collect();
+        let ordered = self.frontier.advance(dag, &timely);
         // V1: a build that knows only the first rules can neither read such a block nor connect, so
         // one statement that a quorum has built on is enough.
         let stated = ordered.iter().filter_map(head).map(|head| head.work.rules());
@@ -89,8 +100,11 @@ impl Position {
                 self.checkpoint_requests = self.checkpoint_requests.with(head.author.index());
             }
         }
-        self.time
-            .advance(ordered.iter().filter_map(head).map(|head| (head.author.index(), head.clock)));
+        if is_fresh {
+            self.time.advance(ordered.iter().chain(committed).filter_map(reading));
+        } else {
+            self.time.advance_by_credit(ordered.iter().filter_map(reading));
+        }
         ordered
     }
 

@@ -1,10 +1,13 @@
 //! Smooths the forward steps of a member's wall clock (G5).
 //!
 //! Every timeout runs in group time, so a leap would fire them all at once. It would abort the fills
-//! under way, and trip each dead man's switch.
+//! under way, and trip each dead man's switch. And group time never falls, so a leap that proves
+//! wrong could not be undone. One is made only if the clocks of other groups bear it out.
+
+use std::collections::BTreeMap;
 
 use harbourline_types::io::Now;
-use harbourline_types::{Micros, Millis};
+use harbourline_types::{Micros, Millis, PeerId};
 
 /// A step of more than this is doubted ...
 pub const JUMP: Millis = 2_000;
@@ -13,6 +16,13 @@ const DOUBT: Micros = 30_000_000;
 /// A gap up to this size is made up at double speed. A longer one is leapt, because the group would
 /// otherwise be out of step with the others for as long.
 const LONGEST_SLEW: Lead = 600_000;
+
+/// Peers of other groups that are asked for the time.
+pub const WITNESSES: usize = 4;
+/// How long a member that has just started waits for them, and how often it asks then and later.
+const FIRST_WAIT: Micros = 2_000_000;
+const ASK_AT_FIRST: Micros = 100_000;
+const ASK_LATER: Micros = 10_000_000;
 
 /// How many milliseconds a clock is ahead of the monotonic one.
 type Lead = i128;
@@ -27,6 +37,22 @@ pub struct WallClock {
     reached: (Lead, Micros),
     /// Group time, and its lead when it last moved. It is not behind for standing still in a quiet spell.
     group: (Millis, Lead),
+    /// What other groups' clocks show. `None` in a network of one group.
+    witnesses: Option<BTreeMap<PeerId, Lead>>,
+    ask_at: Micros,
+    start: Start,
+}
+
+/// Whether the clock that the member started with has been judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Start {
+    Unjudged,
+    WaitingUntil(Micros),
+    Judged,
+}
+
+fn lead(wall: Millis, monotonic: Micros) -> Lead {
+    Lead::from(wall) - whole_millis(monotonic)
 }
 
 fn whole_millis(monotonic: Micros) -> Lead {
@@ -34,11 +60,72 @@ fn whole_millis(monotonic: Micros) -> Lead {
 }
 
 impl WallClock {
-    pub fn new(now: Now) -> WallClock {
-        let lead = Lead::from(now.wall) - whole_millis(now.monotonic);
-        let reached = (lead, now.monotonic);
-        let group = (0, Lead::MIN);
-        WallClock { believed: lead, highest: lead, doubted_since: None, reached, group }
+    pub fn new(now: Now, has_witnesses: bool) -> WallClock {
+        let lead = lead(now.wall, now.monotonic);
+        WallClock {
+            believed: lead,
+            highest: lead,
+            doubted_since: None,
+            reached: (lead, now.monotonic),
+            group: (0, Lead::MIN),
+            witnesses: has_witnesses.then(BTreeMap::new),
+            ask_at: 0,
+            start: if has_witnesses { Start::Unjudged } else { Start::Judged },
+        }
+    }
+
+    pub fn hear(&mut self, witness: PeerId, wall: Millis, now: Micros) {
+        self.witnesses.iter_mut().for_each(|all| _ = all.insert(witness, lead(wall, now)));
+    }
+
+    /// The second highest of the witnesses' clocks.
+    fn witnessed(&self) -> Option<Lead> {
+        let mut leads: Vec<_> = self.witnesses.iter().flat_map(BTreeMap::values).copied().collect();
+        leads.sort_unstable();
+        leads.into_iter().nth_back(1)
+    }
+
+    fn is_borne_out(&self, lead: Lead) -> bool {
+        self.witnesses.is_none() || self.witnessed().is_some_and(|w| lead <= w + LONGEST_SLEW)
+    }
+
+    /// A clock that starts far ahead of group time may follow an outage, or be wrong. It is believed
+    /// unless the witnesses say otherwise, and then the member goes by theirs.
+    pub fn judge_start(&mut self, now: Now, group_time: Millis) {
+        let until = match self.start {
+            Start::Unjudged => now.monotonic + FIRST_WAIT,
+            Start::WaitingUntil(until) => until,
+            Start::Judged => return,
+        };
+        let is_near = self.believed <= lead(group_time, now.monotonic) + LONGEST_SLEW;
+        let all_spoke = self.witnesses.as_ref().is_some_and(|all| all.len() >= WITNESSES);
+        self.start = Start::Judged;
+        if is_near || self.is_borne_out(self.believed) {
+        } else if now.monotonic < until && !all_spoke {
+            self.start = Start::WaitingUntil(until);
+        } else if let Some(lead) = self.witnessed() {
+            tracing::warn!("this machine's clock is far ahead of other groups', and is ignored");
+            (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
+        }
+    }
+
+    pub fn is_judged(&self) -> bool {
+        self.start == Start::Judged
+    }
+
+    /// When to ask the witnesses next, if there is cause.
+    pub fn ask_at(&self) -> Option<Micros> {
+        let has_cause = !self.is_judged() || self.doubted_since.is_some();
+        (has_cause && self.witnesses.is_some()).then_some(self.ask_at)
+    }
+
+    pub fn asked(&mut self, now: Micros) {
+        self.ask_at = now + if self.is_judged() { ASK_LATER } else { ASK_AT_FIRST };
+    }
+
+    /// The wall clock, less any step that is in doubt.
+    pub fn believed(&self, now: Micros) -> Millis {
+        Millis::try_from((self.believed + whole_millis(now)).max(0)).unwrap_or(Millis::MAX)
     }
 
     /// The time by this clock, which closes in on the wall clock from `group_time` or its last answer.
@@ -48,10 +135,11 @@ impl WallClock {
         let reach = reached + (uptime - whole_millis(since)).max(0);
         let needs_leap = |lead: Lead| lead > reach + LONGEST_SLEW;
 
-        let shown = Lead::from(now.wall) - uptime;
+        let shown = lead(now.wall, now.monotonic);
         let expected = if needs_leap(shown) { self.believed } else { self.highest };
         if shown <= expected + Lead::from(JUMP)
             || now.monotonic >= *self.doubted_since.get_or_insert(now.monotonic) + DOUBT
+                && (!needs_leap(shown) || self.is_borne_out(shown))
         {
             (self.believed, self.doubted_since) = (shown, None);
             self.highest = self.highest.max(shown);
@@ -72,6 +160,10 @@ mod tests {
 
     const START: i64 = 1_000_000;
 
+    fn alone(now: Now) -> WallClock {
+        WallClock::new(now, false)
+    }
+
     fn at(second: u64, wall: Millis) -> Now {
         Now { monotonic: second * 1_000_000, wall }
     }
@@ -80,7 +172,7 @@ mod tests {
     /// it, or else runs at half speed. All are in seconds.
     fn errors(error: impl Fn(i64) -> i64) -> Vec<i64> {
         let at = |second: i64| at(second as u64, (START + second + error(second)) as Millis * 1000);
-        let (mut clock, mut group) = (WallClock::new(at(0)), at(0).wall);
+        let (mut clock, mut group) = (alone(at(0)), at(0).wall);
         let each = |second| {
             group = clock.follow(at(second), group).max(group + 500 * u64::from(second > 0));
             // Group time has moved by the next tick.
@@ -92,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_leap_forward_is_believed_only_if_it_lasts() {
-        let mut clock = WallClock::new(at(0, 5_000));
+        let mut clock = alone(at(0, 5_000));
         assert_eq!(clock.follow(at(1, 900_000), 0), 6_000);
         assert_eq!(clock.follow(at(2, 7_000), 0), 7_000);
         assert_eq!(clock.follow(at(3, 902_000), 0), 8_000);
@@ -132,7 +224,7 @@ mod tests {
 
     #[test]
     fn a_fall_in_a_quiet_spell_leaves_nothing_to_make_up() {
-        let (mut clock, group) = (WallClock::new(at(0, 900_000)), 900_000);
+        let (mut clock, group) = (alone(at(0, 900_000)), 900_000);
         clock.follow(at(0, 900_000), group);
         assert_eq!(clock.follow(at(500, 0), group), 0);
         assert_eq!(clock.follow(at(501, 1_401_000), group), 1_401_000);
@@ -140,8 +232,51 @@ mod tests {
 
     #[test]
     fn a_clock_that_was_once_far_ahead_is_still_doubted_when_it_leaps_again() {
-        let mut clock = WallClock::new(at(0, 86_400_000));
+        let mut clock = alone(at(0, 86_400_000));
         assert_eq!(clock.follow(at(1, 1_000), 1_000), 1_000);
         assert_eq!(clock.follow(at(2, 86_402_000), 2_000), 2_000);
+    }
+
+    const YEAR: Millis = 31_557_600_000;
+
+    fn hear(clock: &mut WallClock, second: u64, walls: &[Millis]) {
+        (0..)
+            .zip(walls)
+            .for_each(|(peer, wall)| clock.hear(PeerId(peer), *wall, second * 1_000_000));
+    }
+
+    #[test]
+    fn a_leap_needs_two_witnesses_however_long_it_lasts() {
+        let mut clock = WallClock::new(at(0, 5_000), true);
+        clock.judge_start(at(0, 5_000), 4_000);
+        assert_eq!((clock.is_judged(), clock.ask_at()), (true, None));
+        assert_eq!(clock.follow(at(1, YEAR), 0), 6_000);
+        assert_eq!(clock.follow(at(100, YEAR), 0), 105_000);
+        assert!(clock.ask_at().is_some());
+        hear(&mut clock, 100, &[YEAR, 105_000, 105_000]);
+        assert_eq!(clock.follow(at(9_000, YEAR), 0), 9_005_000);
+        hear(&mut clock, 9_000, &[YEAR, YEAR]);
+        assert_eq!(clock.follow(at(9_000, YEAR), 0), YEAR);
+    }
+
+    #[test]
+    fn a_start_far_ahead_is_believed_unless_the_witnesses_say_otherwise() {
+        let cases: [(&[Millis], u64, Millis); 4] = [
+            (&[], 2, YEAR + 2_000),
+            (&[0, YEAR, YEAR], 0, YEAR),
+            (&[YEAR, 9_000, 9_000], 2, 11_000),
+            (&[YEAR, 9_000, 9_000, 0], 0, 9_000),
+        ];
+        for (witnesses, judged_at, expected) in cases {
+            let mut clock = WallClock::new(at(0, YEAR), true);
+            hear(&mut clock, 0, witnesses);
+            let now = |second| at(second, YEAR + 1_000 * second);
+            for second in 0..=judged_at {
+                assert!(!clock.is_judged());
+                clock.judge_start(now(second), 5_000);
+            }
+            assert!(clock.is_judged());
+            assert_eq!(clock.follow(now(judged_at), 5_000), expected);
+        }
     }
 }

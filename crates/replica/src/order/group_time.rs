@@ -8,15 +8,13 @@ use harbourline_types::{Millis, SEATS};
 /// clock that was once wrong is forgiven.
 const LEASH: Millis = 1_000;
 
-/// The second highest of the members' committed clock readings, which an honest clock bounds on
-/// both sides.
-///
-/// It never falls. If the clocks go back, it runs on at half their speed until they catch up, so
-/// timers still fire and the gap closes.
+/// The second highest of the members' clock readings in a commit, which an honest clock bounds on
+/// both sides. It never falls, and no earlier reading bears on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupTime {
     now: Millis,
     readings: [Millis; SEATS],
+    /// Only the first rules use these.
     credited: [Millis; SEATS],
 }
 
@@ -30,8 +28,22 @@ impl GroupTime {
         self.readings[seat]
     }
 
+    /// The time that these `(author, reading)` pairs bear out.
+    pub fn shown_by(&self, readings: impl IntoIterator<Item = (usize, Millis)>) -> Millis {
+        let mut latest = [0; SEATS];
+        readings.into_iter().for_each(|(author, reading)| latest[author] = reading);
+        self.now.max(second_highest(latest))
+    }
+
     /// Counts the `(author, reading)` of each block of one commit, in order.
-    pub fn advance(&mut self, readings: impl IntoIterator<Item = (usize, Millis)>) {
+    pub fn advance(&mut self, readings: impl IntoIterator<Item = (usize, Millis)> + Clone) {
+        self.now = self.shown_by(readings.clone());
+        readings.into_iter().for_each(|(author, reading)| self.readings[author] = reading);
+    }
+
+    /// The same under the first rules. They credit each member with half of its clock's progress,
+    /// so that time runs on after the clocks have gone back.
+    pub fn advance_by_credit(&mut self, readings: impl IntoIterator<Item = (usize, Millis)>) {
         let mut heard = [false; SEATS];
         for (author, reading) in readings {
             let half_elapsed = (reading / 2).saturating_sub(self.readings[author] / 2);
@@ -66,7 +78,7 @@ mod tests {
     const SECOND: u64 = 1_000;
     const START: u64 = 1_000_000 * SECOND;
 
-    fn all(reading: u64) -> impl Iterator<Item = (usize, Millis)> {
+    fn all(reading: u64) -> impl Iterator<Item = (usize, Millis)> + Clone {
         (0..SEATS).map(move |author| (author, reading))
     }
 
@@ -81,13 +93,13 @@ mod tests {
     }
 
     #[test]
-    fn after_a_jump_forward_and_back_time_runs_on_and_rejoins_the_clocks() {
+    fn by_credit_after_a_jump_forward_and_back_time_runs_on_and_rejoins_the_clocks() {
         let mut time = GroupTime::default();
-        time.advance(all(START + 100 * SECOND));
-        time.advance(all(START));
-        time.advance(all(START + 4 * SECOND));
+        time.advance_by_credit(all(START + 100 * SECOND));
+        time.advance_by_credit(all(START));
+        time.advance_by_credit(all(START + 4 * SECOND));
         assert_eq!(time.now(), START + 102 * SECOND);
-        time.advance(all(START + 300 * SECOND));
+        time.advance_by_credit(all(START + 300 * SECOND));
         assert_eq!(time.now(), START + 300 * SECOND);
     }
 
@@ -113,19 +125,34 @@ mod tests {
                 }
                 let lie = *[0, now, u64::MAX].choose(rng).unwrap();
                 let blocks = [readings[0], readings[1], readings[2], lie].into_iter().enumerate();
-                time.advance(blocks.filter(|_| rng.random_bool(0.7)));
+                time.advance(blocks.filter(|_| rng.random_bool(0.7)).collect::<Vec<_>>());
                 assert!(time.now() <= now, "seed {seed}");
             }
         }
     }
 
     #[test]
-    fn time_runs_on_when_one_of_the_two_members_that_jumped_falls_silent() {
+    fn by_credit_time_runs_on_when_one_of_the_two_members_that_jumped_falls_silent() {
         let mut time = GroupTime::default();
-        time.advance([(0, START + 900 * SECOND), (1, START + 900 * SECOND), (2, START)]);
-        time.advance(all(START));
-        time.advance(all(START + 10 * SECOND).skip(1));
+        time.advance_by_credit([(0, START + 900 * SECOND), (1, START + 900 * SECOND), (2, START)]);
+        time.advance_by_credit(all(START));
+        time.advance_by_credit(all(START + 10 * SECOND).skip(1));
         assert_eq!(time.now(), START + 904 * SECOND);
+    }
+
+    #[test]
+    fn a_liars_past_readings_are_of_no_help_to_the_next_liar() {
+        for past in [0, u64::MAX] {
+            for is_heard in [false, true] {
+                let mut time = GroupTime::default();
+                time.advance([(0, START), (1, past), (2, START)]);
+                let seat_1 = is_heard.then_some((1, START + 20));
+                time.advance(
+                    [(0, START + 20), (2, u64::MAX), (3, START + 20)].into_iter().chain(seat_1),
+                );
+                assert_eq!(time.now(), START + 20);
+            }
+        }
     }
 
     #[test]

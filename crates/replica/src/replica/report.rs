@@ -41,6 +41,11 @@ impl<M: Machine> Replica<M> {
         self.position.time.now()
     }
 
+    /// This member's wall clock, less any step that it doubts (G5).
+    pub fn wall_time(&self, now: Micros) -> Millis {
+        self.clock.wall.believed(now)
+    }
+
     /// The rules of the last commit (V1).
     pub fn rules(&self) -> harbourline_types::Rules {
         self.position.rules()
@@ -55,7 +60,7 @@ impl<M: Machine> Replica<M> {
             Phase::Replaying
         } else if self.catchup.is_under_way() {
             Phase::Transferring
-        } else if self.is_joining() {
+        } else if self.is_joining() || !self.clock.wall.is_judged() {
             Phase::Joining
         } else if self.is_lagging() && !(self.is_spare() && self.lag() <= SPARE_LAG) {
             Phase::Lagging

@@ -152,6 +152,37 @@ fn g5_an_input_after_a_quiet_spell_gets_the_present_time() {
 }
 
 #[test]
+fn g5_an_input_that_joins_an_old_round_gets_the_present_time() {
+    let mut world = World::running(1, Conditions::all_working());
+    // The first input sets a timer, so the round to miss is the second's.
+    world.submit(0, Urgency::Urgent);
+    world.run_for(SECOND);
+    world.submit(0, Urgency::Urgent);
+    let made = |world: &World| world.replica(2).status().counters.blocks_made;
+    let before = made(&world);
+    while made(&world) == before {
+        world.run_for(50);
+    }
+    world.run_for(world.conditions.sync);
+    world.processes[2].paused_until = world.now + 60 * SECOND;
+    world.run_for(60 * SECOND - 1);
+    let (number, wall) = (world.submit(2, Urgency::Urgent), START + world.now / MS);
+    world.run_for(SECOND);
+    assert!((wall..wall + 20).contains(&world.checker.ordered[&number].1));
+}
+
+#[test]
+fn g5_a_member_with_a_fast_clock_still_gets_its_inputs_ordered_at_the_true_time() {
+    let mut world = healthy();
+    world.processes[1].skew = 3_600_000;
+    world.load(&[1], 20, 40 * SECOND);
+    let (number, wall) = (world.submit(1, Urgency::Urgent), START + world.now / MS);
+    world.settle(&ALL, false);
+    assert!(world.checker.ordered[&number].1.abs_diff(wall) < 30);
+    assert!(world.waits(0).last() < Some(&(40 * MS)));
+}
+
+#[test]
 fn g5_timers_fire_after_the_whole_group_jumps_forward_and_back() {
     let mut world = healthy();
     for skew in [86_400_000, 0] {

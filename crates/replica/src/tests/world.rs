@@ -359,7 +359,7 @@ impl World {
                     }
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
-                Event::Reseat { .. } => {}
+                Event::Reseat { .. } | Event::AskTime => {}
             }
         }
     }
