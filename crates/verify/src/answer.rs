@@ -2,8 +2,8 @@
 
 use crate::{Evidence, Facts, Misfit, Proven, Signed, Told};
 use harbourline_types::{
-    ActionId, FillCertificate, Genesis, Lots, Millis, Reason, Record, RecordRef, Terms, Trade,
-    decides,
+    ActionId, Effects, FillCertificate, Genesis, Lots, Millis, Reason, Record, RecordRef, Terms,
+    Trade, decides,
 };
 use std::sync::Arc;
 
@@ -77,27 +77,38 @@ impl Answer {
         let holder = evidence.holder(at).ok_or(Misfit::NoAnswer)?;
         let record = holder.get(at).filter(|record| record.subject() == Some(id));
         let (record, time) = (record.ok_or(Misfit::NoAnswer)?.clone(), holder.header().time);
-        let fills = record.references().iter().map(|at| Fill::assemble(genesis, *at, &evidence));
+        let mut listed = record.references();
+        if effects(&record, &evidence).is_some() {
+            listed = &listed[..listed.len() - 1];
+        }
+        let fills = listed.iter().map(|at| Fill::assemble(genesis, *at, &evidence));
         let fills: Vec<_> = fills.collect::<Option<_>>().ok_or(Misfit::MissingFill)?;
-        let facts = Facts::of(genesis, &told(at, &record, time, &fills), signed)?;
+        let facts = Facts::of(genesis, &told((at, &record, time), &fills, &evidence), signed)?;
         Ok(Answer { id, facts, at, time, fills, record, admitted: None, evidence })
+    }
+
+    fn told(&self) -> Told<'_> {
+        told((self.at, &self.record, self.time), &self.fills, &self.evidence)
     }
 
     /// Where the order's escrow receipt is, if the answer says.
     pub fn receipt(&self) -> Option<RecordRef> {
-        told(self.at, &self.record, self.time, &[]).receipt()
+        self.told().receipt()
+    }
+
+    /// The places of the answer, and of what it needs besides its fills.
+    pub fn places(&self) -> Vec<RecordRef> {
+        let effects = effects(&self.record, &self.evidence).map(|(at, _)| at);
+        [Some(self.at), self.admitted, effects].into_iter().flatten().collect()
     }
 
     /// Takes the request that ran this action from `proven`, if it is there. It must be the one
     /// that the answer was checked against, if any.
     pub fn admit(&mut self, genesis: &Genesis, proven: &Arc<Proven>) -> Result<(), Misfit> {
-        let told = told(self.at, &self.record, self.time, &self.fills);
-        let found = proven.records().iter().find_map(|(at, record)| match record {
-            Record::Admitted(signed) => Some((*at, Signed::admitted(*at, &signed.request, &told)?)),
-            _ => None,
-        });
+        let (told, mut records) = (self.told(), proven.records().iter());
+        let found = records.find_map(|(at, r)| Some((*at, Signed::admitted(*at, r, &told)?)));
         let Some((at, signed)) = found else { return Ok(()) };
-        if self.facts.signed.as_ref().is_some_and(|sent| *sent != signed) {
+        if self.facts.signed.as_ref().is_some_and(|sent| sent.action != signed.action) {
             return Err(Misfit::OtherRequest);
         }
         (self.facts, self.admitted) = (Facts::of(genesis, &told, Some(signed))?, Some(at));
@@ -128,6 +139,21 @@ impl Answer {
     }
 }
 
-fn told<'a>(at: RecordRef, record: &'a Record, time: Millis, fills: &'a [Fill]) -> Told<'a> {
-    Told { at, record, time, fills: fills.iter().map(|fill| &fill.terms).collect() }
+/// The `Effects` record that ends an answer's list, if `evidence` has one there.
+pub(crate) fn effects<'a>(
+    answer: &Record,
+    evidence: &'a Evidence,
+) -> Option<(RecordRef, &'a Effects)> {
+    let at = *answer.references().last()?;
+    let Record::Effects(effects) = evidence.get(at)? else { return None };
+    Some((at, effects))
+}
+
+fn told<'a>(
+    (at, record, time): (RecordRef, &'a Record, Millis),
+    fills: &'a [Fill],
+    evidence: &'a Evidence,
+) -> Told<'a> {
+    let fills = fills.iter().map(|fill| &fill.terms).collect();
+    Told { at, record, time, fills, effects: effects(record, evidence).map(|(_, effects)| effects) }
 }

@@ -3,9 +3,9 @@
 
 use crate::OwnTrade;
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, Genesis, GroupId,
-    Limit, Lots, MarketId, Millis, Party, PublicKey, Reason, Record, RecordRef, Request, Terms,
-    TimeInForce, Trade,
+    Account, Action, ActionId, Atoms, ClientId, CloseCause, Completed, Duplicate, Effects,
+    Escrowed, Fee, Genesis, GroupId, Limit, Lots, MarketId, Millis, Party, PublicKey, Reason,
+    Record, RecordRef, Replaced, Request, SignedRequest, Terms, TimeInForce, Trade,
 };
 
 /// Why genuine records prove nothing together.
@@ -17,7 +17,7 @@ pub enum Misfit {
     WrongGroup,
     #[error("a fill that the answer lists is missing, repeated or unproven")]
     MissingFill,
-    #[error("a fill is not one of this answer's")]
+    #[error("a fill or another record is not one of this answer's")]
     StrayFill,
     #[error("the answer's sizes differ from its fills")]
     WrongSize,
@@ -39,24 +39,39 @@ pub struct Signed {
     /// The owner's own key, or a trading key.
     pub key: PublicKey,
     pub action: Action,
+    pub client_id: Option<ClientId>,
+    /// A replacement keeps all of its size, whatever the old order has filled (O3).
+    pub is_full_size: bool,
 }
 
 impl Signed {
     /// The action at `position`, which `request` must have.
     pub fn at(request: &Request, position: usize) -> Signed {
-        let (client_id, action) = &request.actions[position];
-        let (id, key) = (request.action_id(*client_id), request.signing_key());
-        Signed { id, owner: request.owner, key, action: action.clone() }
+        let ((number, action), extras) = (&request.actions[position], request.extras_of(position));
+        Signed {
+            id: request.action_id(*number),
+            owner: request.owner,
+            key: request.signing_key(),
+            action: action.clone(),
+            client_id: extras.client_id().copied(),
+            is_full_size: extras.is_full_size(),
+        }
     }
 
-    /// The action that `told` answers, if the `Admitted` record at `at` is the one that ran it.
+    /// The action that `told` answers, if the record at `at` admitted it.
     ///
-    /// A used id is skipped, but its request is admitted if another of its actions is new (O1). So
-    /// a request counts only if it has one action, or stands before the receipt.
-    pub fn admitted(at: RecordRef, request: &Request, told: &Told) -> Option<Signed> {
+    /// A used id is skipped, but its request is admitted if another of its actions is new (O1).
+    /// The first release did not record that. So a request of its form counts only if it has one
+    /// action, or stands before the receipt.
+    pub fn admitted(at: RecordRef, record: &Record, told: &Told) -> Option<Signed> {
         let id = told.record.subject().filter(|id| id.group == at.group)?;
-        let ran = request.actions.len() == 1 || told.receipt().is_some_and(|receipt| at < receipt);
+        let request = &request_in(record)?.request;
         let position = request.identified().position(|(found, _)| found == id)?;
+        let ran = match record {
+            Record::PartlyAdmitted { skipped, .. } => !skipped.contains(&(position as u8)),
+            _ if request.stamp.is_some() || request.actions.len() == 1 => true,
+            _ => told.receipt().is_some_and(|receipt| at < receipt),
+        };
         ran.then(|| Signed::at(request, position))
     }
 }
@@ -70,6 +85,8 @@ pub struct Told<'a> {
     pub time: Millis,
     /// The terms of the fills that the record lists, each proved by its certificate.
     pub fills: Vec<&'a Terms>,
+    /// The record that it lists after its fills, if any.
+    pub effects: Option<&'a Effects>,
 }
 
 impl Told<'_> {
@@ -95,6 +112,10 @@ pub struct Facts {
     pub effect: Effect,
     /// The trades that the action made as it arrived.
     pub trades: Vec<OwnTrade>,
+    /// The order that it replaced, if that had traded or was about to.
+    pub replaced: Option<Replaced>,
+    /// The owner's own offers that it cancelled in order to trade (O6).
+    pub own_offers: Vec<ActionId>,
 }
 
 /// What an action did.
@@ -120,6 +141,12 @@ pub enum Effect {
     Acknowledged {
         closed: u32,
     },
+    /// It did not run, because the action `first` holds its client id (O9).
+    Duplicate {
+        first: ActionId,
+        /// Whether the two say the same, so that this one was a retry.
+        is_retry: bool,
+    },
 }
 
 /// An order, take or sweep when it was answered.
@@ -132,7 +159,7 @@ pub struct OrderFacts {
     pub market: Option<MarketId>,
     pub filled: Lots,
     pub resting: Lots,
-    /// What neither filled nor rests, if the signed size is known.
+    /// What neither filled, rests nor was counted for a replaced order, if the signed size is known.
     pub released: Option<Lots>,
 }
 
@@ -168,7 +195,8 @@ impl Facts {
         let id = told.record.subject().filter(|_| told.record.is_answer());
         let id = id.ok_or(Misfit::NoAnswer)?;
         require(id.group == told.at.group, Misfit::WrongGroup)?;
-        require(told.fills.len() == told.record.references().len(), Misfit::MissingFill)?;
+        let at_hand = told.fills.len() + usize::from(told.effects.is_some());
+        require(at_hand == told.record.references().len(), Misfit::MissingFill)?;
         let action = signed.as_ref().map(|signed| &signed.action);
         let case = Case { genesis, told, group: id.group, action };
         let (owner, effect) = case.effect()?;
@@ -177,7 +205,12 @@ impl Facts {
         let fee = |paid| action.map(|action| fee_of(action).map_or(0, |fee| fee.on(paid)));
         let trades = told.fills.iter().flat_map(|terms| OwnTrade::of_claimants(genesis, terms));
         let trades = trades.map(|(_, trade)| OwnTrade { fee: fee(trade.paid), ..trade }).collect();
-        Ok(Facts { id, owner, time: told.time, signed, effect, trades })
+        let (replaced, own_offers) = match told.effects {
+            Some(effects) => (effects.replaced, effects.own_offers.clone()),
+            None => (None, Vec::new()),
+        };
+        case.check_effects(Party { order: id, owner }, signed.as_ref())?;
+        Ok(Facts { id, owner, time: told.time, signed, effect, trades, replaced, own_offers })
     }
 
     /// One word for what the action did.
@@ -189,7 +222,16 @@ impl Facts {
             Effect::NothingToCancel { .. } => "nothing_to_cancel",
             Effect::Transferred { .. } => "transferred",
             Effect::Acknowledged { .. } => "acknowledged",
+            Effect::Duplicate { .. } => "duplicate",
         }
+    }
+}
+
+/// The request that `record` admits, whole or in part.
+pub fn request_in(record: &Record) -> Option<&SignedRequest> {
+    match record {
+        Record::Admitted(request) | Record::PartlyAdmitted { request, .. } => Some(request),
+        _ => None,
     }
 }
 
@@ -279,7 +321,23 @@ impl Case<'_> {
                 self.answers(is_setting)?;
                 (owner, Effect::Acknowledged { closed })
             }
+            Record::Duplicate(duplicate) => {
+                let Duplicate { owner, first, same: is_retry, .. } = **duplicate;
+                require(first.group == self.group, Misfit::WrongGroup)?;
+                (owner, Effect::Duplicate { first, is_retry })
+            }
             _ => return Err(Misfit::NoAnswer),
+        })
+    }
+
+    fn check_effects(&self, party: Party, signed: Option<&Signed>) -> Result<(), Misfit> {
+        let Some(effects) = self.told.effects else { return Ok(()) };
+        require((effects.id, effects.owner) == (party.order, party.owner), Misfit::StrayFill)?;
+        let Some(replaced) = effects.replaced else { return Ok(()) };
+        let counts = |signed: &Signed| replaced.counted == 0 || !signed.is_full_size;
+        require(signed.is_none_or(counts), Misfit::NotAsSigned)?;
+        self.answers(|action| {
+            matches!(action, Action::Place(order) if order.replaces == Some(replaced.order))
         })
     }
 
@@ -353,7 +411,9 @@ impl Case<'_> {
         };
         require((0..).zip(&demands).all(is_met), Misfit::NotAsSigned)?;
         let size: u128 = demands.iter().map(|demand| u128::from(demand.limit.lots)).sum();
-        let left = size.checked_sub(u128::from(done.filled) + u128::from(done.resting));
+        let counted = self.told.effects.and_then(|e| e.replaced).map_or(0, |old| old.counted);
+        let left =
+            size.checked_sub([done.filled, done.resting, counted].map(u128::from).iter().sum());
         left.and_then(|left| left.try_into().ok()).ok_or(Misfit::NotAsSigned)
     }
 }

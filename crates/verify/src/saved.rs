@@ -1,6 +1,7 @@
 //! A certificate file: an answer with its request and its fills, which anyone can check offline.
 
-use crate::{Answer, Evidence, Facts, Fill, Misfit, Proven, Signed, Told};
+use crate::answer::effects;
+use crate::{Answer, Evidence, Facts, Fill, Misfit, Proven, Signed, Told, request_in};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use harbourline_types::{
     CertificateError, Extract, FillCertificate, Genesis, NetworkId, Record, RecordRef, Terms,
@@ -74,8 +75,7 @@ pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evid
 impl SavedCertificate {
     /// It holds the signed request if the answer has [`Answer::admitted`].
     pub fn of(genesis: &Genesis, answer: &Answer) -> SavedCertificate {
-        let places: Vec<_> = [answer.at].into_iter().chain(answer.admitted).collect();
-        let records = answer.evidence.cut(&places).iter().map(to_text).collect();
+        let records = answer.evidence.cut(&answer.places()).iter().map(to_text).collect();
         SavedCertificate { records, ..SavedCertificate::of_fills(genesis, &answer.fills) }
     }
 
@@ -120,34 +120,28 @@ impl SavedCertificate {
     }
 }
 
-/// `records` must be one answer, and at most the `Admitted` record of its request besides.
+/// `records` must be one answer, with at most its `Effects` and its admitted request besides.
 fn facts(
     verifier: &mut Verifier,
     records: &Evidence,
     certificates: &[FillCertificate],
 ) -> Result<Facts, SavedError> {
-    let (mut answers, mut requests) = (Vec::new(), Vec::new());
-    for proven in records.extracts() {
-        for (at, record) in proven.records() {
-            match record {
-                Record::Admitted(signed) => requests.push((*at, signed)),
-                _ => answers.push((*at, record, proven.header().time)),
-            }
-        }
-    }
-    let [(at, record, time)] = answers[..] else { return Err(Misfit::NoAnswer.into()) };
-    if !certificates.iter().all(|certificate| precedes(certificate, at)) {
+    let all = || records.extracts().iter().flat_map(|proven| proven.records());
+    let (at, record) = all().find(|(_, r)| r.subject().is_some()).ok_or(Misfit::NoAnswer)?;
+    let time = records.holder(*at).ok_or(Misfit::NoAnswer)?.header().time;
+    let effects = effects(record, records).map(|(_, effects)| effects);
+    let request = all().find_map(|(at, record)| Some((*at, record, request_in(record)?)));
+    let needed = 1 + usize::from(effects.is_some()) + usize::from(request.is_some());
+    if all().count() > needed || !certificates.iter().all(|fill| precedes(fill, *at)) {
         return Err(Misfit::StrayFill.into());
     }
-    let told = Told { at, record, time, fills: certificates.iter().map(|c| &c.terms).collect() };
-    let signed = match requests[..] {
-        [] => None,
-        [(at, signed)] if verifier.all_valid([&**signed]) => {
-            Some(Signed::admitted(at, &signed.request, &told).ok_or(Misfit::OtherRequest)?)
-        }
-        _ => return Err(Misfit::OtherRequest.into()),
-    };
-    Ok(Facts::of(verifier.genesis(), &told, signed)?)
+    let fills = certificates.iter().map(|certificate| &certificate.terms).collect();
+    let told = Told { at: *at, record, time, fills, effects };
+    let signed = request.map(|(at, record, signed)| {
+        let admitted = Signed::admitted(at, record, &told);
+        admitted.filter(|_| verifier.all_valid([signed])).ok_or(Misfit::OtherRequest)
+    });
+    Ok(Facts::of(verifier.genesis(), &told, signed.transpose()?)?)
 }
 
 /// Whether the answer's group had taken a step in this fill before it gave the answer. An order

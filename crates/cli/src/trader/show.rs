@@ -138,6 +138,13 @@ impl<'a> Names<'a> {
             Effect::Acknowledged { closed } => {
                 (format!("{closed} orders closed"), json!({ "closed": closed }))
             }
+            Effect::Duplicate { first, is_retry } => {
+                let kind = if is_retry { "the same" } else { "a different" };
+                (
+                    format!("it did not run, since {kind} action, {first}, has its client id"),
+                    json!({ "first": first.to_string(), "same": is_retry }),
+                )
+            }
         }
     }
 
@@ -147,8 +154,9 @@ impl<'a> Names<'a> {
         let (id, status) = (facts.id.to_string(), facts.status());
         let text = format!("{}: {detail}\n  id {id}", status.replace('_', " "));
         (json["id"], json["status"]) = (id.into(), status.into());
+        let head = self.side_effects(Report::new(text, json), facts);
         let Some(Signed { action: Action::Sweep { legs, .. }, .. }) = &facts.signed else {
-            return Report::new(text, json);
+            return head;
         };
         let legs = legs.iter().map(|leg| {
             let [market, side, size, price] = self.limit(&leg.limit);
@@ -158,7 +166,27 @@ impl<'a> Names<'a> {
                 json!({ "market": market, "side": side, "size": size, "price": price }),
             )
         });
-        Report::new(text, json).with("legs", Report::list(legs))
+        head.with("legs", Report::list(legs))
+    }
+
+    /// Adds what the action did to the owner's other orders.
+    fn side_effects(&mut self, mut head: Report, facts: &Facts) -> Report {
+        if let (Some(old), Effect::Order(new)) = (facts.replaced, &facts.effect) {
+            let order = old.order.to_string();
+            let [filled, reserved, counted] =
+                [old.filled, old.reserved, old.counted].map(|lots| self.size(new.market, lots));
+            let text = format!(
+                "  replaced {order}, which had {filled} filled and {reserved} in fills under way; {counted} counts toward this order"
+            );
+            let json = json!({ "order": order, "filled": filled, "reserved": reserved, "counted": counted });
+            head = head.with("replaced", Report::new(text, json));
+        }
+        if !facts.own_offers.is_empty() {
+            let line = |id| Report::new(format!("  cancelled your own offer {id}"), json!(id));
+            let offers = facts.own_offers.iter().map(ActionId::to_string).map(line);
+            head = head.with("own_offers_cancelled", Report::list(offers));
+        }
+        head
     }
 
     fn trades(&mut self, facts: &Facts) -> Report {

@@ -2,7 +2,7 @@
 
 use super::hub::ReplyResult;
 use super::{Client, Error};
-use crate::{ACCOUNT_PAGE, Certified, fetches};
+use crate::{ACCOUNT_PAGE, Certified, fetches, request_in};
 use crate::{AccountCommit, Answer, Evidence, Fill, Options, Proven, Reply, Unserved};
 use harbourline_types::{
     Account, ActionId, Claimed, Fetch, FillStage, Filled, GroupId, Height, Record, RecordRef,
@@ -88,7 +88,9 @@ impl Client {
             let places: Vec<_> = (start..end).map(|index| RecordRef { index, ..first }).collect();
             let proven = self.records(&places).await?.pop().ok_or(Error::Nonsense)?;
             answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
-            let admits = |at: &RecordRef| matches!(proven.get(*at), Some(Record::Admitted(signed)) if signed.request.group == at.group);
+            let admits = |at: &RecordRef| {
+                proven.get(*at).and_then(request_in).is_some_and(|r| r.request.group == at.group)
+            };
             end = if places.iter().any(admits) { 0 } else { start };
             span = (span * LOOK_BACK).min(MAX_PAGE);
         }

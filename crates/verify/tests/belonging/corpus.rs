@@ -84,7 +84,7 @@ impl Corpus {
         for commit in commits.map(CertifiedCommit::from) {
             let singles = (0..commit.stored.records.len() as u32).map(|n| commit.extract(&[n]));
             records.extend(singles.filter(|single| match only(single).1 {
-                Record::Admitted(_) => true,
+                Record::Admitted(_) | Record::Effects(_) => true,
                 other => other.subject().is_some(),
             }));
         }
@@ -101,10 +101,7 @@ impl Corpus {
         let admitted = answer.admitted.unwrap_or_else(|| panic!("{name} has no request"));
         let Some(Record::Admitted(signed)) = answer.evidence.get(admitted) else { panic!() };
         let file = File {
-            records: [answer.at, admitted]
-                .iter()
-                .flat_map(|at| answer.evidence.cut(&[*at]))
-                .collect(),
+            records: answer.places().iter().flat_map(|at| answer.evidence.cut(&[*at])).collect(),
             fills: answer.fills.iter().map(|fill| fill.certificate()).collect(),
         };
         Case { name, trader, request: signed.request.clone(), answer, file }
@@ -150,13 +147,13 @@ impl Case {
         self.facts().signed.clone().expect("the corpus has each request")
     }
 
-    /// The `Admitted` record of a request that the trader signs for these actions, the first of
-    /// them under this case's id.
+    /// The `Admitted` record of a request in the first release's form, with the first of these
+    /// actions under this case's id.
     pub fn signed_again(&self, actions: &[Action]) -> Record {
         let position = self.request.identified().position(|(id, _)| id == self.answer.id).unwrap();
         let first = self.request.actions[position].0;
         let actions = (0..).map(|n| first ^ n).zip(actions.iter().cloned()).collect();
-        let request = Request { actions, ..self.request.clone() };
+        let request = Request { actions, stamp: None, extras: Vec::new(), ..self.request.clone() };
         Record::Admitted(request.sign(CORPUS.genesis.id(), &trader_key(self.trader)).into())
     }
 }

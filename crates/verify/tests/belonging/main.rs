@@ -5,7 +5,7 @@ mod corpus;
 
 use corpus::{CORPUS, Case, File, only};
 use harbourline_types::{Side::*, TimeInForce::*, *};
-use harbourline_verify::{Answer, Effect, Facts, Signed, Status};
+use harbourline_verify::{Answer, Effect, Facts, Signed, Status, Told};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -144,6 +144,7 @@ fn a_second_request_under_a_used_id_does_not_pass_for_the_first() {
     let (receipt, first) = (case.answer.receipt().unwrap(), case.answer.admitted.unwrap());
     let beside_another = case.signed_again(&[looser.clone(), Action::CancelAll { market: None }]);
     let Record::Admitted(alone) = case.signed_again(&[looser]) else { panic!() };
+    let Record::Admitted(request) = beside_another.clone() else { panic!() };
     let unsigned = SignedRequest { signature: Signature([1; 64]), request: alone.request.clone() };
     for (about, at, record) in [
         (
@@ -153,6 +154,7 @@ fn a_second_request_under_a_used_id_does_not_pass_for_the_first() {
         ),
         ("in a later commit", RecordRef { height: receipt.height + 1, ..first }, beside_another),
         ("in another group", RecordRef { group: GroupId(0), ..first }, Record::Admitted(alone)),
+        ("marked as skipped", first, Record::PartlyAdmitted { request, skipped: vec![0] }),
         ("not signed", first, Record::Admitted(unsigned.into())),
     ] {
         let mut file = case.file.clone();
@@ -212,4 +214,27 @@ fn a_fill_must_be_agreed_and_be_one_that_the_answer_lists() {
     let matched = CORPUS.agreed(later, case.answer.at.height + 1);
     assert!(CORPUS.verify(&File { records: Vec::new(), fills: vec![matched.clone()] }).is_ok());
     assert_rejected(&File { fills: vec![matched], ..case.file.clone() }, "a later match");
+}
+
+#[test]
+fn a_replacement_counts_only_what_its_own_effects_say() {
+    let case = CORPUS.case("part of an ioc");
+    let (old, at) = (CORPUS.case("ioc").answer.id, RecordRef { height: 1, ..case.answer.at });
+    let Action::Place(order) = case.signed().action else { panic!() };
+    let Record::Completed(mut done) = case.answer.record.clone() else { panic!() };
+    done.fills.push(at);
+    let replaced = Some(Replaced { order: old, filled: 9, reserved: 0, counted: 9 });
+    let true_effects = Effects { id: done.id, owner: done.owner, replaced, own_offers: Vec::new() };
+    let (record, fills) = (Record::Completed(done), vec![&case.answer.fills[0].terms]);
+    let status = |effects: &Effects, replaces, is_full_size| {
+        let told =
+            Told { at, record: &record, time: 0, fills: fills.clone(), effects: Some(effects) };
+        let action = Action::Place(Order { replaces, ..order.clone() });
+        let signed = Signed { action, is_full_size, ..case.signed() };
+        Facts::of(&CORPUS.genesis, &told, Some(signed)).ok().map(|facts| facts.status())
+    };
+    assert_eq!(status(&true_effects, Some(old), false), Some("filled"));
+    assert_eq!(status(&true_effects, Some(old), true), None);
+    assert_eq!(status(&true_effects, None, false), None);
+    assert_eq!(status(&Effects { id: old, ..true_effects }, Some(old), false), None);
 }
