@@ -173,6 +173,10 @@ paths:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/Asset"
         - {name: after, in: query, description: The `next` of the page before., schema: {$ref: "#/components/schemas/ActionId"}}
+        - {name: details, in: query, description: "True adds each order's `post_only`, `fee`, `placed_at`, `counted` and `client_id`.", schema: {type: boolean, default: false}}
+        - {name: id, in: query, description: "Only this order, with its details.", schema: {$ref: "#/components/schemas/ActionId"}}
+        - {name: client_id, in: query, description: "Only the order with this client id, with its details.", schema: {type: string}}
+        - {name: signer, in: query, description: "The trading key that gave `client_id`, unless the owner did.", schema: {$ref: "#/components/schemas/Account"}}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Nonce"
         - $ref: "#/components/parameters/Evidence"
@@ -550,7 +554,7 @@ components:
           type: string
           enum: [malformed, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
             method_not_allowed, too_large, too_slow, rate_limited, too_many_subscriptions, resume_too_old,
-            overloaded, catching_up, unavailable, timeout, conflict, forgotten]
+            overloaded, catching_up, unavailable, timeout, conflict, forgotten, upgrade]
         message: {type: string, description: For people. It may change.}
     Reason:
       description: Why the ledger refused an action or a claim.
@@ -717,6 +721,11 @@ components:
         reserved: {$ref: "#/components/schemas/Decimal"}
         expires_at: {type: [integer, "null"]}
         last_claim: {type: [string, "null"]}
+        post_only: {type: boolean}
+        fee: {type: [object, "null"], properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer}}}
+        placed_at: {type: integer}
+        counted: {$ref: "#/components/schemas/Decimal", description: What the orders that it replaced took off its signed size.}
+        client_id: {type: [string, "null"]}
     Balance:
       type: object
       required: [account, asset, free, escrowed, sequence, at, time]

@@ -31,6 +31,7 @@ pub enum Code {
     Timeout,
     Conflict,
     Forgotten,
+    Upgrade,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -47,7 +48,7 @@ impl Code {
     fn status(self) -> StatusCode {
         use Code::*;
         match self {
-            Malformed | BadSignature | BadAmount | WrongGroup | ResumeTooOld => {
+            Malformed | BadSignature | BadAmount | WrongGroup | ResumeTooOld | Upgrade => {
                 StatusCode::BAD_REQUEST
             }
             NotFound | UnknownAsset | UnknownMarket | Forgotten => StatusCode::NOT_FOUND,

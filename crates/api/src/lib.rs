@@ -20,6 +20,7 @@ mod render;
 mod routes;
 mod server;
 mod stream;
+mod versions;
 
 pub use limits::Limits;
 

@@ -2,7 +2,9 @@
 
 use crate::calls::{accounts, actions, candles, claims, fills, groups, markets, network, peer};
 use crate::lanes::{self, Lane, Lanes};
-use crate::{addresses::Visitor, app::App, call::KnownParameters, error::Code, page, stream};
+use crate::{
+    addresses::Visitor, app::App, call::KnownParameters, error::Code, page, stream, versions,
+};
 use axum::extract::Request;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -38,7 +40,11 @@ fn read_calls() -> Routes {
         ("/v1/matches", post(actions::match_offers), &[]),
         ("/v1/actions/{id}", get(actions::fate), &[]),
         ("/v1/balances", get(accounts::balances), &["accounts", "assets"]),
-        ("/v1/accounts/{account}/orders", get(accounts::orders), &["asset", "after", "limit"]),
+        (
+            "/v1/accounts/{account}/orders",
+            get(accounts::orders),
+            &["asset", "after", "limit", "details", "id", "client_id", "signer"],
+        ),
         ("/v1/depth", get(markets::depth), &["market", "limit", "bids_after", "asks_after"]),
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
         ("/v1/stream", get(stream::open), &[]),
@@ -96,10 +102,12 @@ async fn around(
     request: Request,
     next: Next,
 ) -> Response {
-    let mut response = match visitor.charge(Instant::now()) {
-        Ok(()) => next.run(request).await,
-        Err(error) => error.into_response(),
-    };
+    let mut response =
+        match visitor.charge(Instant::now()).and(versions::check(request.headers(), request.uri()))
+        {
+            Ok(()) => next.run(request).await,
+            Err(error) => error.into_response(),
+        };
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

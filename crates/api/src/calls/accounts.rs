@@ -6,13 +6,13 @@ use crate::call::{Call, malformed, parse};
 use crate::chain::{Head, add_change, page_length};
 use crate::error::{Error, Result};
 use crate::gateway::Read;
-use crate::render::{Render, maybe, merge, text};
+use crate::render::{Render, merge, text};
 use axum::response::Response;
 use futures_util::future::try_join_all;
 use harbourline_client::chain::Cursor;
 use harbourline_client::{AccountCommit, HoldingRounds};
 use harbourline_types::{
-    Account, Feed, FillStage, GroupId, Holding, Query, Reading, Record, Topic,
+    Account, Feed, FillStage, GroupId, Holding, OrderDetail, Query, Reading, Record, Topic, Which,
 };
 use serde_json::{Value, json};
 
@@ -76,13 +76,40 @@ fn holdings(read: &Read) -> Result<Vec<Holding>> {
 }
 
 pub async fn orders(call: Call) -> Result<Response> {
-    let (owner, after, limit) = (call.required("account")?, call.optional("after")?, call.limit()?);
-    let read = call.read(call.asset()?, Query::OpenOrders { owner, after, limit }).await?;
-    let Reading::OpenOrders(orders) = &read.reading else { return Err(Error::senseless()) };
-    let next = orders.last().filter(|_| orders.len() == limit as usize).map(|order| order.id);
-    let orders: Value = orders.iter().map(|order| call.app.render.open_order(order)).collect();
-    let page = json!({ "orders": orders, "next": maybe(next) });
+    let (app, limit) = (&*call.app, call.limit()? as usize);
+    let read = call.read(call.asset()?, orders_query(&call)?).await?;
+    let orders: Vec<_> = match &read.reading {
+        Reading::OpenOrders(all) => all.iter().map(|order| app.render.open_order(order)).collect(),
+        Reading::Orders(all) => all.iter().map(|order| detailed(&app.render, order)).collect(),
+        _ => return Err(Error::senseless()),
+    };
+    let is_page = call.optional::<String>("id")?.or(call.optional("client_id")?).is_none();
+    let next = orders.last().filter(|_| is_page && orders.len() == limit).map(|last| &last["id"]);
+    let page = json!({ "next": next, "orders": orders });
     call.proven(certified(&read, page), Bundle::from(&read)).await
+}
+
+fn orders_query(call: &Call) -> Result<Query> {
+    let (owner, limit) = (call.required("account")?, call.limit()?);
+    let (after, signer) = (call.optional("after")?, call.optional("signer")?);
+    let which = match (call.optional("id")?, call.optional("client_id")?, after, signer) {
+        (None, None, _, None) if call.optional("details")? == Some(true) => {
+            Which::Page { after, limit }
+        }
+        (None, None, _, None) => return Ok(Query::OpenOrders { owner, after, limit }),
+        (Some(id), None, None, None) => Which::Id(id),
+        (None, Some(client_id), None, _) => Which::Named { signer, client_id: Box::new(client_id) },
+        _ => return Err(malformed("give only one of after, id, and client_id with its signer")),
+    };
+    Ok(Query::Orders { owner, which })
+}
+
+fn detailed(render: &Render, order: &OrderDetail) -> Value {
+    let details = json!({
+        "post_only": order.post_only, "placed_at": order.placed_at, "client_id": order.client_id,
+        "fee": order.fee, "counted": render.size(order.open.limit.market, order.counted),
+    });
+    merge(render.open_order(&order.open), details)
 }
 
 pub async fn history(call: Call) -> Result<Response> {
