@@ -48,8 +48,7 @@ class Maker:
         for order in resting:
             if not missing.pop((order.side, order.price, order.remaining), None):
                 stale.append(order.id)
-        if any(isinstance(x, HarbourlineError) for x in await self.client.cancel_orders(stale)):
-            return
+        await self.client.cancel_orders(stale)
         for result in await self.client.create_orders(list(missing.values())):
             if isinstance(result, Order):
                 print(f"quoting {result.side} {result.amount} at {result.price}")

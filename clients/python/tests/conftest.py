@@ -8,7 +8,11 @@ from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+from liar import Liar
 
 from harbourline import Client, Key, Network
 
@@ -69,3 +73,13 @@ async def trader(dev: Dev) -> AsyncIterator[NewTrader]:
             return await stack.enter_async_context(client)
 
         yield make
+
+
+@pytest.fixture
+async def liar(dev: Dev) -> AsyncIterator[Liar]:
+    async with aiohttp.ClientSession() as session:
+        proxy, app = Liar(dev.urls[5], session), web.Application()
+        app.add_routes([web.route("*", "/{_:.*}", proxy.serve)])
+        async with Server(app) as server:
+            proxy.url = str(server.make_url(""))
+            yield proxy

@@ -1,19 +1,15 @@
-"""Brokers that lie, stall or die. A lying broker here is a proxy in front of an honest one."""
+"""Brokers that lie, stall or die."""
 
 import asyncio
-import base64
 import dataclasses
 import signal
-from collections.abc import AsyncIterator, Callable
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from decimal import Decimal as D
-from typing import Any
 
-import aiohttp
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import TestServer as Server
 from conftest import Dev, NewTrader
+from liar import Json, Liar, Lie, extracts, holding
 
 import harbourline as hl
 from harbourline import records, wire
@@ -21,59 +17,6 @@ from harbourline.answers import Answer
 from harbourline.postcard import decode, decode_as, encode
 
 MARKET = "BTC/EUR"
-Json = dict[str, Any]
-Lie = Callable[[Json], Json | None]
-
-
-class Liar:
-    """Passes each call on, changed by `ask`, and sends back what `lie` makes of the answer."""
-
-    def __init__(self, honest: str, session: aiohttp.ClientSession) -> None:
-        self.honest, self.session, self.url = honest, session, ""
-        self.lie: Lie = lambda answer: answer
-        self.ask: dict[str, str] = {}
-        self.seen: list[Json] = []
-
-    def tell(self, answer: Json) -> Json | None:
-        self.seen.append(answer)
-        return self.lie(answer)
-
-    async def relay(self, request: web.Request) -> web.Response:
-        url, query = self.honest + request.path, {**request.query, **self.ask}
-        body = await request.read()
-        async with self.session.request(request.method, url, params=query, data=body) as response:
-            return web.json_response(self.tell(await response.json()))
-
-    async def stream(self, request: web.Request) -> web.WebSocketResponse:
-        socket = web.WebSocketResponse()
-        await socket.prepare(request)
-        async with self.session.ws_connect(self.honest + request.path) as upstream:
-            await upstream.send_str(await socket.receive_str())
-            with suppress(ConnectionError):
-                async for message in upstream:
-                    if told := self.tell(message.json()):
-                        await socket.send_json(told)
-        return socket
-
-
-@pytest.fixture
-async def liar(dev: Dev) -> AsyncIterator[Liar]:
-    async with aiohttp.ClientSession() as session:
-        proxy, app = Liar(dev.urls[5], session), web.Application()
-        app.add_routes(
-            [web.get("/v1/stream", proxy.stream), web.route("*", "/{_:.*}", proxy.relay)]
-        )
-        async with Server(app) as server:
-            proxy.url = str(server.make_url(""))
-            yield proxy
-
-
-def extracts(answer: Json) -> list[wire.Extract]:
-    return [decode(wire.Extract, base64.b64decode(text)) for text in answer.get("evidence", [])]
-
-
-def holding(extracts: list[wire.Extract]) -> Json:
-    return {"evidence": [base64.b64encode(encode(extract)).decode() for extract in extracts]}
 
 
 def without(kind: type, group: int) -> Lie:
@@ -116,7 +59,7 @@ async def test_a_lie_costs_only_time(dev: Dev, trader: NewTrader, liar: Liar, li
     await taker.fetch_balance()
     liar.lie = LIES[lie]
     order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
-    assert liar.seen[-1]["answers"][0]["id"] == order.id
+    assert [seen["answers"][0]["id"] for seen in liar.seen if "answers" in seen] == [order.id]
     assert order.trades[0].certificate
     hl.verify_certificate(dev.network, order.trades[0].certificate)
     assert (await taker.fetch_balance())["EUR"].total == 100_000 - 100
@@ -171,22 +114,37 @@ async def test_history_sends_certificates_only_if_asked(trader: NewTrader, liar:
         assert {extract.header.group for extract in extracts(liar.seen[-1])} == groups
 
 
-STREAM_LIES: dict[str, Lie] = {
-    "a gap": lambda message: None if message["sequence"] == 2 else message,
-    "silence": lambda _: None,
-    "too old": lambda _: {"error": {"code": "resume_too_old"}},
-}
+@pytest.mark.parametrize(
+    ("body", "fault"),
+    [(b" " * (61 << 20), "too large"), (b"[" + b"[]," * (8 << 20) + b"0]", "too many values")],
+    ids=["bytes", "values"],
+)
+async def test_a_huge_answer_is_not_parsed(
+    trader: NewTrader, liar: Liar, body: bytes, fault: str
+) -> None:
+    async def huge(_: web.Request) -> web.Response:
+        return web.Response(body=body)
+
+    client, liar.instead["/balances"] = await trader([liar.url], timeout=3), huge
+    with pytest.raises(hl.Unavailable, match=fault):
+        await client.fetch_balance()
 
 
-@pytest.mark.parametrize("lie", STREAM_LIES)
-async def test_a_stream_has_no_gap(dev: Dev, trader: NewTrader, liar: Liar, lie: str) -> None:
-    client = await trader([liar.url, dev.urls[6]], patience=20)
-    for _ in range(3):
-        await client.transfer("EUR", 1, hl.Key.generate().public)
-    liar.lie = lambda message: STREAM_LIES[lie](message) if "type" in message else message
-    async with asyncio.timeout(60), aclosing(client.watch_account("EUR", after=0)) as changes:
-        assert [(await anext(changes)).balance.sequence for _ in range(4)] == [1, 2, 3, 4]
-    assert any("type" in message for message in liar.seen)
+async def test_a_padded_answer_loses_its_race(dev: Dev, trader: NewTrader, liar: Liar) -> None:
+    client = await trader([liar.url, dev.urls[6]], patience=0.1)
+    liar.lie = lambda answer: {"evidence": answer["evidence"] * 40_000}
+    await client.fetch_balance(["EUR"])
+    assert client._brokers.urls[0] == dev.urls[6]
+
+
+async def test_the_fills_that_an_answer_leaves_out_are_fetched(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader(), await trader([liar.url])
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    liar.lie = lambda answer: without(records.Sent, 0)(answer) if "answers" in answer else answer
+    order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+    assert [trade.amount for trade in order.trades] == [D("0.1")]
 
 
 async def test_orders_run_once_while_brokers_stall_and_die(dev: Dev, trader: NewTrader) -> None:

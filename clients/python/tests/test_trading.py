@@ -34,7 +34,7 @@ async def test_a_fill_and_all_that_shows_it(dev: Dev, trader: NewTrader, tmp_pat
     assert (made.order, made.side, made.taker_or_maker) == (offer.id, "sell", "maker")
     assert made.certificate
     assert await maker.fetch_my_trades(MARKET, certificates=True) == [made]
-    assert await maker.fetch_my_trades(MARKET) == [dataclasses.replace(made, certificate=None)]
+    assert await maker.fetch_my_trades(MARKET) == [made]
     assert await maker.fetch_my_trades(MARKET, since=made.timestamp + 1) == []
     assert (await maker.fetch_order_book(MARKET)).asks == [(60_000, D("0.3"))]
     assert [(o.id, o.filled) for o in await maker.fetch_open_orders()] == [(offer.id, D("0.2"))]
@@ -49,6 +49,29 @@ async def test_a_fill_and_all_that_shows_it(dev: Dev, trader: NewTrader, tmp_pat
     await asyncio.to_thread(subprocess.run, command, check=True)
 
 
+async def test_trades_alone_give_the_balances(trader: NewTrader) -> None:
+    one, other, fee = await trader(), await trader(), hl.BrokerFee(hl.Key.generate().public, 2137)
+    answered = list[hl.Trade]()
+    for side, opposite in (("sell", "buy"), ("buy", "sell")):
+        sizes = ("0.001", "0.007", "0.007")
+        await one.create_orders([hl.OrderRequest(MARKET, side, n, 61_230, fee=fee) for n in sizes])
+        order = await other.create_order(MARKET, "limit", opposite, "0.015", 61_230, fee=fee)
+        answered += order.trades
+    for client in (one, other):
+        async with aclosing(client.watch_my_trades(MARKET, 0)) as stream:
+            trades = [await anext(stream) for _ in range(6)]
+        assert trades == await client.fetch_my_trades(MARKET)
+        held = {"BTC": D(2), "EUR": D(100_000)}
+        for trade in trades:
+            sign = 1 if trade.side == "buy" else -1
+            held["BTC"] += sign * trade.amount
+            held["EUR"] -= sign * trade.cost
+            assert trade.fee
+            held[trade.fee_asset] -= trade.fee
+        assert held == {a: b.total for a, b in (await client.fetch_balance([*held])).items()}
+    assert [(t.id, t.fee) for t in trades] == [(t.id, t.fee) for t in answered]
+
+
 async def test_edits_cancels_and_refusals(trader: NewTrader) -> None:
     client = await trader()
     old = await client.create_order(MARKET, "limit", "buy", "0.1", 100, time_in_force="PO")
@@ -58,10 +81,15 @@ async def test_edits_cancels_and_refusals(trader: NewTrader) -> None:
     assert (await client.cancel_order(new.id)).released_lots == 200
     with pytest.raises(hl.OrderNotFound):
         await client.cancel_order(old.id)
+    kept = await client.create_order(MARKET, "limit", "buy", "0.1", 100)
+    with pytest.raises(hl.CancelFailed, match="1 of 2") as failed:
+        await client.cancel_orders([kept.id, old.id])
+    assert list(failed.value.failures) == [old.id]
+    assert isinstance(failed.value.results[0], hl.Cancellation)
     with pytest.raises(hl.InsufficientFunds):
         await client.create_order(MARKET, "limit", "sell", 3, 100)
     missed = await client.create_order(MARKET, "limit", "buy", 1, 10, time_in_force="IOC")
-    assert (missed.status, missed.filled, missed.remaining) == ("canceled", 0, 0)
+    assert (missed.status, missed.filled, missed.remaining) == ("canceled", 0, 1)
 
 
 async def test_a_bad_order_stops_its_whole_batch_unsent(trader: NewTrader) -> None:
@@ -102,10 +130,20 @@ async def test_a_transfer_that_nobody_could_spend_is_refused(trader: NewTrader) 
     for small_or_off_the_curve in ["00" * 32, "02" + "00" * 31]:
         with pytest.raises(hl.BadRequest, match="nobody can sign"):
             await client.transfer("EUR", 1, small_or_off_the_curve)
+        fee = hl.BrokerFee(small_or_off_the_curve, 100)
+        with pytest.raises(hl.BadRequest, match="nobody can sign"):
+            await client.create_order(MARKET, "limit", "buy", 1, 10, fee=fee)
+    address = hl.Key(bytes(32)).address
+    await client.transfer("EUR", 1, address)
+    for at in range(64):
+        typo = address[:at] + ("1" if address[at] == "0" else "0") + address[at + 1 :]
+        with pytest.raises(hl.BadRequest, match="mistyped"):
+            await client.transfer("EUR", 1, typo)
 
 
 async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
+    _, asks_before = (await taker.fetch_order_book("GOLD/EUR")).sequences
     await maker.create_order(MARKET, "limit", "sell", 1, 50_000)
     await maker.create_order("GOLD/EUR", "limit", "sell", 1, 2000)
     dear = await maker.create_order("GOLD/EUR", "limit", "sell", 2, 2100)
@@ -116,13 +154,36 @@ async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
         await taker.sweep(legs)
 
     seen: list[D] = []
-    async with aclosing(taker.watch_trades("GOLD/EUR", after=0)) as stream:
+    async with aclosing(taker.watch_trades("GOLD/EUR", after=asks_before)) as stream:
         while len(seen) < 2:
             seen += [trade.price for trade in await anext(stream)]
     assert seen == [2100, 2000]
+    hit = (await maker.fetch_my_trades("GOLD/EUR"))[-1]
+    assert len((await maker.fetch_fill(hit.place)).terms.trades) == 2
     assert [trade.price for trade in await taker.fetch_my_trades("GOLD/EUR")] == seen
     (candle,) = await taker.fetch_ohlcv("GOLD/EUR", "99999d")
     assert candle[1:] == (2100, 2100, 2000, 2000, 2)
+
+
+async def test_balances_show_all_legs_of_a_sweep_or_say_so(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await maker.create_order("GOLD/EUR", "limit", "sell", 10, 100)
+
+    async def sweep() -> None:
+        for _ in range(60):
+            await taker.sweep(
+                [hl.Leg(MARKET, "buy", "0.01", 1000), hl.Leg("GOLD/EUR", "buy", "0.1", 100)]
+            )
+            await asyncio.sleep(0.02)
+
+    sweeping, worths = asyncio.ensure_future(sweep()), set[D]()
+    while not sweeping.done() or not worths:
+        held = await taker.fetch_balance()
+        if held["EUR"].consistent:
+            worths.add(held["EUR"].total + 1000 * held["BTC"].total + 100 * held["GOLD"].total)
+    await sweeping
+    assert worths == {103_000}
 
 
 async def test_a_stale_take_is_refused_early_but_never_one_that_filled(trader: NewTrader) -> None:
@@ -214,3 +275,22 @@ async def test_the_example_bot(dev: Dev, trader: NewTrader) -> None:
     assert await bot.wait() == 0
     book = await taker.fetch_order_book(MARKET)
     assert book.bids == book.asks == []
+
+
+async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
+    client, other, fee = await trader(), await trader(), hl.BrokerFee(hl.Key.generate().public, 9)
+    await other.create_order(MARKET, "limit", "sell", 1, 200)
+    expiry = (await client.fetch_balance())["EUR"].timestamp + 600_000
+    old = await client.create_order(
+        MARKET, "limit", "buy", 1, 100, time_in_force="PO", expires_at=expiry, fee=fee
+    )
+    with pytest.raises(hl.Refused, match="would_take"):
+        await client.edit_order(old.id, MARKET, "limit", "buy", price=200)
+    new = await client.edit_order(old.id, MARKET, "limit", "buy", price=110)
+    held = await client.fetch_order(new.id)
+    assert held == dataclasses.replace(new, as_of=held.as_of)
+    assert (held.amount, held.post_only, held.expires_at, held.fee) == (1, True, expiry, fee)
+    assert (await client.fetch_order(old.id)).status == "canceled"
+    await other.create_order(MARKET, "limit", "sell", 1, 110, time_in_force="FOK")
+    ended = await client.fetch_order(new.id)
+    assert (ended.status, ended.filled, ended.timestamp) == ("closed", 1, new.timestamp)

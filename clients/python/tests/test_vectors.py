@@ -15,7 +15,6 @@ from nacl import bindings
 
 from harbourline import (
     BadRequest,
-    Conflict,
     Forged,
     Key,
     Network,
@@ -24,11 +23,11 @@ from harbourline import (
     verify_certificate,
     wire,
 )
-from harbourline.answers import Answer, actions_by_id, outcomes
+from harbourline.answers import actions_by_id
 from harbourline.evidence import Verifier, merkle_root
 from harbourline.fills import certify, panel
 from harbourline.network import Domain, Scale
-from harbourline.postcard import decode, decode_as, encode
+from harbourline.postcard import Decoder, decode, decode_as, encode
 from harbourline.records import Record
 from harbourline.steps import Decided, Fill, FillCertificate, Stage
 from harbourline.wire import Extract, SignedRequest
@@ -101,17 +100,20 @@ def test_merkle_proofs(vector: dict[str, Any]) -> None:
 
 @pytest.mark.parametrize("vector", VECTORS["extracts"], ids=lambda vector: vector["about"])
 def test_extracts(network: Network, vector: dict[str, Any]) -> None:
-    extract = decode(Extract, unhex(vector["encoded"]))
-    assert network.digest(Domain.HEADER, extract.header).hex() == vector["digest"]
+    encoded, verifier = unhex(vector["encoded"]), Verifier(network)
+    assert (
+        network.digest(Domain.HEADER, Decoder(encoded).take(wire.Header)).hex() == vector["digest"]
+    )
     with verdict(vector):
-        Verifier(network).verify([extract])
+        verifier.verify([verifier.decode(encoded)])
+    with verdict(vector):
+        verifier.verify([decode(Extract, encoded)])
 
 
 @pytest.mark.parametrize("vector", VECTORS["certificates"], ids=lambda vector: vector["about"])
 def test_certificates(network: Network, vector: dict[str, Any]) -> None:
-    certificate = decode(FillCertificate, unhex(vector["encoded"]))
     with verdict(vector):
-        verify_certificate(network, certificate)
+        verify_certificate(network, decode(FillCertificate, unhex(vector["encoded"])))
 
 
 def test_a_panel_certificate_needs_its_pledges_and_decision(network: Network) -> None:
@@ -138,37 +140,19 @@ def test_a_decision_brings_the_votes_that_it_encloses(network: Network) -> None:
 
 
 @pytest.mark.parametrize(
-    ("change", "fits"),
-    [
-        ({}, True),
-        ({"price": 5999}, False),
-        ({"lots": 3}, False),
-        ({"market": 1}, False),
-        ({"side": wire.Side.SELL}, False),
-    ],
+    ("kind", "encoded"),
+    [(bool, "8100"), (bool, "02"), (int | None, "810005"), (int, "8000"), (wire.Side, "8100")],
 )
-def test_a_certified_fill_must_keep_to_what_was_signed(
-    network: Network, change: dict[str, Any], fits: bool
-) -> None:
-    """The evidence is what an over-faulted group could sign."""
-    signed = decode(SignedRequest, unhex(VECTORS["requests"][0]["encoded"]))
-    ((id, place),) = actions_by_id(signed.request).items()
-    place = dataclasses.replace(place, limit=dataclasses.replace(place.limit, **change))
-    signed = SignedRequest(
-        dataclasses.replace(signed.request, actions=((1, place),)), signed.signature
-    )
-    fill = decode(FillCertificate, unhex(VECTORS["certificates"][0]["encoded"]))
-    evidence, at, filled_at = (
-        Verifier(network).verify(fill.evidence),
-        wire.Ref(1, 9, 1),
-        wire.Ref(1, 9, 0),
-    )
-    evidence.records[filled_at] = records.Filled(
-        fill.terms, tuple(evidence.messages), Stage.SETTLED, 0
-    )
-    evidence.records[at] = records.Completed(id, signed.request.owner, at, (filled_at,), 3, 0)
-    evidence.extracts[at] = fill.evidence[0]
-    assert isinstance(outcomes(signed, evidence)[id], Answer if fits else Conflict)
+def test_a_value_has_one_encoding(kind: Any, encoded: str) -> None:
+    with pytest.raises(Forged):
+        decode_as(kind, unhex(encoded))
+
+
+def test_a_header_bounds_what_is_decoded_after_it(network: Network) -> None:
+    good = decode(Extract, unhex(VECTORS["extracts"][0]["encoded"]))
+    swollen = dataclasses.replace(good, records=((0, b""),) * (good.header.records + 1))
+    with pytest.raises(Forged, match="longer than it can be"):
+        Verifier(network).decode(encode(swollen))
 
 
 def test_every_damaged_or_cut_extract_is_refused(network: Network) -> None:

@@ -1,26 +1,19 @@
-"""Finds an action's answer in verified evidence, and checks it against what was signed."""
+"""Finds the outcomes of a signed request's actions in verified evidence."""
+
+from collections.abc import Collection
+from contextlib import suppress
 
 from blake3 import blake3
 
 from . import errors, wire
 from . import records as r
 from .evidence import Evidence
+from .facts import Answer as Answer
+from .facts import Verdict, legs_of, misfits
 from .fills import certify
-from .steps import FillCertificate, Trade
-from .wire import Action, Id, Ref, Request, SignedRequest, struct
+from .wire import Action, Id, Ref, Request, SignedRequest
 
 _ID_KEY = b"harbourline/1 action id........."
-
-
-@struct
-class Answer:
-    """A group's certified answer to an action, with the verified fills that it lists."""
-
-    id: Id
-    record: r.Record
-    timestamp: int
-    fills: dict[Ref, FillCertificate]
-
 
 Outcome = Answer | errors.HarbourlineError
 
@@ -29,36 +22,99 @@ def actions_by_id(request: Request) -> dict[Id, Action]:
     """The request's actions in order. Their ids are known before it is sent (O1)."""
     name = blake3(request.owner + request.signer).digest() if request.signer else request.owner
 
-    def identify(client_id: int) -> Id:
-        tag = blake3(name + client_id.to_bytes(8, "little"), key=_ID_KEY).digest(16)
+    def identify(number: int) -> Id:
+        tag = blake3(name + number.to_bytes(8, "little"), key=_ID_KEY).digest(16)
         return Id(request.admit_by, request.group, tag)
 
-    return {identify(client_id): action for client_id, action in request.actions}
+    return {identify(number): action for number, action in request.actions}
 
 
 def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
-    """The outcome of each action that `evidence` settles."""
-    request, found = signed.request, dict[Id, Outcome]()
-    actions = actions_by_id(request)
-    gone = _gone_offers(evidence, request.admit_by)
-    for claim, action in actions.items():
-        if any(offers and gone.issuperset(offers) for offers in _named_offers(action)):
-            found[claim] = errors.Refused(str(claim), wire.Reason.OFFER_GONE)
-    for at, record in evidence.records.items():
-        id = _subject(record)
-        if id is None or id not in actions or at.group != request.group:
-            continue
-        if isinstance(record, r.Skipped | r.Reading):
-            found[id] = errors.NeverRan(f"{id} was not admitted in time, and never will be")
-            continue
-        places = record.fills if isinstance(record, r.Completed) else ()
-        fills = {place: certify(evidence, place) for place in places}
-        answer = Answer(id, record, evidence.time(at), fills)
-        if _fits(answer, request.owner, actions[id]):
-            found[id] = _failure(answer) or answer
-        else:
-            found[id] = errors.Conflict(str(id), signed, f"the answer {at} does not fit it")
+    """The outcome of each action that `evidence` settles. No result comes from elsewhere."""
+    request, actions = signed.request, actions_by_id(signed.request)
+    gone, found = _gone_offers(evidence, request.admit_by), dict[Id, Outcome]()
+    said = _said(evidence)
+    for id, action in actions.items():
+        if id in said:
+            with suppress(errors.Forged):
+                found[id] = _outcome(signed, action, id, evidence, said)
+        elif any(leg.offers and gone.issuperset(leg.offers) for leg in legs_of(action)):
+            found[id] = errors.Refused(str(id), wire.Reason.OFFER_GONE)
     return found
+
+
+def first_uses(evidence: Evidence, ids: Collection[Id]) -> dict[Id, Id]:
+    """For each retry among `ids`, the action that ran under its client id (O9)."""
+    records = (record for at, record in evidence.records.items() if at.group == _group(record))
+    return {d.id: d.first for d in records if isinstance(d, r.Duplicate) and d.id in ids}
+
+
+def missing_records(evidence: Evidence, ids: Collection[Id]) -> list[Ref]:
+    """What the answers to `ids` point to, and `evidence` does not prove."""
+    said, missing = _said(evidence), []
+    for id in {*ids, *first_uses(evidence, ids).values()} & said.keys():
+        match evidence.records[said[id][0]]:
+            case r.Duplicate(fate=r.Answered(at)) if at not in evidence.records:
+                missing.append(at)
+            case r.Completed(fills=listed):
+                missing += [at for at in listed if not _is_proved(evidence, at)]
+    return missing
+
+
+def _is_proved(evidence: Evidence, at: Ref) -> bool:
+    with suppress(errors.Forged):
+        return isinstance(evidence.records.get(at), r.Effects) or bool(certify(evidence, at))
+    return False
+
+
+def _group(record: r.Record) -> int | None:
+    """The only group that may give this outcome."""
+    about = subject(record)
+    return about.group if about else None
+
+
+def _said(evidence: Evidence) -> dict[Id, list[Ref]]:
+    """Where each action's own group gives its outcome."""
+    places: dict[Id, list[Ref]] = {}
+    for at, record in evidence.records.items():
+        if (id := subject(record)) and at.group == id.group:
+            places.setdefault(id, []).append(at)
+    return places
+
+
+def _outcome(
+    signed: SignedRequest, action: Action, id: Id, evidence: Evidence, said: dict[Id, list[Ref]]
+) -> Outcome:
+    """Raises `Forged` if the evidence lacks a part of it."""
+    at, records = said[id][0], [evidence.records[at] for at in said[id]]
+    if all(isinstance(record, r.Skipped | r.Reading | r.Provisional) for record in records):
+        return errors.NeverRan(f"{id} was not admitted in time, and never will be")
+    match records:
+        case [r.Duplicate(same=True, first=first)] if first in said and len(said[first]) == 1:
+            at, id = said[first][0], first
+        case [r.Duplicate(same=True, fate=r.Pending() | r.Answered())]:
+            raise errors.Forged("the first answer is left out")
+        case [r.Duplicate(first=first)]:
+            return errors.DuplicateId(str(first))
+        case [_, _, *_]:
+            return errors.Conflict(str(id), signed, "its group gave two answers")
+    answer = _assemble(evidence, id, at)
+    if wrong := misfits(evidence.verifier.network, signed.request.owner, action, answer):
+        return errors.Conflict(str(id), signed, f"the answer {at} does not fit: {min(wrong)}")
+    return _failure(answer) or answer
+
+
+def _assemble(evidence: Evidence, id: Id, at: Ref) -> Answer:
+    record, effects = evidence.records[at], None
+    if not isinstance(record, Verdict):
+        raise errors.Forged(f"the record {at} is no answer")
+    listed = list(record.fills) if isinstance(record, r.Completed) else []
+    if any(place.group != id.group for place in listed):
+        raise errors.Forged("an answer lists another group's record")
+    if listed and isinstance(evidence.records.get(listed[-1]), r.Effects):
+        effects = evidence.get(listed.pop(), r.Effects)
+    fills = {place: certify(evidence, place) for place in listed}
+    return Answer(id, record, evidence.time(at), fills, effects)
 
 
 def _gone_offers(evidence: Evidence, admit_by: int) -> set[Id]:
@@ -72,13 +128,7 @@ def _gone_offers(evidence: Evidence, admit_by: int) -> set[Id]:
     }
 
 
-def _named_offers(action: Action) -> list[tuple[Id, ...]]:
-    if isinstance(action, wire.Sweep):
-        return [leg.offers for leg in action.legs]
-    return [(action.offer,)] if isinstance(action, wire.Take) else []
-
-
-def _subject(record: r.Record) -> Id | None:
+def subject(record: r.Record) -> Id | None:
     """The action whose outcome this record is. A record that only points to one is none."""
     match record:
         case (
@@ -89,8 +139,10 @@ def _subject(record: r.Record) -> Id | None:
             | r.NothingToCancel(id=id)
             | r.Transferred(id=id)
             | r.Acknowledged(id=id)
+            | r.Duplicate(id=id)
             | r.Skipped(id=id, fate=r.Never())
             | r.Reading(query=r.FateQuery(id), reading=r.FateReading(r.Never()))
+            | r.Provisional(query=r.FateQuery(id), reading=r.FateReading(r.Never()))
         ):
             return id
     return None
@@ -105,50 +157,3 @@ def _failure(answer: Answer) -> errors.HarbourlineError | None:
         case r.NothingToCancel(order=order):
             return errors.OrderNotFound(f"{order} is not an open order of this account")
     return None
-
-
-def _fits(answer: Answer, owner: bytes, action: Action) -> bool:
-    record = answer.record
-    if isinstance(record, r.Refused):
-        return record.owner == owner
-    if isinstance(record, r.Completed):
-        return record.owner == owner and _traded_as_signed(answer, record, action)
-    if isinstance(record, r.Escrowed) and isinstance(action, wire.Place):
-        rests = action.tif in (wire.TimeInForce.GTC, wire.TimeInForce.POST_ONLY)
-        return rests and (record.owner, record.offer) == (owner, action.limit)
-    if isinstance(record, r.Closed | r.NothingToCancel) and isinstance(action, wire.Cancel):
-        return (record.owner, record.order) == (owner, action.order)
-    if isinstance(record, r.Transferred) and isinstance(action, wire.Transfer):
-        return (record.from_, record.to, record.amount) == (owner, action.to, action.amount)
-    setting = wire.CancelAll | wire.CancelAllAfter | wire.GrantKey | wire.RevokeKey
-    if isinstance(record, r.Acknowledged) and isinstance(action, setting):
-        return record.owner == owner
-    return False
-
-
-def _traded_as_signed(answer: Answer, record: r.Completed, action: Action) -> bool:
-    every = (trade for fill in answer.fills.values() for trade in fill.terms.trades)
-    trades = [trade for trade in every if answer.id in (trade.claimant.order, trade.offer.order)]
-
-    def keeps_to(leg: wire.SweepLeg, trades: list[Trade], whole: bool) -> bool:
-        limit, lots = leg.limit, sum(trade.lots for trade in trades)
-        return (lots == limit.lots if whole else lots <= limit.lots) and all(
-            (party.owner, trade.market, side) == (record.owner, limit.market, limit.side)
-            and limit.accepts(trade.price)
-            and (not leg.offers or trade.offer.order in leg.offers)
-            for trade in trades
-            for party, side in trade.sides()
-            if party.order == answer.id
-        )
-
-    if isinstance(action, wire.Sweep):
-        return all(trade.leg < len(action.legs) for trade in trades) and all(
-            keeps_to(leg, [trade for trade in trades if trade.leg == number], True)
-            for number, leg in enumerate(action.legs)
-        )
-    if isinstance(action, wire.Place | wire.Take):
-        named = (action.offer,) if isinstance(action, wire.Take) else ()
-        whole = isinstance(action, wire.Place) and action.tif is wire.TimeInForce.FOK
-        in_size = record.filled + record.resting <= action.limit.lots
-        return in_size and keeps_to(wire.SweepLeg(action.limit, named), trades, whole)
-    return False

@@ -6,21 +6,24 @@ from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from .brokers import FIRST_PAUSE, Brokers, Read
-from .chains import DepthChain, TooFarBehind
+from .chains import DepthChain
 from .network import Market
 from .records import Book, Level
 from .results import OrderBook
+from .streams import listen
 from .views import order_book
 from .wire import Side
 
 MOST_LEVELS = 1000
+Snapshot = tuple[Book, Book, tuple[str, ...]]
 
 
-async def read_book(brokers: Brokers, market: Market, levels: int) -> list[Book]:
-    """The best bids, and the best asks."""
+async def read_book(brokers: Brokers, market: Market, levels: int) -> Snapshot:
+    """The best bids and the best asks, and the undecided fills that they leave out."""
 
-    def use(read: Read) -> list[Book]:
-        return [DepthChain(brokers, market, side).book(levels, read) for side in Side]
+    def use(read: Read) -> Snapshot:
+        bids, asks = (DepthChain(brokers, market, side).book(levels, read) for side in Side)
+        return bids, asks, tuple(sorted(set().union(*read.in_doubt.values())))
 
     return await brokers.read("/v1/depth", {"market": market.symbol, "limit": levels}, use)
 
@@ -51,13 +54,12 @@ class _Half:
     async def follow(self, brokers: Brokers, market: Market, changed: asyncio.Event) -> None:
         try:
             chain = DepthChain(brokers, market, self.side)
-            async with aclosing(chain.follow(self._sequence)) as links:
+            async with aclosing(listen(chain, self._sequence)) as links:
                 async for link in links:
                     for level in link.value.levels:
                         self._set(level)
                     self._sequence = link.sequence
                     changed.set()
-        except TooFarBehind:
             await asyncio.sleep(FIRST_PAUSE)
         finally:
             changed.set()
@@ -69,8 +71,8 @@ async def watch_book(
     """The book now, and after it changes. A slow reader gets the newest state."""
     asked = min(MOST_LEVELS, 4 * limit + 16)
     while True:
-        snapshots, changed = await read_book(brokers, market, asked), asyncio.Event()
-        halves = [_Half(side, book, asked) for side, book in zip(Side, snapshots, strict=True)]
+        (buys, sells, in_doubt), changed = await read_book(brokers, market, asked), asyncio.Event()
+        halves = [_Half(side, book, asked) for side, book in zip(Side, (buys, sells), strict=True)]
         tasks = [asyncio.create_task(half.follow(brokers, market, changed)) for half in halves]
         try:
             while not any(task.done() for task in tasks):
@@ -78,7 +80,8 @@ async def watch_book(
                 bids, asks = (half.best(limit) for half in halves)
                 if bids is None or asks is None:
                     break
-                yield order_book(market, bids, asks)
+                yield order_book(market, bids, asks, in_doubt)
+                in_doubt = ()
                 await changed.wait()
             for task in tasks:
                 if task.done():

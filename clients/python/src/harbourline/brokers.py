@@ -2,55 +2,35 @@
 
 import asyncio
 import base64
-import json
+import copy
 import logging
 import os
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 from urllib.parse import urlsplit
 
 import aiohttp
 
-from .errors import BadRequest, Forged, Unavailable
+from . import records as r
+from .clock import GroupClocks, Instant
+from .errors import BadRequest, Forged, NotKept, Unavailable
 from .evidence import Evidence, Verifier
 from .network import Network
-from .postcard import decode
-from .records import Query, Reading
-from .wire import Extract
+from .transport import BrokerError, Query, Transport
 
 T = TypeVar("T")
-MOST_BYTES = 64 << 20
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
+BROKER_FAULTS = (BrokerError, Forged, aiohttp.ClientError, OSError)
 _MOST_AT_ONCE = 4
+_LONGEST_TURN = 0.005
+_NOT_KEPT = ("not_found", "pruned")
 log = logging.getLogger("harbourline")
 
 
-class BrokerError(Exception):
-    """A broker's word that a call failed, which proves nothing."""
-
-    def __init__(self, error: Any) -> None:
-        super().__init__(f"{error!r:.200}")
-        self.code = error.get("code") if isinstance(error, dict) else None
-
-
-BROKER_FAULTS = (BrokerError, Forged, aiohttp.ClientError, OSError)
-
-
-def parse_answer(text: str | bytes | bytearray) -> dict[str, Any]:
-    try:
-        answer = json.loads(text)
-    except (ValueError, RecursionError):
-        raise BrokerError("the answer is not JSON") from None
-    if not isinstance(answer, dict):
-        raise BrokerError("the answer is not an object")
-    if "error" in answer:
-        raise BrokerError(answer["error"])
-    return answer
-
-
 class Brokers:
-    """The brokers, best first, and each group's time as its certified headers show it (G5)."""
+    """The brokers, best first."""
 
     def __init__(
         self, network: Network, urls: Sequence[str], timeout: float, patience: float
@@ -61,26 +41,13 @@ class Brokers:
         if not (timeout > 0 and patience > 0):
             raise BadRequest("timeout and patience must be above zero")
         self.network, self.timeout, self.patience = network, timeout, patience
-        self._verifier = Verifier(network)
-        self._offsets: dict[int, int] = {}
-        self._session: aiohttp.ClientSession | None = None
+        self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
 
-    @property
-    def session(self) -> aiohttp.ClientSession:
-        if self._session is None:
-            connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=5)
-            self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
-            self._session.headers["Accept-Encoding"] = "identity"
-        return self._session
-
-    async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
-
-    def group_time(self, group: int) -> int | None:
-        """`None` until the group has answered a read."""
-        offset = self._offsets.get(group)
-        return None if offset is None else offset + _monotonic_ms()
+    def apart(self) -> Self:
+        """The same brokers, with a ranking that can change without changing this one."""
+        other = copy.copy(self)
+        other.urls = list(self.urls)
+        return other
 
     def demote(self, url: str, why: object) -> str:
         """Makes `url` the last choice, and returns a description of its fault."""
@@ -89,57 +56,46 @@ class Brokers:
         log.log(logging.WARNING if isinstance(why, Forged) else logging.INFO, "%s", fault)
         return fault
 
-    def verify(self, answer: Mapping[str, Any]) -> Evidence:
-        """The answer's evidence. The JSON around it is never believed."""
-        try:
-            encoded = [base64.b64decode(text, validate=True) for text in answer["evidence"]]
-        except (KeyError, TypeError, ValueError):
-            raise Forged("the answer has no readable evidence") from None
-        extracts = [decode(Extract, data) for data in encoded]
-        evidence, now = self._verifier.verify(extracts), _monotonic_ms()
-        for header in (extract.header for extract in extracts):
-            if header.group in self._offsets:
-                self._offsets[header.group] = max(self._offsets[header.group], header.time - now)
+    async def verify(self, answer: Mapping[str, Any], into: Evidence | None = None) -> Evidence:
+        """The answer's evidence. The JSON around it is never believed.
+
+        Other tasks run meanwhile, so a long answer loses its race like a slow one.
+        """
+        evidence, started = into or Evidence(self.verifier), time.monotonic()
+        texts = answer.get("evidence")
+        if not isinstance(texts, list):
+            raise Forged("the answer has no evidence")
+        for text in texts:
+            extract = self.verifier.decode(_from_base64(text))
+            evidence.add(extract)
+            self.clocks.reached(extract.header.group, extract.header.time)
+            if time.monotonic() - started > _LONGEST_TURN:
+                await asyncio.sleep(0)
+                started = time.monotonic()
         return evidence
 
-    async def call(
-        self, url: str, path: str, query: Mapping[str, str | int], body: object = None
-    ) -> dict[str, Any]:
-        """One HTTP call to one broker. Its answer is not yet verified."""
-        method, text = "GET" if body is None else "POST", bytearray()
-        async with self.session.request(
-            method, url + path, params=query, json=body, allow_redirects=False
-        ) as response:
-            async for chunk in response.content.iter_any():
-                text += chunk
-                if len(text) > MOST_BYTES:
-                    raise BrokerError("the answer is too large")
-        return parse_answer(text)
-
     async def read(
-        self,
-        path: str,
-        query: Mapping[str, str | int],
-        use: Callable[["Read"], T],
-        body: object = None,
+        self, path: str, query: Query, use: Callable[["Read"], T], body: object = None
     ) -> T:
         """What `use` makes of the first answer for which it does not raise `Forged`."""
 
         async def attempt(url: str) -> T:
-            nonce, asked = os.urandom(16), _monotonic_ms()
-            answer = await self.call(url, path, {**query, "nonce": nonce.hex()}, body)
-            read = Read(self.verify(answer), nonce)
-            result, now = use(read), _monotonic_ms()
-            for group, said in read.times.items():
-                self._offsets[group] = min(self._offsets.get(group, said - now), said - asked)
-            return result
+            return use(await self.ask(url, path, query, body))
 
         return await self.race(attempt)
+
+    async def ask(
+        self, url: str, path: str, query: Query, body: object = None, into: Evidence | None = None
+    ) -> "Read":
+        """Puts a question to one broker, under a fresh nonce."""
+        nonce, asked = os.urandom(16), Instant.now()
+        answer = await self.transport.call(url + path, {**query, "nonce": nonce.hex()}, body)
+        return Read(await self.verify(answer, into), nonce, asked, self.clocks)
 
     async def race(self, attempt: Callable[[str], Awaitable[T]]) -> T:
         """Runs `attempt` at the best broker, and at the next whenever one fails or is slow."""
         running: dict[asyncio.Future[T], str] = {}
-        fault, failures = "none answered", 0
+        fault, failures, denials = "none answered", 0, Counter[str]()
         deadline = time.monotonic() + self.timeout
         try:
             while (left := deadline - time.monotonic()) > 0:
@@ -153,8 +109,16 @@ class Brokers:
                         self.urls.sort(key=lambda other: other != url)
                         return task.result()
                     fault, failures = self.demote(url, error), failures + 1
+                    if isinstance(error, BrokerError) and error.code in _NOT_KEPT:
+                        denials[url] += 1
+                if all(denials[url] > 1 for url in self.urls):
+                    break
                 if done and failures + len(running) >= len(self.urls):
                     await _first(running, min(left, FIRST_PAUSE * failures, LONGEST_PAUSE))
+            if self.verifier.is_out_of_date:
+                fault += "; a group has signed records that this library cannot read, so upgrade it"
+            if denials:
+                raise NotKept(f"no broker has that part of the history ({fault})")
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
             for task in running:
@@ -177,16 +141,26 @@ class Brokers:
 class Read:
     """The evidence that came back for a question with a fresh nonce."""
 
-    def __init__(self, evidence: Evidence, nonce: bytes) -> None:
-        self.evidence, self._nonce = evidence, nonce
+    def __init__(
+        self, evidence: Evidence, nonce: bytes, asked: Instant, clocks: GroupClocks
+    ) -> None:
+        self.evidence, self._nonce, self._asked, self._clocks = evidence, nonce, asked, clocks
         self.times: dict[int, int] = {}
+        self.in_doubt: dict[int, tuple[str, ...]] = {}
 
-    def reading(self, group: int, query: Query, kind: type[T]) -> T:
+    def reading(self, group: int, query: r.Query, kind: type[T]) -> T:
         """The group's answer to `query`, which it made after the question was asked (R3)."""
-        for at, record in self.evidence.of(group, Reading):
+        for at, record in self.evidence.records.items():
+            if at.group != group or not isinstance(record, r.Reading | r.Provisional):
+                continue
             is_ours = (record.id.tag, record.id.group, record.query) == (self._nonce, group, query)
             if is_ours and isinstance(record.reading, kind):
-                self.times[group] = self.evidence.time(at)
+                undecided = record.in_doubt if isinstance(record, r.Provisional) else ()
+                self.times[group], self.in_doubt[group] = (
+                    self.evidence.time(at),
+                    (*map(str, undecided),),
+                )
+                self._clocks.answered(group, self.times[group], self._asked)
                 return record.reading
         raise Forged("the answer is stale, or is to another question")
 
@@ -199,5 +173,8 @@ async def _first(tasks: Collection[asyncio.Future[T]], seconds: float) -> set[as
     return (await asyncio.wait(tasks, timeout=seconds, return_when=asyncio.FIRST_COMPLETED))[0]
 
 
-def _monotonic_ms() -> int:
-    return time.monotonic_ns() // 1_000_000
+def _from_base64(text: Any) -> bytes:
+    try:
+        return base64.b64decode(text, validate=True)
+    except (TypeError, ValueError):
+        raise Forged("the answer's evidence is not base64") from None

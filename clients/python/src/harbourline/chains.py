@@ -1,69 +1,67 @@
 """The two chains in which each record names the one before: an account's, and a half-book's."""
 
-import asyncio
-import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Mapping
-from contextlib import aclosing, suppress
-from functools import partial
+from collections.abc import AsyncGenerator
+from contextlib import suppress
 from typing import Generic, TypeVar
 
-import aiohttp
-
 from . import records as r
-from .brokers import (
-    BROKER_FAULTS,
-    FIRST_PAUSE,
-    LONGEST_PAUSE,
-    MOST_BYTES,
-    BrokerError,
-    Brokers,
-    Read,
-    parse_answer,
-)
-from .errors import BadRequest, Forged, Unavailable
+from .brokers import Brokers, Read
+from .errors import Forged
 from .evidence import Evidence
 from .fills import certify
 from .network import Asset, Market
 from .results import Change
 from .steps import Stage
-from .views import balance, own_trades
+from .trades import settled_trades
+from .transport import Query
+from .views import balance
 from .wire import Ref, Side, struct
 
 T = TypeVar("T")
-_ACCOUNT_PAGE = 64
-_TRADES_PAGE = 100
-_CHECK_AFTER = 2.0
+_FIRST_PAGE, _LARGEST_PAGE = 16, 256
+_TRADES_FOR_A_DELTA = 3
+# Past this many, a catch-up keeps only where each page starts, and fetches it again.
+_MOST_PAGES_HELD = 32
+
+
+@struct
+class Position:
+    """A link's number, and where a broker finds it. Number 0 is before the first link."""
+
+    sequence: int
+    place: str
 
 
 @struct
 class Link(Generic[T]):
     sequence: int
     timestamp: int
+    before: Position
     value: T
-
-
-class TooFarBehind(Exception):
-    """A broker will not resume a stream from so far back."""
 
 
 class Chain(ABC, Generic[T]):
     """Links numbered from 1, which are the same at every broker."""
 
-    def __init__(self, brokers: Brokers, topic: Mapping[str, str]) -> None:
-        self.brokers, self._topic = brokers, topic
+    def __init__(self, brokers: Brokers, topic: Query) -> None:
+        self.brokers, self.topic = brokers, topic
 
     @abstractmethod
-    async def latest(self) -> int:
-        """The newest link's number, by a fresh read."""
+    async def head(self) -> Position:
+        """The newest link, by a fresh read."""
 
     @abstractmethod
     def links(self, evidence: Evidence) -> dict[int, Link[T]]:
         """This chain's links in `evidence`, by number."""
 
     @abstractmethod
-    async def page(self, later: Link[T] | None) -> list[Link[T]]:
-        """Some links before `later`, newest first. Without it, the chain's newest, if any."""
+    def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
+        """The path and query for about `size` links from `start` back, or from the head."""
+
+    @abstractmethod
+    def _page_head(self, read: Read) -> Position:
+        """The head, in the answer to a page that has no start."""
 
     def run(self, evidence: Evidence, newest: int) -> list[Link[T]]:
         """The unbroken run of links from `newest` down, which must be there."""
@@ -74,128 +72,95 @@ class Chain(ABC, Generic[T]):
             raise Forged(f"link {newest} of a history is left out")
         return run
 
-    async def backward(self) -> AsyncGenerator[Link[T], None]:
-        """Every link, newest first."""
-        page = await self.page(None)
-        while page:
+    async def pages(
+        self, start: Position | None = None, after: int = 0
+    ) -> AsyncGenerator[list[Link[T]], None]:
+        """The links from `start`, or from the head, back to just after `after`, newest first."""
+        brokers, size = self.brokers.apart(), _FIRST_PAGE
+        while start is None or start.sequence > after:
+            size = min(size, start.sequence - after) if start else size
+            page = await self._page(brokers, start, size)
+            if wanted := [link for link in page if link.sequence > after]:
+                yield wanted
+            if not page:
+                return
+            if len(page) < size:
+                # A broker could hold us back for ever with short pages, so another has a turn.
+                brokers.urls.append(brokers.urls.pop(0))
+            start, size = page[-1].before, min(4 * size, _LARGEST_PAGE)
+
+    async def _page(self, brokers: Brokers, start: Position | None, size: int) -> list[Link[T]]:
+        def use(read: Read) -> list[Link[T]]:
+            return self.run(read.evidence, (start or self._page_head(read)).sequence)
+
+        return await brokers.read(*self._page_call(start, size), use)
+
+    async def backward(self, after: int = 0) -> AsyncGenerator[Link[T], None]:
+        """Every link after `after`, newest first."""
+        async for page in self.pages(None, after):
             for link in page:
                 yield link
-            page = await self.page(page[-1]) if page[-1].sequence > 1 else []
 
-    async def forward(self, after: int | None) -> AsyncGenerator[Link[T], None]:
-        """Every link after `after`, or from now, once and in order."""
-        latest = await self.latest()
-        after = latest if after is None else after
-        if not 0 <= after <= latest:
-            raise BadRequest(f"after must be from 0 to the latest sequence, {latest}")
-        while True:
-            try:
-                async with aclosing(self.follow(after)) as links:
-                    async for link in links:
-                        after = link.sequence
-                        yield link
-            except TooFarBehind:
-                missed = []
-                async for link in self.backward():
-                    if link.sequence <= after:
-                        break
-                    missed.append(link)
-                for link in reversed(missed):
-                    after = link.sequence
-                    yield link
-                await asyncio.sleep(FIRST_PAUSE)
-
-    async def follow(self, after: int) -> AsyncGenerator[Link[T], None]:
-        """As `forward`, through any number of faults, but it raises `TooFarBehind`."""
-        pause = FIRST_PAUSE
-        while True:
-            url = self.brokers.urls[0]
-            try:
-                async with aclosing(self._listen(url, after)) as links:
-                    async for link in links:
-                        after, pause = link.sequence, FIRST_PAUSE
-                        yield link
-            except (*BROKER_FAULTS, Unavailable) as error:
-                self.brokers.demote(url, error)
-                if isinstance(error, BrokerError) and error.code == "resume_too_old":
-                    raise TooFarBehind from None
-            await asyncio.sleep(pause)
-            pause = min(2 * pause, LONGEST_PAUSE)
-
-    async def _listen(self, url: str, after: int) -> AsyncGenerator[Link[T], None]:
-        """Follows one broker. Its heartbeats could be old, so our own reads say what it owes."""
-        async with asyncio.timeout(_CHECK_AFTER + self.brokers.patience):
-            socket = await self.brokers.session.ws_connect(
-                url + "/v1/stream",
-                max_msg_size=MOST_BYTES,
-                timeout=aiohttp.ClientWSTimeout(ws_close=FIRST_PAUSE),
-            )
-        async with socket:
-            await socket.send_json({"op": "subscribe", "id": "0", "after": after, **self._topic})
-            owed, waited = after, 0.0
-            while True:
-                if waited >= _CHECK_AFTER:
-                    if after < owed:
-                        raise BrokerError(f"it has not sent update {after + 1}")
-                    owed, waited = await self.latest(), 0.0
-                started = time.monotonic()
-                link = await self._receive(socket, after + 1, _CHECK_AFTER - waited)
-                waited += time.monotonic() - started
-                if link:
-                    after = link.sequence
-                    yield link
-
-    async def _receive(
-        self, socket: aiohttp.ClientWebSocketResponse, wanted: int, wait: float
-    ) -> Link[T] | None:
-        try:
-            async with asyncio.timeout(wait):
-                message = await socket.receive()
-        except TimeoutError:
-            return None
-        if message.type is not aiohttp.WSMsgType.TEXT:
-            raise BrokerError("the stream ended")
-        answer = parse_answer(message.data)
-        if answer.get("type") != "update":
-            return None
-        return self.run(self.brokers.verify(answer), wanted)[0]
+    async def between(self, after: int, last: Position) -> AsyncGenerator[Link[T], None]:
+        """The links after `after` and up to `last`, oldest first."""
+        starts, held = [last], list[list[Link[T]]]()
+        async for page in self.pages(last, after):
+            if len(held) == _MOST_PAGES_HELD:
+                starts.append(held[-1][-1].before)
+                held = []
+            held.append(page)
+        for page in reversed(held):
+            for link in reversed(page):
+                yield link
+        for number in reversed(range(len(starts) - 1)):
+            async for link in self.between(starts[number + 1].sequence, starts[number]):
+                yield link
 
 
 @struct
 class Commit:
-    """An account's change, and the height of its change before."""
+    """An account's change, and where each of its records stands."""
 
     change: Change
-    previous: int
+    places: tuple[Ref, ...]
 
 
 class AccountChain(Chain[Commit]):
     """An account's changes in one asset."""
 
     def __init__(
-        self, brokers: Brokers, asset: Asset, account: bytes, certificates: bool = True
+        self, brokers: Brokers, asset: Asset, account: bytes, certificates: bool = False
     ) -> None:
         topic = {"channel": "account", "account": account.hex(), "asset": asset.symbol}
         super().__init__(brokers, topic)
         self._asset, self._account, self._certificates = asset, account, certificates
 
-    def _newest(self, read: Read) -> int:
-        query = r.BalancesQuery((self._account,))
-        return read.reading(self._asset.group, query, r.Balances).holdings[0].sequence
-
-    async def latest(self) -> int:
+    async def head(self) -> Position:
         query = {"accounts": self._account.hex(), "assets": self._asset.symbol}
-        return await self.brokers.read("/v1/balances", query, self._newest)
+        return await self.brokers.read("/v1/balances", query, self._page_head)
 
-    async def page(self, later: Link[Commit] | None) -> list[Link[Commit]]:
-        def use(read: Read) -> list[Link[Commit]]:
-            return self.run(read.evidence, later.sequence - 1 if later else self._newest(read))
+    async def position(self, height: int) -> Position:
+        """The account's change at this height, which must exist."""
 
-        query: dict[str, str | int] = {"asset": self._asset.symbol, "limit": _ACCOUNT_PAGE}
+        def use(read: Read) -> Position:
+            for at, change in read.evidence.of(self._asset.group, r.Account):
+                if (at.height, change.account) == (height, self._account):
+                    return Position(change.sequence, str(height))
+            raise Forged(f"the account's change at height {height} is left out")
+
+        return await self.brokers.read(*self._page_call(Position(0, str(height)), 1), use)
+
+    def _page_head(self, read: Read) -> Position:
+        query = r.BalancesQuery((self._account,))
+        held = read.reading(self._asset.group, query, r.Balances).holdings[0]
+        return Position(held.sequence, str(held.height))
+
+    def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
+        query: dict[str, str | int] = {"asset": self._asset.symbol, "limit": size}
         query |= {"records": "false", "certificates": "true" if self._certificates else "false"}
-        if later:
-            query["height"] = later.value.previous
-        return await self.brokers.read(f"/v1/accounts/{self._account.hex()}/history", query, use)
+        if start:
+            query["height"] = start.place
+        return f"/v1/accounts/{self._account.hex()}/history", query
 
     def links(self, evidence: Evidence) -> dict[int, Link[Commit]]:
         by_height: dict[int, list[Ref]] = {}
@@ -213,19 +178,16 @@ class AccountChain(Chain[Commit]):
         if len(places) != account.records:
             raise Forged(f"records of the change {at} are left out")
         places.sort(key=lambda place: place.index)
-        network, trades = self.brokers.network, []
-        for place in places:
-            filled = evidence.records[place]
-            # A certified fill moves nothing. Its trades come again when their pair settles (F7).
-            if isinstance(filled, r.Filled) and filled.stage is not Stage.CERTIFIED:
+        records, proofs = {place: evidence.records[place] for place in places}, {}
+        for place, record in records.items() if self._certificates else ():
+            if isinstance(record, r.Filled) and record.stage is Stage.SETTLED:
                 # The other group may be out of reach, and ours has signed for the settlement.
-                proof = None
                 with suppress(Forged):
-                    proof = certify(evidence, place) if self._certificates else None
-                trades += own_trades(network, self._account, filled.terms, place, timestamp, proof)
-        records = tuple(map(evidence.records.__getitem__, places))
-        change = Change(balance(self._asset, account, timestamp), tuple(trades), records)
-        return Link(account.sequence, timestamp, Commit(change, account.previous))
+                    proofs[place] = certify(evidence, place)
+        trades = settled_trades(self.brokers.network, account, timestamp, records, proofs)
+        change = Change(balance(self._asset, account, timestamp), trades, (*records.values(),))
+        before = Position(account.sequence - 1, str(account.previous))
+        return Link(account.sequence, timestamp, before, Commit(change, (*places,)))
 
 
 class DepthChain(Chain[r.Depth]):
@@ -238,23 +200,27 @@ class DepthChain(Chain[r.Depth]):
     def book(self, levels: int, read: Read) -> r.Book:
         return read.reading(self._group, r.BookQuery(self._market.number, None, levels), r.Book)
 
-    async def latest(self) -> int:
-        query: dict[str, str | int] = {"market": self._market.symbol, "limit": 1}
-        return (await self.brokers.read("/v1/depth", query, partial(self.book, 1))).sequence
+    async def head(self) -> Position:
+        query: Query = {"market": self._market.symbol, "limit": 1}
+        book = await self.brokers.read("/v1/depth", query, lambda read: self.book(1, read))
+        return Position(book.sequence, str(book.last))
 
-    async def page(self, later: Link[r.Depth] | None) -> list[Link[r.Depth]]:
-        def use(read: Read) -> list[Link[r.Depth]]:
-            newest = later.sequence - 1 if later else self.book(0, read).sequence
-            return self.run(read.evidence, newest)
+    def _page_head(self, read: Read) -> Position:
+        book = self.book(0, read)
+        return Position(book.sequence, str(book.last))
 
-        query: dict[str, str | int] = {"market": self._market.symbol, "limit": _TRADES_PAGE}
-        if later:
-            query["from"] = str(later.value.previous)
-        return await self.brokers.read("/v1/trades", query, use)
+    def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
+        query: Query = {"market": self._market.symbol, "limit": _TRADES_FOR_A_DELTA * size}
+        return "/v1/trades", {**query, "from": start.place} if start else query
 
     def links(self, evidence: Evidence) -> dict[int, Link[r.Depth]]:
         return {
-            depth.sequence: Link(depth.sequence, evidence.time(at), depth)
+            depth.sequence: Link(
+                depth.sequence,
+                evidence.time(at),
+                Position(depth.sequence - 1, str(depth.previous)),
+                depth,
+            )
             for at, depth in evidence.of(self._group, r.Depth)
             if depth.market == self._market.number
         }

@@ -1,19 +1,25 @@
 """Signs actions on this machine, and runs each at most once."""
 
 import asyncio
-import base64
-import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from typing import Literal, TypeVar
+from dataclasses import replace
+from fractions import Fraction
+from typing import Literal, TypeVar, Unpack
 
 from . import records as r
 from . import views, wire
-from .answers import Answer, Outcome, actions_by_id, outcomes
-from .brokers import BrokerError
-from .errors import BadRequest, HarbourlineError, OutcomeUnknown, Unavailable
-from .keys import Key, is_usable, parse_key
-from .network import Amount, Asset, Domain, Network
+from .answers import Answer, Outcome
+from .errors import (
+    BadRequest,
+    CancelFailed,
+    HarbourlineError,
+    OrderNotFound,
+    OutcomeUnknown,
+)
+from .keys import Key, parse_key
+from .network import Amount, Asset, Network
+from .orders import read_orders
 from .postcard import encode
 from .reader import Reader
 from .results import (
@@ -21,17 +27,19 @@ from .results import (
     Cancellation,
     Leg,
     Order,
+    OrderChanges,
     OrderRequest,
     SideName,
     TimeInForceName,
     Trade,
 )
-from .wire import Action, Id, SignedRequest
+from .sending import Item, Sender
+from .submitting import Submission
+from .trades import MOST_FEE_PPM
+from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
-_ADMIT_WITHIN_MS = 15_000
-_MOST_ACTIONS, _MOST_LEGS, _MOST_FEE_PPM = 256, 64, 50_000
-_REQUESTS_AT_ONCE = 4
+_MOST_LEGS = 64
 _TIME_IN_FORCE = dict(zip(("GTC", "IOC", "FOK", "PO"), wire.TimeInForce, strict=True))
 
 
@@ -50,8 +58,7 @@ class Client(Reader):
     ) -> None:
         account = key.public if account is None else account
         super().__init__(network, brokers, account=account, timeout=timeout, patience=patience)
-        self.account, self._key = self._owner.hex(), key
-        self._admit_by: dict[int, int] = {}
+        self.account, self._sender = self._owner.hex(), Sender(self._brokers, key, self._owner)
 
     async def create_order(
         self,
@@ -65,11 +72,13 @@ class Client(Reader):
         expires_at: int | None = None,
         replaces: str | None = None,
         fee: BrokerFee | None = None,
+        client_id: str | None = None,
     ) -> Order:
         """Places an order, and returns once it has taken all that it will on arrival."""
-        if type != "limit":
-            raise BadRequest("every order has a limit; for a market order use time_in_force='IOC'")
-        order = OrderRequest(symbol, side, amount, price, time_in_force, expires_at, replaces, fee)
+        _check_type(type)
+        order = OrderRequest(
+            symbol, side, amount, price, time_in_force, expires_at, replaces, fee, client_id
+        )
         return _raising((await self.create_orders([order]))[0])
 
     async def edit_order(
@@ -78,40 +87,76 @@ class Client(Reader):
         symbol: str,
         type: Literal["limit"],
         side: SideName,
-        amount: Amount,
-        price: Amount,
-        *,
-        time_in_force: TimeInForceName = "GTC",
-        expires_at: int | None = None,
-        fee: BrokerFee | None = None,
+        amount: Amount | None = None,
+        price: Amount | None = None,
+        **changes: Unpack[OrderChanges],
     ) -> Order:
-        """Replaces an order with one that has a new id. If that is refused, the old one stays."""
-        return await self.create_order(
-            *(symbol, type, side, amount, price),
-            time_in_force=time_in_force,
-            expires_at=expires_at,
-            replaces=id,
-            fee=fee,
+        """Replaces an open order with one that has a new id, and differs only in what is given.
+
+        `amount` includes what the order has filled. If the edit is refused, the old order stays.
+        """
+        _check_type(type)
+        order, market = self._action_id(id), self.network.market(symbol)
+        found = await read_orders(
+            self._brokers, self._owner, self.network.assets[order.group], order
         )
+        if not found:
+            raise OrderNotFound(f"{id} is not an open order of this account")
+        (old,) = found
+        if (old.symbol, old.side) != (market.symbol, side):
+            raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
+        size = Fraction(old.amount) + Fraction(old.counted) if amount is None else amount
+        tif: TimeInForceName = "PO" if old.post_only else "GTC"
+        same = OrderRequest(symbol, side, size, old.price, tif, old.expires_at, id, old.fee)
+        new = replace(same, price=old.price if price is None else price, **changes)
+        return _raising((await self.create_orders([new]))[0])
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""
         places = [self._place(order) for order in orders]
-        results = await self.batch([(self._payer(place.limit), place) for place in places])
+        results = await self.batch(
+            [
+                (self._payer(place.limit), place, *_extras(order.client_id, order.full_size))
+                for order, place in zip(orders, places, strict=True)
+            ]
+        )
         return [
-            self._order(result, place.limit) if isinstance(result, Answer) else result
-            for place, result in zip(places, results, strict=True)
+            views.placed(self.network, result, place, order.client_id)
+            if isinstance(result, Answer)
+            else result
+            for order, place, result in zip(orders, places, results, strict=True)
         ]
+
+    async def fetch_open_order(self, client_id: str, symbol: str | None = None) -> Order:
+        """The open order to which this key gave `client_id`."""
+        (name,) = _extras(client_id)
+        encode(name)
+        which = r.Named(self._sender.signer, client_id)
+        reads = (read_orders(self._brokers, self._owner, a, which) for a in self._assets_of(symbol))
+        found = [order for orders in await asyncio.gather(*reads) for order in orders]
+        found = [
+            o for o in found if symbol is None or o.symbol == self.network.market(symbol).symbol
+        ]
+        if len(found) > 1:
+            raise BadRequest(f"{len(found)} open orders have the client id {client_id!r}")
+        if not found:
+            raise OrderNotFound(f"no open order has the client id {client_id!r}")
+        return found[0]
 
     async def cancel_order(self, id: str, symbol: str | None = None) -> Cancellation:
         """Closes an order. `symbol` is accepted as in CCXT, but the id is enough."""
-        return _raising((await self.cancel_orders([id]))[0])
+        return _raising((await self.cancel_orders([id], return_errors=True))[0])
 
-    async def cancel_orders(self, ids: Sequence[str]) -> list[Cancellation | HarbourlineError]:
-        """Cancels a batch. Errors are returned, not raised."""
+    async def cancel_orders(
+        self, ids: Sequence[str], *, return_errors: bool = False
+    ) -> list[Cancellation | HarbourlineError]:
+        """Cancels a batch. If any fails it raises `CancelFailed`, unless `return_errors`."""
         orders = [self._action_id(id) for id in ids]
-        results = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
-        return [_cancellation(each) if isinstance(each, Answer) else each for each in results]
+        outcomes = await self.batch([(order.group, wire.Cancel(order)) for order in orders])
+        results = [_cancellation(each) if isinstance(each, Answer) else each for each in outcomes]
+        if not return_errors and any(isinstance(each, HarbourlineError) for each in results):
+            raise CancelFailed(ids, results)
+        return results
 
     async def cancel_all_orders(self, symbol: str | None = None) -> int:
         """Closes every order, in one market or all, and says how many."""
@@ -142,100 +187,58 @@ class Client(Reader):
         price: Amount,
         *,
         fee: BrokerFee | None = None,
+        client_id: str | None = None,
     ) -> Order:
         """Claims up to `amount` of one named offer, at `price` or better. `side` is ours."""
         limit = self._limit(Leg(symbol, side, amount, price))
         take = wire.Take(limit, self._action_id(offer), _fee(fee))
-        return self._order(await self._one(self._payer(limit), take), limit)
+        answer = await self._one(self._payer(limit), take, client_id)
+        return views.placed(self.network, answer, take, client_id)
 
-    async def sweep(self, legs: Sequence[Leg], *, fee: BrokerFee | None = None) -> list[Trade]:
+    async def sweep(
+        self, legs: Sequence[Leg], *, fee: BrokerFee | None = None, client_id: str | None = None
+    ) -> list[Trade]:
         """Fills every leg in full, or raises `Refused` and fills none."""
         if not 1 <= len(legs) <= _MOST_LEGS:
             raise BadRequest(f"a sweep has from 1 to {_MOST_LEGS} legs")
         parts = [wire.SweepLeg(self._limit(x), tuple(map(self._action_id, x.offers))) for x in legs]
         sweep = wire.Sweep(tuple(parts), _fee(fee))
-        return self._trades(await self._one(self._payer(parts[0].limit), sweep))
+        answer = await self._one(self._payer(parts[0].limit), sweep, client_id)
+        return views.answered_trades(self.network, answer, sweep.fee)
 
-    async def transfer(self, asset: str, amount: Amount, to: str) -> str:
+    async def transfer(
+        self, asset: str, amount: Amount, to: str, *, client_id: str | None = None
+    ) -> str:
         """Moves free balance to another account, and returns the transfer's id."""
         held = self.network.asset(asset)
         transfer = wire.Transfer(parse_key(to), held.amount.count(amount))
-        return str((await self._one(held.group, transfer)).id)
+        return str((await self._one(held.group, transfer, client_id)).id)
 
-    async def batch(self, actions: Sequence[tuple[int, Action]]) -> list[Outcome]:
-        """Runs any actions, each paired with its group, with one signature for 256 in a group."""
-        by_group: dict[int, list[int]] = {}
-        for position, (group, action) in enumerate(actions):
-            encode(action, Action)  # A bad action is found before any is sent.
-            by_group.setdefault(group, []).append(position)
-        results: dict[int, Outcome] = {}
-        turns = {group: asyncio.Semaphore(_REQUESTS_AT_ONCE) for group in by_group}
+    async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
+        """Runs any actions, each as `(group, action, *extras)`, with one signature for 256."""
+        return await self._sender.batch(actions)
 
-        async def run(group: int, positions: list[int]) -> None:
-            async with turns[group]:
-                try:
-                    signed = await self.sign(group, [actions[n][1] for n in positions])
-                except (Unavailable, BadRequest) as unsent:
-                    results.update(dict.fromkeys(positions, unsent))
-                else:
-                    results.update(zip(positions, await self.submit(signed), strict=True))
-
-        await asyncio.gather(
-            *(
-                run(group, positions[start : start + _MOST_ACTIONS])
-                for group, positions in by_group.items()
-                for start in range(0, len(positions), _MOST_ACTIONS)
-            )
-        )
-        return [results[position] for position in range(len(actions))]
-
-    async def sign(self, group: int, actions: Sequence[Action]) -> SignedRequest:
+    async def sign(
+        self,
+        group: int,
+        actions: Sequence[Action],
+        extras: Mapping[int, Sequence[Extra]] | None = None,
+    ) -> SignedRequest:
         """Signs a request without sending it. It can be admitted for 15 s of the group's time."""
-        is_alone = len(actions) == 1 or not any(isinstance(a, wire.Sweep) for a in actions)
-        if not (1 <= len(actions) <= _MOST_ACTIONS and is_alone):
-            raise BadRequest(f"a request has 1 to {_MOST_ACTIONS} actions, or one sweep")
-        if not 0 <= group < len(self.network.assets):
-            raise BadRequest(f"there is no group {group}")
-        for action in actions:
-            if isinstance(action, wire.Transfer) and not is_usable(action.to):
-                raise BadRequest(f"nobody can sign for the account {action.to.hex()}")
-        while (now := self._brokers.group_time(group)) is None:
-            await self.fetch_balance([self.network.assets[group].symbol])
-        admit_by = now + min(_ADMIT_WITHIN_MS, self.network.genesis.timings.admit_window_ms // 2)
-        # The group orders settings by admit-by time (O5), so it must not fall.
-        admit_by = self._admit_by[group] = max(admit_by, self._admit_by.get(group, 0))
-        signer = None if self._key.public == self.account else bytes.fromhex(self._key.public)
-        numbered = tuple((secrets.randbits(64), action) for action in actions)
-        request = wire.Request(self._owner, signer, group, admit_by, numbered)
-        return SignedRequest(request, self._key.sign(self.network.message(Domain.REQUEST, request)))
+        options = extras or {}
+        return await self._sender.sign(
+            [(group, a, *options.get(n, ())) for n, a in enumerate(actions)]
+        )
 
     async def submit(self, signed: SignedRequest) -> list[Outcome]:
         """Sends the same bytes through brokers until each action's outcome is proved.
 
         It is safe to call again with the same request, also after a restart (O1).
         """
-        brokers, ids, found = self._brokers, actions_by_id(signed.request), dict[Id, Outcome]()
-        request = base64.b64encode(encode(signed.request)).decode()
-        body = {"request": request, "signature": signed.signature.hex()}
-        # A broker that is out of time still returns the answers that it has.
-        wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
-        query: dict[str, str | int] = {"wait_ms": wait_ms, "early": "true"}
+        return await Submission(self._brokers, signed).run()
 
-        async def attempt(url: str) -> None:
-            answer = await brokers.call(url, "/v1/requests", query, body)
-            found.update(outcomes(signed, brokers.verify(answer)))
-            if len(found) < len(ids):
-                raise BrokerError("it proved no outcome")
-
-        why = ""
-        try:
-            await brokers.race(attempt)
-        except Unavailable as error:
-            why = str(error)
-        return [found.get(id) or OutcomeUnknown(str(id), signed, why) for id in ids]
-
-    async def _one(self, group: int, action: Action) -> Answer:
-        return _raising((await self.batch([(group, action)]))[0])
+    async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
+        return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])
 
     async def _set(self, assets: Sequence[Asset], action: Action) -> int:
         """Runs `action` in every group, and then raises the least certain error, if any."""
@@ -261,21 +264,6 @@ class Client(Reader):
         replaces = None if order.replaces is None else self._action_id(order.replaces)
         return wire.Place(self._limit(order), tif, order.expires_at, replaces, _fee(order.fee))
 
-    def _trades(self, answer: Answer) -> list[Trade]:
-        network, owner, time = self.network, self._owner, answer.timestamp
-        return [
-            trade
-            for at, fill in answer.fills.items()
-            for trade in views.own_trades(network, owner, fill.terms, at, time, fill)
-            if trade.order == str(answer.id)
-        ]
-
-    def _order(self, answer: Answer, limit: wire.Limit) -> Order:
-        done = answer.record
-        lots = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, limit.lots)
-        trades = self._trades(answer)
-        return views.order(self.network, answer.id, limit, lots, answer.timestamp, trades)
-
 
 def _raising(result: T | HarbourlineError) -> T:
     if isinstance(result, HarbourlineError):
@@ -283,10 +271,22 @@ def _raising(result: T | HarbourlineError) -> T:
     return result
 
 
+def _check_type(type: str) -> None:
+    if type != "limit":
+        raise BadRequest("every order has a limit; for a market order use time_in_force='IOC'")
+
+
 def _fee(fee: BrokerFee | None) -> wire.Fee | None:
-    if fee and not 0 <= fee.ppm <= _MOST_FEE_PPM:
-        raise BadRequest(f"a fee is from 0 to {_MOST_FEE_PPM} parts per million")
+    if fee and not 0 <= fee.ppm <= MOST_FEE_PPM:
+        raise BadRequest(f"a fee is from 0 to {MOST_FEE_PPM} parts per million")
     return wire.Fee(parse_key(fee.to), fee.ppm) if fee else None
+
+
+def _extras(client_id: str | None, full_size: bool = False) -> list[Extra]:
+    if not isinstance(client_id, str | None):
+        raise BadRequest(f"client_id must be a string, not {client_id!r:.80}")
+    named: list[Extra] = [] if client_id is None else [wire.ClientId(client_id)]
+    return named + [wire.FullSize()] * full_size
 
 
 def _cancellation(answer: Answer) -> Cancellation:

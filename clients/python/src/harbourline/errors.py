@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from .wire import Reason, SignedRequest
@@ -24,6 +25,12 @@ class Unavailable(HarbourlineError):
     """No broker gave a verified answer to a read in time. If an action needed it, none was sent."""
 
 
+class NotKept(Unavailable):
+    """The brokers say that the history needed is no longer kept. `kept` has any trades found."""
+
+    kept: Sequence[Any] = ()
+
+
 class Refused(HarbourlineError):
     """A group certified the refusal, or that the offers named are gone. No balance changed."""
 
@@ -42,6 +49,29 @@ class OrderNotFound(HarbourlineError):
 
 class NeverRan(HarbourlineError):
     """The group certified that the action's time passed unused. It is safe to sign a new one."""
+
+
+class Forgotten(HarbourlineError):
+    """Too old for the ledger. The account's history shows that it placed and moved nothing."""
+
+
+class DuplicateId(HarbourlineError):
+    """The action did not run, because the action `first` holds its client id."""
+
+    def __init__(self, first: str) -> None:
+        super().__init__(f"that client id belongs to the action {first}")
+        self.first = first
+
+
+class CancelFailed(HarbourlineError):
+    """Some cancels of a batch failed. `failures` has them by order, and `results` has all."""
+
+    def __init__(self, ids: Sequence[str], results: Sequence[object]) -> None:
+        paired = zip(ids, results, strict=True)
+        self.results = list(results)
+        self.failures = {id: each for id, each in paired if isinstance(each, HarbourlineError)}
+        id, first = next(iter(self.failures.items()))
+        super().__init__(f"{len(self.failures)} of {len(ids)} cancels failed; for {id}: {first}")
 
 
 class OutcomeUnknown(HarbourlineError):

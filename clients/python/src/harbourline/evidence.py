@@ -1,6 +1,7 @@
 """Verifies extracts: handovers, a quorum's signatures and a Merkle proof."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from typing import TypeVar
 
@@ -9,10 +10,10 @@ from blake3 import blake3
 from .errors import Forged
 from .keys import is_signed
 from .network import Domain, Network
-from .postcard import decode_as
+from .postcard import Decoder, decode_as
 from .records import Record, Sent
 from .steps import Message
-from .wire import Extract, Handover, Header, Quorum, Ref
+from .wire import Digest, Extract, Handover, Header, Leaf, Quorum, Ref
 
 T = TypeVar("T")
 _LEAF = b"harbourline/1 merkle leaf......."
@@ -20,6 +21,7 @@ _NODE = b"harbourline/1 merkle node......."
 _SEATS = 4
 _MOST_HANDOVERS = 256
 _MOST_MEMBER_BYTES = 512
+_MOST_RECORD_BYTES = 4 << 20
 _CACHED_HEADERS = 4096
 
 
@@ -55,10 +57,10 @@ def _check_quorum(keys: Sequence[bytes], message: bytes, votes: Quorum) -> None:
 
 
 class Evidence:
-    """Verified records, by place. Only a `Verifier` fills one."""
+    """Verified records, by place."""
 
     def __init__(self, verifier: "Verifier") -> None:
-        self.verifier = verifier
+        self.verifier, self.is_whole = verifier, True
         # An over-faulted group can sign two records for one place, so every message is kept.
         self.messages: dict[Ref, list[tuple[Extract, Message]]] = {}
         self.records: dict[Ref, Record] = {}
@@ -79,30 +81,58 @@ class Evidence:
     def time(self, at: Ref) -> int:
         return self.extracts[at].header.time
 
+    def add(self, extract: Extract) -> None:
+        """Raises `Forged` unless the extract is valid."""
+        header = extract.header
+        self.verifier.check_header(header, extract.signatures, extract.lineage)
+        if merkle_root(header.records, extract.records, extract.proof) != header.root:
+            raise Forged("records do not belong to their header")
+        for index, encoded in extract.records:
+            at, record = Ref(header.group, header.height, index), _signed_record(encoded)
+            if record is None:
+                self.is_whole, self.verifier.is_out_of_date = False, True
+                continue
+            self.records[at], self.extracts[at] = record, extract
+            if isinstance(record, Sent):
+                self.messages.setdefault(at, []).append((extract, record.message))
+
+
+def _signed_record(encoded: bytes) -> Record | None:
+    """`None` for a record of newer rules, or one that only an over-faulted group would sign."""
+    with suppress(Forged):
+        if len(encoded) <= _MOST_RECORD_BYTES:
+            record: Record = decode_as(Record, encoded)
+            return record
+    return None
+
 
 class Verifier:
     """Checks extracts against a genesis file, and recent signatures only once."""
 
     def __init__(self, network: Network) -> None:
-        self.network = network
-        self._check_header = lru_cache(_CACHED_HEADERS)(self._check_new_header)
+        self.network, self.is_out_of_date = network, False
+        self.check_header = lru_cache(_CACHED_HEADERS)(self._check_new_header)
         self._members = lru_cache(2 * len(network.assets))(self._follow_lineage)
 
     def verify(self, extracts: Iterable[Extract]) -> Evidence:
-        """Raises `Forged` unless every extract is valid."""
+        """Raises `Forged` unless every extract is valid, and all their records decode."""
         evidence = Evidence(self)
         for extract in extracts:
-            header = extract.header
-            if merkle_root(header.records, extract.records, extract.proof) != header.root:
-                raise Forged("records do not belong to their header")
-            self._check_header(header, extract.signatures, extract.lineage)
-            for index, encoded in extract.records:
-                at = Ref(header.group, header.height, index)
-                record = evidence.records[at] = decode_as(Record, encoded)
-                if isinstance(record, Sent):
-                    evidence.messages.setdefault(at, []).append((extract, record.message))
-                evidence.extracts[at] = extract
+            evidence.add(extract)
+        if not evidence.is_whole:
+            raise Forged("a signed record does not decode; this library may need an upgrade")
         return evidence
+
+    def decode(self, data: bytes) -> Extract:
+        """Checks the header before it decodes the rest, which that bounds."""
+        parts = Decoder(data)
+        header, signatures = parts.take(Header), parts.take(Quorum)
+        lineage = parts.take_list(Handover, _MOST_HANDOVERS)
+        self.check_header(header, signatures, lineage)
+        records = parts.take_list(Leaf, header.records)
+        proof = parts.take_list(Digest, header.records)
+        parts.finish()
+        return Extract(header, signatures, lineage, records, proof)
 
     def _check_new_header(
         self, header: Header, signatures: Quorum, lineage: tuple[Handover, ...]

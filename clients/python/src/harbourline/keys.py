@@ -6,6 +6,7 @@ import re
 from pathlib import Path
 from typing import Self
 
+from blake3 import blake3
 from nacl.bindings import crypto_sign_open
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey
@@ -19,19 +20,29 @@ _BASE = (4 * pow(5, -1, _P) % _P).to_bytes(32, "little")
 Point = tuple[int, int, int]
 
 
+def checksummed(key: bytes) -> str:
+    """The key in hex, with a checksum in the case of its letters."""
+    digits = zip(key.hex(), blake3(key).hexdigest(), strict=True)
+    return "".join(digit.upper() if check >= "8" else digit for digit, check in digits)
+
+
 def parse_key(text: str, what: str = "an account") -> bytes:
-    """The 32 bytes that `text` gives in hex. The error never quotes it."""
+    """The 32 bytes that `text` gives in hex, plain or checksummed. The error never quotes it."""
     if not re.fullmatch(r"[0-9a-fA-F]{64}", text.strip()):
         raise BadRequest(f"{what} must be 64 hex digits")
-    return bytes.fromhex(text)
+    key = bytes.fromhex(text)
+    if text.strip() not in (key.hex(), key.hex().upper(), checksummed(key)):
+        raise BadRequest(f"{what} is mistyped: its checksum does not match")
+    return key
 
 
 class Key:
-    """A secret key. `public` is its account, in hex."""
+    """A secret key. `public` is its account in hex, and `address` the form for people to copy."""
 
     def __init__(self, seed: bytes) -> None:
         self._key = SigningKey(seed)
         self.public = bytes(self._key.verify_key).hex()
+        self.address = checksummed(bytes(self._key.verify_key))
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:

@@ -2,11 +2,12 @@
 
 A dataclass is its fields, a union or an enum is a variant's position and then its fields,
 `tuple[T, ...]` is a list and `T | None` an option. `Annotated` gives widths and fixed lengths.
+Each value has one encoding, and no other decodes.
 """
 
 import dataclasses
 import enum
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache
 from types import NoneType, UnionType
 from typing import Annotated, Any, TypeVar, Union, get_args, get_origin
@@ -29,11 +30,11 @@ def _integer(bits: int) -> Codec:
             at += 1
             byte = data[at]
             value |= (byte & 0x7F) << shift
-            if byte < 0x80 and not value >> bits:
+            if 0 < byte < 0x80 and not value >> bits:
                 return value, at + 1
             if byte < 0x80:
                 break
-        raise ValueError("a number is too large")
+        raise ValueError("a number is too large, or longer than it need be")
 
     def write(out: bytearray, value: int) -> None:
         if not isinstance(value, int) or value < 0 or value >> bits:
@@ -49,16 +50,21 @@ def _integer(bits: int) -> Codec:
 _read_count, _write_count = _integer(64)
 
 
-def _bytes(length: int | None) -> Codec:
+def _sized(kind: type, length: int | range) -> Codec:
+    codec = _bytes(length if isinstance(length, range) else range(length, length + 1))
+    return codec if kind is bytes else _mapped(codec, bytes.decode, str.encode)
+
+
+def _bytes(lengths: range) -> Codec:
     def read(data: bytes, at: int) -> tuple[bytes, int]:
         count, at = _read_count(data, at)
-        if at + count > len(data) or length not in (None, count):
+        if at + count > len(data) or count not in lengths:
             raise ValueError("a byte string has the wrong length")
         return data[at : at + count], at + count
 
     def write(out: bytearray, value: bytes) -> None:
-        if length not in (None, len(value)):
-            raise BadRequest(f"expected {length} bytes, not {len(value)}")
+        if len(value) not in lengths:
+            raise BadRequest(f"expected {lengths[0]} to {lengths[-1]} bytes, not {len(value)}")
         _write_count(out, len(value))
         out += value
 
@@ -134,7 +140,7 @@ def _union(kinds: tuple[Any, ...]) -> Codec:
 def _codec(kind: Any) -> Codec:
     origin, arguments = get_origin(kind), get_args(kind)
     if origin is Annotated:
-        return _integer(arguments[1]) if arguments[0] is int else _bytes(arguments[1])
+        return _integer(arguments[1]) if arguments[0] is int else _sized(*arguments)
     if origin in (Union, UnionType):
         return _union(arguments)
     if origin is tuple and arguments[-1] is ...:
@@ -143,16 +149,36 @@ def _codec(kind: Any) -> Codec:
         return _fields(arguments, lambda *values: values, tuple)
     if kind is int:
         return _integer(64)
-    if kind is bytes:
-        return _bytes(None)
-    if kind is str:
-        return _mapped(_bytes(None), bytes.decode, str.encode)
+    if kind in (bytes, str):
+        return _sized(kind, range(2**62))
     if kind is bool or issubclass(kind, enum.Enum):
         members = [False, True] if kind is bool else list(kind)
         return _mapped(_integer(32), members.__getitem__, members.index)
     fields = dataclasses.fields(kind)
+    first = [field for field in fields if "second_form" not in field.metadata]
+    if len(first) == len(fields):
+        return _struct(kind, fields)
+    return _two_forms(_struct(kind, first), _struct(kind, fields), fields[len(first)].name)
+
+
+def _struct(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
     names = [field.name for field in fields]
-    return _fields([f.type for f in fields], kind, lambda v: [getattr(v, n) for n in names])
+    kinds = [field.metadata.get("second_form", field.type) for field in fields]
+    return _fields(kinds, kind, lambda value: [getattr(value, name) for name in names])
+
+
+def _two_forms(first: Codec, second: Codec, added: str) -> Codec:
+    """The second form starts with a zero byte, and is used if the field `added` is set."""
+
+    def read(data: bytes, at: int) -> tuple[Any, int]:
+        return first[0](data, at) if data[at] else second[0](data, at + 1)
+
+    def write(out: bytearray, value: Any) -> None:
+        is_second = getattr(value, added) is not None
+        out += bytes(is_second)
+        (second if is_second else first)[1](out, value)
+
+    return read, write
 
 
 _cached_codec: Callable[[Any], Codec] = cache(_codec)
@@ -165,14 +191,35 @@ def encode(value: Any, kind: Any = None) -> bytes:
     return bytes(out)
 
 
+class Decoder:
+    """Takes values from the front of some bytes, so that each can be checked before the next."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data, self._at = data, 0
+
+    def take(self, kind: Any) -> Any:
+        try:
+            value, self._at = _cached_codec(kind)[0](self._data, self._at)
+        except (IndexError, ValueError) as error:
+            raise Forged(f"the bytes do not decode: {error}") from None
+        return value
+
+    def take_list(self, kind: Any, most: int) -> tuple[Any, ...]:
+        count = self.take(int)
+        if count > most:
+            raise Forged(f"a list of {count} is longer than it can be")
+        return tuple(self.take(kind) for _ in range(count))
+
+    def finish(self) -> None:
+        if self._at != len(self._data):
+            raise Forged("bytes follow the value's end")
+
+
 def decode_as(kind: Any, data: bytes) -> Any:
     """The value of any annotated `kind` that is all of `data`."""
-    try:
-        value, end = _cached_codec(kind)[0](data, 0)
-    except (IndexError, ValueError) as error:
-        raise Forged(f"the bytes do not decode: {error}") from None
-    if end != len(data):
-        raise Forged("bytes follow the value's end")
+    decoder = Decoder(data)
+    value = decoder.take(kind)
+    decoder.finish()
     return value
 
 

@@ -2,25 +2,29 @@
 
 import asyncio
 import re
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from functools import partial
-from typing import Self, TypeVar
+from typing import Self
 
 from . import records as r
 from . import views
+from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
 from .brokers import Brokers, Read
+from .certificates import fetch_certificate
 from .chains import AccountChain, DepthChain
-from .errors import BadRequest, Forged
-from .fills import certify
+from .errors import BadRequest, Forged, NotKept
 from .keys import parse_key
+from .my_trades import MyTrades
 from .network import Asset, Market, Network
+from .orders import find_order, read_orders
+from .paging import window
 from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
 from .steps import FillCertificate
+from .streams import follow
 from .wire import Id, Ref, Side
 
-T = TypeVar("T", Trade, PublicTrade)
 _ORDERS_PAGE = 1000
 _CLAIMS_PAGE = 100
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
@@ -53,7 +57,7 @@ class Reader:
         await self.close()
 
     async def close(self) -> None:
-        await self._brokers.close()
+        await self._brokers.transport.close()
 
     @property
     def markets(self) -> dict[str, Market]:
@@ -72,6 +76,11 @@ class Reader:
             raise BadRequest("assets must be a list of one or more symbols")
         return list(dict.fromkeys(map(self.network.asset, symbols)))
 
+    def _assets_of(self, symbol: str | None) -> list[Asset]:
+        """A market's two assets, or else all."""
+        market = None if symbol is None else self.network.market(symbol)
+        return [market.base, market.quote] if market else self.network.assets
+
     def _action_id(self, text: str) -> Id:
         id = Id.parse(text)
         if id.group >= len(self.network.assets):
@@ -79,18 +88,8 @@ class Reader:
         return id
 
     async def fetch_balance(self, assets: Sequence[str] | None = None) -> dict[str, Balance]:
-        """Balances by symbol, in `assets` or in all."""
-        chosen, query = self._assets(assets), r.BalancesQuery((self._owner,))
-
-        def balance(read: Read, asset: Asset) -> Balance:
-            held = read.reading(asset.group, query, r.Balances).holdings[0]
-            return views.balance(asset, held, read.times[asset.group])
-
-        return await self._brokers.read(
-            "/v1/balances",
-            {"accounts": self._owner.hex(), "assets": ",".join(a.symbol for a in chosen)},
-            lambda read: {asset.symbol: balance(read, asset) for asset in chosen},
-        )
+        """Balances by symbol, in `assets` or in all, as they all stood at one moment."""
+        return await read_balances(self._brokers, self._owner, self._assets(assets))
 
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:
         """The best `limit` levels of each half, up to 1,000."""
@@ -100,27 +99,21 @@ class Reader:
     async def fetch_open_orders(self, symbol: str | None = None) -> list[Order]:
         """Every open order. Each thousand is a read of its own."""
         market = None if symbol is None else self.network.market(symbol)
-        assets = [market.base, market.quote] if market else self.network.assets
-        lists = await asyncio.gather(*map(self._open_orders, assets))
+        lists = await asyncio.gather(*map(self._open_orders, self._assets_of(symbol)))
         return [o for orders in lists for o in orders if not market or o.symbol == market.symbol]
 
     async def _open_orders(self, asset: Asset) -> list[Order]:
-        def use(after: Id | None, read: Read) -> list[Order]:
-            query = r.OpenOrdersQuery(self._owner, after, _ORDERS_PAGE)
-            page, now = read.reading(asset.group, query, r.OpenOrders), read.times[asset.group]
-            return [
-                views.order(self.network, o.id, o.limit, (o.filled, o.limit.lots - o.filled), now)
-                for o in page.orders
-            ]
-
-        path, orders, after = f"/v1/accounts/{self._owner.hex()}/orders", list[Order](), None
-        query: dict[str, str | int] = {"asset": asset.symbol, "limit": _ORDERS_PAGE}
+        orders, after = list[Order](), None
         while True:
-            page = await self._brokers.read(path, query, partial(use, after))
+            page = await read_orders(self._brokers, self._owner, asset, r.Page(after, _ORDERS_PAGE))
             orders += page
             if len(page) < _ORDERS_PAGE:
                 return orders
-            query["after"], after = page[-1].id, Id.parse(page[-1].id)
+            after = Id.parse(page[-1].id)
+
+    async def fetch_order(self, id: str, symbol: str | None = None) -> Order:
+        """An order as it is now. One that has ended is worked out from the account's history."""
+        return await find_order(self._brokers, self._owner, self._action_id(id))
 
     async def fetch_fate(self, id: str) -> r.Fate:
         """What has become of an action. The ledger forgets one 20 s after it is over."""
@@ -173,10 +166,7 @@ class Reader:
 
     async def fetch_fill(self, place: str) -> FillCertificate:
         """The certificate of the fill at a trade's `place`."""
-        at = Ref.parse(place)
-        return await self._brokers.read(
-            f"/v1/records/{at}", {}, lambda read: certify(read.evidence, at)
-        )
+        return await fetch_certificate(self._brokers, Ref.parse(place), self._account)
 
     async def fetch_history(
         self, asset: str, *, certificates: bool = False
@@ -187,26 +177,39 @@ class Reader:
             yield link.value.change
 
     async def fetch_my_trades(
-        self, symbol: str, since: int | None = None, limit: int = 100, *, certificates: bool = False
+        self,
+        symbol: str,
+        since: int | None = None,
+        limit: int = 100,
+        *,
+        after: int | str | None = None,
+        certificates: bool = False,
     ) -> list[Trade]:
-        """The account's last `limit` trades, or its first from `since`, oldest first."""
-        market = self.network.market(symbol)
-        batches = (
-            (change.balance.timestamp, [t for t in change.trades if t.symbol == market.symbol])
-            async for change in self.fetch_history(market.base.symbol, certificates=certificates)
-        )
-        return await _window(batches, since, limit)
+        """The account's last `limit` trades, or its first from `since` or `after`, oldest first."""
+        mine = MyTrades(self._brokers, self.network.market(symbol), self._owner, certificates)
+        try:
+            return await mine.with_fees(await window(mine.chain, mine.of, since, after, limit))
+        except NotKept as error:
+            error.kept = await mine.with_fees(error.kept)
+            raise
 
     async def fetch_trades(
-        self, symbol: str, since: int | None = None, limit: int = 100
+        self,
+        symbol: str,
+        since: int | None = None,
+        limit: int = 100,
+        *,
+        after: int | str | None = None,
     ) -> list[PublicTrade]:
-        """The market's last `limit` trades, or its first from `since`, oldest first."""
+        """The market's last `limit` trades, or its first from `since` or `after`, oldest first."""
         market = self.network.market(symbol)
-        batches = (
-            (link.timestamp, views.public_trades(market, link.value, link.timestamp))
-            async for link in DepthChain(self._brokers, market, Side.SELL).backward()
+        return await window(
+            DepthChain(self._brokers, market, Side.SELL),
+            lambda link: views.public_trades(market, link.value, link.timestamp),
+            since,
+            after,
+            limit,
         )
-        return await _window(batches, since, limit)
 
     async def fetch_ohlcv(
         self, symbol: str, timeframe: str = "1m", since: int | None = None, limit: int = 100
@@ -234,7 +237,7 @@ class Reader:
     ) -> AsyncGenerator[list[PublicTrade], None]:
         """The market's trades from now, or after a `sequence`: one list for each number."""
         market = self.network.market(symbol)
-        async with aclosing(DepthChain(self._brokers, market, Side.SELL).forward(after)) as links:
+        async with aclosing(follow(DepthChain(self._brokers, market, Side.SELL), after)) as links:
             async for link in links:
                 if link.value.trades:
                     yield views.public_trades(market, link.value, link.timestamp)
@@ -243,8 +246,8 @@ class Reader:
         self, asset: str, after: int | None = None
     ) -> AsyncGenerator[Change, None]:
         """Every change in one asset from now, or after a balance's `sequence`."""
-        chain = AccountChain(self._brokers, self.network.asset(asset), self._owner)
-        async with aclosing(chain.forward(after)) as links:
+        chain = AccountChain(self._brokers, self.network.asset(asset), self._owner, True)
+        async with aclosing(follow(chain, after)) as links:
             async for link in links:
                 yield link.value.change
 
@@ -256,35 +259,14 @@ class Reader:
             async for change in changes:
                 yield change.balance
 
-    async def watch_my_trades(
-        self, symbol: str, after: int | None = None
+    def watch_my_trades(
+        self, symbol: str, after: int | str | None = None
     ) -> AsyncGenerator[Trade, None]:
-        """The account's trades from now, or after a `sequence` of the base asset's balance."""
-        market = self.network.market(symbol)
-        async with aclosing(self.watch_account(market.base.symbol, after)) as changes:
-            async for change in changes:
-                for trade in change.trades:
-                    if trade.symbol == market.symbol:
-                        yield trade
+        """The account's trades from now, or after a trade's `cursor` or the base's `sequence`."""
+        return MyTrades(self._brokers, self.network.market(symbol), self._owner, True).watch(after)
 
 
 def _levels(limit: int) -> int:
     if not 1 <= limit <= MOST_LEVELS:
         raise BadRequest(f"limit must be from 1 to {MOST_LEVELS}")
     return limit
-
-
-async def _window(
-    batches: AsyncIterator[tuple[int, list[T]]], since: int | None, limit: int
-) -> list[T]:
-    """Takes timed batches, newest first, only as far back as it needs."""
-    if limit < 1:
-        raise BadRequest("limit must be 1 or more")
-    found: list[T] = []
-    async for timestamp, batch in batches:
-        if since is not None and timestamp < since:
-            break
-        found += reversed(batch)
-        if since is None and len(found) >= limit:
-            return found[:limit][::-1]
-    return found[::-1][:limit]

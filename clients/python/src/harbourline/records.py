@@ -1,7 +1,22 @@
 """What groups certify. Order is part of the format."""
 
 from .steps import FillId, Message, Stage, Terms
-from .wire import U16, U32, Handover, Id, Limit, PublicKey, Reason, Ref, Side, SignedRequest, struct
+from .wire import (
+    U8,
+    U16,
+    U32,
+    Fee,
+    Handover,
+    Id,
+    Limit,
+    Name,
+    PublicKey,
+    Reason,
+    Ref,
+    Side,
+    SignedRequest,
+    struct,
+)
 
 
 @struct
@@ -128,7 +143,38 @@ class BookQuery:
     levels: U32
 
 
-Query = HealthQuery | BalancesQuery | FateQuery | OpenOrdersQuery | BookQuery
+@struct
+class HoldingsQuery:
+    accounts: tuple[PublicKey, ...]
+
+
+@struct
+class Page:
+    after: Id | None
+    limit: U32
+
+
+@struct
+class Named:
+    signer: PublicKey | None
+    client_id: Name
+
+
+@struct
+class OrdersQuery:
+    owner: PublicKey
+    which: Page | Id | Named
+
+
+Query = (
+    HealthQuery
+    | BalancesQuery
+    | FateQuery
+    | OpenOrdersQuery
+    | BookQuery
+    | HoldingsQuery
+    | OrdersQuery
+)
 
 
 @struct
@@ -171,6 +217,37 @@ class Book:
 @struct
 class MatchReading:
     opened: bool
+
+
+@struct
+class Tallied:
+    """An account's tallies in all groups cancel out when no fill has settled by halves."""
+
+    balance: Holding
+    tally: int
+
+
+@struct
+class Holdings:
+    holdings: tuple[Tallied, ...]
+
+
+@struct
+class OrderDetail:
+    open: OpenOrder
+    post_only: bool
+    fee: Fee | None
+    placed_at: int
+    counted: int
+    client_id: Name | None
+
+
+@struct
+class Orders:
+    orders: tuple[OrderDetail, ...]
+
+
+Result = Health | Balances | FateReading | OpenOrders | Book | MatchReading | Holdings | Orders
 
 
 @struct
@@ -306,7 +383,7 @@ class Depth:
 class Reading:
     id: Id
     query: Query
-    reading: Health | Balances | FateReading | OpenOrders | Book | MatchReading
+    reading: Result
 
 
 @struct
@@ -350,6 +427,65 @@ class Gone:
     offers: tuple[GoneOffer, ...]
 
 
+@struct
+class Rules:
+    """The group follows this version of the ledger's rules from here on."""
+
+    version: U8
+
+
+@struct
+class Provisional:
+    """A reading that leaves out fills that are still undecided."""
+
+    id: Id
+    query: Query
+    reading: Result
+    in_doubt: tuple[FillId, ...]
+
+
+@struct
+class PartlyAdmitted:
+    request: SignedRequest
+    skipped: tuple[U8, ...]
+
+
+@struct
+class Duplicate:
+    """The action did not run, because `first` holds its client id."""
+
+    id: Id
+    owner: PublicKey
+    first: Id
+    same: bool
+    fate: Fate
+
+
+@struct
+class Replaced:
+    order: Id
+    filled: int
+    reserved: int
+    counted: int
+
+
+@struct
+class Effects:
+    """The owner's other orders that an order closed."""
+
+    id: Id
+    owner: PublicKey
+    replaced: Replaced | None
+    own_offers: tuple[Id, ...]
+
+
+@struct
+class Stopped:
+    owner: PublicKey
+    market: U16 | None
+    by: Id | None
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -373,6 +509,12 @@ Record = (
     | FeePaid
     | PairAborted
     | Gone
+    | Rules
+    | Provisional
+    | PartlyAdmitted
+    | Duplicate
+    | Effects
+    | Stopped
 )
 
 

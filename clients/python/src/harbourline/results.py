@@ -1,7 +1,8 @@
 """What calls take and return. Amounts are in each asset's own units, and times in milliseconds."""
 
+from dataclasses import field
 from decimal import Decimal
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypedDict
 
 from .network import Amount
 from .records import Record
@@ -22,7 +23,7 @@ class BrokerFee:
 
 @struct
 class OrderRequest:
-    """One order of a batch."""
+    """One order of a batch. With `full_size`, the fills of the order it replaces do not count."""
 
     symbol: str
     side: SideName
@@ -32,6 +33,18 @@ class OrderRequest:
     expires_at: int | None = None
     replaces: str | None = None
     fee: BrokerFee | None = None
+    client_id: str | None = None
+    full_size: bool = False
+
+
+class OrderChanges(TypedDict, total=False):
+    """What an edit may change besides the amount and the price."""
+
+    time_in_force: TimeInForceName
+    expires_at: int | None
+    fee: BrokerFee | None
+    client_id: str | None
+    full_size: bool
 
 
 @struct
@@ -47,8 +60,13 @@ class Leg:
 
 @struct
 class Trade:
-    """The account's side of a trade. Outside an order's answer, `certificate` may be missing."""
+    """The account's side of a trade. `fee` is paid in `fee_asset`, on top of what the trade costs.
 
+    In a `Change`, `fee` is `None` if that is another asset. Outside an order's answer,
+    `certificate` may be missing, and `cursor` is what to pass as `after` for later trades.
+    """
+
+    id: str
     fill: str
     order: str
     symbol: str
@@ -56,15 +74,33 @@ class Trade:
     price: Decimal
     amount: Decimal
     cost: Decimal
+    fee: Decimal | None
+    fee_asset: str
     taker_or_maker: Literal["taker", "maker"]
     timestamp: int
     place: str
-    certificate: FillCertificate | None
+    certificate: FillCertificate | None = field(compare=False)
+    cursor: str | None = None
+
+
+@struct
+class Replaced:
+    """An order as it was replaced."""
+
+    id: str
+    filled: Decimal
+    in_flight: Decimal
 
 
 @struct
 class Order:
-    """An order as of `timestamp`. `remaining` rests in the book, and `trades` came on arrival."""
+    """An order at the time `as_of`. It was placed at `timestamp`, and `trades` came on arrival.
+
+    `remaining` is what has not filled. It rests in the book only if the status is `open`.
+    `counted` is what the orders that it replaced took off its signed size.
+    `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
+    account's own offers that gave way to it.
+    """
 
     id: str
     symbol: str
@@ -75,7 +111,16 @@ class Order:
     remaining: Decimal
     status: Literal["open", "closed", "canceled"]
     timestamp: int
+    as_of: int
     trades: tuple[Trade, ...] = ()
+    client_id: str | None = None
+    post_only: bool = False
+    expires_at: int | None = None
+    fee: BrokerFee | None = None
+    counted: Decimal = Decimal(0)
+    replaced: Replaced | None = None
+    cancelled_own: tuple[str, ...] = ()
+    in_doubt: tuple[str, ...] = ()
 
 
 @struct
@@ -90,7 +135,11 @@ class Cancellation:
 
 @struct
 class Balance:
-    """`sequence` counts the account's changes in this asset. `used` is in escrow."""
+    """`sequence` counts the account's changes in this asset. `used` is in escrow.
+
+    Unless `consistent`, the balances that came with this one may show only some legs of a fill.
+    `in_doubt` names undecided fills that it leaves out.
+    """
 
     asset: str
     free: Decimal
@@ -98,6 +147,8 @@ class Balance:
     total: Decimal
     sequence: int
     timestamp: int
+    consistent: bool = True
+    in_doubt: tuple[str, ...] = ()
 
 
 @struct
@@ -117,12 +168,14 @@ class OrderBook:
     bids: list[tuple[Decimal, Decimal]]
     asks: list[tuple[Decimal, Decimal]]
     sequences: tuple[int, int]
+    in_doubt: tuple[str, ...] = ()
 
 
 @struct
 class PublicTrade:
     """`side` is the taker's. Trades that were published together share a `sequence`."""
 
+    id: str
     fill: str
     symbol: str
     side: Side
@@ -131,6 +184,7 @@ class PublicTrade:
     timestamp: int
     place: str
     sequence: int
+    cursor: str
 
 
 class Candle(NamedTuple):

@@ -45,6 +45,10 @@ class Trade:
     offer: Party
     offer_is_taker: bool
 
+    @property
+    def taker(self) -> Party:
+        return self.offer if self.offer_is_taker else self.claimant
+
     def sides(self) -> tuple[tuple[Party, Side], tuple[Party, Side]]:
         return (self.claimant, self.side), (self.offer, self.side.opposite)
 
@@ -61,6 +65,10 @@ class FillCertificate:
 
     terms: Terms
     evidence: tuple[Extract, ...]
+
+    def __repr__(self) -> str:
+        """Short, since each of a fill's trades holds the certificate of them all."""
+        return f"<FillCertificate {self.terms.fill}>"
 
 
 @struct
@@ -214,7 +222,27 @@ class Panel:
     step: Prepare | Promise | Propose | Accepted | Outbid | Forget
 
 
-Message = Ack | Fill | Top | Pair | Panel
+@struct
+class AskTop:
+    market: U16
+    height: int
+
+
+@struct
+class FreshTop:
+    market: U16
+    price: int | None
+    height: int
+
+
+@struct
+class Note:
+    fill: FillId
+    own_offers: tuple[Id, ...]
+    more: bool
+
+
+Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note
 
 
 class Stage(StrEnum):

@@ -1,79 +1,102 @@
 """Turns verified records, in atoms, lots and ticks, into results in decimal amounts."""
 
-from collections.abc import Iterable
+from dataclasses import replace
 from typing import Literal
 
 from . import records as r
+from . import wire
+from .facts import Answer
 from .network import Asset, Market, Network
-from .results import Balance, Candle, Order, OrderBook, PublicTrade, Trade
-from .steps import FillCertificate, Terms
-from .wire import Id, Limit, Ref
+from .results import Balance, BrokerFee, Candle, Order, OrderBook, PublicTrade, Replaced, Trade
+from .trades import own_trades, trade_ids
+from .wire import Id, Limit
 
 
-def balance(asset: Asset, held: r.Holding | r.Account, timestamp: int) -> Balance:
+def balance(
+    asset: Asset, held: r.Holding | r.Account, timestamp: int, in_doubt: tuple[str, ...] = ()
+) -> Balance:
     free, used, total = map(
         asset.amount.show, (held.free, held.escrowed, held.free + held.escrowed)
     )
-    return Balance(asset.symbol, free, used, total, held.sequence, timestamp)
+    return Balance(asset.symbol, free, used, total, held.sequence, timestamp, in_doubt=in_doubt)
 
 
-def own_trades(
-    network: Network,
-    account: bytes,
-    terms: Terms,
-    at: Ref,
-    timestamp: int,
-    certificate: FillCertificate | None,
-) -> list[Trade]:
+def answered_trades(network: Network, answer: Answer, fee: wire.Fee | None) -> list[Trade]:
+    if not isinstance(answer.record, r.Completed):
+        return []
+    owner, time = answer.record.owner, answer.timestamp
+    rates = {(answer.id, asset.group): fee.ppm if fee else 0 for asset in network.assets}
     return [
-        Trade(
-            fill=str(terms.fill),
-            order=str(party.order),
-            symbol=(market := network.markets[trade.market]).symbol,
-            side=side,
-            price=market.price.show(trade.price),
-            amount=market.size.show(trade.lots),
-            cost=market.cost.show(trade.price * trade.lots),
-            taker_or_maker="taker" if (party is trade.offer) == trade.offer_is_taker else "maker",
-            timestamp=timestamp,
-            place=str(at),
-            certificate=certificate,
-        )
-        for trade in terms.trades
-        for party, side in trade.sides()
-        if party.owner == account
+        trade
+        for at, fill in answer.fills.items()
+        for trade in own_trades(network, owner, fill.terms, at, time, fill, rates)
     ]
 
 
-def order(
-    network: Network,
-    id: Id,
-    limit: Limit,
-    lots: tuple[int, int],
-    timestamp: int,
-    trades: Iterable[Trade] = (),
-) -> Order:
-    """`lots` is what has filled, and what rests."""
-    market, (filled, resting) = network.markets[limit.market], lots
+def order(network: Network, id: Id, limit: Limit, filled: int, is_open: bool, time: int) -> Order:
+    market = network.markets[limit.market]
     status: Literal["open", "closed", "canceled"] = (
-        "open" if resting else "closed" if filled == limit.lots else "canceled"
+        "open" if is_open else "closed" if filled == limit.lots else "canceled"
     )
-    amount, done, left = map(market.size.show, (limit.lots, filled, resting))
+    amount, done, left = map(market.size.show, (limit.lots, filled, limit.lots - filled))
     price = market.price.show(limit.price)
-    return Order(
-        str(id), market.symbol, limit.side, price, amount, done, left, status, timestamp, (*trades,)
+    return Order(str(id), market.symbol, limit.side, price, amount, done, left, status, time, time)
+
+
+def placed(
+    network: Network, answer: Answer, action: wire.Place | wire.Take, client_id: str | None
+) -> Order:
+    """An order as its answer leaves it."""
+    done, effects, size = answer.record, answer.effects, network.markets[action.limit.market].size
+    limit = replace(action.limit, lots=action.limit.lots - answer.counted)
+    filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
+    old = effects.replaced if effects else None
+    return replace(
+        order(network, answer.id, limit, filled, resting > 0, answer.timestamp),
+        trades=tuple(answered_trades(network, answer, action.fee)),
+        client_id=client_id,
+        post_only=isinstance(action, wire.Place) and action.tif is wire.TimeInForce.POST_ONLY,
+        expires_at=action.expires_at if isinstance(action, wire.Place) else None,
+        fee=_broker_fee(action.fee),
+        counted=size.show(answer.counted),
+        replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
+        if old
+        else None,
+        cancelled_own=tuple(map(str, effects.own_offers)) if effects else (),
     )
 
 
-def order_book(market: Market, bids: r.Book, asks: r.Book) -> OrderBook:
+def open_order(
+    network: Network, detail: r.OrderDetail, time: int, in_doubt: tuple[str, ...]
+) -> Order:
+    held = detail.open
+    return replace(
+        order(network, held.id, held.limit, held.filled, True, time),
+        timestamp=detail.placed_at,
+        client_id=detail.client_id,
+        post_only=detail.post_only,
+        expires_at=held.expires_at,
+        fee=_broker_fee(detail.fee),
+        counted=network.markets[held.limit.market].size.show(detail.counted),
+        in_doubt=in_doubt,
+    )
+
+
+def _broker_fee(fee: wire.Fee | None) -> BrokerFee | None:
+    return BrokerFee(fee.to.hex(), fee.ppm) if fee else None
+
+
+def order_book(market: Market, bids: r.Book, asks: r.Book, in_doubt: tuple[str, ...]) -> OrderBook:
     price, size = market.price.show, market.size.show
     buys, sells = ([(price(x.price), size(x.lots)) for x in half.levels] for half in (bids, asks))
-    return OrderBook(market.symbol, buys, sells, (bids.sequence, asks.sequence))
+    return OrderBook(market.symbol, buys, sells, (bids.sequence, asks.sequence), in_doubt)
 
 
 def public_trades(market: Market, depth: r.Depth, timestamp: int) -> list[PublicTrade]:
+    ids = list(trade_ids((trade.fill, market.number) for trade in depth.trades))
     return [
         PublicTrade(
+            id=ids[number],
             fill=str(trade.fill),
             symbol=market.symbol,
             side=trade.taker_side,
@@ -82,8 +105,9 @@ def public_trades(market: Market, depth: r.Depth, timestamp: int) -> list[Public
             timestamp=timestamp,
             place=str(trade.record),
             sequence=depth.sequence,
+            cursor=f"{depth.sequence}-{number}",
         )
-        for trade in depth.trades
+        for number, trade in enumerate(depth.trades)
     ]
 
 

@@ -4,7 +4,7 @@ The order of fields, of a union's members and of an enum's members is part of th
 """
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from typing import Annotated, Self, TypeVar, dataclass_transform
 
@@ -18,9 +18,10 @@ PublicKey = Annotated[bytes, 32]
 Digest = Annotated[bytes, 32]
 Signature = Annotated[bytes, 64]
 Tag = Annotated[bytes, 16]
+Name = Annotated[str, range(1, 65)]
 
 
-@dataclass_transform(frozen_default=True)
+@dataclass_transform(frozen_default=True, field_specifiers=(field,))
 def struct(cls: type[T]) -> type[T]:
     """Makes an immutable dataclass."""
     return dataclass(frozen=True, slots=True)(cls)
@@ -70,6 +71,10 @@ class Reason(StrEnum):
     SELF_TRADE = auto()
     SUPERSEDED = auto()
     TOO_MANY_OFFERS = auto()
+    IN_DOUBT = auto()
+    STOPPED = auto()
+    ALREADY_FILLED = auto()
+    UNUSABLE_ACCOUNT = auto()
 
 
 @struct
@@ -238,12 +243,41 @@ Action = (
 
 
 @struct
+class ClientId:
+    """No other action of the signer runs under it while this one is open, or for a minute after."""
+
+    text: Name
+
+
+@struct
+class FullSize:
+    """A replacement has all of its size, whatever the old order has filled."""
+
+
+Extra = ClientId | FullSize
+Extras = tuple[tuple[U8, Extra], ...]
+
+
+@struct
+class Stamp:
+    """When a request was signed (O8). `time` is the group's."""
+
+    time: int
+    session: U32
+    sequence: int
+
+
+@struct
 class Request:
+    """Only the first release's requests have no stamp."""
+
     owner: PublicKey
     signer: PublicKey | None
     group: U16
     admit_by: int
     actions: tuple[tuple[int, Action], ...]
+    stamp: Stamp | None = field(default=None, metadata={"second_form": Stamp})
+    extras: Extras = field(default=(), metadata={"second_form": Extras})
 
 
 @struct
@@ -252,6 +286,7 @@ class SignedRequest:
     signature: Signature
 
 
+Leaf = tuple[U32, bytes]
 Vote = tuple[U8, Signature]
 Quorum = tuple[Vote, Vote, Vote]
 
@@ -288,5 +323,5 @@ class Extract:
     header: Header
     signatures: Quorum
     lineage: tuple[Handover, ...]
-    records: tuple[tuple[U32, bytes], ...]
+    records: tuple[Leaf, ...]
     proof: tuple[Digest, ...]

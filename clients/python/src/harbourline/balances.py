@@ -1,0 +1,46 @@
+"""Balances in several assets, which their groups read at slightly different moments."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+from . import records as r
+from . import views
+from .brokers import Brokers, Read
+from .network import Asset
+from .results import Balance
+
+_MOST_ROUNDS = 4
+Round = tuple[list[Balance], list[int]]
+
+
+async def read_balances(
+    brokers: Brokers, owner: bytes, assets: Sequence[Asset]
+) -> dict[str, Balance]:
+    """Reads until no fill shows by halves: the tallies cancel out, or have stopped changing."""
+    earlier = None
+    for _ in range(_MOST_ROUNDS):
+        balances, tallies = await _round(brokers, owner, assets)
+        if any(balance.in_doubt for balance in balances):
+            break
+        if sum(tallies) % 2**64 == 0 or tallies == earlier:
+            return {balance.asset: balance for balance in balances}
+        earlier = tallies
+    return {balance.asset: replace(balance, consistent=False) for balance in balances}
+
+
+async def _round(brokers: Brokers, owner: bytes, assets: Sequence[Asset]) -> Round:
+    def holding(read: Read, group: int) -> r.Tallied:
+        if len(assets) > 1:
+            return read.reading(group, r.HoldingsQuery((owner,)), r.Holdings).holdings[0]
+        return r.Tallied(read.reading(group, r.BalancesQuery((owner,)), r.Balances).holdings[0], 0)
+
+    def use(read: Read) -> Round:
+        held = {asset: holding(read, asset.group) for asset in assets}
+        balances = [
+            views.balance(asset, each.balance, read.times[asset.group], read.in_doubt[asset.group])
+            for asset, each in held.items()
+        ]
+        return balances, [each.tally for each in held.values()]
+
+    query = {"accounts": owner.hex(), "assets": ",".join(asset.symbol for asset in assets)}
+    return await brokers.read("/v1/balances", query, use)

@@ -1,0 +1,55 @@
+"""Fetches the certificate of a fill that has settled."""
+
+from functools import partial
+
+from . import records as r
+from .brokers import Brokers, Read
+from .chains import AccountChain
+from .errors import BadRequest, Unavailable
+from .fills import certify
+from .steps import FillCertificate, Stage
+from .wire import Ref
+
+# A pair of a sweep settles after its group has the certificate, unless it had to appeal.
+_LONGEST_GAP_MS = 600_000
+
+
+async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) -> FillCertificate:
+    found = await brokers.read(f"/v1/records/{at}", {}, partial(_certificate_or_pair, at))
+    if isinstance(found, FillCertificate):
+        return found
+    whole = await _find_whole(brokers, at, *found, account)
+    return await brokers.read(
+        f"/v1/records/{whole}", {}, lambda read: certify(read.evidence, whole)
+    )
+
+
+def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int]:
+    record = read.evidence.records.get(at)
+    if record is not None and not isinstance(record, r.Filled):
+        raise BadRequest(f"the record {at} is not a fill")
+    if record is not None and record.stage is Stage.PAIR_SETTLED:
+        return record, read.evidence.time(at)
+    return certify(read.evidence, at)
+
+
+async def _find_whole(
+    brokers: Brokers, at: Ref, pair: r.Filled, time: int, account: bytes | None
+) -> Ref:
+    """A fill of three or more groups has its certificate in an earlier record of each party."""
+    owners = [party.owner for trade in pair.terms.trades for party, _ in trade.sides()]
+    owner = account if account and account in owners else owners[0]
+    chain = AccountChain(brokers, brokers.network.assets[at.group], owner)
+    async for page in chain.pages(await chain.position(at.height)):
+        for link in page:
+            for place, record in zip(link.value.places, link.value.change.records, strict=True):
+                if isinstance(record, r.Filled) and _includes(record, pair):
+                    return place
+        if page[-1].timestamp < time - _LONGEST_GAP_MS:
+            break
+    raise Unavailable(f"the group settled {pair.terms.fill} without the whole fill's certificate")
+
+
+def _includes(whole: r.Filled, pair: r.Filled) -> bool:
+    is_same_fill = (whole.stage, whole.terms.fill) == (Stage.CERTIFIED, pair.terms.fill)
+    return is_same_fill and set(pair.terms.trades) <= set(whole.terms.trades)

@@ -1,0 +1,63 @@
+"""Each group's time, as its fresh answers show it (G5). This machine's date never matters."""
+
+import time
+from typing import NamedTuple, Self
+
+# A group whose clocks went back runs at half speed, so an older estimate could be far ahead.
+_GOOD_FOR_MS = 30_000
+_MOST_DRIFT_MS = 1000
+
+
+class Instant(NamedTuple):
+    """A moment by both of this machine's clocks. The monotonic one stands still in a suspend."""
+
+    monotonic: int
+    wall: int
+
+    @classmethod
+    def now(cls) -> Self:
+        return cls(time.monotonic_ns() // 1_000_000, time.time_ns() // 1_000_000)
+
+    def is_within(self, milliseconds: int) -> bool:
+        """Whether it was that recent, with no suspend or step of the clock since."""
+        now = self.now()
+        passed = now.monotonic - self.monotonic
+        return passed < milliseconds and abs(now.wall - self.wall - passed) < _MOST_DRIFT_MS
+
+
+class _Offset(NamedTuple):
+    """Bounds on a group's time less our monotonic clock, from a question put at `asked`."""
+
+    least: int
+    most: int
+    asked: Instant
+
+
+class GroupClocks:
+    def __init__(self) -> None:
+        self._offsets: dict[int, _Offset] = {}
+
+    def time(self, group: int) -> int | None:
+        """A time that the group has reached. `None` unless it has answered lately."""
+        known = self._known(group)
+        return None if known is None else known.least + Instant.now().monotonic
+
+    def answered(self, group: int, said: int, asked: Instant) -> None:
+        """The group's time was `said` at some moment between `asked` and now."""
+        least, most = said - Instant.now().monotonic, said - asked.monotonic
+        if known := self._known(group):
+            least = min(max(known.least, least), most)
+        self._offsets[group] = _Offset(least, most, asked)
+
+    def reached(self, group: int, said: int) -> None:
+        """Any header raises the estimate, unless it dates from before the clocks went back."""
+        known, least = self._offsets.get(group), said - Instant.now().monotonic
+        if known and known.least < least <= known.most + _MOST_DRIFT_MS:
+            self._offsets[group] = known._replace(least=least)
+
+    def forget(self, group: int) -> None:
+        self._offsets.pop(group, None)
+
+    def _known(self, group: int) -> _Offset | None:
+        known = self._offsets.get(group)
+        return known if known and known.asked.is_within(_GOOD_FOR_MS) else None

@@ -1,0 +1,121 @@
+"""Turns actions into signed requests, and runs them."""
+
+import asyncio
+import itertools
+import secrets
+from collections.abc import Sequence
+from functools import lru_cache
+
+from . import wire
+from .answers import Outcome
+from .balances import read_balances
+from .brokers import Brokers
+from .clock import Instant
+from .errors import BadRequest, Forgotten, NeverRan, Unavailable
+from .keys import Key, is_usable
+from .network import Domain
+from .postcard import encode
+from .submitting import Submission
+from .wire import Action, Extra, SignedRequest
+
+_ADMIT_WITHIN_MS = 15_000
+_MOST_ACTIONS = 256
+_REQUESTS_AT_ONCE = 4
+# A group, an action for it, and that action's options.
+Item = tuple[int, Action, *tuple[Extra, ...]]
+
+
+class Sender:
+    """One session (O8). A group takes its requests as signed in the order of the calls."""
+
+    def __init__(self, brokers: Brokers, key: Key, owner: bytes) -> None:
+        self._brokers, self._key, self._owner = brokers, key, owner
+        self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
+        self._session, self._sequences = secrets.randbits(32), itertools.count(1)
+
+    async def batch(self, items: Sequence[Item]) -> list[Outcome]:
+        by_group: dict[int, list[int]] = {}
+        for position, item in enumerate(items):
+            _check(item)  # A bad action is found before any is sent.
+            by_group.setdefault(item[0], []).append(position)
+        results: dict[int, Outcome] = {}
+        turns = {group: asyncio.Semaphore(_REQUESTS_AT_ONCE) for group in by_group}
+
+        async def run(group: int, positions: list[int], sequence: int) -> None:
+            async with turns[group]:
+                outcomes = await self._run([items[n] for n in positions], sequence)
+                results.update(zip(positions, outcomes, strict=True))
+
+        await asyncio.gather(
+            *(
+                run(group, positions[start : start + _MOST_ACTIONS], next(self._sequences))
+                for group, positions in by_group.items()
+                for start in range(0, len(positions), _MOST_ACTIONS)
+            )
+        )
+        return [results[position] for position in range(len(items))]
+
+    async def sign(self, items: Sequence[Item]) -> SignedRequest:
+        for item in items:
+            _check(item)
+        return await self._sign(items, next(self._sequences))
+
+    async def _run(self, items: Sequence[Item], sequence: int, retry: bool = True) -> list[Outcome]:
+        try:
+            signed = await self._sign(items, sequence)
+        except (Unavailable, BadRequest) as unsent:
+            return [unsent] * len(items)
+        signed_at = Instant.now()
+        outcomes = await Submission(self._brokers, signed, signed_at).run()
+        # So soon, this can only mean that our idea of the group's time was out of date.
+        never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
+        if retry and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
+            return await self._run(items, sequence, retry=False)
+        return outcomes
+
+    async def _sign(self, items: Sequence[Item], sequence: int) -> SignedRequest:
+        actions, network = [item[1] for item in items], self._brokers.network
+        is_alone = len(actions) == 1 or not any(isinstance(a, wire.Sweep) for a in actions)
+        if not (1 <= len(actions) <= _MOST_ACTIONS and is_alone):
+            raise BadRequest(f"a request has 1 to {_MOST_ACTIONS} actions, or one sweep")
+        group = items[0][0]
+        now = await self._group_time(group)
+        request = wire.Request(
+            self._owner,
+            self.signer,
+            group,
+            now + min(_ADMIT_WITHIN_MS, network.genesis.timings.admit_window_ms // 2),
+            tuple((secrets.randbits(64), action) for action in actions),
+            wire.Stamp(now, self._session, sequence),
+            tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
+        )
+        return SignedRequest(request, self._key.sign(network.message(Domain.REQUEST, request)))
+
+    async def _group_time(self, group: int) -> int:
+        assets = self._brokers.network.assets
+        if not 0 <= group < len(assets):
+            raise BadRequest(f"there is no group {group}")
+        while (now := self._brokers.clocks.time(group)) is None:
+            await read_balances(self._brokers, self._owner, [assets[group]])
+        return now
+
+
+def _sorted_extras(item: Item) -> list[Extra]:
+    return sorted(item[2:], key=lambda extra: encode(extra, Extra))
+
+
+def _check(item: Item) -> None:
+    action = item[1]
+    encode(action, Action)
+    if len({type(extra) for extra in _sorted_extras(item)}) < len(item[2:]):
+        raise BadRequest("an action has the same option twice")
+    if isinstance(action, wire.Transfer):
+        _check_payee(action.to)
+    if isinstance(action, wire.Place | wire.Take | wire.Sweep) and action.fee:
+        _check_payee(action.fee.to)
+
+
+@lru_cache
+def _check_payee(account: bytes) -> None:
+    if not is_usable(account):
+        raise BadRequest(f"nobody can sign for the account {account.hex()}")

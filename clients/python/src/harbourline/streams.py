@@ -1,0 +1,94 @@
+"""Follows a chain. A broker's socket makes it quick, and our own reads say what that owes."""
+
+import asyncio
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from typing import Generic, NoReturn, TypeVar
+
+from .brokers import BROKER_FAULTS, FIRST_PAUSE, LONGEST_PAUSE
+from .chains import Chain, Link
+from .errors import BadRequest
+from .transport import BrokerError
+
+T = TypeVar("T")
+# So a broker is left once it is 2.5 s behind.
+_BETWEEN_READS, _TO_CATCH_UP = 1.5, 1.0
+_MOST_UNREAD = 256
+# A longer gap is fetched in pages, which keep their progress when a broker fails.
+_MOST_RESUMED = 8
+
+
+async def follow(chain: Chain[T], after: int | None) -> AsyncGenerator[Link[T], None]:
+    """Every link after `after`, or from now, once and in order.
+
+    Raises `Unavailable` if the chain's head, or a page of a gap, cannot be had in the timeout.
+    """
+    head, pause = await chain.head(), FIRST_PAUSE
+    after = head.sequence if after is None else after
+    if not 0 <= after <= head.sequence:
+        raise BadRequest(f"after must be from 0 to the latest sequence, {head.sequence}")
+    trusts_socket = True
+    while True:
+        trusts_socket = head.sequence - after <= (_MOST_RESUMED if trusts_socket else 0)
+        links = listen(chain, after) if trusts_socket else chain.between(after, head)
+        async with aclosing(links):
+            async for link in links:
+                after, pause = link.sequence, FIRST_PAUSE
+                yield link
+        if trusts_socket:
+            await asyncio.sleep(pause)
+            pause = min(2 * pause, LONGEST_PAUSE)
+        # After a socket has failed, even a short gap is fetched from whoever is quickest.
+        head, trusts_socket = await chain.head(), not trusts_socket
+
+
+async def listen(chain: Chain[T], after: int) -> AsyncGenerator[Link[T], None]:
+    """The links that the best broker sends, until it fails or falls behind."""
+    url, listener = chain.brokers.urls[0], _Listener(chain, after)
+    tasks = [asyncio.create_task(job) for job in (listener.receive(url), listener.keep_up())]
+    for task in tasks:
+        task.add_done_callback(lambda _: listener.news.set())
+    try:
+        while not (ended := [task for task in tasks if task.done()]) or listener.unread.qsize():
+            if listener.unread.empty():
+                listener.news.clear()
+                await listener.news.wait()
+            else:
+                for task in tasks if ended else ():
+                    task.cancel()
+                yield listener.unread.get_nowait()
+        raise next(error for t in ended if not t.cancelled() and (error := t.exception()))
+    except BROKER_FAULTS as fault:
+        chain.brokers.demote(url, fault)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class _Listener(Generic[T]):
+    def __init__(self, chain: Chain[T], after: int) -> None:
+        self.unread, self.news = asyncio.Queue[Link[T]](_MOST_UNREAD), asyncio.Event()
+        self._chain, self._received, self._reader_was_slow = chain, after, False
+
+    async def receive(self, url: str) -> NoReturn:
+        chain, brokers = self._chain, self._chain.brokers
+        topic = {**chain.topic, "after": self._received}
+        async with brokers.transport.subscribe(url, topic) as subscription:
+            while True:
+                evidence = await brokers.verify(await subscription.next_update())
+                link = chain.run(evidence, self._received + 1)[0]
+                self._reader_was_slow |= self.unread.full()
+                await self.unread.put(link)
+                self._received = link.sequence
+                self.news.set()
+
+    async def keep_up(self) -> NoReturn:
+        """A heartbeat could be old, so only a read with our nonce shows what the broker owes."""
+        await asyncio.sleep(_BETWEEN_READS)
+        while True:
+            owed, self._reader_was_slow = (await self._chain.head()).sequence, self.unread.full()
+            await asyncio.sleep(_TO_CATCH_UP)
+            if self._received < owed and not self._reader_was_slow:
+                raise BrokerError(f"it has not sent update {self._received + 1}")
+            await asyncio.sleep(_BETWEEN_READS - _TO_CATCH_UP)

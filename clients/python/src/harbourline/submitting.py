@@ -1,0 +1,120 @@
+"""Sends one signed request through brokers until each of its actions has a proved outcome."""
+
+import asyncio
+import base64
+from collections.abc import Collection
+from contextlib import suppress
+
+from . import records as r
+from .answers import Outcome, actions_by_id, first_uses, missing_records, outcomes, subject
+from .brokers import Brokers
+from .chains import AccountChain
+from .clock import Instant
+from .errors import Forgotten, OutcomeUnknown, Unavailable
+from .evidence import Evidence
+from .postcard import encode
+from .transport import BrokerError, Query
+from .wire import Id, Ref, SignedRequest
+
+_FETCHES_AT_ONCE = 4
+# From a retry to its first answer, and on to that answer's fills.
+_REFERENCE_DEPTH = 2
+
+
+class Submission:
+    def __init__(
+        self, brokers: Brokers, signed: SignedRequest, signed_at: Instant | None = None
+    ) -> None:
+        self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
+        self._group = signed.request.group
+        self._ids = list(actions_by_id(signed.request))
+        self._found: dict[Id, Outcome] = {}
+        self._forgotten: set[Id] = set()
+
+    async def run(self) -> list[Outcome]:
+        why = ""
+        try:
+            await self._brokers.race(self._attempt)
+            if sought := self._forgotten - self._found.keys():
+                await self._search_history(sought)
+        except Unavailable as error:
+            self._brokers.clocks.forget(self._group)
+            why = str(error)
+        return [self._found.get(i) or OutcomeUnknown(str(i), self._signed, why) for i in self._ids]
+
+    def _open(self) -> list[Id]:
+        return [id for id in self._ids if id not in self._found and id not in self._forgotten]
+
+    async def _attempt(self, url: str) -> None:
+        brokers, signed = self._brokers, self._signed
+        request = base64.b64encode(encode(signed.request)).decode()
+        body = {"request": request, "signature": signed.signature.hex()}
+        # A broker that is out of time still returns the answers that it has.
+        wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
+        query: Query = {"wait_ms": wait_ms, "early": "true"}
+        answer = await brokers.transport.call(url + "/v1/requests", query, body)
+        evidence = await brokers.verify(answer)
+        self._learn_time(evidence)
+        await self._take(url, evidence)
+        for id in self._open():
+            if not await self._ask_fate(url, id, evidence):
+                raise BrokerError("it proved no outcome")
+
+    async def _take(self, url: str, evidence: Evidence) -> None:
+        """Notes what `evidence` settles, and fetches the records that it only points to."""
+        turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
+
+        async def fetch(at: Ref) -> None:
+            async with turns:
+                answer = await self._brokers.transport.call(f"{url}/v1/records/{at}", {})
+                await self._brokers.verify(answer, into=evidence)
+
+        self._found |= outcomes(self._signed, evidence)
+        for _ in range(_REFERENCE_DEPTH):
+            if missing := self._open() and missing_records(evidence, set(self._open())):
+                await asyncio.gather(*map(fetch, missing), return_exceptions=True)
+                self._found |= outcomes(self._signed, evidence)
+
+    async def _ask_fate(self, url: str, id: Id, evidence: Evidence) -> bool:
+        """Whether the ledger has an outcome for the action, or has forgotten it."""
+        ran = first_uses(evidence, [id]).get(id, id)
+        read = await self._brokers.ask(url, f"/v1/actions/{ran}", {}, into=evidence)
+        fate = read.reading(id.group, r.FateQuery(ran), r.FateReading).fate
+        if isinstance(fate, r.Forgotten) and ran == id:
+            self._forgotten.add(id)
+        await self._take(url, evidence)
+        return id in self._found or id in self._forgotten
+
+    def _learn_time(self, evidence: Evidence) -> None:
+        """A record about a request that was signed just now is as fresh as a read."""
+        for at, record in evidence.records.items():
+            if self._signed_at and subject(record) == self._ids[0] and at.group == self._group:
+                self._brokers.clocks.answered(at.group, evidence.time(at), self._signed_at)
+                return
+
+    async def _search_history(self, sought: Collection[Id]) -> None:
+        """Whatever placed, filled or moved something has its answer in the owner's history."""
+        network, request = self._brokers.network, self._signed.request
+        chain = AccountChain(self._brokers, network.assets[request.group], request.owner)
+        earliest, places = request.admit_by - network.genesis.timings.admit_window_ms, {}
+        async for link in chain.backward():
+            if link.timestamp < earliest:
+                break
+            for at, record in zip(link.value.places, link.value.change.records, strict=True):
+                if (id := subject(record)) in sought:
+                    places[id] = at
+        for id in sought:
+            if id in places:
+                await self._fetch_answer(id, places[id])
+            else:
+                self._found[id] = Forgotten(f"{id} is over, and placed, filled and moved nothing")
+
+    async def _fetch_answer(self, id: Id, at: Ref) -> None:
+        async def attempt(url: str) -> None:
+            await self._take(url, (await self._brokers.ask(url, f"/v1/records/{at}", {})).evidence)
+            if id not in self._found:
+                raise BrokerError("it proved no outcome")
+
+        self._forgotten.discard(id)
+        with suppress(Unavailable):
+            await self._brokers.race(attempt)

@@ -1,0 +1,122 @@
+"""An account's side of verified trades, with their ids and fees."""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
+
+from . import records as r
+from . import steps
+from .errors import Forged
+from .network import Asset, Network
+from .results import Trade
+from .steps import FillCertificate, FillId, Stage, Terms
+from .wire import Id, Ref, Side
+
+MOST_FEE_PPM = 50_000
+
+
+def trade_ids(trades: Iterable[tuple[FillId, int]]) -> Iterator[str]:
+    """The ids of trades that are given in order, each by its fill and market."""
+    earlier = Counter[tuple[FillId, int]]()
+    for fill, market in trades:
+        yield f"{fill}-{market}-{earlier[fill, market]}"
+        earlier[fill, market] += 1
+
+
+def payment(network: Network, trade: steps.Trade, side: Side) -> tuple[Asset, int]:
+    """What `side` gives in a trade, in atoms."""
+    market, listed = network.markets[trade.market], network.genesis.markets[trade.market]
+    if side is Side.BUY:
+        return market.quote, trade.lots * trade.price * listed.tick
+    return market.base, trade.lots * listed.lot
+
+
+def fee_on(atoms: int, ppm: int) -> int:
+    return atoms * ppm // 1_000_000
+
+
+def own_trades(
+    network: Network,
+    account: bytes,
+    terms: Terms,
+    at: Ref,
+    timestamp: int,
+    certificate: FillCertificate | None,
+    rates: Mapping[tuple[Id, int], int],
+) -> Iterator[Trade]:
+    """`rates` has the fees that are known, in parts per million, by order and paying group."""
+    if any(trade.market >= len(network.markets) for trade in terms.trades):
+        raise Forged("a fill names an unknown market")
+    ids = trade_ids((terms.fill, trade.market) for trade in terms.trades)
+    for id, trade in zip(ids, terms.trades, strict=True):
+        for party, side in trade.sides():
+            if party.owner != account:
+                continue
+            market, (asset, paid) = network.markets[trade.market], payment(network, trade, side)
+            rate, is_taker = rates.get((party.order, asset.group)), party == trade.taker
+            yield Trade(
+                id=id,
+                fill=str(terms.fill),
+                order=str(party.order),
+                symbol=market.symbol,
+                side=side,
+                price=market.price.show(trade.price),
+                amount=market.size.show(trade.lots),
+                cost=market.cost.show(trade.price * trade.lots),
+                fee=None if rate is None else asset.amount.show(fee_on(paid, rate)),
+                fee_asset=asset.symbol,
+                taker_or_maker="taker" if is_taker else "maker",
+                timestamp=timestamp,
+                place=str(at),
+                certificate=certificate,
+            )
+
+
+def settled_trades(
+    network: Network,
+    account: r.Account,
+    timestamp: int,
+    records: Mapping[Ref, r.Record],
+    certificates: Mapping[Ref, FillCertificate],
+) -> tuple[Trade, ...]:
+    """The trades in all of an account's `records` of one commit, which are in order."""
+    owner, trades = account.account, list[Trade]()
+    fills: list[tuple[Ref, Terms, dict[Id, int]]] = []
+    for at, record in records.items():
+        # A certified fill moves nothing. Its trades come again when their pair settles (F7).
+        if isinstance(record, r.Filled) and record.stage is not Stage.CERTIFIED:
+            fills.append((at, record.terms, {}))
+        elif isinstance(record, r.FeePaid) and record.from_ == owner and fills:
+            fills[-1][2][record.order] = record.amount
+    for at, terms, fees in fills:
+        rates = {
+            (order, at.group): _rate(payments, fees.get(order, 0))
+            for order, payments in _payments(network, owner, terms, at.group).items()
+        }
+        trades += own_trades(network, owner, terms, at, timestamp, certificates.get(at), rates)
+    return tuple(replace(t, cursor=f"{account.sequence}-{n}") for n, t in enumerate(trades))
+
+
+def _payments(network: Network, owner: bytes, terms: Terms, group: int) -> dict[Id, list[int]]:
+    """What each of the owner's orders pays in `group`, trade by trade."""
+    paid: dict[Id, list[int]] = {}
+    for trade in terms.trades:
+        for party, side in trade.sides():
+            if party.owner == owner and trade.market < len(network.markets):
+                asset, atoms = payment(network, trade, side)
+                if asset.group == group:
+                    paid.setdefault(party.order, []).append(atoms)
+    return paid
+
+
+def _rate(payments: list[int], fee: int) -> int:
+    """A rate that gives this fee in all. Every such rate gives each trade the same share."""
+
+    def total(ppm: int) -> int:
+        return sum(fee_on(atoms, ppm) for atoms in payments)
+
+    rate = bisect_left(range(MOST_FEE_PPM), fee, key=total) if fee else 0
+    if total(rate) != fee:
+        raise Forged("a fee does not fit its trades")
+    return rate

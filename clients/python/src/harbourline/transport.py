@@ -1,0 +1,99 @@
+"""HTTP and WebSocket calls to one broker, with bounds on what its answers can cost."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from typing import Any
+
+import aiohttp
+
+from .errors import BadRequest
+
+MOST_BYTES = 32 << 20
+# A JSON value of two bytes can take a hundred in memory.
+_MOST_VALUES = 500_000
+_HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "2"}
+_CLOSE_WITHIN = 0.05
+Query = Mapping[str, str | int]
+
+
+class BrokerError(Exception):
+    """A broker's word that a call failed, which proves nothing."""
+
+    def __init__(self, error: Any) -> None:
+        super().__init__(f"{error!r:.200}")
+        self.code = error.get("code") if isinstance(error, dict) else None
+
+
+def parse_answer(text: bytes | bytearray) -> dict[str, Any]:
+    if sum(map(text.count, (b",", b"[", b"{"))) > _MOST_VALUES:
+        raise BrokerError("the answer has too many values")
+    try:
+        answer = json.loads(text)
+    except (ValueError, RecursionError):
+        raise BrokerError("the answer is not JSON") from None
+    if not isinstance(answer, dict):
+        raise BrokerError("the answer is not an object")
+    if "error" in answer:
+        raise BrokerError(answer["error"])
+    return answer
+
+
+class Transport:
+    """The connections. Nothing that comes from here is verified yet."""
+
+    def __init__(self) -> None:
+        self._session: aiohttp.ClientSession | None = None
+
+    @property
+    def session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=5)
+            self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
+            self._session.headers.update(_HEADERS)
+        if self._session.closed:
+            raise BadRequest("the client is closed")
+        return self._session
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    async def call(self, url: str, query: Query, body: object = None) -> dict[str, Any]:
+        method, text = "GET" if body is None else "POST", bytearray()
+        async with self.session.request(
+            method, url, params=query, json=body, allow_redirects=False
+        ) as response:
+            async for chunk in response.content.iter_any():
+                text += chunk
+                if max(len(text), response.content_length or 0) > MOST_BYTES:
+                    raise BrokerError("the answer is too large")
+        return parse_answer(text)
+
+    @asynccontextmanager
+    async def subscribe(self, url: str, topic: Query) -> AsyncIterator["Subscription"]:
+        socket = await self.session.ws_connect(url + "/v1/stream", max_msg_size=MOST_BYTES)
+        try:
+            await socket.send_json({"op": "subscribe", "id": "0", **topic})
+            yield Subscription(socket)
+        finally:
+            # aiohttp starts its own timeout afresh with each message that comes instead.
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_CLOSE_WITHIN):
+                    await socket.close()
+
+
+class Subscription:
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self._socket = socket
+
+    async def next_update(self) -> dict[str, Any]:
+        while True:
+            message = await self._socket.receive()
+            if message.type is not aiohttp.WSMsgType.TEXT:
+                raise BrokerError("the stream ended")
+            answer = parse_answer(message.data.encode())
+            if answer.get("type") == "update":
+                return answer
+            await asyncio.sleep(0)

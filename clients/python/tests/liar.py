@@ -1,0 +1,63 @@
+"""A lying broker: a proxy in front of an honest one."""
+
+import base64
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+import aiohttp
+from aiohttp import web
+
+from harbourline import wire
+from harbourline.postcard import decode, encode
+
+Json = dict[str, Any]
+Lie = Callable[[Json], Json | None]
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+class Liar:
+    """Passes each call on, changed by `ask`, and sends back what `lie` makes of the answer."""
+
+    def __init__(self, honest: str, session: aiohttp.ClientSession) -> None:
+        self.honest, self.session, self.url = honest, session, ""
+        self.lie: Lie = lambda answer: answer
+        self.ask: dict[str, str] = {}
+        self.seen: list[Json] = []
+        # Handlers that take over the paths that end in their key.
+        self.instead: dict[str, Handler] = {}
+
+    async def serve(self, request: web.Request) -> web.StreamResponse:
+        for ending, handler in self.instead.items():
+            if request.path.endswith(ending):
+                return await handler(request)
+        return await (self.stream if request.path == "/v1/stream" else self.relay)(request)
+
+    def tell(self, answer: Json) -> Json | None:
+        self.seen.append(answer)
+        return self.lie(answer)
+
+    async def relay(self, request: web.Request) -> web.Response:
+        url, query = self.honest + request.path, {**request.query, **self.ask}
+        body = await request.read()
+        async with self.session.request(request.method, url, params=query, data=body) as response:
+            return web.json_response(self.tell(await response.json()))
+
+    async def stream(self, request: web.Request) -> web.WebSocketResponse:
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        async with self.session.ws_connect(self.honest + request.path) as upstream:
+            await upstream.send_str(await socket.receive_str())
+            with suppress(ConnectionError):
+                async for message in upstream:
+                    if told := self.tell(message.json()):
+                        await socket.send_json(told)
+        return socket
+
+
+def extracts(answer: Json) -> list[wire.Extract]:
+    return [decode(wire.Extract, base64.b64decode(text)) for text in answer.get("evidence", [])]
+
+
+def holding(extracts: list[wire.Extract]) -> Json:
+    return {"evidence": [base64.b64encode(encode(extract)).decode() for extract in extracts]}
