@@ -2,10 +2,13 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files;
-use harbourline_types::{NetworkId, PeerId, codec::FORMAT_VERSION};
+use harbourline_types::{NetworkId, PeerId, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::Path;
+
+/// The file that names the disk's version and its owner.
+pub const IDENTITY: &str = "identity";
 
 /// The directory stays locked until the returned file is closed or the process dies.
 pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<File> {
@@ -17,25 +20,36 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<File
         TryLockError::Error(error) => StoreError::Io(path, error),
     })?;
 
-    let expected = format!("format {FORMAT_VERSION}, network {network}, peer {peer}");
-    let path = directory.join("identity");
+    let (newest, owner) = (*version::DISK.end(), format!("network {network}, peer {peer}"));
+    let path = directory.join(IDENTITY);
     let text = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        Err(error) if files::is_unreadable(&error) => Vec::new(),
         text => text.at(&path)?,
     };
-    match checked_line(&text) {
-        Some(found) if found == expected => {}
-        Some(found) => {
-            let (path, found) = (directory.into(), found.into());
-            return Err(StoreError::Foreign { path, found, expected });
+    match checked_line(&text).and_then(version_and_owner) {
+        Some((found, _)) if found > newest => {
+            return Err(StoreError::Newer { path: directory.into(), found });
         }
-        // A damaged label must not keep a peer down: all else here is signed for its network.
-        None => {
-            let text = format!("{expected}\n{:08x}\n", crc32fast::hash(expected.as_bytes()));
+        Some((_, found)) if found != owner => {
+            let (path, found) = (directory.into(), found.into());
+            return Err(StoreError::Foreign { path, found, expected: owner });
+        }
+        Some((found, _)) if found == newest => {}
+        // An older program must not open what this one will store. And a damaged label must not keep
+        // a peer down: all else here is signed for its network.
+        _ => {
+            let line = format!("format {newest}, {owner}");
+            let text = format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()));
             files::replace(&path, [Ok(text)])?;
         }
     }
     Ok(lock)
+}
+
+fn version_and_owner(line: &str) -> Option<(u16, &str)> {
+    let (version, owner) = line.strip_prefix("format ")?.split_once(", ")?;
+    Some((version.parse().ok()?, owner))
 }
 
 /// The first line, if the second is its checksum.

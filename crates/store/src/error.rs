@@ -12,6 +12,12 @@ pub enum StoreError {
     Locked(PathBuf),
     #[error("the data directory {path} is for \"{found}\", but this is \"{expected}\"")]
     Foreign { path: PathBuf, found: String, expected: String },
+    #[error(
+        "the data directory {path} has disk version {found}, and this program reads up to \
+         {}; run a newer program",
+        harbourline_types::version::DISK.end()
+    )]
+    Newer { path: PathBuf, found: u16 },
     #[error("{path} fails its checksum at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
 }

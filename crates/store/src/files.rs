@@ -1,6 +1,7 @@
 //! File handling that the log, checkpoints and history share.
 
 use crate::error::{At, Result};
+use rustix::io::Errno;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::num::NonZeroU64;
@@ -31,21 +32,47 @@ pub fn make_directory(directory: &Path) -> Result<()> {
     sync_directory(parent(directory))
 }
 
-/// The path of the file with this number.
+/// A file's name: one number, or two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(pub u64, pub Option<u64>);
+
+impl Name {
+    pub fn path(self, directory: &Path, extension: &str) -> PathBuf {
+        directory.join(match self {
+            Name(first, None) => format!("{first:020}.{extension}"),
+            Name(first, Some(second)) => format!("{first:020}-{second:020}.{extension}"),
+        })
+    }
+
+    fn parse(stem: &str) -> Option<Name> {
+        Some(match stem.split_once('-') {
+            None => Name(stem.parse().ok()?, None),
+            Some((first, second)) => Name(first.parse().ok()?, Some(second.parse().ok()?)),
+        })
+    }
+}
+
+/// The files in `directory` that have a [`Name`], ascending.
+pub fn names(directory: &Path, extension: &str) -> Result<Vec<Name>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory).at(directory)? {
+        let path = entry.at(directory)?.path();
+        let name = path.file_stem().and_then(|stem| Name::parse(stem.to_str()?));
+        names.extend(name.filter(|name| path == name.path(directory, extension)));
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
+/// The path of the file with this one number.
 pub fn numbered(directory: &Path, number: u64, extension: &str) -> PathBuf {
-    directory.join(format!("{number:020}.{extension}"))
+    Name(number, None).path(directory, extension)
 }
 
 /// The numbers of the files that [`numbered`] named, ascending.
 pub fn numbers(directory: &Path, extension: &str) -> Result<Vec<u64>> {
-    let mut numbers = Vec::new();
-    for entry in fs::read_dir(directory).at(directory)? {
-        let path = entry.at(directory)?.path();
-        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-        numbers.extend(number.filter(|&number| path == numbered(directory, number, extension)));
-    }
-    numbers.sort_unstable();
-    Ok(numbers)
+    let names = names(directory, extension)?.into_iter();
+    Ok(names.filter(|name| name.1.is_none()).map(|name| name.0).collect())
 }
 
 /// Drops a file's synced bytes below `end` from the page cache. It is only advice.
@@ -118,16 +145,41 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     sync_directory(parent(to))
 }
 
-/// The `length` bytes at `offset`, or `None` if the file ends first.
+/// Whether the disk or its file system has lost the bytes that were asked for.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
+
+/// The `length` bytes at `offset`, or `None` if the file ends first or they are unreadable.
 pub fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
     if offset + length as u64 > file.metadata()?.len() {
         return Ok(None);
     }
     let mut bytes = vec![0; length];
-    file.read_exact_at(&mut bytes, offset).map(|()| Some(bytes))
+    match file.read_exact_at(&mut bytes, offset) {
+        Err(error) if is_unreadable(&error) => Ok(None),
+        read => read.map(|()| Some(bytes)),
+    }
 }
 
-/// Forgives a missing file. An operator may move old history to an archive while the peer runs.
+/// A file to read from, through the page cache or past it.
+pub trait ReadAt {
+    fn length(&self) -> io::Result<u64>;
+    /// As [`read_at`].
+    fn bytes_at(&mut self, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>>;
+}
+
+impl ReadAt for &File {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn bytes_at(&mut self, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
+        read_at(self, offset, length)
+    }
+}
+
+/// Forgives a missing file.
 pub fn unless_gone(error: io::Error) -> io::Result<()> {
     if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Path | Holds |
 //! |---|---|
-//! | `identity` | The format version, the network and the peer. |
+//! | `identity` | The disk's version, the network and the peer. |
 //! | `lock` | Nothing; it is locked while a peer runs. |
 //! | `doubt` | Nothing; it exists while the directory may lack something that the peer signed. |
 //! | `log/` | What the peer signed and must not forget, since its checkpoint. |
@@ -13,6 +13,7 @@
 //! without a running peer.
 
 mod checkpoint;
+mod direct;
 mod directory;
 mod doubt;
 mod error;

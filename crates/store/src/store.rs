@@ -147,7 +147,10 @@ fn recover(data: &Path) -> Result<(Checkpoints, Log, Recovered)> {
     let (checkpoints, checkpoint, damaged) = Checkpoints::open(data)?;
     let (log, contents) = Log::open(data, checkpoint.as_ref().map_or(0, |saved| saved.log_from))?;
     // Damage becomes the mark, so that it is not found again once the peer has made up for it.
-    if damaged || contents.damaged {
+    if contents.copied {
+        tracing::warn!("the data directory has been copied or restored, so it may be out of date");
+    }
+    if damaged || contents.damaged || contents.copied {
         doubt::set(data, true)?;
         checkpoints.remove_others()?;
         log.accept_gaps()?;

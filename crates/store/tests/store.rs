@@ -8,6 +8,7 @@ use proptest::{prelude::*, test_runner::RngSeed};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 use tempfile::{TempDir, tempdir};
@@ -96,14 +97,21 @@ fn flip(directory: &Path, bytes: &[u8]) {
     damage(directory, bytes, |contents, at| contents[at] ^= 1);
 }
 
-/// The log as a power cut would leave it now.
-fn snapshot(from: &TempDir) -> TempDir {
-    let to = tempdir().unwrap();
-    fs::create_dir(to.path().join("log")).unwrap();
-    for path in files(&from.path().join("log")) {
-        fs::copy(&path, to.path().join("log").join(path.file_name().unwrap())).unwrap();
-    }
-    to
+/// Three entries, each synced, in a log that a power cut then ends.
+fn cut_after_three_syncs() -> TempDir {
+    let directory = tempdir().unwrap();
+    let mut disk = open(&directory).0;
+    (0..3).for_each(|name| disk.write(item(name, 100)));
+    let log = files(&directory.path().join("log")).pop().unwrap();
+    let before_the_stop = fs::read(&log).unwrap();
+    disk.store.close();
+    fs::write(log, before_the_stop).unwrap();
+    directory
+}
+
+fn shell(directory: &Path, script: &str) {
+    let status = Command::new("sh").args(["-ec", script]).current_dir(directory).status();
+    assert!(status.unwrap().success(), "{script}");
 }
 
 #[derive(Clone, Debug)]
@@ -205,8 +213,8 @@ fn a_torn_tail_is_not_damage_but_a_hole_is() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
     (0..3).for_each(|name| disk.write(item(name, 100)));
-    let (torn, holed) = (snapshot(&directory), snapshot(&directory));
     disk.store.close();
+    let (torn, holed) = (cut_after_three_syncs(), cut_after_three_syncs());
     let recover = |directory: &TempDir| {
         let (disk, recovered) = open(directory);
         (disk, recovered.log[0].1.clone(), recovered.damaged)
@@ -228,6 +236,61 @@ fn a_torn_tail_is_not_damage_but_a_hole_is() {
     // After a clean stop, even the last entry is known to have been whole.
     flip(&directory.path().join("log"), &item(2, 100));
     assert!(recover(&directory).2);
+}
+
+#[test]
+fn a_write_that_tears_its_whole_page_spoils_no_earlier_sync() {
+    let directory = cut_after_three_syncs();
+    let tear = |contents: &mut Vec<u8>, at: usize| contents[at / 4096 * 4096..][..4096].fill(0xa5);
+    damage(&directory.path().join("log"), &item(2, 100), tear);
+    let found = open(&directory).1;
+    assert_eq!((found.log, found.damaged), (vec![(0, vec![item(0, 100), item(1, 100)])], false));
+}
+
+#[test]
+fn a_directory_that_is_restored_from_a_copy_is_in_doubt_and_a_renamed_one_is_not() {
+    for (save, restore, in_doubt) in [
+        ("cp -r data old", "rm -r data; mv old data", true),
+        ("cp -a data old", "rm -r data; cp -a old data", true),
+        ("cp -a data old", "cp -a old/. data", true),
+        ("tar cf old.tar data", "tar xf old.tar", true),
+        ("cp -a data/log old", "rm -r data/log; mv old data/log", true),
+        ("true", "mv data elsewhere; mv elsewhere data", false),
+    ] {
+        let root = tempdir().unwrap();
+        let run = |entry: Option<u64>| {
+            let (mut disk, recovered) = try_open(&root.path().join("data"), 0).unwrap();
+            disk.store.submit(DiskOp::Doubt(false));
+            entry.into_iter().for_each(|name| disk.write(item(name, 100)));
+            disk.store.close();
+            recovered.damaged
+        };
+        run(Some(1));
+        shell(root.path(), save);
+        assert!(!run(Some(2)), "making a copy casts no doubt: {save}");
+        // File times move in steps of a few milliseconds.
+        std::thread::sleep(Duration::from_millis(20));
+        shell(root.path(), restore);
+        assert_eq!(run(None), in_doubt, "{restore}");
+        assert!(!run(Some(3)) && !run(None), "the doubt is not cast again: {restore}");
+    }
+}
+
+#[test]
+fn an_older_disk_is_relabelled_and_a_newer_one_is_refused_untouched() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("identity");
+    let label = |version: u16| {
+        let line = format!("format {version}, network {}, peer {}", Digest::ZERO, PeerId(0));
+        format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))
+    };
+    fs::write(&path, label(3)).unwrap();
+    let refusal = try_open(directory.path(), 0).err().unwrap().to_string();
+    assert!(refusal.contains("has disk version 3, and this program reads up to 2"), "{refusal}");
+    assert_eq!(fs::read_to_string(&path).unwrap(), label(3));
+    fs::write(&path, label(1)).unwrap();
+    assert!(!open(&directory).1.damaged);
+    assert_eq!(fs::read_to_string(&path).unwrap(), label(2));
 }
 
 #[test]

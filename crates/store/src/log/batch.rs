@@ -4,7 +4,7 @@
 //! and changes when a file is reused, so old contents never pass for new ones, and an entry
 //! cannot be built to look like a batch.
 
-use crate::files;
+use crate::files::{self, Name};
 use bytes::{Buf, Bytes};
 use harbourline_types::codec;
 use serde::{Deserialize, Serialize};
@@ -48,16 +48,16 @@ impl<'a> Batch<&'a [u8]> {
 }
 
 /// The batch that a file starts with, if it is whole.
-pub fn first(tag: u64, file: &File) -> io::Result<Option<Batch<()>>> {
-    let head = files::read_at(file, 0, HEAD)?.filter(|head| head[..8] == tag.to_be_bytes());
+pub fn first(name: Name, file: &File) -> io::Result<Option<Batch<()>>> {
+    let head = files::read_at(file, 0, HEAD)?.filter(|head| head[..8] == name.0.to_be_bytes());
     let Some(length) = head.map(|head| (&head[12..]).get_u32() as usize) else { return Ok(None) };
     let bytes = files::read_at(file, 0, HEAD + length)?.unwrap_or_default();
-    Ok(scan(tag, &bytes).into_iter().next().map(|(batch, _)| batch))
+    Ok(scan(name, &bytes).into_iter().next().map(|(batch, _)| batch))
 }
 
 /// Every whole batch in a file's contents, whatever lies between them. It keeps no entry.
-pub fn scan(tag: u64, contents: &[u8]) -> Vec<(Batch<()>, Extent)> {
-    let (tag_bytes, mut found, mut from) = (tag.to_be_bytes(), Vec::new(), 0);
+pub fn scan(name: Name, contents: &[u8]) -> Vec<(Batch<()>, Extent)> {
+    let (tag_bytes, mut found, mut from) = (name.0.to_be_bytes(), Vec::new(), 0);
     while let Some(skipped) = memchr::memmem::find(&contents[from..], &tag_bytes) {
         let start = from + skipped;
         from = start + 1;
@@ -65,7 +65,7 @@ pub fn scan(tag: u64, contents: &[u8]) -> Vec<(Batch<()>, Extent)> {
             Batch::decode(&contents[start..])
         {
             let batch = Batch { sequence, floor, segment, entries: vec![(); entries.len()] };
-            found.push((batch, Extent { tag, offset: start as u64, length }));
+            found.push((batch, Extent { file: name, offset: start as u64, length }));
             from = start + length;
         }
     }
@@ -75,7 +75,7 @@ pub fn scan(tag: u64, contents: &[u8]) -> Vec<(Batch<()>, Extent)> {
 /// Where a batch lies.
 #[derive(Clone, Copy)]
 pub struct Extent {
-    pub tag: u64,
+    pub file: Name,
     pub offset: u64,
     pub length: usize,
 }

@@ -66,8 +66,8 @@ impl Excerpt {
     /// The entries up to the one that passes `bytes`, or the first that is damaged or has been pruned.
     pub fn read(&self, bytes: usize) -> Result<Vec<Bytes>> {
         let (mut entries, mut total) = (Vec::new(), 0);
-        for in_one_file in self.batches.chunk_by(|a, b| a.1.tag == b.1.tag) {
-            let path = files::numbered(&self.directory, in_one_file[0].1.tag, EXTENSION);
+        for in_one_file in self.batches.chunk_by(|a, b| a.1.file == b.1.file) {
+            let path = in_one_file[0].1.file.path(&self.directory, EXTENSION);
             let file = match File::open(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 file => file.at(&path)?,

@@ -1,11 +1,12 @@
 //! The log: a run of numbered batches, spread over files.
 //!
-//! Each batch is synced before the next is written, and a restart goes on in a new file. So only
-//! the last batch can be torn, and a missing number below the last is real damage.
+//! Each batch starts a page and is synced before the next is written, and a restart goes on in a new
+//! file. So only the last batch can be torn, and a missing number below the last is real damage.
 
 mod batch;
 mod desk;
 mod index;
+mod origin;
 mod pool;
 mod survey;
 mod writer;
@@ -13,7 +14,7 @@ mod writer;
 pub use desk::{Desk, Reading};
 
 use crate::error::{At, Result};
-use crate::files;
+use crate::files::{self, Name};
 use batch::{Batch, Extent};
 use bytes::Bytes;
 use index::{Excerpt, Index};
@@ -45,6 +46,8 @@ struct Full {
 pub struct Contents {
     pub segments: Vec<(u64, u32)>,
     pub damaged: bool,
+    /// Whether the last batch is in a copy of the file that it was written to.
+    pub copied: bool,
 }
 
 pub struct Log {
@@ -73,11 +76,14 @@ impl Log {
             segment: last.segment,
             entries: Vec::new(),
         });
+        let accepted = read_accepted(&directory)?;
+        let last = batches.last().filter(|(last, _)| last.sequence >= accepted);
+        let copied = last.map_or(Ok(false), |(_, extent)| is_copy(&directory, extent.file))?;
         for file in full.extract_if(.., |file| file.end <= next.floor) {
             fs::remove_file(&file.path).at(&file.path)?;
         }
         batches.retain(|(batch, _)| batch.sequence >= next.floor);
-        let checked_from = next.floor.max(skipped_below).max(read_accepted(&directory)?);
+        let checked_from = next.floor.max(skipped_below).max(accepted);
         let checked = batches.iter().filter(|(batch, _)| batch.sequence >= checked_from).count();
         let damaged = next.sequence.checked_sub(checked_from) != Some(checked as u64);
 
@@ -96,10 +102,10 @@ impl Log {
             index,
             buffer: Vec::new(),
         };
-        Ok((log, Contents { segments, damaged }))
+        Ok((log, Contents { segments, damaged, copied }))
     }
 
-    /// The batches that are missing now will not count as damage again.
+    /// The batches that are missing or copied now will not cast doubt again.
     pub fn accept_gaps(&self) -> Result<()> {
         let text = format!("{}\n", self.next.sequence);
         files::replace(&self.directory.join(ACCEPTED), [Ok(text)])
@@ -137,9 +143,9 @@ impl Log {
             return Ok(());
         }
         self.make_room()?;
-        self.buffer = self.next.encode(self.current.tag, std::mem::take(&mut self.buffer));
-        let LogFile { writer, path, tag, .. } = &mut self.current;
-        let extent = Extent { tag: *tag, offset: writer.end(), length: self.buffer.len() };
+        self.buffer = self.next.encode(self.current.name.0, std::mem::take(&mut self.buffer));
+        let LogFile { writer, path, name, .. } = &mut self.current;
+        let extent = Extent { file: *name, offset: writer.end(), length: self.buffer.len() };
         writer.append(&self.buffer).and_then(|()| writer.sync()).at(path)?;
         self.index.add(&self.next, extent);
         self.next.sequence += 1;
@@ -165,7 +171,7 @@ impl Log {
             let busy = self.started.elapsed() < QUICKLY;
             self.pool.order(if busy { 2 * size } else { size }.clamp(SMALLEST, LARGEST))?;
         }
-        if used + self.unsynced as u64 > size
+        if used + self.unsynced as u64 >= size
             && let Some(next) = self.pool.collect()?
         {
             let LogFile { path, .. } = std::mem::replace(&mut self.current, next);
@@ -174,6 +180,11 @@ impl Log {
         }
         Ok(())
     }
+}
+
+fn is_copy(directory: &Path, name: Name) -> Result<bool> {
+    let Name(_, Some(expected)) = name else { return Ok(false) };
+    Ok(origin::fingerprint(&name.path(directory, pool::EXTENSION))? != expected)
 }
 
 fn read_accepted(directory: &Path) -> Result<u64> {

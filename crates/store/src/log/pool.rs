@@ -1,15 +1,16 @@
 //! Log files that are written in advance or reused. Overwriting changes no file metadata, so a
 //! sync costs a third of what it does on a growing file.
 
+use super::origin;
 use super::writer::Writer;
 use crate::error::{At, Result};
-use crate::files;
+use crate::files::{self, Name};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-/// A file's number is its tag.
+/// A file is named by its tag and its fingerprint. Those of disk version 1 have only the tag.
 pub const EXTENSION: &str = "log";
 /// Pruned files kept for reuse. More are deleted.
 const MAX_FREE: usize = 64;
@@ -20,22 +21,23 @@ const PIECE: u64 = 256 << 10;
 pub struct LogFile {
     pub writer: Writer,
     pub path: PathBuf,
-    pub tag: u64,
+    pub name: Name,
     pub size: u64,
 }
 
 impl LogFile {
     /// Reuses `old` under a new tag, or else writes a file of `size` bytes.
     pub fn prepare(directory: &Path, old: Option<PathBuf>, size: u64) -> Result<LogFile> {
-        let tag = rand::random();
-        let path = files::numbered(directory, tag, EXTENSION);
         let draft = directory.join("draft");
         if old.is_none() {
             write_zeros(&draft, size).at(&draft)?;
         }
-        files::rename(&old.unwrap_or(draft), &path)?;
+        let source = old.unwrap_or(draft);
+        let name = Name(rand::random(), Some(origin::fingerprint(&source)?));
+        let path = name.path(directory, EXTENSION);
+        files::rename(&source, &path)?;
         let (writer, size) = (Writer::open(&path).at(&path)?, fs::metadata(&path).at(&path)?.len());
-        Ok(LogFile { writer, path, tag, size })
+        Ok(LogFile { writer, path, name, size })
     }
 }
 

@@ -3,11 +3,12 @@
 use super::Full;
 use super::batch::{self, Batch, Extent};
 use super::pool::EXTENSION;
+use crate::direct::DirectReader;
 use crate::error::{At, Result};
-use crate::files;
+use crate::files::{self, ReadAt};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::Path;
 
 pub struct Survey {
@@ -20,26 +21,25 @@ pub struct Survey {
 impl Survey {
     /// Reads only the first batch of a file that holds nothing of segment `from` or later.
     pub fn of(directory: &Path, from: u64) -> Result<Survey> {
-        let tags = files::numbers(directory, EXTENSION)?;
+        let names = files::names(directory, EXTENSION)?;
         let mut early = Vec::new();
-        for &tag in &tags {
-            let path = files::numbered(directory, tag, EXTENSION);
-            let first = File::open(&path).and_then(|file| batch::first(tag, &file)).at(&path)?;
-            early.extend(first.filter(|batch| batch.segment < from).map(|b| (b.sequence, tag)));
+        for &name in &names {
+            let path = name.path(directory, EXTENSION);
+            let first = File::open(&path).and_then(|file| batch::first(name, &file)).at(&path)?;
+            early.extend(first.filter(|batch| batch.segment < from).map(|b| (b.sequence, name)));
         }
         early.sort_unstable();
         let skipped: BTreeMap<_, _> = early.windows(2).map(|pair| (pair[0].1, pair[1].0)).collect();
 
         let (mut full, mut batches, mut contents) = (Vec::new(), Vec::new(), Vec::new());
-        for tag in tags {
-            let path = files::numbered(directory, tag, EXTENSION);
-            if let Some(&end) = skipped.get(&tag) {
+        for name in names {
+            let path = name.path(directory, EXTENSION);
+            if let Some(&end) = skipped.get(&name) {
                 full.push(Full { size: fs::metadata(&path).at(&path)?.len(), path, end });
                 continue;
             }
-            contents.clear();
-            File::open(&path).and_then(|mut file| file.read_to_end(&mut contents)).at(&path)?;
-            let found = batch::scan(tag, &contents);
+            read_whole(&path, &mut contents).at(&path)?;
+            let found = batch::scan(name, &contents);
             let end = found.last().map_or(0, |(batch, _)| batch.sequence + 1);
             full.push(Full { path, size: contents.len() as u64, end });
             batches.extend(found);
@@ -50,5 +50,20 @@ impl Survey {
         }
         batches.sort_by_key(|(batch, _)| batch.sequence);
         Ok(Survey { full, batches, skipped_below: skipped.into_values().max().unwrap_or(0) })
+    }
+}
+
+/// What the disk holds, with zeros for what it cannot read. It stays in the cache for the replay.
+fn read_whole(path: &Path, contents: &mut Vec<u8>) -> io::Result<()> {
+    let mut file = File::open(path)?;
+    let length = file.metadata()?.len();
+    files::uncache(&file, length);
+    contents.clear();
+    match file.read_to_end(contents) {
+        Err(error) if files::is_unreadable(&error) => {
+            let read = DirectReader::open(path, 0)?.bytes_at(0, length as usize);
+            read.map(|read| *contents = read.unwrap_or_default())
+        }
+        read => read.map(drop),
     }
 }
