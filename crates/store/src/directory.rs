@@ -10,8 +10,17 @@ use std::path::Path;
 /// The file that names the disk's version and its owner.
 pub const IDENTITY: &str = "identity";
 
-/// The directory stays locked until the returned file is closed or the process dies.
-pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<File> {
+/// The directory stays locked until this is dropped or the process dies.
+pub struct Claim(File);
+
+impl Drop for Claim {
+    /// Closing is not enough while a child that is being started shares the file.
+    fn drop(&mut self) {
+        drop(self.0.unlock());
+    }
+}
+
+pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Claim> {
     files::make_directory(directory)?;
     let path = directory.join("lock");
     let lock = File::create(&path).at(&path)?;
@@ -44,7 +53,7 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<File
             files::replace(&path, [Ok(text)])?;
         }
     }
-    Ok(lock)
+    Ok(Claim(lock))
 }
 
 fn version_and_owner(line: &str) -> Option<(u16, &str)> {

@@ -7,7 +7,8 @@
 //! | `doubt` | Nothing; it exists while the directory may lack something that the peer signed. |
 //! | `log/` | What the peer signed and must not forget, since its checkpoint. |
 //! | `checkpoints/` | The last two states of the ledger. |
-//! | `history/` | Every certified commit, compressed. |
+//! | `evidence/` | Proof that members lied. |
+//! | `history/` | Every certified commit, compressed, and a link to the archive. |
 //!
 //! [`Store`] carries out [`harbourline_types::io::DiskOp`]s. [`HistoryReader`] reads history
 //! without a running peer.
@@ -17,6 +18,7 @@ mod direct;
 mod directory;
 mod doubt;
 mod error;
+mod evidence;
 mod files;
 mod history;
 mod log;
@@ -25,6 +27,10 @@ mod store;
 mod worker;
 
 pub use error::StoreError;
-pub use history::{History, HistoryReader};
+pub use history::{Archive, History, HistoryReader, IsGenuine, Lookup};
 pub use memory::MemoryDisk;
 pub use store::{Options, Store};
+
+fn lock<T>(shared: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    shared.lock().expect("the store's threads do not panic")
+}

@@ -2,7 +2,7 @@
 
 use harbourline_types::{
     Bytes, Height,
-    io::{DiskOp, DiskReply, Recovered, SavedCheckpoint},
+    io::{DiskOp, DiskReply, Holdings, Recovered, SavedCheckpoint, up_to},
 };
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ pub struct MemoryDisk {
     /// History above this height may not have reached the disk.
     history_synced: Height,
     damaged: bool,
+    evidence: BTreeMap<String, Bytes>,
 }
 
 impl MemoryDisk {
@@ -41,7 +42,7 @@ impl MemoryDisk {
             DiskOp::Prune(below) => self.segments.retain(|number, _| *number >= below),
             DiskOp::ReadLog { token, segment, from, bytes } => {
                 let entries = self.segments.get(&segment).into_iter().flatten().skip(from as usize);
-                return Some(DiskReply::Log { token, entries: up_to(bytes, entries) });
+                return Some(DiskReply::Log { token, entries: up_to(bytes, entries.cloned()) });
             }
             DiskOp::SaveCheckpoint(checkpoint) => {
                 let id = checkpoint.id;
@@ -70,12 +71,28 @@ impl MemoryDisk {
                 self.history.insert(height, commit);
             }
             DiskOp::AppendHistory { .. } => {}
+            DiskOp::KeepEvidence { name, contents } => _ = self.evidence.insert(name, contents),
             DiskOp::Doubt(doubt) => self.damaged = doubt,
             DiskOp::ReadHistory { token, from, commits, bytes } => {
                 let found = (from..=Height::MAX)
                     .take(commits as usize)
                     .map_while(|at| self.history.get(&at));
-                return Some(DiskReply::History { token, commits: up_to(bytes, found) });
+                return Some(DiskReply::History { token, commits: up_to(bytes, found.cloned()) });
+            }
+            DiskOp::ReadHistoryDown { token, heights, bytes } => {
+                let below = self.history.range(..heights.end.saturating_sub(1)).next_back();
+                let next_end = below.map_or(0, |(height, _)| height + 1);
+                let found = heights.rev().map_while(|at| self.history.get(&at).cloned());
+                let commits = up_to(bytes, found);
+                return Some(DiskReply::HistoryDown { token, commits, next_end });
+            }
+            DiskOp::MendHistory { first, commits } => {
+                self.history.extend((first..).zip(commits));
+                return Some(DiskReply::Mended { has_room: true });
+            }
+            DiskOp::FindGaps { end } => {
+                let held = self.history.keys().map(|&height| height..height + 1);
+                return Some(DiskReply::Gaps(Holdings::new(held, 1..end)));
             }
         }
         None
@@ -127,17 +144,7 @@ impl MemoryDisk {
             checkpoint: self.checkpoints.last().cloned(),
             log: self.segments.iter().map(|(number, all)| (*number, all.len() as u32)).collect(),
             damaged: self.damaged,
+            evidence: self.evidence.values().cloned().collect(),
         }
     }
-}
-
-/// The items up to the one that passes `bytes`.
-fn up_to<'a>(bytes: u32, items: impl Iterator<Item = &'a Bytes>) -> Vec<Bytes> {
-    let mut total = 0;
-    let fits = |item: &&Bytes| {
-        let wanted = total <= bytes as usize;
-        total += item.len();
-        wanted
-    };
-    items.take_while(fits).cloned().collect()
 }

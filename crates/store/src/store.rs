@@ -1,15 +1,17 @@
-//! Runs the log, reads of it, history and checkpoints on a thread each, so that none waits for another.
+//! Runs the log, history, reads of each, checkpoints and scrubbing on a thread each, so that none waits
+//! for another.
 
 use crate::checkpoint::Checkpoints;
 use crate::error::Result;
+use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
 use crate::log::{Desk, Log, Reading};
 use crate::worker::{Notify, QUEUE, Worker};
-use crate::{History, StoreError, directory, doubt};
+use crate::{History, StoreError, directory, doubt, evidence, lock};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{NetworkId, PeerId};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -29,6 +31,18 @@ pub struct Options {
     pub peer: PeerId,
     /// Bytes of history to keep; `None` keeps all.
     pub history_retention: Option<u64>,
+    pub history_archive: Option<Archive>,
+    /// Tells this group's history from a file that has strayed here.
+    pub is_genuine: IsGenuine,
+}
+
+impl Options {
+    /// Keeps all history in the data directory, and takes any commit to be genuine.
+    pub fn new(directory: PathBuf, network: NetworkId, peer: PeerId) -> Options {
+        let (history_retention, history_archive) = (None, None);
+        let is_genuine = Arc::new(|_, _: &[u8]| true);
+        Options { directory, network, peer, history_retention, history_archive, is_genuine }
+    }
 }
 
 /// An open data directory.
@@ -52,13 +66,15 @@ impl Store {
         notify: impl Fn(std::result::Result<DiskReply, StoreError>) + Send + Sync + 'static,
     ) -> std::result::Result<(Store, Recovered), StoreError> {
         let data = &options.directory;
-        let lock = directory::claim(data, &options.network, options.peer)?;
+        let claim = directory::claim(data, &options.network, options.peer)?;
         let (checkpoints, log, recovered) = recover(data)?;
+        let owner = format!("{}-{}", options.network, options.peer);
+        Archive::link(options.history_archive.as_ref(), data, &owner)?;
         let history = History::open(data, options.history_retention)?;
 
         // Each thread holds `notify`, and so the lock, for as long as it may write.
         let notify: Notify = Arc::new(move |reply| {
-            let _held = &lock;
+            let _held = &claim;
             notify(reply)
         });
         let desk = Arc::new(Mutex::new(Desk::new(log)));
@@ -70,12 +86,11 @@ impl Store {
         let log = Worker::spawn("log", &notify, move |ops, notify| {
             run_log(&shared, ops, &reader, notify).map(|()| reader.finish())
         })?;
-        let checkpoints = Worker::spawn("checkpoints", &notify, |ops, notify| {
-            run_checkpoints(checkpoints, ops, notify)
+        let directory = data.clone();
+        let checkpoints = Worker::spawn("checkpoints", &notify, move |ops, notify| {
+            run_checkpoints(checkpoints, &directory, ops, notify)
         })?;
-        let history = Worker::spawn("history", &notify, |ops, notify| {
-            run_history(history, ops, &checkpoints, notify).map(|()| checkpoints.finish())
-        })?;
+        let history = spawn_history(history, options, checkpoints, &notify)?;
         let store = Store {
             held: Vec::new(),
             log,
@@ -155,12 +170,9 @@ fn recover(data: &Path) -> Result<(Checkpoints, Log, Recovered)> {
         checkpoints.remove_others()?;
         log.accept_gaps()?;
     }
-    let recovered = Recovered { checkpoint, log: contents.segments, damaged: doubt::is_set(data)? };
+    let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
+    let recovered = Recovered { checkpoint, log: contents.segments, damaged, evidence };
     Ok((checkpoints, log, recovered))
-}
-
-fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {
-    desk.lock().expect("the log's writers do not panic")
 }
 
 fn run_log(
@@ -177,30 +189,60 @@ fn run_log(
     lock(desk).close()
 }
 
-/// Checkpoint operations pass through here, so that history is durable before its checkpoint.
+/// Starts the threads that write, read and scrub history. The first ends the others when it ends.
+fn spawn_history(
+    history: History,
+    options: &Options,
+    checkpoints: Worker<DiskOp>,
+    notify: &Notify,
+) -> Result<Worker<Option<DiskOp>>> {
+    let (mut lookup, history) = (history.lookup(), Arc::new(Mutex::new(history)));
+    let reader = Worker::spawn("history-reader", notify, move |ops, notify| {
+        ops.into_iter().for_each(|op| notify(Ok(look_up(&mut lookup, op))));
+        Ok(())
+    })?;
+    let (tell, archive) = (notify.clone(), options.history_archive.as_ref());
+    let on_loss = Box::new(move || tell(Ok(DiskReply::HistoryLost)));
+    let (scrubber, stop) =
+        Scrubber::new(history.clone(), options.is_genuine.clone(), archive, on_loss);
+    let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| scrubber.run())?;
+    Worker::spawn("history", notify, move |ops, notify| {
+        let ended = run_history(&history, ops, &reader, &checkpoints, notify);
+        stop();
+        scrubbing.finish();
+        [reader, checkpoints].into_iter().for_each(Worker::finish);
+        ended.and_then(|()| lock(&history).close())
+    })
+}
+
+/// Reads pass through here, so that they see all that came before. So do checkpoint operations, so
+/// that history is durable before its checkpoint.
 fn run_history(
-    mut history: History,
+    history: &Mutex<History>,
     inbox: Receiver<Option<DiskOp>>,
+    reader: &Worker<DiskOp>,
     checkpoints: &Worker<DiskOp>,
     notify: &Notify,
 ) -> Result<()> {
     let mut flushed = Instant::now();
     loop {
-        let patience = if history.has_unwritten() { LINGER } else { Duration::MAX };
+        let patience = if lock(history).has_unwritten() { LINGER } else { Duration::MAX };
         let first = match inbox.recv_timeout(patience) {
-            Err(RecvTimeoutError::Disconnected) => return history.sync(),
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
             first => first.ok().flatten(),
         };
         if matches!(first, Some(DiskOp::AppendHistory { .. })) {
             thread::park_timeout(NAP);
         }
+        let mut history = lock(history);
         for op in first.into_iter().chain(inbox.try_iter().flatten()) {
             match op {
                 DiskOp::AppendHistory { height, commit } => history.append(height, commit)?,
-                DiskOp::ReadHistory { token, from, commits, bytes } => {
-                    let commits = history.read(from, commits, bytes)?;
-                    notify(Ok(DiskReply::History { token, commits }));
+                DiskOp::MendHistory { first, commits } => {
+                    notify(Ok(DiskReply::Mended { has_room: history.mend(first, commits)? }))
                 }
+                DiskOp::FindGaps { end } => notify(Ok(DiskReply::Gaps(history.holdings(end)?))),
+                DiskOp::ReadHistory { .. } | DiskOp::ReadHistoryDown { .. } => reader.send(op),
                 DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => {
                     history.sync().map(|()| checkpoints.send(op))?
                 }
@@ -214,7 +256,26 @@ fn run_history(
     }
 }
 
-fn run_checkpoints(mut saved: Checkpoints, inbox: Receiver<DiskOp>, notify: &Notify) -> Result<()> {
+fn look_up(lookup: &mut Lookup, op: DiskOp) -> DiskReply {
+    match op {
+        DiskOp::ReadHistory { token, from, commits, bytes } => {
+            DiskReply::History { token, commits: lookup.read(from, commits, bytes) }
+        }
+        DiskOp::ReadHistoryDown { token, heights, bytes } => {
+            let commits = lookup.read_down(heights.clone(), bytes);
+            let next_end = lookup.end_below(heights.end.saturating_sub(1));
+            DiskReply::HistoryDown { token, commits, next_end }
+        }
+        _ => unreachable!("only reads of history are sent here"),
+    }
+}
+
+fn run_checkpoints(
+    mut saved: Checkpoints,
+    data: &Path,
+    inbox: Receiver<DiskOp>,
+    notify: &Notify,
+) -> Result<()> {
     for op in inbox {
         notify(Ok(match op {
             DiskOp::SaveCheckpoint(checkpoint) => {
@@ -229,6 +290,10 @@ fn run_checkpoints(mut saved: Checkpoints, inbox: Receiver<DiskOp>, notify: &Not
                 .map(|()| DiskReply::CheckpointSaved(id))?,
             DiskOp::ReadChunk { token, checkpoint, index } => {
                 DiskReply::Chunk { token, chunk: saved.chunk(checkpoint, index)? }
+            }
+            DiskOp::KeepEvidence { name, contents } => {
+                evidence::keep(data, &name, &contents)?;
+                continue;
             }
             _ => unreachable!("only checkpoint operations are sent here"),
         }));

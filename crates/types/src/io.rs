@@ -4,6 +4,7 @@
 use crate::{Committee, Handover, Height, Micros, Millis, PeerId};
 use bytes::Bytes;
 use std::any::Any;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The time, as the driver tells it.
@@ -102,6 +103,14 @@ pub enum DiskOp {
     /// Reads up to `commits` consecutive commits, stopping after the one that passes `bytes`; then
     /// [`DiskReply::History`].
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },
+    /// The same from the top of `heights` down; then [`DiskReply::HistoryDown`].
+    ReadHistoryDown { token: u64, heights: Range<Height>, bytes: u32 },
+    /// Keeps consecutive commits from `first`, which lie in a gap (K5); then [`DiskReply::Mended`].
+    MendHistory { first: Height, commits: Vec<Bytes> },
+    /// Makes what was mended durable, and looks for gaps below `end`; then [`DiskReply::Gaps`].
+    FindGaps { end: Height },
+    /// Durably keeps proof that a member lied, under a file's name (K7).
+    KeepEvidence { name: String, contents: Bytes },
     /// Marks the disk as lacking something that the peer signed, or clears the mark (K2). This is
     /// durable before any later operation starts.
     Doubt(bool),
@@ -118,9 +127,79 @@ impl DiskOp {
 pub enum DiskReply {
     Synced(u64),
     CheckpointSaved(u64),
-    Log { token: u64, entries: Vec<Bytes> },
-    Chunk { token: u64, chunk: Option<Bytes> },
-    History { token: u64, commits: Vec<Bytes> },
+    Log {
+        token: u64,
+        entries: Vec<Bytes>,
+    },
+    Chunk {
+        token: u64,
+        chunk: Option<Bytes>,
+    },
+    History {
+        token: u64,
+        commits: Vec<Bytes>,
+    },
+    /// `next_end` follows the highest commit that is held below the top one that was asked for.
+    HistoryDown {
+        token: u64,
+        commits: Vec<Bytes>,
+        next_end: Height,
+    },
+    /// Whether the retention leaves room for older commits.
+    Mended {
+        has_room: bool,
+    },
+    Gaps(Holdings),
+    /// Comes unasked, when some history has been found damaged or gone.
+    HistoryLost,
+    /// Comes unasked, now and then.
+    Space(Space),
+}
+
+/// The room that is left on a disk (K6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Space {
+    pub free_bytes: u64,
+    /// What is kept for cancels, fills under way and checkpoints.
+    pub reserve_bytes: u64,
+    pub is_short: bool,
+    /// Until only the reserve is left, if the disk has been filling.
+    pub seconds_left: Option<u64>,
+}
+
+/// What a disk has of its group's history.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holdings {
+    /// The lowest height that it has.
+    pub first: Option<Height>,
+    /// The heights that it lacks and has room for, ascending.
+    pub gaps: Vec<Range<Height>>,
+}
+
+impl Holdings {
+    /// `held` is in order of first height.
+    pub fn new(held: impl IntoIterator<Item = Range<Height>>, wanted: Range<Height>) -> Holdings {
+        let (mut held, mut gaps, mut next) =
+            (held.into_iter().peekable(), Vec::new(), wanted.start);
+        let first = held.peek().map(|part| part.start);
+        for part in held.chain(std::iter::once(wanted.end..wanted.end)) {
+            gaps.extend(Some(next..part.start.min(wanted.end)).filter(|gap| !gap.is_empty()));
+            next = next.max(part.end);
+        }
+        Holdings { first, gaps }
+    }
+}
+
+/// The items up to the one that passes `bytes`, which is how far every read goes.
+pub fn up_to(bytes: u32, mut items: impl Iterator<Item = Bytes>) -> Vec<Bytes> {
+    let (mut taken, mut total) = (Vec::new(), 0);
+    while total <= bytes as usize
+        && let Some(item) = items.next()
+    {
+        total += item.len();
+        taken.push(item);
+    }
+    taken
 }
 
 /// What a peer finds on its disk when it starts.
@@ -134,6 +213,8 @@ pub struct Recovered {
     /// Whether the disk bears the mark of [`DiskOp::Doubt`]. It gets that too when anything but a torn
     /// tail fails its checksum and is left out.
     pub damaged: bool,
+    /// The contents of each [`DiskOp::KeepEvidence`], unchecked.
+    pub evidence: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

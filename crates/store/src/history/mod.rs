@@ -1,188 +1,202 @@
-//! Certified history (K3): files of compressed blocks. Opening reads only the newest file's
-//! heads, and a lookup only one more file's.
+//! Certified history (K3, K5): files of compressed blocks.
+//!
+//! Each file holds consecutive commits. One is open for new commits, and is named by its first
+//! height. The others are named by their first and last, so a listing shows what is missing.
 
 mod block;
+mod catalog;
+mod lookup;
+mod open_file;
 mod reader;
-mod segment;
+mod salvage;
+mod scrub;
 
+pub use lookup::Lookup;
 pub use reader::HistoryReader;
+pub use scrub::{Archive, IsGenuine, Scrubber};
 
 use crate::error::{At, Result};
-use crate::files::{self, unless_gone};
+use crate::files::{self, Name, unless_gone};
+use block::{BLOCK, Block};
 use bytes::Bytes;
-use harbourline_types::Height;
-use segment::{DIRECTORY, EXTENSION, Segment};
+use catalog::{Catalog, ClosedFile, Run, Shared};
+use harbourline_types::{Height, io::Holdings};
+use open_file::OpenFile;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Bytes of commits that are compressed together.
-const BLOCK: usize = 256 << 10;
+const DIRECTORY: &str = "history";
+const EXTENSION: &str = "history";
+/// In the directory, a link to where older files are kept.
+const ARCHIVE: &str = "archive";
 /// A file is closed at this size, or at an eighth of the retention.
-const SEGMENT: u64 = 64 << 20;
+const FILE_BYTES: u64 = 64 << 20;
+/// Commits that fill a gap gather in memory up to this size, and then make a file.
+const MEND_BYTES: u64 = 16 << 20;
 
-/// Consecutive commits in memory.
-#[derive(Default)]
-struct Run {
-    first: Height,
-    commits: Vec<Bytes>,
-}
-
-impl Run {
-    fn get(&self, height: Height) -> Option<&Bytes> {
-        self.commits.get(usize::try_from(height.checked_sub(self.first)?).ok()?)
-    }
-}
-
-/// Writes a data directory's history and looks commits up in it.
+/// Writes a data directory's history.
 pub struct History {
     directory: PathBuf,
     retention: Option<u64>,
-    /// Each file's first height, ascending.
-    files: Vec<Height>,
-    newest: Option<Segment>,
-    next_height: Height,
-    unwritten: Run,
-    unwritten_bytes: usize,
-    /// The older file and the block that were read last.
-    older: Option<Segment>,
-    cached: Run,
+    catalog: Shared,
+    open: Option<OpenFile>,
+    mended: Run,
+    /// What lies below this height was deleted on purpose.
+    trimmed_below: Height,
+}
+
+/// The files in `directory`, and then those in its archive.
+fn list(directory: &Path) -> Result<Vec<(Name, PathBuf)>> {
+    let (archive, mut found) = (directory.join(ARCHIVE), Vec::new());
+    for place in [directory].into_iter().chain(archive.is_symlink().then_some(&*archive)) {
+        let names = files::names(place, EXTENSION)?.into_iter();
+        found.extend(names.map(|name| (name, name.path(place, EXTENSION))));
+    }
+    Ok(found)
 }
 
 impl History {
     /// Opens the history in the data directory `data`. Past `retention` bytes, the oldest goes.
+    /// Of the files, it reads only those that were left open.
     pub fn open(data: &Path, retention: Option<u64>) -> Result<History> {
         let directory = data.join(DIRECTORY);
         files::make_directory(&directory)?;
-        let (mut files, mut newest) = (files::numbers(&directory, EXTENSION)?, None);
-        while let Some(&first) = files.last() {
-            let segment = Segment::write(&directory, first)?;
-            if !segment.blocks.is_empty() {
-                newest = Some(segment);
-                break;
+        let mut catalog = Catalog::default();
+        for (name, path) in list(&directory)? {
+            match ClosedFile::named(name, &path) {
+                Some(file) => catalog.insert(file),
+                None => salvage::close(&path)?.into_iter().for_each(|file| catalog.insert(file)),
             }
-            fs::remove_file(&segment.path).at(&segment.path)?;
-            files.pop();
         }
-        let last = newest.as_ref().and_then(|segment| segment.blocks.last());
-        Ok(History {
-            next_height: last.map_or(0, |block| block.next_height()),
-            directory,
-            retention,
-            files,
-            newest,
-            unwritten: Run::default(),
-            unwritten_bytes: 0,
-            older: None,
-            cached: Run::default(),
-        })
+        let (catalog, mended) = (Shared::new(catalog), Run::default());
+        Ok(History { directory, retention, catalog, open: None, mended, trimmed_below: 0 })
+    }
+
+    /// Looks commits up, on any thread.
+    pub fn lookup(&self) -> Lookup {
+        Lookup::new(self.catalog.clone())
     }
 
     /// Keeps a commit, unless its height is not above the last.
     pub fn append(&mut self, height: Height, commit: Bytes) -> Result<()> {
-        if height < self.next_height {
+        let (end, waiting) = {
+            let catalog = self.catalog.lock();
+            (catalog.end(), catalog.unwritten.bytes())
+        };
+        if height < end {
             return Ok(());
         }
-        if height > self.next_height || self.unwritten_bytes >= BLOCK {
+        if height > end || waiting >= BLOCK {
             self.flush()?;
         }
-        if self.unwritten.commits.is_empty() {
-            self.unwritten.first = height;
-        }
-        self.next_height = height.saturating_add(1);
-        self.unwritten_bytes += commit.len();
-        self.unwritten.commits.push(commit);
+        self.catalog.lock().unwritten.push(height, commit);
         Ok(())
+    }
+
+    /// Keeps consecutive commits from `first` that lie in a gap, which is filled from the top down.
+    /// Returns whether the retention leaves room for older ones.
+    pub fn mend(&mut self, first: Height, commits: Vec<Bytes>) -> Result<bool> {
+        if first.saturating_add(commits.len() as u64) != self.mended.heights().start {
+            self.write_mended()?;
+        }
+        self.mended.prepend(first, commits);
+        if self.mended.bytes() as u64 >= MEND_BYTES.min(self.file_limit()) {
+            self.write_mended()?;
+            return Ok(first > self.wanted_from());
+        }
+        Ok(true)
+    }
+
+    /// What is held and what is missing below `end`. All that has been mended is durable by then.
+    pub fn holdings(&mut self, end: Height) -> Result<Holdings> {
+        self.write_mended()?;
+        let wanted = self.wanted_from()..end;
+        let held: Vec<_> = self.catalog.lock().parts().into_iter().map(|part| part.0).collect();
+        Ok(Holdings::new(held, wanted))
     }
 
     /// Makes all commits so far durable.
     pub fn sync(&mut self) -> Result<()> {
         self.flush()?;
-        self.newest.as_mut().map_or(Ok(()), Segment::sync)
+        self.open.as_mut().map_or(Ok(()), OpenFile::sync)
     }
 
-    /// Up to `commits` consecutive commits, stopping after the one that passes `bytes`.
-    pub fn read(&mut self, from: Height, commits: u32, bytes: u32) -> Result<Vec<Bytes>> {
-        let (mut found, mut total) = (Vec::new(), 0);
-        for height in (from..self.next_height).take(commits as usize) {
-            let Some(commit) = self.get(height)? else { break };
-            total += commit.len();
-            found.push(commit);
-            if total > bytes as usize {
-                break;
-            }
-        }
-        Ok(found)
+    /// Makes all commits so far durable, in files that the next start need not read.
+    pub fn close(&mut self) -> Result<()> {
+        self.write_mended()?;
+        self.flush()?;
+        self.close_file()
     }
 
     pub(crate) fn has_unwritten(&self) -> bool {
-        !self.unwritten.commits.is_empty()
+        !self.catalog.lock().unwritten.commits.is_empty()
     }
 
     /// Hands all commits so far to the operating system.
     pub(crate) fn flush(&mut self) -> Result<()> {
-        if !self.has_unwritten() {
+        let run = self.catalog.lock().unwritten.clone();
+        if run.commits.is_empty() {
             return Ok(());
         }
-        let Run { first, commits } = std::mem::take(&mut self.unwritten);
-        self.unwritten_bytes = 0;
-        let limit = self.retention.map_or(SEGMENT, |bytes| SEGMENT.min(bytes / 8));
-        if let Some(mut full) = self.newest.take_if(|segment| segment.end() >= limit) {
-            full.sync()?;
-            self.trim()?;
-        }
-        let segment = match &mut self.newest {
-            Some(segment) => segment,
-            none => {
-                self.files.push(first);
-                none.insert(Segment::write(&self.directory, first)?)
-            }
+        let is_over = |open: &OpenFile| {
+            open.bytes() >= self.file_limit() || open.heights.end != run.heights().start
         };
-        segment.append(first, &commits)
-    }
-
-    /// Deletes the oldest files, leaving room within the retention for one more.
-    fn trim(&mut self) -> Result<()> {
-        let Some(retention) = self.retention else { return Ok(()) };
-        let (mut total, mut expired) = (SEGMENT.min(retention / 8), 0);
-        for &first in self.files.iter().rev() {
-            let path = files::numbered(&self.directory, first, EXTENSION);
-            total += fs::metadata(&path).map_or(0, |file| file.len());
-            if total > retention {
-                expired += 1;
-                fs::remove_file(&path).or_else(unless_gone).at(&path)?;
-            }
+        if self.open.as_ref().is_some_and(is_over) {
+            self.close_file()?;
+            self.trim();
         }
-        self.files.drain(..expired);
-        self.older = None;
+        let open = match &mut self.open {
+            Some(open) => open,
+            none => none.insert(OpenFile::create(&self.directory, run.heights().start)?),
+        };
+        let block = open.append(&run.commits)?;
+        self.catalog.lock().written(open, block);
         Ok(())
     }
 
-    fn get(&mut self, height: Height) -> Result<Option<Bytes>> {
-        if let Some(commit) = self.unwritten.get(height).or(self.cached.get(height)) {
-            return Ok(Some(commit.clone()));
-        }
-        let Some(segment) = self.segment_for(height)? else { return Ok(None) };
-        let Some(block) = segment.find(height) else { return Ok(None) };
-        let commits = block.commits(&segment.file).at(&segment.path)?.unwrap_or_default();
-        self.cached = Run { first: block.first, commits };
-        Ok(self.cached.get(height).cloned())
+    fn close_file(&mut self) -> Result<()> {
+        let Some(open) = self.open.take() else { return Ok(()) };
+        let closed = open.close()?;
+        self.catalog.lock().closed(closed);
+        Ok(())
     }
 
-    fn segment_for(&mut self, height: Height) -> Result<Option<&Segment>> {
-        let before = self.files.partition_point(|&first| first <= height);
-        let Some(&first) = self.files[..before].last() else { return Ok(None) };
-        let holds = |segment: &Option<Segment>| segment.as_ref().is_some_and(|s| s.first == first);
-        if holds(&self.newest) {
-            return Ok(self.newest.as_ref());
+    fn write_mended(&mut self) -> Result<()> {
+        let run = std::mem::take(&mut self.mended);
+        if run.commits.is_empty() {
+            return Ok(());
         }
-        if !holds(&self.older) {
-            self.older = match Segment::read(&self.directory, first) {
-                Err(crate::StoreError::Io(path, error)) => {
-                    unless_gone(error).at(&path).map(|()| None)?
-                }
-                segment => Some(segment?),
-            };
+        let blocks = run.blocks().map(|(first, commits)| Block::compress(first, commits));
+        let blocks = blocks.map(|block| block.at(&self.directory));
+        let file = ClosedFile::write(&self.directory.join("mended"), run.heights(), blocks)?;
+        self.catalog.lock().insert(file);
+        Ok(())
+    }
+
+    fn file_limit(&self) -> u64 {
+        self.retention.map_or(FILE_BYTES, |bytes| FILE_BYTES.min(bytes / 8))
+    }
+
+    /// The lowest height worth fetching: what lies below would soon be deleted again.
+    fn wanted_from(&self) -> Height {
+        let enough = self.retention.map_or(u64::MAX, |bytes| bytes - 3 * self.file_limit());
+        let mut total = 0;
+        let last = self.catalog.lock().parts().into_iter().rfind(|(_, bytes)| {
+            total += bytes;
+            total >= enough
+        });
+        last.map_or(1, |(heights, _)| heights.start).max(self.trimmed_below)
+    }
+
+    /// Deletes the oldest files, leaving room within the retention for one more.
+    fn trim(&mut self) {
+        let Some(retention) = self.retention else { return };
+        let expired = self.catalog.lock().expire(retention - self.file_limit());
+        for ClosedFile { path, heights, .. } in expired {
+            self.trimmed_below = self.trimmed_below.max(heights.end);
+            if let Err(error) = fs::remove_file(&path).or_else(unless_gone).at(&path) {
+                tracing::warn!(%error, "could not delete old history");
+            }
         }
-        Ok(self.older.as_ref())
     }
 }

@@ -1,7 +1,9 @@
 //! The store through its public calls, with real files that the tests then damage.
 
+mod history;
+
 use bytes::Bytes;
-use harbourline_store::{History, HistoryReader, Options, Store, StoreError};
+use harbourline_store::{HistoryReader, Options, Store, StoreError};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered, SavedCheckpoint};
 use harbourline_types::{Digest, PeerId};
 use proptest::{prelude::*, test_runner::RngSeed};
@@ -19,10 +21,12 @@ struct Disk {
 }
 
 fn try_open(directory: &Path, peer: u16) -> Result<(Disk, Recovered), StoreError> {
-    let (directory, network, peer) = (directory.into(), Digest::ZERO, PeerId(peer));
-    let options = Options { directory, network, peer, history_retention: None };
+    open_with(&Options::new(directory.into(), Digest::ZERO, PeerId(peer)))
+}
+
+fn open_with(options: &Options) -> Result<(Disk, Recovered), StoreError> {
     let (notify, replies) = mpsc::channel();
-    let (store, recovered) = Store::open(&options, move |reply| drop(notify.send(reply)))?;
+    let (store, recovered) = Store::open(options, move |reply| drop(notify.send(reply)))?;
     Ok((Disk { store, replies }, recovered))
 }
 
@@ -34,7 +38,8 @@ struct Found {
 }
 
 fn open(directory: &TempDir) -> (Disk, Found) {
-    let (mut disk, Recovered { checkpoint, log, damaged }) = try_open(directory.path(), 0).unwrap();
+    let (mut disk, Recovered { checkpoint, log, damaged, .. }) =
+        try_open(directory.path(), 0).unwrap();
     let read = |(segment, count): (u64, u32)| match disk.ask(DiskOp::ReadLog {
         token: 0,
         segment,
@@ -399,6 +404,15 @@ fn a_directory_serves_one_process_and_one_peer() {
 }
 
 #[test]
+fn evidence_is_found_again_after_a_restart() {
+    let directory = tempdir().unwrap();
+    let mut disk = open(&directory).0;
+    disk.store.submit(DiskOp::KeepEvidence { name: "lie.json".into(), contents: item(1, 9) });
+    disk.store.close();
+    assert_eq!(try_open(directory.path(), 0).unwrap().1.evidence, [item(1, 9)]);
+}
+
+#[test]
 fn a_full_disk_is_reported_and_nothing_is_confirmed() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
@@ -414,66 +428,6 @@ fn a_full_disk_is_reported_and_nothing_is_confirmed() {
     assert!(
         matches!(&replies[..], [Err(StoreError::Io(_, e))] if e.kind() == std::io::ErrorKind::StorageFull)
     );
-}
-
-#[test]
-fn history_is_found_by_height_across_gaps_files_and_restarts() {
-    let directory = tempdir().unwrap();
-    let heights: Vec<u64> = (1..40).chain(50..90).collect();
-    let mut history = History::open(directory.path(), Some(4 << 20)).unwrap();
-    for &height in &heights {
-        history.append(height, item(height, 30_000)).unwrap();
-        history.append(height, item(0, 1)).unwrap();
-    }
-    for _ in 0..2 {
-        for (from, commits, bytes, found) in [
-            (1, 99, 1 << 30, 39),
-            (45, 9, 9, 0),
-            (60, 9, 30_000, 2),
-            (87, 2, 1 << 30, 2),
-            (90, 1, 9, 0),
-        ] {
-            let expected: Vec<_> =
-                (from..from + found).map(|height| item(height, 30_000)).collect();
-            assert!(history.read(from, commits, bytes).unwrap() == expected, "from {from}");
-        }
-        history.sync().unwrap();
-        history = History::open(directory.path(), None).unwrap();
-    }
-    assert!(files(&directory.path().join("history")).len() > 2);
-    let read = HistoryReader::open(directory.path()).unwrap().map(Result::unwrap);
-    assert!(read.eq(heights.iter().map(|&height| (height, item(height, 30_000)))));
-}
-
-#[test]
-fn history_keeps_within_its_retention() {
-    let directory = tempdir().unwrap();
-    let mut history = History::open(directory.path(), Some(4 << 20)).unwrap();
-    (1..=300).for_each(|height| history.append(height, item(height, 30_000)).unwrap());
-    history.sync().unwrap();
-    assert!((3 << 20..=(4 << 20) + 300_000).contains(&size(&directory.path().join("history"))));
-    assert_eq!(history.read(1, 1, 0).unwrap().len(), 0);
-    assert_eq!(history.read(220, 999, 1 << 30).unwrap().len(), 81);
-}
-
-#[test]
-fn torn_history_can_be_written_again_and_corrupt_history_is_named() {
-    let directory = tempdir().unwrap();
-    let files = directory.path().join("history");
-    let mut history = History::open(directory.path(), None).unwrap();
-    for height in 1..=5 {
-        history.append(height, item(height, 500)).and_then(|()| history.sync()).unwrap();
-    }
-    flip(&files, &item(2, 500));
-    damage(&files, &item(3, 500), |contents, at| contents[at - 30..at].fill(0));
-    damage(&files, &item(5, 500), |contents, at| contents.truncate(at));
-
-    let mut history = History::open(directory.path(), None).unwrap();
-    history.append(5, item(5, 500)).and_then(|()| history.sync()).unwrap();
-    assert_eq!(history.read(1, 9, 9999).unwrap(), [item(1, 500)]);
-    assert_eq!(history.read(4, 9, 9999).unwrap(), [item(4, 500), item(5, 500)]);
-    let read = HistoryReader::open(directory.path()).unwrap().map(|commit| Some(commit.ok()?.0));
-    assert_eq!(read.collect::<Vec<_>>(), [Some(1), None, None, Some(4), Some(5)]);
 }
 
 #[test]

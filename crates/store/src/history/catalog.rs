@@ -1,0 +1,240 @@
+//! Where each height is. The threads that write, read and scrub history share it, and do no I/O while
+//! they hold it.
+
+use super::EXTENSION;
+use super::block::{BLOCK, Block};
+use super::open_file::OpenFile;
+use crate::error::Result;
+use crate::files::{Draft, Name};
+use bytes::Bytes;
+use harbourline_types::Height;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+/// Consecutive commits in memory.
+#[derive(Clone, Default)]
+pub struct Run {
+    first: Height,
+    pub commits: Vec<Bytes>,
+    bytes: usize,
+}
+
+impl Run {
+    pub fn new(first: Height, commits: Vec<Bytes>) -> Run {
+        Run { first, bytes: commits.iter().map(Bytes::len).sum(), commits }
+    }
+
+    pub fn heights(&self) -> Range<Height> {
+        self.first..self.first.saturating_add(self.commits.len() as u64)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn get(&self, height: Height) -> Option<&Bytes> {
+        self.commits.get(usize::try_from(height.checked_sub(self.first)?).ok()?)
+    }
+
+    /// `height` must follow the last, if there is one.
+    pub fn push(&mut self, height: Height, commit: Bytes) {
+        self.first = height - self.commits.len() as u64;
+        self.bytes += commit.len();
+        self.commits.push(commit);
+    }
+
+    /// `commits` must end where this run starts, unless it is empty.
+    pub fn prepend(&mut self, first: Height, mut commits: Vec<Bytes>) {
+        commits.append(&mut self.commits);
+        *self = Run::new(first, commits);
+    }
+
+    /// The commits, a block's worth at a time, each with its first height.
+    pub fn blocks(&self) -> impl Iterator<Item = (Height, &[Bytes])> {
+        let (mut next, mut bytes) = (self.first, 0);
+        let blocks = self.commits.chunk_by(move |commit, _| {
+            bytes = if bytes < BLOCK { bytes + commit.len() } else { commit.len() };
+            bytes < BLOCK
+        });
+        blocks.map(move |commits| {
+            next += commits.len() as u64;
+            (next - commits.len() as u64, commits)
+        })
+    }
+}
+
+/// A file that is no longer written.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ClosedFile {
+    pub heights: Range<Height>,
+    pub path: PathBuf,
+    pub bytes: u64,
+}
+
+impl ClosedFile {
+    /// Takes the file at its name's word. `None` if that is not a closed file's.
+    pub fn named(Name(first, last): Name, path: &Path) -> Option<ClosedFile> {
+        let heights = first..last.filter(|last| *last >= first)?.checked_add(1)?;
+        let bytes = fs::metadata(path).map_or(0, |file| file.len());
+        Some(ClosedFile { heights, path: path.into(), bytes })
+    }
+
+    /// The file for `heights` in the directory of `neighbour`.
+    pub fn beside(neighbour: &Path, heights: Range<Height>, bytes: u64) -> ClosedFile {
+        let directory = neighbour.parent().unwrap_or(neighbour);
+        let path = Name(heights.start, Some(heights.end - 1)).path(directory, EXTENSION);
+        ClosedFile { heights, path, bytes }
+    }
+
+    /// Durably writes blocks and their bodies, under the name `draft` until they are all there.
+    pub fn write(
+        draft: &Path,
+        heights: Range<Height>,
+        blocks: impl Iterator<Item = Result<(Block, Vec<u8>)>>,
+    ) -> Result<ClosedFile> {
+        let mut writing = Draft::create(draft.into(), 0)?;
+        for block in blocks {
+            let (block, body) = block?;
+            writing.append(&block.placed(writing.end, 0).with_body(&body))?;
+        }
+        let file = ClosedFile::beside(draft, heights, writing.end);
+        writing.publish(&file.path).map(|()| file)
+    }
+}
+
+/// What has been written of the open file.
+pub struct Written {
+    pub heights: Range<Height>,
+    pub path: PathBuf,
+    pub file: Arc<File>,
+    pub blocks: Vec<Block>,
+}
+
+#[derive(Default)]
+pub struct Catalog {
+    /// By first height. Files may overlap, but none lies within another.
+    closed: BTreeMap<Height, ClosedFile>,
+    pub open: Option<Written>,
+    pub unwritten: Run,
+    /// Heights that could not be read, whose files the scrubber checks next.
+    pub suspects: BTreeSet<Height>,
+    /// Whether a file has been closed since the scrubber last cleared this.
+    pub has_grown: bool,
+    pub stopping: bool,
+}
+
+impl Catalog {
+    pub fn insert(&mut self, file: ClosedFile) {
+        let Range { start, end } = file.heights;
+        if self.closed_at(start).is_none_or(|held| held.heights.end < end) {
+            self.closed.extract_if(start..end, |_, held| held.heights.end <= end).for_each(drop);
+            self.closed.insert(start, file);
+            self.has_grown = true;
+        }
+    }
+
+    pub fn remove(&mut self, file: &ClosedFile) {
+        if self.closed.get(&file.heights.start) == Some(file) {
+            self.closed.remove(&file.heights.start);
+        }
+    }
+
+    /// The unwritten commits are now `block` of the open file.
+    pub fn written(&mut self, open: &OpenFile, block: Block) {
+        let written = self.open.get_or_insert_with(|| Written {
+            heights: open.heights.clone(),
+            path: open.path.clone(),
+            file: open.file.clone(),
+            blocks: Vec::new(),
+        });
+        written.heights.end = block.next_height();
+        written.blocks.push(block);
+        self.unwritten = Run::default();
+    }
+
+    /// The open file is now `file`, or is gone.
+    pub fn closed(&mut self, file: Option<ClosedFile>) {
+        self.open = None;
+        file.into_iter().for_each(|file| self.insert(file));
+    }
+
+    /// Takes out the oldest closed files, until the rest have at most `bytes`.
+    pub fn expire(&mut self, bytes: u64) -> Vec<ClosedFile> {
+        let mut total = 0;
+        let newest = self.closed.values().rfind(|file| {
+            total += file.bytes;
+            total > bytes
+        });
+        let Some(newest) = newest.map(|file| file.heights.start) else { return Vec::new() };
+        self.closed.extract_if(..=newest, |_, _| true).map(|(_, file)| file).collect()
+    }
+
+    pub fn closed_at(&self, height: Height) -> Option<&ClosedFile> {
+        self.closed_below(height.saturating_add(1)).filter(|file| height < file.heights.end)
+    }
+
+    /// The last closed file that starts below `height`.
+    pub fn closed_below(&self, height: Height) -> Option<&ClosedFile> {
+        self.closed.range(..height).next_back().map(|(_, file)| file)
+    }
+
+    pub fn closed_files(&self) -> impl DoubleEndedIterator<Item = &ClosedFile> {
+        self.closed.values()
+    }
+
+    /// The open file and the unwritten commits, with their sizes on disk.
+    fn newest_parts(&self) -> impl Iterator<Item = (Range<Height>, u64)> {
+        let size = |open: &Written| open.blocks.last().map_or(0, Block::end);
+        let open = self.open.iter().map(move |open| (open.heights.clone(), size(open)));
+        open.chain([(self.unwritten.heights(), 0)]).filter(|(heights, _)| !heights.is_empty())
+    }
+
+    /// All that is held, by first height, with its size on disk.
+    pub fn parts(&self) -> Vec<(Range<Height>, u64)> {
+        let closed = self.closed.values().map(|file| (file.heights.clone(), file.bytes));
+        let mut parts: Vec<_> = closed.chain(self.newest_parts()).collect();
+        parts.sort_by_key(|(heights, _)| heights.start);
+        parts
+    }
+
+    /// The height after the highest that is held below `height`, or 0.
+    pub fn end_below(&self, height: Height) -> Height {
+        let closed = self.closed_below(height).map(|file| file.heights.clone());
+        let parts = closed.into_iter().chain(self.newest_parts().map(|part| part.0));
+        parts.filter(|part| part.start < height).map(|part| part.end.min(height)).max().unwrap_or(0)
+    }
+
+    pub fn end(&self) -> Height {
+        self.end_below(Height::MAX)
+    }
+}
+
+/// The catalog, and a way to wait for it to change.
+#[derive(Clone)]
+pub struct Shared(Arc<(Mutex<Catalog>, Condvar)>);
+
+impl Shared {
+    pub fn new(catalog: Catalog) -> Shared {
+        Shared(Arc::new((Mutex::new(catalog), Condvar::new())))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Catalog> {
+        self.0.0.lock().expect("the store's threads do not panic")
+    }
+
+    /// Makes a change that the scrubber must hear of at once.
+    pub fn announce(&self, change: impl FnOnce(&mut Catalog)) {
+        change(&mut self.lock());
+        self.0.1.notify_all();
+    }
+
+    /// Waits for `time`, unless the scrubber has a suspect or must stop.
+    pub fn rest(&self, time: Duration) {
+        let is_calm = |catalog: &mut Catalog| catalog.suspects.is_empty() && !catalog.stopping;
+        drop(self.0.1.wait_timeout_while(self.lock(), time, is_calm));
+    }
+}

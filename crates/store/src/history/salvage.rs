@@ -1,0 +1,64 @@
+//! Keeps what is whole of a file, in files that hold just what their names say.
+
+use super::block::Block;
+use super::catalog::ClosedFile;
+use crate::direct::DirectReader;
+use crate::error::{At, Result, StoreError};
+use crate::files::{self, ReadAt};
+use std::fs::{self, File};
+use std::path::Path;
+
+/// Enough for several small blocks, and little beside a large one.
+pub const READ_AHEAD: usize = 16 << 10;
+
+/// Closes a file that an earlier run left open. Its last writes may be torn, or be only in the page
+/// cache. A file of disk version 1 may also have gaps.
+pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
+    File::open(path).and_then(|file| file.sync_data()).at(path)?;
+    let mut reader = DirectReader::open(path, READ_AHEAD).at(path)?;
+    let listed = Block::list(&mut reader).at(path)?;
+    let (synced, mut blocks) = (listed.last().map_or(0, |block| block.synced), Vec::new());
+    for block in listed {
+        if block.end() <= synced.min(reader.length().at(path)?)
+            || block.body(&mut reader).at(path)?.is_some()
+        {
+            blocks.push(block);
+        }
+    }
+    match Block::span(&blocks).filter(|(_, bytes)| reader.length().is_ok_and(|all| all == *bytes)) {
+        Some((heights, bytes)) => {
+            let closed = ClosedFile::beside(path, heights, bytes);
+            files::rename(path, &closed.path).map(|()| vec![closed])
+        }
+        None => replace(path, &mut reader, &blocks),
+    }
+}
+
+/// Puts a file for each run of `blocks` in the place of the file that has them.
+pub fn replace(
+    path: &Path,
+    reader: &mut DirectReader,
+    blocks: &[Block],
+) -> Result<Vec<ClosedFile>> {
+    let draft = path.with_file_name("salvaged");
+    let runs = blocks.chunk_by(|block, next| block.next_height() == next.first);
+    let pieces = runs.map(|run| copy(path, reader, run, &draft)).collect::<Result<Vec<_>>>()?;
+    if pieces.iter().all(|piece| piece.path != path) {
+        fs::remove_file(path).at(path)?;
+    }
+    Ok(pieces)
+}
+
+/// Writes one or more blocks of consecutive commits to a new file, beside `draft`.
+pub fn copy(
+    from: &Path,
+    reader: &mut DirectReader,
+    run: &[Block],
+    draft: &Path,
+) -> Result<ClosedFile> {
+    let read = |block: &Block| {
+        let corrupt = || StoreError::Corrupt { path: from.into(), offset: block.offset };
+        Ok((*block, block.unchecked_body(reader).at(from)?.ok_or_else(corrupt)?))
+    };
+    ClosedFile::write(draft, run[0].first..run[run.len() - 1].next_height(), run.iter().map(read))
+}

@@ -1,0 +1,275 @@
+//! Reads all of history again and again, gently, so that damage is found while other members still
+//! have their copies (K5). It also moves older files to the archive. No failure here stops the peer.
+
+use super::block::Block;
+use super::catalog::{ClosedFile, Shared};
+use super::salvage::{self, READ_AHEAD};
+use super::{ARCHIVE, DIRECTORY, History};
+use crate::direct::DirectReader;
+use crate::error::{At, Result, StoreError};
+use crate::files::{self, ReadAt};
+use harbourline_types::Height;
+use std::fs;
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// Scrubbing reads 4 MB a second, which is a terabyte in three days.
+const BYTES_PER_MICRO: u64 = 4;
+/// It rests after this many bytes, and this often looks for files to archive.
+const BURST: u64 = 256 << 10;
+const TICK: Duration = Duration::from_secs(1);
+/// Between passes it rests ten times as long as the last one took, within these bounds.
+const LEAST_REST: Duration = Duration::from_secs(10);
+const MOST_REST: Duration = Duration::from_secs(24 * 3600);
+
+/// Whether an encoded commit is the one that this peer's group certified at that height.
+pub type IsGenuine = Arc<dyn Fn(Height, &[u8]) -> bool + Send + Sync>;
+
+/// Other storage, for older history.
+#[derive(Clone)]
+pub struct Archive {
+    /// It must exist. Each peer makes a directory of its own in it.
+    pub directory: PathBuf,
+    /// How much of the newest history stays in the data directory, besides the open file.
+    pub local_bytes: u64,
+}
+
+impl Archive {
+    /// Points the data directory's link at the part of `archive` that is `owner`'s, or removes it.
+    pub(crate) fn link(archive: Option<&Archive>, data: &Path, owner: &str) -> Result<()> {
+        let link = data.join(DIRECTORY).join(ARCHIVE);
+        files::make_directory(&data.join(DIRECTORY))?;
+        fs::remove_file(&link).or_else(files::unless_gone).at(&link)?;
+        let Some(Archive { directory, .. }) = archive else { return Ok(()) };
+        let own = directory.canonicalize().at(directory)?.join(owner);
+        files::make_directory(&own)?;
+        std::os::unix::fs::symlink(own, &link).at(&link)
+    }
+}
+
+/// What reading a file showed.
+struct Findings {
+    reader: DirectReader,
+    whole: Vec<Block>,
+    is_foreign: bool,
+}
+
+impl Findings {
+    fn holds(&self, heights: &Range<Height>) -> bool {
+        let held = Block::span(&self.whole).map(|(held, _)| held);
+        !self.is_foreign && held.is_some_and(|h| h.start == heights.start && h.end >= heights.end)
+    }
+
+    fn holds_only(&self, heights: &Range<Height>) -> bool {
+        let expected = self.reader.length().ok().map(|length| (heights.clone(), length));
+        !self.is_foreign && Block::span(&self.whole) == expected
+    }
+}
+
+pub struct Scrubber {
+    history: Arc<Mutex<History>>,
+    catalog: Shared,
+    directory: PathBuf,
+    is_genuine: IsGenuine,
+    local_bytes: Option<u64>,
+    /// Called when history has been found missing.
+    on_loss: Box<dyn Fn() + Send>,
+}
+
+impl Scrubber {
+    /// Also gives what ends [`Scrubber::run`].
+    pub fn new(
+        history: Arc<Mutex<History>>,
+        is_genuine: IsGenuine,
+        archive: Option<&Archive>,
+        on_loss: Box<dyn Fn() + Send>,
+    ) -> (Scrubber, impl FnOnce() + Send + use<>) {
+        let (catalog, directory) = {
+            let history = crate::lock(&history);
+            (history.catalog.clone(), history.directory.clone())
+        };
+        let (local_bytes, shared) = (archive.map(|archive| archive.local_bytes), catalog.clone());
+        let scrubber = Scrubber { history, catalog, directory, is_genuine, local_bytes, on_loss };
+        (scrubber, move || shared.announce(|catalog| catalog.stopping = true))
+    }
+
+    /// It fails only if the open file cannot be synced.
+    pub fn run(self) -> Result<()> {
+        let mut due = Instant::now() + TICK;
+        while self.do_chores()? {
+            let left = due.saturating_duration_since(Instant::now());
+            if left.is_zero() {
+                self.scrub_all()?;
+                due = Instant::now() + (10 * due.elapsed()).clamp(LEAST_REST, MOST_REST);
+            } else {
+                self.catalog.rest(if self.local_bytes.is_some() { left.min(TICK) } else { left });
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what cannot wait for a pass to end. Returns whether to go on.
+    fn do_chores(&self) -> Result<bool> {
+        // A suspect stays on the list while its file is read, which keeps that from pausing.
+        while let Some(height) = self.next_suspect() {
+            let closed = self.catalog.lock().closed_at(height).cloned();
+            match &closed {
+                Some(file) => self.scrub_closed(file),
+                None => self.scrub_open()?,
+            }
+            let checked = closed.map_or(height..height + 1, |file| file.heights);
+            self.catalog.lock().suspects.retain(|suspect| !checked.contains(suspect));
+        }
+        if let Err(error) = self.archive() {
+            tracing::warn!(%error, "could not move history to the archive");
+        }
+        Ok(!self.is_stopping())
+    }
+
+    fn next_suspect(&self) -> Option<Height> {
+        let catalog = self.catalog.lock();
+        catalog.suspects.first().copied().filter(|_| !catalog.stopping)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.catalog.lock().stopping
+    }
+
+    /// Newest first, since that is what is read most.
+    fn scrub_all(&self) -> Result<()> {
+        self.scrub_open()?;
+        let below = |height| self.catalog.lock().closed_below(height).cloned();
+        let mut next = below(Height::MAX);
+        while let Some(file) = next {
+            self.scrub_closed(&file);
+            next = if self.do_chores()? { below(file.heights.start) } else { None };
+        }
+        Ok(())
+    }
+
+    fn scrub_open(&self) -> Result<()> {
+        let open = self.catalog.lock().open.as_ref().map(|o| (o.path.clone(), o.heights.clone()));
+        let Some((path, heights)) = open else { return Ok(()) };
+        if self.read(&path, true).is_ok_and(|found| found.holds(&heights)) || self.is_stopping() {
+            return Ok(());
+        }
+        let mut history = crate::lock(&self.history);
+        if history.open.as_ref().is_some_and(|open| open.path == path) {
+            history.close_file()?;
+        }
+        drop(history);
+        let closed = self.catalog.lock().closed_at(heights.start).cloned();
+        match closed {
+            Some(file) => self.scrub_closed(&file),
+            None => self.report(&path, "is missing"),
+        }
+        Ok(())
+    }
+
+    fn scrub_closed(&self, file: &ClosedFile) {
+        let (problem, pieces) = match self.read(&file.path, true) {
+            _ if self.is_stopping() => return,
+            Ok(found) if found.holds_only(&file.heights) => return,
+            // It is left for the operator, since it may be somebody's only copy of something.
+            Ok(Findings { is_foreign: true, .. }) => {
+                let aside = file.path.with_extension("foreign");
+                ("is not this group's", files::rename(&file.path, &aside).map(|()| Vec::new()))
+            }
+            Ok(Findings { mut reader, whole, .. }) => {
+                ("is damaged", salvage::replace(&file.path, &mut reader, &whole))
+            }
+            Err(StoreError::Io(_, error)) if error.kind() == ErrorKind::NotFound => {
+                if self.catalog.lock().closed_at(file.heights.start) != Some(file) {
+                    return;
+                }
+                ("is missing", Ok(Vec::new()))
+            }
+            Err(error) => ("cannot be read", Err(error)),
+        };
+        // The file may have been moved to the archive by hand, or have hidden others.
+        let others = self.other_files(&file.path);
+        let pieces =
+            pieces.inspect_err(|error| tracing::warn!(%error, "could not salvage history"));
+        let mut catalog = self.catalog.lock();
+        catalog.remove(file);
+        pieces.into_iter().chain([others]).flatten().for_each(|file| catalog.insert(file));
+        drop(catalog);
+        self.report(&file.path, problem);
+    }
+
+    fn other_files(&self, except: &Path) -> Vec<ClosedFile> {
+        let listed = super::list(&self.directory).unwrap_or_default().into_iter();
+        let others = listed.filter(|(_, path)| path != except);
+        others.filter_map(|(name, path)| ClosedFile::named(name, &path)).collect()
+    }
+
+    fn report(&self, path: &Path, problem: &str) {
+        let file = path.display();
+        tracing::warn!(%file, "a history file {problem}; what is lost will be fetched from the group");
+        (self.on_loss)();
+    }
+
+    /// Checks every block's checksums, and that the first and last blocks are this group's.
+    fn read(&self, path: &Path, gently: bool) -> Result<Findings> {
+        let mut reader = DirectReader::open(path, READ_AHEAD).at(path)?;
+        let (mut whole, mut offset, mut rested_at) = (Vec::new(), 0, 0);
+        while let Some(block) = Block::next(&mut reader, offset).at(path)?
+            && !self.is_stopping()
+        {
+            whole.extend(block.body(&mut reader).at(path)?.map(|_| block));
+            offset = block.end();
+            if gently && offset >= rested_at + BURST {
+                self.catalog.rest(Duration::from_micros((offset - rested_at) / BYTES_PER_MICRO));
+                rested_at = offset;
+            }
+        }
+        let mut is_foreign = false;
+        for block in whole.first().into_iter().chain(whole.last()) {
+            let run = block.run(&mut reader).at(path)?.unwrap_or_default();
+            is_foreign |=
+                !run.get(block.first).is_some_and(|it| (self.is_genuine)(block.first, it));
+        }
+        Ok(Findings { reader, whole, is_foreign })
+    }
+
+    /// Moves the files that are past the data directory's share, oldest first.
+    fn archive(&self) -> Result<()> {
+        let Some(local_bytes) = self.local_bytes else { return Ok(()) };
+        let (mut total, mut catalog) = (0, self.catalog.lock());
+        if !std::mem::take(&mut catalog.has_grown) {
+            return Ok(());
+        }
+        let local = catalog.closed_files().filter(|f| f.path.parent() == Some(&self.directory));
+        let is_past = |file: &&ClosedFile| {
+            total += file.bytes;
+            total > local_bytes
+        };
+        let due: Vec<_> = local.rev().filter(is_past).cloned().collect();
+        drop(catalog);
+        due.iter().rev().take_while(|_| !self.is_stopping()).try_for_each(|f| self.move_file(f))
+    }
+
+    /// The original goes only once the copy has been read back whole.
+    fn move_file(&self, file: &ClosedFile) -> Result<()> {
+        let found = self.read(&file.path, false);
+        let Some(mut found) = found.ok().filter(|found| found.holds_only(&file.heights)) else {
+            self.scrub_closed(file);
+            return Ok(());
+        };
+        let draft = self.directory.join(ARCHIVE).join("moved");
+        let copy = salvage::copy(&file.path, &mut found.reader, &found.whole, &draft)?;
+        if !self.read(&copy.path, false)?.holds_only(&copy.heights) {
+            let is_cut_short = self.is_stopping();
+            let corrupt = StoreError::Corrupt { path: copy.path, offset: 0 };
+            return if is_cut_short { Ok(()) } else { Err(corrupt) };
+        }
+        let mut catalog = self.catalog.lock();
+        catalog.remove(file);
+        catalog.insert(copy);
+        drop(catalog);
+        fs::remove_file(&file.path).or_else(files::unless_gone).at(&file.path)
+    }
+}

@@ -1,0 +1,240 @@
+//! History: finding commits, gaps, mending, scrubbing and the archive.
+
+use crate::*;
+use harbourline_store::{Archive, History};
+use harbourline_types::io::Holdings;
+use std::ops::Range;
+use std::sync::Arc;
+
+const SIZE: usize = 30_000;
+
+fn commits(heights: impl IntoIterator<Item = u64>) -> Vec<Bytes> {
+    heights.into_iter().map(|height| item(height, SIZE)).collect()
+}
+
+/// A closed file for each range, with a block for each commit.
+fn write_files(data: &Path, ranges: &[Range<u64>]) {
+    let mut history = History::open(data, None).unwrap();
+    for heights in ranges {
+        for height in heights.clone() {
+            history.append(height, item(height, SIZE)).and_then(|()| history.sync()).unwrap();
+        }
+        history.close().unwrap();
+    }
+}
+
+fn sorted_files(data: &Path) -> Vec<PathBuf> {
+    let mut all = files(&data.join("history"));
+    all.retain(|path| path.extension().is_some_and(|ending| ending == "history"));
+    all.sort();
+    all
+}
+
+fn streamed(data: &Path) -> Vec<Option<u64>> {
+    let check = |(height, commit): (u64, Bytes)| (commit == item(height, SIZE)).then_some(height);
+    HistoryReader::open(data).unwrap().map(|read| read.ok().map(|r| check(r).unwrap())).collect()
+}
+
+fn options(data: &Path) -> Options {
+    let is_genuine = Arc::new(|height, commit: &[u8]| commit == item(height, SIZE));
+    Options { is_genuine, ..Options::new(data.into(), Digest::ZERO, PeerId(0)) }
+}
+
+impl Disk {
+    /// As [`Disk::ask`], whatever the scrubber says meanwhile.
+    fn ask_history(&mut self, op: DiskOp) -> DiskReply {
+        self.store.submit(op);
+        let mut replies = self.replies.iter().map(Result::unwrap);
+        replies.find(|reply| *reply != DiskReply::HistoryLost).unwrap()
+    }
+
+    fn gaps(&mut self, end: u64) -> Vec<(u64, u64)> {
+        let DiskReply::Gaps(found) = self.ask_history(DiskOp::FindGaps { end }) else { panic!() };
+        found.gaps.iter().map(|gap| (gap.start, gap.end)).collect()
+    }
+
+    fn read(&mut self, from: u64) -> Vec<Bytes> {
+        match self.ask_history(DiskOp::ReadHistory { token: 0, from, commits: 99, bytes: !0 }) {
+            DiskReply::History { commits, .. } => commits,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn await_loss(&self) {
+        let reply = self.replies.recv_timeout(Duration::from_secs(60));
+        assert_eq!(reply.unwrap().unwrap(), DiskReply::HistoryLost);
+    }
+}
+
+#[test]
+fn history_is_found_by_height_across_gaps_files_and_restarts() {
+    let directory = tempdir().unwrap();
+    let heights: Vec<u64> = (1..40).chain(50..90).collect();
+    let mut history = History::open(directory.path(), Some(4 << 20)).unwrap();
+    for &height in &heights {
+        history.append(height, item(height, SIZE)).unwrap();
+        history.append(height, item(0, 1)).unwrap();
+    }
+    for _ in 0..2 {
+        let mut lookup = history.lookup();
+        for (from, most, bytes, found) in
+            [(1, 99, !0, 39), (45, 9, 9, 0), (60, 9, 30_000, 2), (87, 2, !0, 2), (90, 1, 9, 0)]
+        {
+            assert!(lookup.read(from, most, bytes) == commits(from..from + found), "from {from}");
+        }
+        assert!(lookup.read_down(1..53, !0) == commits([52, 51, 50]));
+        assert_eq!([1, 45, 60].map(|height| lookup.end_below(height)), [0, 40, 60]);
+        assert_eq!(history.holdings(95).unwrap().gaps, [40..50, 90..95]);
+        history.sync().unwrap();
+        history = History::open(directory.path(), None).unwrap();
+    }
+    assert!(sorted_files(directory.path()).len() > 2);
+    assert!(streamed(directory.path()).into_iter().eq(heights.into_iter().map(Some)));
+}
+
+#[test]
+fn history_keeps_within_its_retention_and_does_not_want_back_what_it_deleted() {
+    let directory = tempdir().unwrap();
+    let mut history = History::open(directory.path(), Some(4 << 20)).unwrap();
+    (1..=300).for_each(|height| history.append(height, item(height, SIZE)).unwrap());
+    history.sync().unwrap();
+    assert!((3 << 20..=(4 << 20) + 300_000).contains(&size(&directory.path().join("history"))));
+    assert_eq!(history.lookup().read(1, 1, 0).len(), 0);
+    assert_eq!(history.lookup().read(220, 999, !0).len(), 81);
+    let mut history = History::open(directory.path(), Some(4 << 20)).unwrap();
+    assert_eq!(history.holdings(301).unwrap().gaps, []);
+}
+
+#[test]
+fn mending_goes_down_until_the_retention_is_nearly_used() {
+    for (retention, lowest) in [(None, 1..=1), (Some(4 << 20), 170..=220)] {
+        let directory = tempdir().unwrap();
+        let mut history = History::open(directory.path(), retention).unwrap();
+        history.append(301, item(301, SIZE)).unwrap();
+        let mut pages = (0..60).rev().map(|page| 1 + 5 * page);
+        let last = pages.find(|&first| !history.mend(first, commits(first..first + 5)).unwrap());
+        let first = last.unwrap_or(1);
+        assert!(lowest.contains(&first), "{first}");
+        assert_eq!(history.holdings(302).unwrap(), Holdings { first: Some(first), gaps: vec![] });
+        history.sync().unwrap();
+        assert!(streamed(directory.path()).into_iter().eq((first..=301).map(Some)));
+    }
+}
+
+#[test]
+fn torn_history_can_be_written_again_and_corrupt_history_is_named() {
+    let directory = tempdir().unwrap();
+    let files = directory.path().join("history");
+    let mut history = History::open(directory.path(), None).unwrap();
+    for height in 1..=5 {
+        history.append(height, item(height, SIZE)).and_then(|()| history.sync()).unwrap();
+    }
+    flip(&files, &item(2, 500));
+    damage(&files, &item(3, 500), |contents, at| contents[at - 30..at].fill(0));
+    damage(&files, &item(5, 500), |contents, at| contents.truncate(at));
+    assert_eq!(streamed(directory.path()), [Some(1), None, None, Some(4)]);
+
+    let mut history = History::open(directory.path(), None).unwrap();
+    history.append(5, item(5, SIZE)).and_then(|()| history.sync()).unwrap();
+    assert!(history.lookup().read(1, 9, !0) == commits([1]));
+    assert!(history.lookup().read(4, 9, !0) == commits([4, 5]));
+    assert_eq!(streamed(directory.path()), [Some(1), None, Some(4), Some(5)]);
+}
+
+#[test]
+fn no_page_of_history_is_written_again_after_its_sync() {
+    let directory = tempdir().unwrap();
+    let mut history = History::open(directory.path(), None).unwrap();
+    for height in 1..=2 {
+        history.append(height, item(height, SIZE)).and_then(|()| history.sync()).unwrap();
+    }
+    let tear = |contents: &mut Vec<u8>, at: usize| contents[at / 4096 * 4096..].fill(0xa5);
+    damage(&directory.path().join("history"), &item(2, 500), tear);
+    assert!(History::open(directory.path(), None).unwrap().lookup().read(1, 9, !0) == commits([1]));
+}
+
+#[test]
+fn the_scrubber_finds_each_kind_of_damage_unasked_and_keeps_what_is_whole() {
+    let (directory, stranger) = (tempdir().unwrap(), tempdir().unwrap());
+    let data = directory.path();
+    write_files(data, &[1..4, 4..7, 7..10, 10..13, 13..16, 16..19, 19..22, 22..25]);
+    let mut other = History::open(stranger.path(), None).unwrap();
+    (13..16).for_each(|height| other.append(height, item(100 + height, SIZE)).unwrap());
+    other.close().unwrap();
+
+    let all = sorted_files(data);
+    let mut disk = open_with(&options(data)).unwrap().0;
+    flip(&data.join("history"), &item(2, 500));
+    fs::write(&all[2], vec![0; 3 * SIZE]).unwrap();
+    fs::copy(&sorted_files(stranger.path())[0], &all[4]).unwrap();
+    fs::copy(&all[1], &all[6]).unwrap();
+    fs::remove_file(&all[7]).unwrap();
+    let expected = [(2, 3), (7, 10), (13, 16), (19, 25)];
+    // Asking for gaps reads no file.
+    while disk.gaps(25) != expected {
+        let _ = disk.replies.recv_timeout(Duration::from_millis(50));
+    }
+    assert!(all[4].with_extension("foreign").exists());
+    for (first, end) in expected {
+        let reply = disk.ask_history(DiskOp::MendHistory { first, commits: commits(first..end) });
+        assert_eq!(reply, DiskReply::Mended { has_room: true });
+    }
+    assert!(disk.gaps(25).is_empty() && disk.read(1) == commits(1..25));
+    disk.store.close();
+    assert!(streamed(data).into_iter().eq((1..25).map(Some)));
+}
+
+#[test]
+fn a_read_that_meets_damage_in_the_open_file_ends_short_and_has_it_scrubbed() {
+    let directory = tempdir().unwrap();
+    let mut disk = open_with(&options(directory.path())).unwrap().0;
+    for height in 1..=3 {
+        disk.store.submit(DiskOp::AppendHistory { height, commit: item(height, SIZE) });
+        disk.save(height);
+    }
+    flip(&directory.path().join("history"), &item(2, 500));
+    disk.store.submit(DiskOp::ReadHistory { token: 0, from: 1, commits: 9, bytes: !0 });
+    let mut replies = [(); 2].map(|()| disk.replies.recv().unwrap().unwrap());
+    replies.sort_by_key(|reply| *reply == DiskReply::HistoryLost);
+    let short = DiskReply::History { token: 0, commits: commits([1]) };
+    assert!(replies == [short, DiskReply::HistoryLost]);
+    disk.store.submit(DiskOp::AppendHistory { height: 4, commit: item(4, SIZE) });
+    assert!(disk.gaps(5) == [(2, 3)] && disk.read(3) == commits([3, 4]));
+    disk.store.close();
+}
+
+#[test]
+fn a_file_that_cannot_be_read_at_all_is_a_gap_and_no_failure() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..4, 4..7]);
+    let unreadable = sorted_files(directory.path()).remove(0);
+    fs::remove_file(&unreadable).and_then(|()| fs::create_dir(&unreadable)).unwrap();
+    let mut disk = open_with(&options(directory.path())).unwrap().0;
+    disk.await_loss();
+    assert!(disk.read(1).is_empty() && disk.gaps(7) == [(1, 4)]);
+    disk.store.close();
+}
+
+#[test]
+fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let data = directory.path();
+    write_files(data, &[1..4, 4..7, 7..10]);
+    let archive = Archive { directory: elsewhere.path().into(), local_bytes: 4 * SIZE as u64 };
+    let options = Options { history_archive: Some(archive), ..options(data) };
+    let mut disk = open_with(&options).unwrap().0;
+    while sorted_files(data).len() > 1 {
+        assert!(disk.read(1) == commits(1..10), "nothing is out of reach while it moves");
+    }
+    disk.store.close();
+    assert!(streamed(data).into_iter().eq((1..10).map(Some)));
+
+    flip(&files(elsewhere.path())[0], &item(5, 500));
+    let mut disk = open_with(&options).unwrap().0;
+    disk.await_loss();
+    assert!(disk.gaps(10) == [(5, 6)] && disk.read(1) == commits(1..5));
+    disk.store.close();
+
+    drop(elsewhere);
+    assert!(open_with(&options).is_err(), "a missing archive is not taken for lost history");
+}
