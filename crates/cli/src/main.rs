@@ -37,21 +37,18 @@ enum Command {
     Sim(harbourline_sim::Args),
 }
 
-fn run(command: Command) -> anyhow::Result<()> {
-    match command {
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
         Command::Trader(command) => trader::run(*command),
-        Command::Node(args) => harbourline_node::run(args),
+        Command::Node(args) => return harbourline_node::run(args),
         Command::Operator(command) => harbourline_operator::run(command),
         Command::Dev(args) => harbourline_testbed::dev::run(args),
         Command::Replay(args) => harbourline_testbed::replay::run(args),
         Command::Trace(args) => harbourline_trace::run(args),
         Command::Sim(args) => harbourline_sim::run(args),
         Command::Audit(args) => harbourline_audit::run(args),
-    }
-}
-
-fn main() -> ExitCode {
-    match run(Cli::parse().command) {
+    };
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

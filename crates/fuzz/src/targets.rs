@@ -270,9 +270,7 @@ impl Rig {
 }
 
 fn open_store(directory: &Path) -> Option<(Store, Recovered)> {
-    let (directory, network) = (directory.into(), Digest::ZERO);
-    let options =
-        harbourline_store::Options { directory, network, peer: OWNER, history_retention: None };
+    let options = harbourline_store::Options::new(directory.into(), Digest::ZERO, OWNER);
     Store::open(&options, drop).ok()
 }
 
@@ -306,5 +304,5 @@ fn reopen(files: Vec<(String, Bytes)>) -> Option<()> {
         reader.for_each(drop);
     }
     open_store(directory.path())?.0.close();
-    History::open(directory.path(), None).ok()?.read(1, 9, 1 << 20).ok().map(drop)
+    History::open(directory.path(), None).ok()?.lookup().read(1, 9, 1 << 20).pop().map(drop)
 }

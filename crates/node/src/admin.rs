@@ -53,6 +53,8 @@ pub struct Counters {
     pub links_lost: u64,
     /// Connections dropped or refused for passing a limit.
     pub over_limit: u64,
+    /// Lines that standard error did not take.
+    pub log_lines_dropped: u64,
 }
 
 /// A fault to inject. Only a peer of a test network that runs with `--allow-faults` accepts one.
@@ -64,6 +66,10 @@ pub enum Fault {
     /// Shifts the wall clock.
     ClockOffset {
         ms: i64,
+    },
+    /// Each sync of the log takes this much longer.
+    SlowSyncs {
+        ms: u32,
     },
     Filter(Filter),
     Delay(Delay),

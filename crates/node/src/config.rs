@@ -1,6 +1,6 @@
 //! The config file.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use harbourline_peer::Tuning;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,6 +25,13 @@ pub struct Config {
     pub http: Option<SocketAddr>,
     /// By default all history is kept.
     pub history_retention_mb: Option<u32>,
+    /// A directory on other storage, to which older history is moved.
+    pub history_archive: Option<PathBuf>,
+    /// With an archive, how much of the newest history stays in the data directory.
+    #[serde(default = "default_history_local_mb")]
+    pub history_local_mb: u32,
+    /// By default a tenth of the file system, up to 1 GiB.
+    pub disk_reserve_mb: Option<u32>,
     #[serde(default = "default_log_level")]
     pub log_level: String,
     /// Where to dial in place of a member's published address.
@@ -36,6 +43,10 @@ pub struct Config {
     pub http_limits: harbourline_api::Limits,
     #[serde(default)]
     pub tuning: Tuning,
+}
+
+fn default_history_local_mb() -> u32 {
+    1024
 }
 
 fn default_log_level() -> String {
@@ -61,7 +72,7 @@ impl Default for Limits {
 }
 
 /// Each setting, what it is for, and an example to show if it is not set.
-const NOTES: [(&str, &str, &str); 8] = [
+const NOTES: &[(&str, &str, &str)] = &[
     ("genesis", "The network. opening.bin must lie beside it.", ""),
     ("key", "This peer's key file. Keep it outside the data directory.", ""),
     ("data_dir", "The log, checkpoints and history.", ""),
@@ -69,6 +80,17 @@ const NOTES: [(&str, &str, &str); 8] = [
     ("listen", "For peers and clients. Default: the published port.", "\"0.0.0.0:7400\""),
     ("http", "The HTTP API, health and metrics. Default: not served.", "\"127.0.0.1:8400\""),
     ("history_retention_mb", "Certified history to keep. Default: all.", "500000"),
+    (
+        "history_archive",
+        "Other storage, to move older history to. Default: none.",
+        "\"/mnt/archive\"",
+    ),
+    ("history_local_mb", "With an archive, the newest history to keep in data_dir.", ""),
+    (
+        "disk_reserve_mb",
+        "Free space to keep for cancels. Default: a tenth of the disk, up to 1024.",
+        "4096",
+    ),
     ("log_level", "error, warn, info or debug. Logs are JSON lines on standard error.", ""),
 ];
 
@@ -97,6 +119,9 @@ impl Config {
             listen: None,
             http: None,
             history_retention_mb: None,
+            history_archive: None,
+            history_local_mb: default_history_local_mb(),
+            disk_reserve_mb: None,
             log_level: default_log_level(),
             addresses: BTreeMap::new(),
             limits: Limits::default(),
@@ -107,13 +132,22 @@ impl Config {
 
     /// Reads a config file.
     pub fn load(path: &Path) -> Result<Config> {
-        let read = || anyhow::Ok(toml::from_str::<Config>(&fs::read_to_string(path)?)?);
+        let read = || toml::from_str::<Config>(&fs::read_to_string(path)?)?.checked();
         let mut config = read().with_context(|| format!("config file {}", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.genesis, &mut config.key, &mut config.data_dir] {
+        let always = [&mut config.genesis, &mut config.key, &mut config.data_dir];
+        for path in always.into_iter().chain(&mut config.history_archive) {
             *path = base.join(&path);
         }
         Ok(config)
+    }
+
+    fn checked(self) -> Result<Config> {
+        ensure!(
+            self.history_retention_mb != Some(0),
+            "history_retention_mb = 0 would delete all history; to keep it all, remove the setting"
+        );
+        Ok(self)
     }
 
     /// Writes [`Config::to_toml`] to a file.
@@ -127,7 +161,7 @@ impl Config {
         let values = toml::Table::try_from(self)?;
         let defaults = toml::Table::try_from(Config::new("", "", ""))?;
         let mut text = "# One Harbourline peer. Relative paths start from this file.\n".to_owned();
-        for (key, note, example) in NOTES {
+        for &(key, note, example) in NOTES {
             let setting = values.get(key).map(|value| line(key, value, defaults.get(key)));
             let setting = setting.unwrap_or_else(|| format!("# {key} = {example}\n"));
             text += &format!("\n# {note}\n{setting}");
@@ -179,6 +213,15 @@ mod tests {
         config.genesis = directory.path().join("genesis.json");
         config.data_dir = directory.path().join("data");
         assert_eq!(format!("{:?}", Config::load(&path).unwrap()), format!("{config:?}"));
+    }
+
+    #[test]
+    fn a_retention_of_zero_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        Config { history_retention_mb: Some(0), ..Config::new("g", "k", "d") }.save(&path).unwrap();
+        let refusal = format!("{:#}", Config::load(&path).unwrap_err());
+        assert!(refusal.contains("would delete all history"), "{refusal}");
     }
 
     #[test]

@@ -1,18 +1,18 @@
 //! The event loop: read all that is ready, poll the core once, and write once to each connection.
 
-use crate::admin::{Fault, Status};
+use crate::admin::{Counters, Fault, Status};
 use crate::clock::{Alarm, Clock};
 use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
 use crate::memory::Reserve;
 use crate::net::{self, Network};
 use crate::syncs::Syncs;
-use crate::{Config, process};
+use crate::{Config, descriptors, disk, logging, process};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_link::roster_file;
 use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
-use harbourline_store::{Options, Store, StoreError};
+use harbourline_store::Store;
 use harbourline_types::NetworkId;
 use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -49,26 +49,18 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn open(config: &Config, setup: Setup, allow_faults: bool) -> Result<Driver> {
+    /// It lowers the config's limits on connections to what the process can have.
+    pub fn open(config: &mut Config, setup: Setup, allow_faults: bool) -> Result<Driver> {
+        let (peers, max_files) = (setup.genesis.peers().count(), process::raise_file_limit());
+        let max_strangers = descriptors::share_out(config, peers, max_files)?;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let (handle, inbox) = Handle::new(waker.clone());
-        // Once SIGXFSZ is caught, a write past a size limit fails as on a full disk.
-        let mut signals =
-            Signals::new([Signal::TERM, Signal::INT, Signal::XFSZ].map(Signal::as_raw))?;
+        let mut signals = Signals::new([Signal::TERM, Signal::INT].map(Signal::as_raw))?;
         poll.registry().register(&mut signals, SIGNALS, Interest::READABLE)?;
 
         let network_id = *setup.genesis.id();
-        let options = Options {
-            directory: config.data_dir.clone(),
-            network: network_id,
-            peer: setup.id,
-            history_retention: config.history_retention_mb.map(|mb| u64::from(mb) << 20),
-        };
-        let (store, recovered) = Store::open(&options, disk_replies(handle.clone()))?;
-        if recovered.damaged {
-            tracing::warn!("the disk is damaged; what was lost will be fetched from the group");
-        }
+        let (store, recovered) = disk::open(config, &setup.genesis, setup.id, &handle)?;
         let settings = net::Settings {
             genesis: setup.genesis.clone(),
             id: setup.id,
@@ -76,7 +68,7 @@ impl Driver {
             listen: config.listen_address(&setup.genesis, setup.key.public())?,
             addresses: config.addresses.clone(),
             limits: config.limits.clone(),
-            max_files: process::raise_file_limit(),
+            max_strangers,
         };
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
@@ -121,6 +113,7 @@ impl Driver {
             Fault::Lie(lie) => self.peer.set_lie(lie)?,
             Fault::ClockOffset { ms } => self.clock.offset_ms = ms,
             Fault::Filter(filter) => self.net.set_filter(filter),
+            Fault::SlowSyncs { ms } => self.store.slow_syncs(Duration::from_millis(ms.into())),
             Fault::Delay(delay) => self.delayed.set(delay),
         }
         Ok(())
@@ -179,8 +172,7 @@ impl Driver {
 
     fn take_input(&mut self, ready: &Events) -> Result<()> {
         if ready.iter().any(|event| event.token() == SIGNALS) {
-            self.stopping |=
-                self.signals.pending().filter(|&s| s != Signal::XFSZ.as_raw()).count() > 0;
+            self.stopping |= self.signals.pending().count() > 0;
         }
         while let Ok(message) = self.inbox.try_recv() {
             match message {
@@ -240,14 +232,8 @@ impl Driver {
             peer: self.peer.status(),
             links: self.net.linked(),
             sessions: self.net.session_count(),
-            counters: self.net.counters.clone(),
+            counters: Counters { log_lines_dropped: logging::dropped(), ..self.net.counters },
         }
-    }
-}
-
-fn disk_replies(handle: Handle) -> impl Fn(Result<DiskReply, StoreError>) {
-    move |reply| {
-        handle.send(reply.map_or_else(Message::DiskFailed, |r| Message::Event(Event::Disk(r))));
     }
 }
 

@@ -4,7 +4,7 @@ use crate::{Node, admin::Status};
 use anyhow::{Context, Result};
 use harbourline_types::{Member, OPENING_FILE, PublicKey};
 use serde_json::{Value, json};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 
 /// The peer's status, with the process's own figures among its gauges and counters.
@@ -25,8 +25,7 @@ pub fn serve(node: &Node, address: SocketAddr, key: PublicKey) -> Result<()> {
         TcpListener::bind(address).with_context(|| format!("cannot serve HTTP on {address}"))?;
     let mut local = node.listening;
     if local.ip().is_unspecified() {
-        let (v4, v6) = (Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into());
-        local.set_ip(if local.is_ipv4() { v4 } else { v6 });
+        local.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let handle = node.handle.clone();
     tracing::info!(http = %listener.local_addr()?, "serving HTTP");

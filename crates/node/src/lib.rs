@@ -7,13 +7,17 @@ pub mod admin;
 mod clock;
 mod config;
 mod delay;
+mod descriptors;
+mod disk;
 mod driver;
 mod handle;
 mod http;
+mod logging;
 mod memory;
 mod net;
 mod process;
 mod seats;
+mod space;
 mod syncs;
 
 pub use config::{Config, Limits};
@@ -28,6 +32,7 @@ use driver::Driver;
 use harbourline_types::{Genesis, PeerId};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 /// The options of `harbourline node`.
@@ -48,8 +53,11 @@ pub struct Args {
 }
 
 /// Runs a peer until it is signalled to stop, or fails.
-pub fn run(args: Args) -> Result<()> {
-    Node::start(args)?.run()
+/// It says why itself, since standard error may be stuck.
+pub fn run(args: Args) -> ExitCode {
+    let failure = Node::start(args).and_then(Node::run).err();
+    logging::say_last(&failure.as_ref().map_or(String::new(), |why| format!("error: {why:#}\n")));
+    failure.map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE)
 }
 
 /// A peer that has opened its disk and ports.
@@ -69,9 +77,10 @@ impl Node {
         if args.die_with_parent {
             process::die_with_parent()?;
         }
+        process::outlive_stray_signals()?;
         memory::allow_huge_pages(false);
-        let config = Config::load(&args.config)?;
-        process::log_as_json(&config.log_level)?;
+        let mut config = Config::load(&args.config)?;
+        logging::start(&config.log_level)?;
         let setup = seats::setup(&config)?;
         let (genesis, id, key) = (setup.genesis.clone(), setup.id, setup.key.public());
         ensure!(
@@ -79,7 +88,7 @@ impl Node {
             "--allow-faults works only on a test network, and {:?} is not one",
             genesis.name
         );
-        let mut driver = Driver::open(&config, setup, args.allow_faults)?;
+        let mut driver = Driver::open(&mut config, setup, args.allow_faults)?;
         memory::settle();
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;

@@ -1,8 +1,8 @@
 //! Settings of the process and its threads.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rustix::process::{self, Resource, Rlimit, Signal};
-use tracing::level_filters::LevelFilter;
+use std::sync::{Arc, atomic::AtomicBool};
 
 /// Against one busy thread, a background thread gets a quarter of a core. With much less, a
 /// checkpoint on a busy machine would hold its copy of the ledger for a long time.
@@ -16,11 +16,12 @@ pub fn die_with_parent() -> Result<()> {
     Ok(())
 }
 
-/// Sends logs to standard error, unless the program has already chosen a place for them.
-pub fn log_as_json(level: &str) -> Result<()> {
-    let level: LevelFilter = level.parse().with_context(|| format!("log_level {level:?}"))?;
-    let format = tracing_subscriber::fmt().json().flatten_event(true).with_target(false);
-    drop(format.with_max_level(level).with_writer(std::io::stderr).try_init());
+/// A hang-up, or the signals that log rotators send, mean nothing to a peer. And once SIGXFSZ is
+/// caught, a write past a size limit fails as on a full disk.
+pub fn outlive_stray_signals() -> Result<()> {
+    for signal in [Signal::HUP, Signal::USR1, Signal::USR2, Signal::XFSZ] {
+        signal_hook::flag::register(signal.as_raw(), Arc::new(AtomicBool::new(false)))?;
+    }
     Ok(())
 }
 

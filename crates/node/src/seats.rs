@@ -39,15 +39,16 @@ pub fn parse_seat(genesis: &Genesis, name: &str) -> Result<PeerId> {
     Ok(PeerId::new(genesis.find_asset(symbol)?.0, *seat))
 }
 
-/// Where a peer with this published address listens: on all interfaces, unless it is loopback.
+/// Where a peer with this published address listens: on all interfaces, unless it is loopback. A name
+/// may stand for addresses of either kind, and `[::]` takes both.
 pub fn listen_address_for(address: &str) -> Result<SocketAddr> {
     let parts = address.rsplit_once(':').and_then(|(h, port)| Some((h, port.parse().ok()?)));
     let (host, port) = parts.with_context(|| format!("the address {address:?} has no port"))?;
     let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip, port))
 }

@@ -149,6 +149,11 @@ impl Store {
         desk.run([std::mem::take(&mut self.held)], |synced| reply = Some(synced)).map(|_| reply)
     }
 
+    /// Makes each sync of the log take `extra` longer, as on a sick disk. It is for tests.
+    pub fn slow_syncs(&mut self, extra: Duration) {
+        lock(&self.desk).extra = extra;
+    }
+
     /// Finishes every operation and syncs. A failure goes to `notify`, as at any other time.
     pub fn close(self) {
         self.log.send(self.held);

@@ -8,18 +8,25 @@ use hashbrown::HashMap;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-/// Connections that are in their handshake or on their way out.
-pub const MAX_STRANGERS: usize = 512;
 const ACCEPTS_PER_TURN: usize = 64;
 const BACKLOG: i32 = 4096;
 /// The wait after a failure to accept, such as running out of files.
 const RETRY: Duration = Duration::from_millis(100);
 
+/// `[::]` takes IPv4 too, whatever the machine's default, and only that on a machine without IPv6.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    let socket = match Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) {
+        Err(_) if address.ip() == Ipv6Addr::UNSPECIFIED => {
+            return listen((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        socket => socket?,
+    };
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
@@ -55,7 +62,7 @@ impl Network {
     /// Past the limit, the address with the most strangers loses its oldest.
     pub(super) fn add_stranger(&mut self, id: Id, source: IpAddr) {
         self.strangers.push((id, source));
-        if self.strangers.len() <= MAX_STRANGERS {
+        if self.strangers.len() <= self.settings.max_strangers {
             return;
         }
         let mut counts = HashMap::<IpAddr, usize>::new();

@@ -43,7 +43,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     pub addresses: BTreeMap<String, String>,
     pub limits: Limits,
-    pub max_files: usize,
+    /// Connections that are in their handshake or on their way out.
+    pub max_strangers: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,7 +131,7 @@ impl Network {
             links: genesis.peers().map(|_| Link::new(now)).collect(),
             resolver: Resolver::new(waker),
             strangers: Vec::new(),
-            sessions: sessions::Census::new(&settings),
+            sessions: sessions::Census::default(),
             filter: Filter::default(),
             timers: BTreeSet::new(),
             unread: VecDeque::new(),

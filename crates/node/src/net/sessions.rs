@@ -1,6 +1,6 @@
 //! Clients' connections, and the limits on them.
 
-use super::{Id, Network, Role, Settings, Stream, Timer, admit::MAX_STRANGERS};
+use super::{Id, Network, Role, Stream, Timer};
 use bytes::Bytes;
 use harbourline_types::{BrokerMessage, Reason, codec, io::Event};
 use hashbrown::HashMap;
@@ -13,28 +13,17 @@ const IDLE: Duration = Duration::from_secs(60);
 const GOODBYE_TIME: Duration = Duration::from_secs(2);
 /// A client with this many bytes unread is too slow to keep.
 const MAX_BACKLOG: usize = 32 << 20;
-/// Open files kept for the disk, the admin socket and the like.
-const OTHER_FILES: usize = 128;
 
 /// Counts sessions.
+#[derive(Default)]
 pub struct Census {
     total: usize,
-    limit: usize,
     by_source: HashMap<IpAddr, usize>,
     /// Bytes buffered since all buffers were last summed.
     growth: usize,
 }
 
 impl Census {
-    pub fn new(settings: &Settings) -> Census {
-        let reserved = 2 * settings.genesis.peers().count() + MAX_STRANGERS + OTHER_FILES;
-        let limit = settings.limits.sessions.min(settings.max_files.saturating_sub(reserved));
-        if limit < settings.limits.sessions {
-            tracing::warn!(limit, "the limit on open files allows fewer sessions than configured");
-        }
-        Census { total: 0, limit, by_source: HashMap::new(), growth: 0 }
-    }
-
     pub fn grew_by(&mut self, bytes: usize) {
         self.growth += bytes;
     }
@@ -77,10 +66,10 @@ impl Network {
         if self.filter.clients {
             return self.set_role(id, Role::Ignored);
         }
-        let Census { total, limit, by_source, .. } = &mut self.sessions;
+        let Census { total, by_source, .. } = &mut self.sessions;
         let from_source = by_source.get(&source).copied().unwrap_or(0);
         let crowding = from_source >= self.settings.limits.sessions_per_address;
-        if *total >= *limit || crowding && !source.is_loopback() {
+        if *total >= self.settings.limits.sessions || crowding && !source.is_loopback() {
             self.counters.over_limit += 1;
             return self.say_goodbye(id, Reason::Overloaded);
         }

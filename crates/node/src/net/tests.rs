@@ -8,6 +8,7 @@ use mio::Poll;
 use std::io::Write;
 use std::thread;
 
+const MAX_STRANGERS: usize = 512;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,7 +49,7 @@ impl Host {
             listen: "127.0.0.1:0".parse().unwrap(),
             addresses: BTreeMap::new(),
             limits: Limits { sessions: 2, session_buffers_mb: 4, ..Limits::default() },
-            max_files: crate::process::raise_file_limit(),
+            max_strangers: MAX_STRANGERS,
         };
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let net = Network::new(settings, poll.registry(), waker).unwrap();
@@ -331,10 +332,21 @@ fn clients_and_idle_strangers_cannot_keep_a_peer_out() {
     let _sessions = [a.session(), a.session()];
     assert_eq!(a.client(goodbye).1, [BrokerMessage::Goodbye(Reason::Overloaded)]);
     let connect = |_| std::net::TcpStream::connect(a.address()).unwrap();
-    let mut idle: Vec<_> = (0..admit::MAX_STRANGERS + 50).map(connect).collect();
+    crate::process::raise_file_limit();
+    let mut idle: Vec<_> = (0..MAX_STRANGERS + 50).map(connect).collect();
     idle.last_mut().unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     b.send(0, b"let in");
     until(&mut [&mut a, &mut b], |hosts| hosts[0].has(1, b"let in"));
-    assert!(a.net.connections.len() <= admit::MAX_STRANGERS + 3);
+    assert!(a.net.connections.len() <= MAX_STRANGERS + 3);
     assert_eq!(a.net.session_count(), 2);
+}
+
+#[test]
+fn a_peer_with_a_host_name_listens_on_both_kinds_of_address() {
+    let listener = admit::listen(crate::listen_address_for("btc.example:0").unwrap()).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    for host in ["127.0.0.1", "::1"] {
+        let machine_has_it = std::net::TcpListener::bind((host, 0)).is_ok();
+        assert_eq!(std::net::TcpStream::connect((host, port)).is_ok(), machine_has_it, "{host}");
+    }
 }

@@ -26,11 +26,13 @@ pub struct Desk {
     pub done: u64,
     /// A moving mean, which one slow sync lifts at once.
     pub sync_time: Duration,
+    /// An injected delay in each sync.
+    pub extra: Duration,
 }
 
 impl Desk {
     pub fn new(log: Log) -> Desk {
-        Desk { log: Some(log), done: 0, sync_time: Duration::ZERO }
+        Desk { log: Some(log), done: 0, sync_time: Duration::ZERO, extra: Duration::ZERO }
     }
 
     /// Runs lists of operations. All their syncs share one write. Gives back their reads.
@@ -56,6 +58,7 @@ impl Desk {
         if !syncs.is_empty() {
             let started = Instant::now();
             log.sync()?;
+            std::thread::sleep(self.extra);
             self.sync_time = (self.sync_time * 7 + started.elapsed()) / 8;
             syncs.into_iter().for_each(|token| reply(DiskReply::Synced(token)));
         }

@@ -1,0 +1,58 @@
+//! Shares out the files that the process may have open, so that no caller can leave the disk or
+//! other peers without one.
+
+use crate::Config;
+use anyhow::{Result, ensure};
+
+/// Connections that are in their handshake or on their way out.
+const HANDSHAKES: usize = 512;
+/// For the disk, the admin socket, name lookups and the HTTP API's own sessions.
+const OWN: usize = 128;
+/// With fewer than this for callers, a peer does not start.
+const LEAST_SHARED: usize = 64;
+
+/// Lowers the config's limits on connections in proportion, if they do not fit `max_files`. Returns
+/// the limit on handshakes.
+pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<usize> {
+    let reserved = OWN + 2 * peers;
+    ensure!(
+        max_files >= reserved + LEAST_SHARED,
+        "a peer of this network needs at least {} open files, and the limit is {max_files}",
+        reserved + LEAST_SHARED
+    );
+    let handshakes = HANDSHAKES.min((max_files - reserved) / 4);
+    let left = (max_files - reserved - handshakes) as u128;
+    let (sessions, http) = (&mut config.limits.sessions, &mut config.http_limits.connections);
+    let wanted = *sessions as u128 + config.http.map_or(0, |_| u128::from(*http));
+    if wanted > left {
+        *sessions = (*sessions as u128 * left / wanted) as usize;
+        *http = (u128::from(*http) * left / wanted) as u32;
+        tracing::warn!(
+            max_files,
+            sessions,
+            http_connections = http,
+            "the limit on open files allows fewer connections than configured"
+        );
+    }
+    Ok(handshakes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_limits_together_fit_the_files_and_none_is_starved() {
+        for (peers, max_files) in [(8, 256), (8, 1024), (240, 1024), (240, 65_536)] {
+            let mut config = Config::new("", "", "");
+            config.http = "127.0.0.1:1".parse().ok();
+            let handshakes = share_out(&mut config, peers, max_files).unwrap();
+            let limits = [handshakes, config.limits.sessions, config.http_limits.connections as _];
+            assert!(limits.iter().sum::<usize>() + 2 * peers + OWN <= max_files, "{limits:?}");
+            assert!(limits.iter().all(|limit| *limit >= 16), "{limits:?}");
+            assert!(max_files < 65_536 || limits == [512, 4096, 2048]);
+        }
+        let refusal = share_out(&mut Config::new("", "", ""), 240, 512).unwrap_err();
+        assert!(refusal.to_string().contains("needs at least 672 open files"), "{refusal}");
+    }
+}

@@ -1,0 +1,48 @@
+//! Opens the data directory as the config says.
+
+use crate::handle::{Handle, Message};
+use crate::{Config, space};
+use anyhow::Result;
+use harbourline_store::{Archive, IsGenuine, Options, Store};
+use harbourline_types::io::{DiskReply, Event, Recovered};
+use harbourline_types::{Genesis, GroupId, PeerId, StoredCommit, Verifier, codec};
+use std::sync::Arc;
+
+/// Whatever the disk has to say goes to `handle`.
+pub fn open(
+    config: &Config,
+    genesis: &Arc<Genesis>,
+    peer: PeerId,
+    handle: &Handle,
+) -> Result<(Store, Recovered)> {
+    let bytes = |mb: u32| u64::from(mb) << 20;
+    let archive = |directory| Archive { directory, local_bytes: bytes(config.history_local_mb) };
+    let options = Options {
+        history_retention: config.history_retention_mb.map(bytes),
+        history_archive: config.history_archive.clone().map(archive),
+        is_genuine: is_genuine(genesis.clone(), peer.group()),
+        ..Options::new(config.data_dir.clone(), *genesis.id(), peer)
+    };
+    let (replies, readings) = (handle.clone(), handle.clone());
+    let event = |reply| Message::Event(Event::Disk(reply));
+    let (store, recovered) = Store::open(&options, move |reply| {
+        replies.send(reply.map_or_else(Message::DiskFailed, event))
+    })?;
+    if recovered.damaged {
+        tracing::warn!(
+            "the disk is damaged or may be old; what it lacks will be fetched from the group"
+        );
+    }
+    let report = move |space| readings.send(event(DiskReply::Space(space)));
+    space::watch(config.data_dir.clone(), config.disk_reserve_mb.map(bytes), report)?;
+    Ok((store, recovered))
+}
+
+fn is_genuine(genesis: Arc<Genesis>, group: GroupId) -> IsGenuine {
+    Arc::new(move |height, bytes| {
+        codec::decode(bytes).is_ok_and(|StoredCommit { header: signed, .. }| {
+            (signed.header.group, signed.header.height) == (group, height)
+                && Verifier::new(genesis.clone()).all_valid([&signed])
+        })
+    })
+}
