@@ -900,13 +900,14 @@ components:
         after: {type: integer, minimum: 0, description: The last sequence number that you have. Without it the stream starts with a snapshot.}
         nonce: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
         evidence: {type: boolean, default: true}
+        records: {type: boolean, default: true, description: "False leaves out levels, trades, balances and records, for a client that reads only `evidence`."}
     StreamMessage:
       type: object
       required: [type, id]
       description: |
         | type | Fields |
         |---|---|
-        | snapshot | sequence, time, evidence (a Reading), and `free` and `escrowed`, or `levels` (the best 1,000; none for `trades`) |
+        | snapshot | sequence, time, complete, evidence, and `free` and `escrowed`, or `levels` (none for `trades`). The evidence is a Reading with your nonce, and a later one for each further 1,000 levels. `complete` is false if `levels` stops at the best 10,000. |
         | resumed | sequence (your `after`), latest (the current one), evidence (a Reading) |
         | update | sequence, time, evidence, and the fields of a Change, or `levels` (size 0 removes one) and `trades` |
         | heartbeat | sequence (the last sent), time, evidence (a Reading): a quiet stream has missed nothing |

@@ -1,7 +1,7 @@
 //! What the calls of one lane share.
 
 use crate::error::{Code, Result};
-use crate::{AskStatus, Limits, Setup, chain, gateway::Gateway, limits, render::Render};
+use crate::{AskStatus, Limits, Setup, chain, gateway::Gateway, limits, render::Render, stream};
 use bytes::Bytes;
 use harbourline_types::{Genesis, Millis, PeerId};
 use serde_json::Value;
@@ -28,6 +28,7 @@ pub struct App {
     pub every_peer: Gateway,
     pub render: Render,
     pub deltas: chain::DeltaCache,
+    pub topics: stream::Topics,
     pub demo_traders: OnceCell<Vec<u64>>,
     pub subscriptions: Arc<Semaphore>,
     history_calls: Semaphore,
@@ -58,6 +59,7 @@ impl App {
             every_peer: gateway(genesis.peers().collect()),
             render: Render::new(genesis.clone()),
             deltas: Default::default(),
+            topics: Default::default(),
             demo_traders: OnceCell::new(),
             subscriptions: Arc::new(Semaphore::new(limits.subscriptions as usize)),
             history_calls: Semaphore::new(limits.history_calls_in_flight as usize),

@@ -1,10 +1,10 @@
 //! Reads and fetches the chains of deltas and of accounts' changes, for pages and streams.
 
-use crate::error::{Code, Error, Result};
+use crate::error::{Error, Result};
 use crate::{app::App, bundle::Bundle, gateway::Read, limits};
-use harbourline_client::chain::{Cursor, Delta, Link, end_of, end_query};
+use harbourline_client::chain::{Cursor, Delta, End, end_of, end_query, weight};
 use harbourline_client::{AccountCommit, Proven};
-use harbourline_types::{Feed, MarketId, RecordRef, Tag, Topic};
+use harbourline_types::{MarketId, RecordRef, Tag, Topic};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -18,7 +18,7 @@ pub struct Head {
     pub last: Option<Cursor>,
 }
 
-/// Deltas can only be fetched one by one, and everyone wants the same recent ones.
+/// Everyone wants the same recent deltas.
 #[derive(Default)]
 pub struct DeltaCache(Mutex<Generations>);
 
@@ -26,13 +26,6 @@ pub struct DeltaCache(Mutex<Generations>);
 struct Generations {
     maps: [HashMap<RecordRef, Arc<Proven>>; 2],
     newer_bytes: usize,
-}
-
-/// Roughly the encoded size of an extract.
-pub fn weight(proven: &Proven) -> usize {
-    let extract = proven.extract();
-    let records: usize = extract.records.iter().map(|(_, bytes)| bytes.len()).sum();
-    records + 32 * extract.proof.len() + 400 * (1 + extract.header.lineage.len())
 }
 
 /// How many of `extracts` make a page: at least one, if there is one.
@@ -66,38 +59,29 @@ impl DeltaCache {
     }
 }
 
-/// The delta of `market` that stands at `at`.
-pub async fn fetch_delta(app: &App, market: MarketId, at: RecordRef) -> Result<Delta> {
-    let proven = match app.deltas.get(at) {
-        Some(proven) => proven,
-        None => app.gateway.records(&[at]).await?,
-    };
-    let absent = || Code::NotFound.because(format!("{at} is no delta of this market"));
-    let delta = Delta::new(market, at, &proven).ok_or_else(absent)?;
-    app.deltas.put(at, &proven);
-    Ok(delta)
+/// The delta of `market` that stands at `at`. Up to `ahead` of those before it come with it.
+pub async fn fetch_delta(app: &App, market: MarketId, at: RecordRef, ahead: u32) -> Result<Delta> {
+    if let Some(delta) = app.deltas.get(at).and_then(|proven| Delta::new(market, at, &proven)) {
+        return Ok(delta);
+    }
+    let run = app.gateway.deltas(market, at, 1 + ahead).await?;
+    run.iter().for_each(|delta| app.deltas.put(delta.at, &delta.proven));
+    run.into_iter().next().ok_or_else(Error::senseless)
 }
 
 impl Head {
     /// Reads the end of `topic`'s chain, with this many `levels` if it is a book's.
     pub async fn read(app: &App, topic: Topic, levels: u32, nonce: Option<Tag>) -> Result<Head> {
-        let read = app.gateway.read(topic.group, end_query(topic, levels)?, nonce).await?;
+        Head::new(app.gateway.read(topic.group, end_query(topic, levels)?, nonce).await?)
+    }
+
+    pub fn new(read: Read) -> Result<Head> {
         let (sequence, last) = end_of(&read.reading)?;
         Ok(Head { read, sequence, last })
     }
-}
 
-/// From 1 to `most` links of `topic`'s chain, from `cursor` back.
-pub async fn fetch_links(app: &App, topic: Topic, cursor: Cursor, most: u32) -> Result<Vec<Link>> {
-    match (cursor, topic.feed) {
-        (Cursor::Delta(at), Feed::Market(market)) => {
-            Ok(vec![Link::Delta(fetch_delta(app, market, at).await?)])
-        }
-        (Cursor::Change(height), Feed::Account(account)) => {
-            let page = app.gateway.account((topic.group, account), height, most).await?;
-            Ok(page.commits.into_iter().map(Link::Change).collect())
-        }
-        _ => Err(Error::senseless()),
+    pub fn end(&self) -> End {
+        (self.sequence, self.last)
     }
 }
 

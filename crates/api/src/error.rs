@@ -121,6 +121,7 @@ impl From<harbourline_client::Error> for Error {
             Unresolved(_) => Code::Timeout.because(error),
             Forgotten(_) => Code::Forgotten.because(error),
             Overloaded { .. } => Code::Overloaded.because(error),
+            TooFarBehind => Code::ResumeTooOld.because(format!("{error}; subscribe afresh")),
             Conflict(_) => Code::Conflict.because(error),
             _ => Code::Unavailable.because(error),
         }

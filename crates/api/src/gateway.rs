@@ -1,7 +1,10 @@
 //! A lane's client of the broker's own peer.
 
 use crate::error::{Code, Error, Result};
-use harbourline_client::{Client, Config, HistoryPage, Options, Proven, Reply, Sent};
+use harbourline_client::chain::{Delta, End, Link, Width, end_of};
+use harbourline_client::{
+    Client, Config, Follower, HistoryPage, Options, Proven, Reply, Sent, Vigilance,
+};
 use harbourline_types::{
     Account, ActionId, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis, PeerId, Query,
     Reading, RecordRef, Select, SignedRequest, Tag, Topic,
@@ -10,7 +13,6 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -26,8 +28,6 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 const FETCH_GAP: Duration = Duration::from_micros(250);
 const FETCH_BURST: Duration = Duration::from_millis(500);
 const MOST_PENDING: usize = 65_536;
-/// A subscriber that falls further behind than this fetches what it missed.
-const FEED_BACKLOG: usize = 32;
 
 pub struct Gateway {
     genesis: Arc<Genesis>,
@@ -53,10 +53,19 @@ pub struct Read {
     pub proven: Arc<Proven>,
 }
 
-/// A topic's records as they come. They may repeat or leave gaps.
+/// A topic's links, in order.
 pub struct Feed {
-    pub records: mpsc::Receiver<Arc<Proven>>,
-    _keeps_open: Arc<Connection>,
+    pub follower: Follower,
+    connection: Arc<Connection>,
+}
+
+impl Feed {
+    /// Has the follower begin at the present end of `topic`, which it gives.
+    pub async fn start(&mut self, topic: Topic) -> Result<End> {
+        let end = end_of(&self.connection.client.head(topic).await?.value)?;
+        self.follower.start_after(end.0, end).await?;
+        Ok(end)
+    }
 }
 
 impl Connection {
@@ -100,7 +109,7 @@ impl Read {
     }
 
     /// Finds the record in an extract that may hold other callers' readings too.
-    fn find(reply: Reply, is_ours: impl Fn(&ActionId, &Query) -> bool) -> Result<Read> {
+    pub fn find(reply: Reply, is_ours: impl Fn(&ActionId, &Query) -> bool) -> Result<Read> {
         let Reply::Reading(reading, proven) = reply else { return Err(Error::senseless()) };
         let found = proven.records().iter().find(|(_, record)| {
             record.reading().is_some_and(|it| is_ours(&it.id, it.query) && *it.reading == reading)
@@ -174,10 +183,28 @@ impl Gateway {
         Ok(client.send_signed_with(Arc::new(signed), options).await?)
     }
 
-    pub async fn subscribe(&self, topic: Topic) -> Result<Feed> {
+    pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {
         let connection = self.connection()?;
-        let records = connection.client.feed(topic, FEED_BACKLOG).await?;
-        Ok(Feed { records, _keeps_open: connection })
+        Ok(Feed { follower: connection.client.follow(topic, vigilance).await?, connection })
+    }
+
+    /// The links of `topic` after a number and up to an end, oldest first.
+    pub async fn missed(&self, topic: Topic, gap: (u64, End), widest: Width) -> Result<Vec<Link>> {
+        Ok(self.fetcher().await?.client.missed(topic, gap, widest).await?)
+    }
+
+    /// One or more of `market`'s deltas from `at` back, out of at most `commits`.
+    pub async fn deltas(
+        &self,
+        market: MarketId,
+        at: RecordRef,
+        commits: u32,
+    ) -> Result<Vec<Delta>> {
+        let (fetch, via) = (Fetch::deltas(market, at, commits), self.fetcher().await?);
+        match via.client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
+            Reply::Deltas(deltas) => Ok(deltas),
+            _ => Err(Error::senseless()),
+        }
     }
 
     pub async fn read(&self, group: GroupId, query: Query, nonce: Option<Tag>) -> Result<Read> {

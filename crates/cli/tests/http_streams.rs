@@ -184,3 +184,79 @@ fn bad_subscriptions_are_refused_one_by_one() {
     socket.send(&tape(&"x".repeat(5000)));
     assert!(socket.take(1000).count() < 1000, "an oversized message closes the socket");
 }
+
+/// Rests one bid of trader 1 at each of the prices 10, 20 and so on.
+fn rest_bids(api: &Api, count: usize) {
+    let bids: Vec<_> =
+        (1..=count).map(|n| order("buy", "0.001", &(10 * n).to_string(), json!({}))).collect();
+    for actions in bids.chunks(256) {
+        let signed = api.sign(1, json!({ "owner": account(1), "actions": actions }));
+        let answers = api.call(1, "/v1/requests?evidence=false", Some(&signed))["answers"].take();
+        assert_eq!(answers[actions.len() - 1]["record"]["type"], "escrowed");
+    }
+}
+
+fn bids(id: &str) -> Value {
+    subscription(id, json!({ "channel": "book", "market": "BTC/EUR", "side": "buy" }))
+}
+
+#[test]
+fn a_follower_of_a_deep_book_never_has_a_wrong_best_price() {
+    let api = Api::start();
+    let mut socket = api.socket(0).unwrap();
+    rest_bids(&api, 2500);
+    socket.send(&bids("b"));
+    let snapshot = news(&mut socket);
+    let prices = (1..=2500).rev().map(|n| (10 * n).to_string()).collect::<Value>();
+    assert_eq!(
+        (column(&snapshot["levels"], "price"), &snapshot["complete"]),
+        (prices, &json!(true))
+    );
+    socket.send(&json!({ "op": "unsubscribe", "id": "b" }));
+
+    rest_bids(&api, 10_100);
+    socket.send(&bids("b"));
+    let snapshot = socket.find(|message| message["type"] == "snapshot").unwrap();
+    assert_eq!((items(&snapshot["levels"]).len(), &snapshot["complete"]), (10_000, &json!(false)));
+    assert!(snapshot.to_string().len() < 1 << 20);
+    api.act(2, order("sell", "12.5", "1010", json!({ "tif": "ioc" })));
+    let last = socket.find(|message| {
+        let levels = message["levels"].as_array().into_iter().flatten();
+        message["type"] == "error" || levels.into_iter().any(|level| level["price"] == "1010")
+    });
+    assert_eq!(last.unwrap()["error"]["code"], "resume_too_old");
+}
+
+#[test]
+fn thousands_of_subscribers_to_one_book_share_its_reads_and_miss_nothing() {
+    const SOCKETS: usize = 11;
+    let api = Api::start();
+    rest_bids(&api, 100);
+    let mut own = api.socket(0).unwrap();
+    let channel = json!({ "channel": "account", "account": account(2), "asset": "EUR" });
+    own.send(&subscription("own", channel));
+    assert_eq!(news(&mut own)["type"], "snapshot");
+    let mut crowd: Vec<_> = (0..SOCKETS).map(|_| api.socket(0).unwrap()).collect();
+    for (socket, id) in (0..SOCKETS).flat_map(|socket| (0..256).map(move |id| (socket, id))) {
+        let mut request = bids(&id.to_string());
+        request["evidence"] = false.into();
+        crowd[socket].send(&request);
+    }
+    let mut all_get = |wanted: &dyn Fn(&Value) -> bool| {
+        for socket in &mut crowd {
+            let fine = socket.inspect(|message| assert_ne!(message["type"], "error", "{message}"));
+            assert_eq!(fine.filter(wanted).take(256).count(), 256);
+        }
+    };
+    all_get(&|message| message["type"] == "snapshot");
+    api.act(2, order("buy", "1", "5000", json!({})));
+    assert_eq!(news(&mut own)["escrowed"], "5000.00");
+    all_get(&|message| message["levels"] == json!([{ "price": "5000", "size": "1.000" }]));
+    all_get(&|message| message["type"] == "heartbeat");
+
+    let commits = api.get("/v1/commits?asset=EUR&limit=1000")["commits"].take();
+    let records = items(&commits).iter().flat_map(|commit| items(&commit["records"]));
+    let reads = records.filter(|record| record["query"] == "book").count();
+    assert!((1..256).contains(&reads), "{reads} reads of the book");
+    assert_eq!(own.next().unwrap()["type"], "heartbeat");
+}

@@ -135,6 +135,73 @@ fn a_stale_broker_holds_a_watch_back_by_two_and_a_half_seconds_at_most() {
     assert!((2400..=2600).contains(&longest), "{longest} ms");
 }
 
+/// Each answer alone is quick enough to pass for an honest one.
+#[tokio::test(start_paused = true)]
+async fn a_broker_that_serves_a_gap_slowly_is_left() {
+    let served = Served::start(Manner::Trickle).await;
+    served.client.health(GroupId(0)).await.unwrap();
+    let mut watch = served.client.watch_book(MarketId(0)).unwrap();
+    assert!(watch.next().await.unwrap().is_snapshot && watch.next().await.unwrap().is_snapshot);
+    let started = tokio::time::Instant::now();
+    for price in 1..=60 {
+        served.brokers().ledger.set_ask(price, 1);
+        served.client.health(GroupId(0)).await.unwrap();
+    }
+    for sequence in 1..=60 {
+        assert_eq!(watch.next().await.unwrap().sequence, sequence);
+    }
+    assert!(started.elapsed() < Duration::from_millis(3000), "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn watches_say_when_they_cannot_reach_their_group() {
+    let served = Served::start(Manner::Honest).await;
+    let mut own = served.client.watch_account(GroupId(1), trader().account(), None).await.unwrap();
+    let mut book = served.client.watch_book(MarketId(0)).unwrap();
+    assert!(book.next().await.unwrap().is_snapshot && book.next().await.unwrap().is_snapshot);
+    served.brokers().outage = true;
+    let both = async { [own.next().await.err(), book.next().await.err(), book.next().await.err()] };
+    let errors = tokio::time::timeout(Duration::from_secs(13), both).await.unwrap();
+    assert!(errors.iter().all(|error| matches!(error, Some(Error::Timeout))), "{errors:?}");
+
+    served.brokers().ledger.set_ask(6000, 1);
+    served.brokers().outage = false;
+    let updates = [book.next().await.unwrap(), book.next().await.unwrap()];
+    assert!(updates[0].side != updates[1].side && updates.iter().all(|u| !u.is_snapshot));
+    assert_eq!(book.book(9).asks, [Level { price: 6000, lots: 1 }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_account_watch_resumes_only_after_a_change_that_it_can_follow_on_from() {
+    let served = Served::start(Manner::Honest).await;
+    for _ in 0..9 {
+        served.client.place(&trader(), Order::new(LIMIT, Gtc)).await.unwrap();
+    }
+    let resume = |after| served.client.watch_account(GroupId(1), trader().account(), Some(after));
+    assert!(matches!(resume(10).await, Err(Error::PastTheEnd { latest: 9 })));
+    let eighth = resume(7).await.unwrap().next().await.unwrap();
+    served.brokers().kept_from = eighth.proven.header().height;
+    assert_eq!(resume(7).await.unwrap().next().await.unwrap().change.sequence, 8);
+    assert!(matches!(resume(6).await, Err(Error::TooFarBehind)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn distant_brokers_repair_a_gap_of_thousands() {
+    let served = Served::start(Manner::Honest).await;
+    served.client.health(GroupId(0)).await.unwrap();
+    let mut watch = served.client.watch_book(MarketId(0)).unwrap();
+    assert!(watch.next().await.unwrap().is_snapshot && watch.next().await.unwrap().is_snapshot);
+    served.brokers().manners = (0..8).map(|peer| (PeerId(peer), Manner::Delay(160 * MS))).collect();
+    for step in 1..=4000 {
+        let ledger = &mut served.brokers().ledger;
+        ledger.set_ask(1 + step % 100, step);
+        ledger.commit();
+    }
+    for sequence in 1..=4000 {
+        assert_eq!(watch.next().await.unwrap().sequence, sequence);
+    }
+}
+
 #[tokio::test]
 async fn an_account_watch_resumes_without_a_gap() {
     for manner in [Manner::Gappy, Manner::Stale, Manner::Partial] {

@@ -54,8 +54,12 @@ pub fn story(net: &mut Net) {
         Query::OpenOrders { owner: account, after: None, limit: 9 },
         Query::Book { market, after: None, levels: 9 },
     ];
-    let selects =
-        [Select::Records(vec![0]), Select::Commits(3), Select::Account { account, commits: 9 }];
+    let selects = [
+        Select::Records(vec![0]),
+        Select::Commits(3),
+        Select::Account { account, commits: 9 },
+        Select::Deltas { market: harbourline_types::MarketId(0), newest: 1, commits: 9 },
+    ];
     let now = net.now();
     let reads = queries.map(|query| net.client.read(now, group, query, plain));
     let fetches =

@@ -2,7 +2,7 @@
 
 use crate::{
     Account, ActionId, Approval, Extract, GroupId, Handover, Height, MarketId, Match, Millis,
-    NetworkId, PeerId, Read, Reason, SignedRequest,
+    NetworkId, PeerId, Read, Reason, RecordRef, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -48,6 +48,17 @@ pub enum Select {
     /// The records that concern the account, from the height back along its chain of
     /// [`crate::AccountChange`]s: as many commits as fit one answer, up to `commits`.
     Account { account: Account, commits: u32 },
+    /// The market's [`crate::Depth`] records, from the one at the index `newest` back along their
+    /// chain: as many commits as fit one answer, up to `commits`.
+    Deltas { market: MarketId, newest: u32, commits: u32 },
+}
+
+impl Fetch {
+    /// The deltas of `market` from the one at `newest` back.
+    pub fn deltas(market: MarketId, newest: RecordRef, commits: u32) -> Fetch {
+        let RecordRef { group, height, index } = newest;
+        Fetch { group, height, select: Select::Deltas { market, newest: index, commits } }
+    }
 }
 
 /// A stream of certified records from one group.

@@ -28,6 +28,7 @@ pub enum Link {
     Change(AccountCommit),
 }
 
+#[derive(Clone, Debug)]
 pub struct Delta {
     pub depth: Depth,
     pub at: RecordRef,
@@ -80,17 +81,18 @@ impl Delta {
 }
 
 impl Link {
-    /// The newest link of `topic` in an extract, if it is there whole.
-    pub fn find(topic: Topic, proven: Arc<Proven>) -> Option<Link> {
-        let market = match topic.feed {
+    /// The links of `topic` that an extract holds whole, oldest first.
+    pub fn all(topic: Topic, proven: Arc<Proven>) -> Vec<Link> {
+        match topic.feed {
             Feed::Account(account) => {
-                return AccountCommit::new(proven, &account).map(Link::Change);
+                Vec::from_iter(AccountCommit::new(proven, &account).map(Link::Change))
             }
-            Feed::Market(market) => market,
-            Feed::Gone | Feed::GoneInRun => return None,
-        };
-        let mut newest_first = proven.records().iter().rev();
-        newest_first.find_map(|(at, _)| Delta::new(market, *at, &proven)).map(Link::Delta)
+            Feed::Market(market) => {
+                let places = proven.records().iter().map(|(at, _)| *at);
+                places.filter_map(|at| Delta::new(market, at, &proven)).map(Link::Delta).collect()
+            }
+            Feed::Gone | Feed::GoneInRun => Vec::new(),
+        }
     }
 
     pub fn sequence(&self) -> u64 {
@@ -118,17 +120,34 @@ impl Link {
     }
 }
 
+/// Roughly the encoded size of an extract.
+pub fn weight(proven: &Proven) -> usize {
+    let extract = proven.extract();
+    let records: usize = extract.records.iter().map(|(_, bytes)| bytes.len()).sum();
+    records + 32 * extract.proof.len() + 400 * (1 + extract.header.lineage.len())
+}
+
+/// The size of a gap, in links and in their [`weight`].
+#[derive(Clone, Copy)]
+pub struct Width {
+    pub links: u64,
+    pub bytes: usize,
+}
+
 /// The links that a follower has missed, which are fetched newest first.
 pub struct Gap {
     reached: u64,
     wanted: End,
+    fetched: Vec<Link>,
+    bytes_left: usize,
 }
 
 impl Gap {
     /// All after the link numbered `reached` up to `last`, if they are no more than `widest`.
-    pub fn new(reached: u64, last: End, widest: u64) -> Result<Gap, ChainError> {
-        let fits = last.0.saturating_sub(reached) <= widest;
-        fits.then_some(Gap { reached, wanted: last }).ok_or(ChainError::TooFarBehind)
+    pub fn new(reached: u64, last: End, widest: Width) -> Result<Gap, ChainError> {
+        let gap = Gap { reached, wanted: last, fetched: Vec::new(), bytes_left: widest.bytes };
+        let fits = last.0.saturating_sub(reached) <= widest.links;
+        fits.then_some(gap).ok_or(ChainError::TooFarBehind)
     }
 
     /// Where to fetch from next and how many links are left, unless none are.
@@ -140,11 +159,20 @@ impl Gap {
     }
 
     /// Takes the next link that was fetched, which must be the newest of those left.
-    pub fn fill(&mut self, link: &Link) -> Result<(), ChainError> {
+    pub fn fill(&mut self, link: Link) -> Result<(), ChainError> {
         if link.sequence() != self.wanted.0 || self.wanted.0 <= self.reached {
             return Err(ChainError::Nonsense);
         }
+        let bytes_left = self.bytes_left.checked_sub(weight(link.proven()));
+        self.bytes_left = bytes_left.ok_or(ChainError::TooFarBehind)?;
         self.wanted = link.before();
+        self.fetched.push(link);
         Ok(())
+    }
+
+    /// What was fetched, oldest first.
+    pub fn into_links(mut self) -> Vec<Link> {
+        self.fetched.reverse();
+        self.fetched
     }
 }

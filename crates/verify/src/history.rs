@@ -1,6 +1,6 @@
 //! Checks that fetched history is what was asked for, with nothing left out.
 
-use crate::Proven;
+use crate::{Proven, chain::Delta};
 use harbourline_types::{Account, AccountChange, Fetch, Reading, Record, RecordRef, Select};
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ pub enum Reply {
     Commits(Vec<Arc<Proven>>),
     /// One or more of an account's commits, newest first and with no gap.
     Account(Vec<AccountCommit>),
+    /// One or more of a half-book's deltas, newest first and with no gap.
+    Deltas(Vec<Delta>),
 }
 
 /// All that one commit says about one account.
@@ -74,6 +76,13 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
             let chain = std::iter::successors(commit(fetch.height), before);
             let page: Vec<_> = chain.take(*commits as usize).collect();
             (!page.is_empty()).then_some(Reply::Account(page))
+        }
+        Select::Deltas { market, newest, .. } => {
+            let delta = |place: RecordRef| Delta::new(*market, place, &at(place.height)?);
+            let before = |later: &Delta| delta(later.depth.previous.filter(|at| *at < later.at)?);
+            let newest = delta(RecordRef { group, height: fetch.height, index: *newest });
+            let page: Vec<_> = std::iter::successors(newest, before).collect();
+            (!page.is_empty()).then_some(Reply::Deltas(page))
         }
     }
 }

@@ -13,6 +13,8 @@ use serde_json::json;
 use tokio::time::Instant;
 
 const MOST_DELTAS: usize = 1000;
+/// A walk fetches ever more deltas at once, up to this many.
+const DELTAS_AHEAD: u32 = 64;
 
 pub async fn depth(call: Call) -> Result<Response> {
     let ((id, market), levels) = (call.market()?, call.limit()?);
@@ -60,7 +62,7 @@ pub async fn walk(
     let started = Instant::now();
     for taken in 0..MOST_DELTAS {
         let Some(at) = next.filter(|_| started.elapsed() < limits::PAGE_TIME) else { break };
-        let delta = match fetch_delta(&call.app, id, at).await {
+        let delta = match fetch_delta(&call.app, id, at, DELTAS_AHEAD.min(4 * taken as u32)).await {
             Ok(delta) if take(&delta) => delta,
             Err(error) if taken == 0 => return Err(error),
             _ => break,

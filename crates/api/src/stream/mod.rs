@@ -1,7 +1,12 @@
-//! The WebSocket: one task for the socket, and one for each subscription.
+//! The WebSocket: one task for the socket, one for each subscription, and one for each topic.
 
+mod notice;
 mod request;
+mod snapshot;
 mod subscription;
+mod topic;
+
+pub use topic::Topics;
 
 use crate::call::{Call, malformed};
 use crate::error::{Code, Error, Result};
@@ -29,6 +34,7 @@ const UNSENT_MESSAGES: usize = 4;
 struct Outgoing {
     id: Arc<str>,
     serial: u64,
+    /// A JSON object that lacks only the id, so that subscriptions can share it.
     text: Result<Bytes>,
 }
 
@@ -87,7 +93,11 @@ impl Session {
 
     fn pass_on(&mut self, Outgoing { id, serial, text }: Outgoing) -> Option<Message> {
         self.subscriptions.get(&id).filter(|(current, _)| *current == serial)?;
-        match text {
+        let named = |text: Bytes| {
+            let id = format!("{{\"id\":{},", json!(id));
+            self.app.count([id.as_bytes(), &text[1..]].concat())
+        };
+        match text.and_then(named) {
             Ok(text) => Utf8Bytes::try_from(text).ok().map(Message::Text),
             Err(error) => {
                 self.subscriptions.remove(&id);

@@ -2,7 +2,7 @@
 
 use crate::call::malformed;
 use crate::error::Result;
-use harbourline_types::{Account, Feed, Genesis, Side, Tag, Topic, limits::MAX_PAGE};
+use harbourline_types::{Account, Feed, Genesis, Side, Tag, Topic};
 use serde::Deserialize;
 
 const LONGEST_ID: usize = 64;
@@ -35,16 +35,25 @@ pub struct StreamRequest {
     after: Option<u64>,
     nonce: Option<Tag>,
     evidence: Option<bool>,
+    records: Option<bool>,
 }
 
 /// A subscription's terms.
 pub struct Wish {
     pub topic: Topic,
-    /// How many price levels its snapshot has.
-    pub levels: u32,
+    /// Whether its snapshot lists price levels.
+    pub has_levels: bool,
     pub after: Option<u64>,
     pub nonce: Option<Tag>,
+    pub form: Form,
+}
+
+/// What a subscription's messages hold.
+#[derive(Clone, Copy)]
+pub struct Form {
     pub evidence: bool,
+    /// The readable fields, beyond the sequence number and the time.
+    pub records: bool,
 }
 
 fn needed<T>(name: &str, field: Option<T>) -> Result<T> {
@@ -79,16 +88,17 @@ impl StreamRequest {
         };
         let channel = needed("channel", self.channel)?;
         self.refuse_other_channels_fields(channel)?;
-        let (topic, levels) = match channel {
+        let topic = match channel {
             Channel::Account => {
                 let (group, _) = genesis.find_asset(needed("asset", self.asset.as_ref())?)?;
-                (Topic { group, feed: Feed::Account(needed("account", self.account)?) }, 0)
+                Topic { group, feed: Feed::Account(needed("account", self.account)?) }
             }
-            Channel::Book => (half(needed("side", self.side)?)?, MAX_PAGE),
-            Channel::Trades => (half(Side::Sell)?, 0),
+            Channel::Book => half(needed("side", self.side)?)?,
+            Channel::Trades => half(Side::Sell)?,
         };
-        let levels = if self.after.is_some() { 0 } else { levels };
-        let evidence = self.evidence.unwrap_or(true);
-        Ok(Wish { topic, levels, after: self.after, nonce: self.nonce, evidence })
+        let has_levels = channel == Channel::Book && self.after.is_none();
+        let (evidence, records) = (self.evidence.unwrap_or(true), self.records.unwrap_or(true));
+        let form = Form { evidence, records };
+        Ok(Wish { topic, has_levels, after: self.after, nonce: self.nonce, form })
     }
 }

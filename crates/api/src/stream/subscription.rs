@@ -1,26 +1,16 @@
-//! Makes a stream with no gap out of a feed that may repeat, skip or stop (M4).
+//! One subscriber's stream: a snapshot or a resumption, and then every update in order (M4).
 
+use super::notice::{Notice, Resumed, Subject};
+use super::topic::{self, Event, Followed, WIDEST_GAP};
 use super::{Outgoing, request::Wish};
+use crate::app::App;
 use crate::call::malformed;
-use crate::chain::{self, Head};
-use crate::error::{Code, Error, Result};
-use crate::render::merge;
-use crate::{app::App, bundle::Bundle};
+use crate::error::{Code, Result};
 use bytes::Bytes;
-use harbourline_client::chain::{End, Gap, Link};
-use harbourline_types::{Feed, Reading};
-use serde_json::{Value, json};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use harbourline_client::chain::{End, Link, weight};
+use harbourline_types::{Level, Ticks};
+use std::{convert::Infallible, sync::Arc};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
-
-/// Only a certified read can tell a quiet feed from a broken one. The first comes soon, since the
-/// feed may have started later than the snapshot.
-const FIRST_CHECK: Duration = Duration::from_secs(1);
-const CHECK_WHEN_QUIET: Duration = Duration::from_secs(5);
-const MOST_MISSED: u64 = 10_000;
-const MOST_MISSED_BYTES: usize = 16 << 20;
-const FETCH_BATCH: u64 = 256;
 
 pub struct Subscription {
     pub app: Arc<App>,
@@ -30,8 +20,11 @@ pub struct Subscription {
     pub wish: Wish,
 }
 
-fn too_old() -> Error {
-    Code::ResumeTooOld.because("too much was missed; read the history, and subscribe afresh")
+/// What the subscriber has.
+struct Sent {
+    sequence: u64,
+    /// The worst price in a snapshot that left out deeper ones.
+    horizon: Option<Ticks>,
 }
 
 impl Subscription {
@@ -41,118 +34,74 @@ impl Subscription {
     }
 
     async fn follow(&self) -> Result<Infallible> {
-        let topic = self.wish.topic;
-        let mut feed = self.app.gateway.subscribe(topic).await?;
-        let mut sent = self.begin().await?;
-        let mut check_at = Instant::now() + FIRST_CHECK;
+        let (followed, mut events) = topic::join(&self.app, self.wish.topic);
+        let mut sent = self.begin(&followed).await?;
         loop {
-            match timeout_at(check_at, feed.records.recv()).await {
-                Ok(Some(proven)) => {
-                    let Some(link) = Link::find(topic, proven) else { continue };
-                    if link.sequence() > sent {
-                        self.catch_up(sent, link.before()).await?;
-                        self.update(&link).await?;
-                        sent = link.sequence();
-                        check_at = Instant::now() + CHECK_WHEN_QUIET;
-                    }
+            // `followed` keeps the channel open, and events that were overrun show as a gap.
+            let Ok(event) = events.recv().await else { continue };
+            match event {
+                Event::Started(end) => self.catch_up(&mut sent, end).await?,
+                Event::Update(update) if update.subject.sequence() > sent.sequence => {
+                    self.catch_up(&mut sent, update.subject.before()).await?;
+                    self.update(&mut sent, &update).await?;
                 }
-                Ok(None) => return Err(harbourline_client::Error::Closed.into()),
-                Err(_) => {
-                    sent = self.check(sent).await?;
-                    check_at = Instant::now() + CHECK_WHEN_QUIET;
+                Event::Heartbeat(head) if head.subject.sequence >= sent.sequence => {
+                    self.catch_up(&mut sent, head.subject.end()).await?;
+                    self.send(&head).await?;
                 }
+                Event::Update(_) | Event::Heartbeat(_) => {}
+                Event::Failed(error) => return Err(error),
             }
         }
     }
 
     /// Sends the snapshot, or all that came after the client's last update.
-    async fn begin(&self) -> Result<u64> {
-        let Wish { topic, levels, after, nonce, .. } = self.wish;
-        let head = Head::read(&self.app, topic, levels, nonce).await?;
-        let Some(after) = after else {
-            let render = &self.app.render;
-            let state = match (&head.read.reading, topic.feed) {
-                (Reading::Book { levels, .. }, Feed::Market(market)) => {
-                    json!({ "levels": render.levels(market, levels) })
-                }
-                (Reading::Balances(one), _) if one.len() == 1 => {
-                    render.holdings(topic.group, one[0].free, one[0].escrowed)
-                }
-                _ => return Err(Error::senseless()),
-            };
-            self.certify("snapshot", head.sequence, &head, state).await?;
-            return Ok(head.sequence);
+    async fn begin(&self, followed: &Followed) -> Result<Sent> {
+        let snapshot = followed.snapshot(&self.app, &self.wish).await?;
+        let (head, horizon) = (&snapshot.subject.head, snapshot.subject.horizon());
+        let Some(after) = self.wish.after else {
+            self.send(&snapshot).await?;
+            return Ok(Sent { sequence: head.sequence, horizon });
         };
         if after > head.sequence {
             return Err(malformed(format!("after is past the latest update, {}", head.sequence)));
         }
-        self.certify("resumed", after, &head, json!({ "latest": head.sequence })).await?;
-        self.catch_up(after, (head.sequence, head.last)).await?;
-        Ok(head.sequence)
-    }
-
-    /// Sends what a quiet feed has left out, and then the proof that there is no more.
-    async fn check(&self, sent: u64) -> Result<u64> {
-        let head = Head::read(&self.app, self.wish.topic, 0, None).await?;
-        self.catch_up(sent, (head.sequence, head.last)).await?;
-        let sent = sent.max(head.sequence);
-        self.certify("heartbeat", sent, &head, json!({})).await?;
+        self.send(&Notice::new(Resumed { after, head })).await?;
+        let mut sent = Sent { sequence: after, horizon };
+        self.catch_up(&mut sent, head.end()).await?;
         Ok(sent)
     }
 
-    /// Sends the updates after `sent`, up to `last`.
-    async fn catch_up(&self, sent: u64, last: End) -> Result<()> {
-        let mut gap = Gap::new(sent, last, MOST_MISSED).map_err(|_| too_old())?;
-        if gap.rest()?.is_none() {
+    /// Sends the updates up to `last`.
+    async fn catch_up(&self, sent: &mut Sent, last: End) -> Result<()> {
+        if last.0 <= sent.sequence {
             return Ok(());
         }
         let turn = self.app.history_turn().await?;
-        let (mut missed, mut bytes) = (Vec::new(), 0);
-        while let Some((cursor, left)) = gap.rest()? {
-            let most = left.min(FETCH_BATCH) as u32;
-            for link in chain::fetch_links(&self.app, self.wish.topic, cursor, most).await? {
-                gap.fill(&link)?;
-                let weight = chain::weight(link.proven());
-                bytes += weight;
-                if bytes > MOST_MISSED_BYTES {
-                    return Err(too_old());
-                }
-                missed.push((link, self.app.set_aside(weight)?));
-            }
-        }
+        let missed = self.app.gateway.missed(self.wish.topic, (sent.sequence, last), WIDEST_GAP);
+        let missed = missed.await?;
+        let _room = self.app.set_aside(missed.iter().map(|link| weight(link.proven())).sum())?;
         drop(turn);
-        while let Some((link, _room)) = missed.pop() {
-            self.update(&link).await?;
+        for link in missed {
+            self.update(sent, &Notice::new(link)).await?;
         }
         Ok(())
     }
 
-    async fn update(&self, link: &Link) -> Result<()> {
-        let (render, mut bundle) = (&self.app.render, Bundle::default());
-        let fields = match link {
-            Link::Delta(delta) => {
-                bundle.add(delta.at, &delta.proven);
-                render.delta(delta.at.group, delta.time(), &delta.depth)
-            }
-            Link::Change(commit) => {
-                chain::add_change(commit, &mut bundle);
-                render.change(commit)
-            }
-        };
-        self.send("update", fields, bundle).await
+    /// While the snapshot's worst level stands, the best price is one that the subscriber knows.
+    async fn update(&self, sent: &mut Sent, update: &Notice<Link>) -> Result<()> {
+        if let (Link::Delta(delta), Some(price)) = (&update.subject, sent.horizon)
+            && delta.depth.levels.contains(&Level { price, lots: 0 })
+        {
+            let message = "the book has moved past the snapshot's last level; subscribe afresh";
+            return Err(Code::ResumeTooOld.because(message));
+        }
+        sent.sequence = update.subject.sequence();
+        self.send(update).await
     }
 
-    async fn certify(&self, kind: &str, sequence: u64, head: &Head, fields: Value) -> Result<()> {
-        let fields = merge(fields, json!({ "sequence": sequence, "time": head.read.time() }));
-        self.send(kind, fields, Bundle::from(&head.read)).await
-    }
-
-    async fn send(&self, kind: &str, fields: Value, bundle: Bundle) -> Result<()> {
-        let mut message = merge(fields, json!({ "type": kind, "id": self.id }));
-        bundle.attach(&self.app.gateway, &mut message, self.wish.evidence).await;
-        let text = self.app.text(&message)?;
-        drop(message);
-        self.post(Ok(text)).await;
+    async fn send(&self, notice: &Notice<impl Subject>) -> Result<()> {
+        self.post(Ok(notice.text(&self.app, self.wish.form).await?)).await;
         Ok(())
     }
 

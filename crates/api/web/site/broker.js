@@ -100,7 +100,7 @@ export class Streams {
   #checkSilence() {
     const isOverdue = (/** @type {number} */ heardAt) => performance.now() - heardAt > PATIENCE_MS;
     for (const subscription of this.#subscriptions.values()) {
-      if (isOverdue(subscription.heardAt)) this.#mark(subscription, subscription.trouble ?? NO_ANSWER);
+      if (isOverdue(subscription.heardAt)) this.#mark(subscription, subscription.trouble ?? "the heartbeat is late");
     }
     if (this.#subscriptions.size > 0 && isOverdue(this.#heardAt)) this.#reconnect();
   }

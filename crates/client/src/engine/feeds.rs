@@ -1,7 +1,7 @@
 //! Keeps the subscriptions with one sound broker (M4).
 
 use super::Core;
-use crate::{Event, Proven};
+use crate::{Event, Proven, Ticket};
 use harbourline_types::{ClientMessage, Feed, GroupId, PeerId, Record, Topic, io::Now};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,7 +43,26 @@ impl Core {
 
     /// Reports that `peer` has left a subscription behind what its group certifies.
     pub fn report_stale(&mut self, now: Now, peer: PeerId) {
-        self.pool.strike(peer, now.monotonic, now.monotonic);
+        if self.pool.most_brokers() > 1 {
+            self.pool.strike(peer, now.monotonic, now.monotonic);
+        }
+    }
+
+    /// Reports that a fetch holds a subscription back, so that its broker is left.
+    pub fn report_slow(&mut self, now: Now, ticket: Ticket) {
+        let job = self.jobs.table.get(&ticket.0);
+        if let Some(peer) = job.and_then(|job| job.attempts.last()).map(|attempt| attempt.peer) {
+            self.report_stale(now, peer);
+            self.ask_another(now, ticket);
+        }
+    }
+
+    /// Sends a read or a fetch through one more broker, however long recent answers have taken.
+    pub fn ask_another(&mut self, now: Now, ticket: Ticket) {
+        self.now = now;
+        if self.pool.most_brokers() > 1 {
+            self.resend(ticket.0);
+        }
     }
 
     fn tell_source(&mut self, message: ClientMessage) {

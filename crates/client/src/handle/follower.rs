@@ -1,161 +1,202 @@
 //! Follows one feed with no gap and no repeat (M4).
 //!
-//! A feed's items are numbered, and each points to the one before. A gap is filled by fetching
-//! back along those pointers. A broker that falls silent or behind is found out by a certified
-//! read of the latest number, and is then replaced.
+//! A feed's links are numbered, and each points to the one before. The follower keeps reading the
+//! latest number through the group's order. Each time it reaches that number, changes broker on the
+//! way there, or reports an error: nothing that a broker sends or withholds can keep it waiting.
 
+use super::repair::{GRACE, RETRY_GAP, Schedule};
 use super::{Client, Error};
-use crate::Proven;
-use crate::chain::{Cursor, Delta, End, Gap, Link, end_of, end_query};
-use harbourline_types::{Feed, Topic};
+use crate::chain::{End, Link, Width, end_of, end_query};
+use crate::{Certified, Core, Options, Proven, Reply};
+use harbourline_types::{Reading, Topic};
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{pin::Pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// How often the feed is compared with the group's own latest number.
-const CHECK_GAP: Duration = Duration::from_secs(2);
-/// A feed that was moving and then stops for this long is compared at once.
-const PAUSE: Duration = Duration::from_millis(400);
-/// How long the feed may take to reach that number.
-const GRACE: Duration = Duration::from_millis(500);
-pub const RETRY_GAP: Duration = Duration::from_millis(250);
-/// Failed attempts to fetch one gap before it counts as lost.
-const REPAIR_ATTEMPTS: u32 = 8;
-/// Extracts that may wait for one watch. It repairs the gap that any more leave.
-const FEED_BACKLOG: usize = 1024;
+/// How closely a feed is followed.
+#[derive(Clone, Copy)]
+pub struct Vigilance {
+    /// How often the feed is compared with the group's own latest number.
+    pub check_gap: Duration,
+    /// A feed that was moving and then stops for this long is compared at once.
+    pub pause: Duration,
+    /// Extracts that may wait for the follower. It repairs the gap that any more leave.
+    pub backlog: usize,
+    /// The widest gap to repair.
+    pub widest: Width,
+}
 
-/// The widest gaps to repair, in deltas and in an account's changes.
-const WIDEST_IN_BOOK: u64 = 600;
-const WIDEST_IN_ACCOUNT: u64 = 100_000;
+/// What a follower has come to.
+pub enum Progress {
+    /// The next link.
+    Link(Link),
+    /// Every link up to the end that this reading names has been given out.
+    Current(Certified<Reading>),
+}
 
+type HeadRead = Pin<Box<dyn Future<Output = Result<Certified<Reading>, Error>> + Send>>;
+
+/// How far a comparison with the group's latest number has got.
+enum Check {
+    Due(Instant),
+    Asking(HeadRead),
+    /// The feed should bring the links up to `end` by the time `by`.
+    Owed {
+        head: Certified<Reading>,
+        end: End,
+        by: Instant,
+    },
+}
+
+/// One topic's links, in order.
 pub struct Follower {
     client: Client,
     topic: Topic,
+    vigilance: Vigilance,
     feed: mpsc::Receiver<Arc<Proven>>,
-    /// The number of the last item in `ready`, or else of the last one given out.
-    pub reached: u64,
+    /// The number of the last link in `ready`, or else of the last one given out.
+    reached: u64,
     ready: VecDeque<Link>,
-    /// A head that the feed should reach by `check_at`.
-    expected: Option<End>,
-    check_at: Instant,
+    check: Check,
     /// When the head was last asked for. A change just after that is the one seen latest.
     checked_at: Instant,
 }
 
-impl Follower {
-    pub async fn new(client: Client, topic: Topic) -> Result<Follower, Error> {
-        let feed = client.feed(topic, FEED_BACKLOG).await?;
-        let checked_at = Instant::now();
-        let check_at = checked_at + CHECK_GAP;
-        Ok(Follower {
-            client,
-            topic,
-            feed,
-            reached: 0,
-            ready: VecDeque::new(),
-            expected: None,
-            check_at,
-            checked_at,
-        })
+impl Client {
+    /// Subscribes to `topic`. [`Follower::start_after`] must then say where to begin.
+    pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Follower, Error> {
+        let (feed, checked_at) = (self.feed(topic, vigilance.backlog).await?, Instant::now());
+        let (check, ready) = (Check::Due(checked_at + vigilance.check_gap), VecDeque::new());
+        let client = self.clone();
+        Ok(Follower { client, topic, vigilance, feed, reached: 0, ready, check, checked_at })
     }
 
-    pub async fn next(&mut self) -> Result<Link, Error> {
+    /// A certified read of the end of `topic`'s chain.
+    pub async fn head(&self, topic: Topic) -> Result<Certified<Reading>, Error> {
+        let (query, mut schedule) = (end_query(topic, 0)?, Schedule::new(Core::ask_another));
+        let read = async {
+            loop {
+                let query = query.clone();
+                let start = move |core: &mut Core, now| {
+                    core.read(now, topic.group, query, Options::default())
+                };
+                match self.request_on_schedule(&mut schedule, start).await {
+                    Ok(Reply::Reading(value, proof)) => return Ok(Certified { value, proof }),
+                    Ok(_) => return Err(Error::Nonsense),
+                    Err(Error::Unserved(_)) => sleep(RETRY_GAP).await,
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        timeout(self.read_timeout, read).await.map_err(|_| Error::Timeout)?
+    }
+}
+
+impl Follower {
+    /// Begins with the link after the number `after`. `end` is the chain's, as read since
+    /// [`Client::follow`].
+    pub async fn start_after(&mut self, after: u64, end: End) -> Result<(), Error> {
+        if after > end.0 {
+            return Err(Error::PastTheEnd { latest: end.0 });
+        }
+        self.reached = after;
+        self.catch_up(end).await
+    }
+
+    /// After [`Error::Timeout`] it may be called again, and misses nothing.
+    pub async fn next(&mut self) -> Result<Progress, Error> {
         loop {
-            if let Some(item) = self.ready.pop_front() {
-                if self.expected.is_none() {
-                    self.check_at = (self.checked_at + CHECK_GAP).min(Instant::now() + PAUSE);
+            if let Some(link) = self.ready.pop_front() {
+                if let Check::Due(due) = &mut self.check {
+                    let Vigilance { check_gap, pause, .. } = self.vigilance;
+                    *due = (self.checked_at + check_gap).min(Instant::now() + pause);
                 }
-                return Ok(item);
+                return Ok(Progress::Link(link));
             }
-            // What has already come is read first, but a flood of old items cannot put off a check.
-            let is_due = Instant::now() >= self.check_at;
-            for _ in 0..self.feed.len().max(1) {
-                let Ok(records) = timeout_at(self.check_at, self.feed.recv()).await else { break };
-                self.take(records.ok_or(Error::Closed)?).await?;
-                if !self.ready.is_empty() && !is_due {
-                    break;
-                }
+            if let Check::Owed { head, end, .. } = &self.check
+                && end.0 <= self.reached
+            {
+                let current = Progress::Current(head.clone());
+                self.check = Check::Due(self.checked_at + self.vigilance.check_gap);
+                return Ok(current);
             }
-            if is_due {
-                self.check().await?;
+            // The check comes first, so that a flood of old links cannot put it off.
+            tokio::select! {
+                biased;
+                head = self.check.wait() => self.advance_check(head).await?,
+                records = self.feed.recv() => self.take(records.ok_or(Error::Closed)?).await?,
             }
         }
     }
 
     async fn take(&mut self, records: Arc<Proven>) -> Result<(), Error> {
-        let Some(item) = Link::find(self.topic, records) else { return Ok(()) };
-        let number = item.sequence();
-        if number > self.reached {
-            self.catch_up(item.before()).await?;
-            self.ready.push_back(item);
-            self.reached = number;
+        for link in Link::all(self.topic, records) {
+            if link.sequence() > self.reached {
+                self.catch_up(link.before()).await?;
+                self.reached = link.sequence();
+                self.ready.push_back(link);
+            }
         }
         Ok(())
     }
 
-    async fn check(&mut self) -> Result<(), Error> {
-        if let Some((number, place)) = self.expected.take() {
-            if number > self.reached {
-                self.client.tell(|hub| {
-                    let (now, core) = (hub.driver.now(), hub.driver.core());
-                    core.feed_source().into_iter().for_each(|peer| core.report_stale(now, peer));
-                });
-                self.catch_up((number, place)).await?;
+    async fn advance_check(
+        &mut self,
+        head: Option<Result<Certified<Reading>, Error>>,
+    ) -> Result<(), Error> {
+        // A check that fails is begun again.
+        match (std::mem::replace(&mut self.check, Check::Due(Instant::now())), head) {
+            (_, Some(head)) => {
+                let head = head?;
+                let (end, by) = (end_of(&head.value)?, Instant::now() + GRACE);
+                self.check = Check::Owed { head, end, by };
             }
-            self.check_at = self.checked_at + CHECK_GAP;
-        } else {
-            self.checked_at = Instant::now();
-            // A group that is out of reach has nothing new for us either.
-            self.expected = self.head().await.ok();
-            self.check_at = Instant::now() + GRACE;
+            (Check::Owed { head, end, by }, None) => {
+                self.collect(end).await?;
+                self.check = Check::Owed { head, end, by };
+            }
+            (_, None) => {
+                let (client, topic) = (self.client.clone(), self.topic);
+                self.checked_at = Instant::now();
+                self.check = Check::Asking(Box::pin(async move { client.head(topic).await }));
+            }
         }
         Ok(())
     }
 
-    /// The latest item's number and place, from a certified read.
-    pub async fn head(&self) -> Result<End, Error> {
-        Ok(end_of(&self.client.read(self.topic.group, end_query(self.topic, 0)?).await?.value)?)
+    /// Reaches `end` now: from what has already come, or else without the feed's broker.
+    async fn collect(&mut self, end: End) -> Result<(), Error> {
+        for _ in 0..self.feed.len() {
+            let Ok(records) = self.feed.try_recv() else { break };
+            self.take(records).await?;
+        }
+        if end.0 > self.reached {
+            self.client.tell(|hub| {
+                let (now, core) = (hub.driver.now(), hub.driver.core());
+                core.feed_source().into_iter().for_each(|peer| core.report_stale(now, peer));
+            });
+        }
+        self.catch_up(end).await
     }
 
-    /// From 1 to `most` items back from `cursor`, newest first.
-    async fn back(&self, cursor: Cursor, most: u64) -> Result<Vec<Link>, Error> {
-        match (cursor, self.topic.feed) {
-            (Cursor::Delta(at), Feed::Market(market)) => {
-                let delta = Delta::new(market, at, &self.client.record(at).await?.proof);
-                Ok(vec![Link::Delta(delta.ok_or(Error::Nonsense)?)])
-            }
-            (Cursor::Change(height), Feed::Account(account)) => {
-                let most = most.try_into().unwrap_or(u32::MAX);
-                let page = self.client.history(self.topic.group, account, Some(height), most);
-                Ok(page.await?.commits.into_iter().map(Link::Change).collect())
-            }
-            _ => Err(Error::Nonsense),
-        }
-    }
-
-    /// Fetches the items up to `last`.
-    pub async fn catch_up(&mut self, last: End) -> Result<(), Error> {
-        let is_book = matches!(self.topic.feed, Feed::Market(_));
-        let widest = if is_book { WIDEST_IN_BOOK } else { WIDEST_IN_ACCOUNT };
-        let (mut gap, mut missed, mut failures) =
-            (Gap::new(self.reached, last, widest)?, Vec::new(), 0);
-        while let Some((cursor, left)) = gap.rest()? {
-            match self.back(cursor, left).await {
-                Ok(items) => {
-                    items.iter().try_for_each(|item| gap.fill(item))?;
-                    missed.extend(items);
-                }
-                Err(Error::Timeout | Error::Unserved(_)) if failures < REPAIR_ATTEMPTS => {
-                    failures += 1;
-                    sleep(RETRY_GAP).await;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        self.ready.extend(missed.into_iter().rev());
+    async fn catch_up(&mut self, last: End) -> Result<(), Error> {
+        let missed = self.client.missed(self.topic, (self.reached, last), self.vigilance.widest);
+        self.ready.extend(missed.await?);
         self.reached = self.reached.max(last.0);
         Ok(())
+    }
+}
+
+impl Check {
+    /// Waits until this step is over, and gives the head if it was being read.
+    async fn wait(&mut self) -> Option<Result<Certified<Reading>, Error>> {
+        match self {
+            Check::Asking(read) => Some(read.await),
+            Check::Due(at) | Check::Owed { by: at, .. } => {
+                sleep_until(*at).await;
+                None
+            }
+        }
     }
 }

@@ -4,10 +4,12 @@ mod follower;
 mod hub;
 mod past;
 mod reads;
+mod repair;
 mod statement;
 mod trade;
 mod watch;
 
+pub use follower::{Follower, Progress, Vigilance};
 pub use past::*;
 pub use reads::*;
 pub use trade::*;
@@ -61,8 +63,10 @@ pub enum Error {
         "the group certified an answer that makes no sense; it has more than one faulty member"
     )]
     Nonsense,
-    #[error("too many changes were missed to catch up with; page through the history instead")]
+    #[error("the changes that were missed are too many to catch up with, or are no longer kept")]
     TooFarBehind,
+    #[error("there is no such change to resume after; the latest is number {latest}")]
+    PastTheEnd { latest: u64 },
     #[error("the client's runtime has shut down")]
     Closed,
 }

@@ -1,20 +1,29 @@
 //! Watches of a book and of an account, each fed by tasks of its own (M4).
 
-use super::follower::{Follower, RETRY_GAP};
-use super::{Book, Client, Error};
-use crate::chain::{Delta, Link};
+use super::{Book, Client, Error, Progress, Vigilance, repair::RETRY_GAP};
+use crate::chain::{Cursor, Delta, Link, Width, end_of};
 use crate::{AccountCommit, Proven};
 use harbourline_types::{
     Account, Depth, Feed, GroupId, Level, Lots, MarketId, Print, Side, Ticks, Topic,
 };
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 /// Updates that may wait for the caller. Past this the watch stops reading, and later catches up.
 const UNREAD_UPDATES: usize = 256;
+
+const OF_ACCOUNT: Vigilance = Vigilance {
+    check_gap: Duration::from_secs(2),
+    pause: Duration::from_millis(400),
+    backlog: 1024,
+    widest: Width { links: 100_000, bytes: 256 << 20 },
+};
+/// Past this width a new snapshot costs less than the gap.
+const OF_BOOK: Vigilance =
+    Vigilance { widest: Width { links: 10_000, bytes: 16 << 20 }, ..OF_ACCOUNT };
 
 /// An account's commits in one asset, in order. Dropping it ends the subscription.
 pub struct AccountWatch {
@@ -24,6 +33,7 @@ pub struct AccountWatch {
 
 impl AccountWatch {
     /// The next commit. An error ends the watch; start another after the last sequence number.
+    /// [`Error::Timeout`] says that no broker could show it to be current.
     /// It may be cancelled with no loss.
     pub async fn next(&mut self) -> Result<AccountCommit, Error> {
         self.commits.recv().await.ok_or(Error::Closed)?
@@ -46,7 +56,7 @@ pub struct BookUpdate {
 
 /// A market's book, kept current. Dropping it ends the subscription.
 pub struct BookWatch {
-    updates: mpsc::Receiver<BookUpdate>,
+    updates: mpsc::Receiver<Result<BookUpdate, Error>>,
     bids: BTreeMap<Ticks, Lots>,
     asks: BTreeMap<Ticks, Lots>,
     _tasks: JoinSet<()>,
@@ -55,8 +65,11 @@ pub struct BookWatch {
 impl BookWatch {
     /// Applies the next change and returns it. The first of each side is a snapshot. It may be
     /// cancelled with no loss.
+    ///
+    /// An error says that a side is not current. The watch goes on trying, and that side's next
+    /// update, which may change nothing, says that it has succeeded.
     pub async fn next(&mut self) -> Result<BookUpdate, Error> {
-        let update = self.updates.recv().await.ok_or(Error::Closed)?;
+        let update = self.updates.recv().await.ok_or(Error::Closed)??;
         let half = if update.side == Side::Buy { &mut self.bids } else { &mut self.asks };
         if update.is_snapshot {
             half.clear();
@@ -85,36 +98,56 @@ impl BookWatch {
 async fn follow_half(
     client: &Client,
     (market, side, group): (MarketId, Side, GroupId),
-    out: &mpsc::Sender<BookUpdate>,
+    out: &mpsc::Sender<Result<BookUpdate, Error>>,
 ) -> Result<(), Error> {
     let topic = Topic { group, feed: Feed::Market(market) };
-    let mut follower = Follower::new(client.clone(), topic).await?;
+    let mut follower = client.follow(topic, OF_BOOK).await?;
     let pages = client.half_book(market, side, u32::MAX).await?;
     let first = pages.first().ok_or(Error::Nonsense)?;
     let (sequence, proof) = (first.value.sequence, first.proof.clone());
-    follower.reached = sequence;
+    follower.start_after(sequence, (sequence, first.value.last.map(Cursor::Delta))).await?;
     let levels = pages.iter().flat_map(|page| page.value.levels.clone()).collect();
-    let mut update =
-        BookUpdate { side, sequence, is_snapshot: true, levels, trades: Vec::new(), proof };
+    let update = |sequence, levels, trades, proof| BookUpdate {
+        side,
+        sequence,
+        is_snapshot: false,
+        levels,
+        trades,
+        proof,
+    };
+    let mut next = Ok(BookUpdate { is_snapshot: true, ..update(sequence, levels, vec![], proof) });
     // Deep pages were read later than the first, and may already include a delta.
     let read_at = |price: Ticks| {
         let reaches = |last: &Level| side.opposite().accepts(last.price, price);
         let page = pages.iter().find(|page| page.value.levels.last().is_some_and(reaches));
         page.or(pages.last()).map_or(0, |page| page.value.sequence)
     };
+    let mut reached = sequence;
     loop {
-        out.send(update).await.map_err(|_| Error::Closed)?;
-        let Link::Delta(Delta { depth, proven: proof, .. }) = follower.next().await? else {
-            return Err(Error::Nonsense);
+        let is_stale = next.is_err();
+        out.send(next).await.map_err(|_| Error::Closed)?;
+        next = loop {
+            match follower.next().await {
+                Ok(Progress::Link(Link::Delta(Delta { depth, proven, .. }))) => {
+                    let Depth { sequence, mut levels, trades, .. } = depth;
+                    levels.retain(|level| read_at(level.price) < sequence);
+                    reached = sequence;
+                    break Ok(update(sequence, levels, trades, proven));
+                }
+                Ok(Progress::Link(Link::Change(_))) => return Err(Error::Nonsense),
+                Ok(Progress::Current(head)) if is_stale => {
+                    break Ok(update(reached, vec![], vec![], head.proof));
+                }
+                Ok(Progress::Current(_)) => {}
+                Err(Error::Timeout) => break Err(Error::Timeout),
+                Err(error) => return Err(error),
+            }
         };
-        let Depth { sequence, mut levels, trades, .. } = depth;
-        levels.retain(|level| read_at(level.price) < sequence);
-        update = BookUpdate { side, sequence, is_snapshot: false, levels, trades, proof };
     }
 }
 
 impl Client {
-    /// Follows a market's book and trades.
+    /// Follows a market's book, and its trades from the first snapshot of the sell side on.
     pub fn watch_book(&self, market: MarketId) -> Result<BookWatch, Error> {
         let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
         let mut tasks = JoinSet::new();
@@ -122,7 +155,13 @@ impl Client {
             let half = (market, side, self.holder(market, side)?);
             let (client, sender) = (self.clone(), sender.clone());
             tasks.spawn(async move {
-                while !matches!(follow_half(&client, half, &sender).await, Err(Error::Closed)) {
+                while let Err(error) = follow_half(&client, half, &sender).await {
+                    match error {
+                        Error::Closed => return,
+                        // The next snapshot says so.
+                        Error::TooFarBehind => {}
+                        error => drop(sender.send(Err(error)).await),
+                    }
                     sleep(RETRY_GAP).await;
                 }
             });
@@ -131,7 +170,7 @@ impl Client {
     }
 
     /// Follows an account in one asset, from the change after the sequence number `after`, or
-    /// else from now. Any broker can resume it.
+    /// else from a moment within this call. Any broker can resume it.
     pub async fn watch_account(
         &self,
         asset: GroupId,
@@ -139,17 +178,18 @@ impl Client {
         after: Option<u64>,
     ) -> Result<AccountWatch, Error> {
         let topic = Topic { group: asset, feed: Feed::Account(account) };
-        let mut follower = Follower::new(self.clone(), topic).await?;
-        let head = follower.head().await?;
-        follower.reached = after.unwrap_or(head.0);
-        follower.catch_up(head).await?;
+        let mut follower = self.follow(topic, OF_ACCOUNT).await?;
+        let end = end_of(&self.head(topic).await?.value)?;
+        follower.start_after(after.unwrap_or(end.0), end).await?;
         let ((sender, commits), mut task) = (mpsc::channel(UNREAD_UPDATES), JoinSet::new());
         task.spawn(async move {
             loop {
-                let next = follower.next().await.and_then(|link| match link {
-                    Link::Change(commit) => Ok(commit),
-                    Link::Delta(_) => Err(Error::Nonsense),
-                });
+                let next = match follower.next().await {
+                    Ok(Progress::Current(_)) => continue,
+                    Ok(Progress::Link(Link::Change(commit))) => Ok(commit),
+                    Ok(Progress::Link(Link::Delta(_))) => Err(Error::Nonsense),
+                    Err(error) => Err(error),
+                };
                 let has_ended = next.is_err();
                 if sender.send(next).await.is_err() || has_ended {
                     return;

@@ -27,6 +27,8 @@ pub enum Manner {
     Stale,
     /// Sends a feed only from every third commit, and then twice.
     Gappy,
+    /// Sends a feed only from every 50th commit, and each link of a chain alone and 0.3 s late.
+    Trickle,
 }
 
 pub struct Brokers {
@@ -34,6 +36,8 @@ pub struct Brokers {
     pub manners: BTreeMap<PeerId, Manner>,
     /// The groups lose all input.
     pub outage: bool,
+    /// Heights below this are no longer kept.
+    pub kept_from: Height,
     /// The inputs that the groups can take in one round.
     pub capacity: usize,
     /// Every copy of a request that each broker was sent.
@@ -50,6 +54,7 @@ impl Brokers {
             ledger,
             manners,
             outage: false,
+            kept_from: 0,
             capacity: usize::MAX,
             submitted,
             queue,
@@ -85,8 +90,11 @@ impl Brokers {
                 (_, ClientMessage::Subscribe(topic)) => self.topics.extend([(peer, topic)]),
                 (_, ClientMessage::Unsubscribe(topic)) => drop(self.topics.remove(&(peer, topic))),
                 (manner, ClientMessage::Fetch { token, fetch }) => {
-                    let places =
+                    let top = fetch.height;
+                    let mut places =
                         self.ledger.fetch(fetch).split_off(usize::from(manner == Manner::Partial));
+                    let lowest = if manner == Manner::Trickle { top } else { self.kept_from };
+                    places.retain(|at| at.height >= lowest);
                     self.out.push((
                         peer,
                         BrokerMessage::Fetched {
@@ -139,6 +147,7 @@ impl Brokers {
             let copies = match self.manner(peer) {
                 Manner::Stale => 0,
                 Manner::Gappy => 2 * usize::from(commit.1.is_multiple_of(3)),
+                Manner::Trickle => usize::from(commit.1.is_multiple_of(50)),
                 _ => 1,
             };
             let message = BrokerMessage::Extracts(self.ledger.extracts(places, false));

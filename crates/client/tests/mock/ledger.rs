@@ -257,6 +257,12 @@ impl Ledger {
                 let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
                 found.take(commits.min(3) as usize).flatten().collect()
             }
+            Select::Deltas { commits, .. } => {
+                let commit =
+                    |height| self.select((group, height), |r| matches!(r, Record::Depth(_)));
+                let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
+                found.take(commits as usize).flatten().collect()
+            }
         }
     }
 }

@@ -40,8 +40,22 @@ impl Served {
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(Duration::from_millis(2)).await;
-                for (peer, message) in rounds.lock().unwrap().round() {
-                    drop(sessions.lock().unwrap()[&peer].send(message));
+                let mut brokers = rounds.lock().unwrap();
+                for (peer, message) in brokers.round() {
+                    let session = sessions.lock().unwrap()[&peer].clone();
+                    let delay = match (brokers.manner(peer), &message) {
+                        (Manner::Trickle, BrokerMessage::Fetched { .. }) => 300_000,
+                        (Manner::Delay(delay), _) => delay,
+                        _ => {
+                            drop(session.send(message));
+                            continue;
+                        }
+                    };
+                    let held = tokio::time::sleep(Duration::from_micros(delay));
+                    tokio::spawn(async move {
+                        held.await;
+                        drop(session.send(message));
+                    });
                 }
             }
         });

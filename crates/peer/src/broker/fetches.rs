@@ -21,7 +21,7 @@ const LARGE_AT_ONCE: usize = 64;
 pub fn fetch_cost(fetch: &Fetch) -> u64 {
     match &fetch.select {
         Select::Records(indices) => 40 + indices.len() as u64,
-        Select::Commits(_) | Select::Account { .. } => 40,
+        Select::Commits(_) | Select::Account { .. } | Select::Deltas { .. } => 40,
     }
 }
 

@@ -11,14 +11,14 @@ use crate::peer::Peer;
 use crate::wire::PeerMessage;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
-    Account, Bytes, CertifiedCommit, Extract, Fetch, Height, Micros, PeerId, Record, Select,
-    StoredCommit, codec, limits,
+    Account, Bytes, CertifiedCommit, Depth, Extract, Fetch, Height, MarketId, Micros, PeerId,
+    Record, Select, StoredCommit, codec, limits,
 };
 
 /// An answer is closed once it passes this size.
 const ANSWER_BYTES: u32 = 2 << 20;
-/// Commits of an account's history in one answer.
-const MAX_ACCOUNT_COMMITS: u32 = 200;
+/// Commits of an account's history, or of a market's deltas, in one answer.
+const MAX_CHAIN_COMMITS: u32 = 200;
 /// The most commits read at once for an account that is in nearly all of them.
 const MAX_SPAN: u64 = 32;
 /// Searches that run at a time. They share a thread with checkpoints.
@@ -107,7 +107,7 @@ impl Peer {
         let span = search.span.min(height).max(1);
         let (from, commits) = match search.select {
             Select::Commits(commits) => (height, commits.min(limits::MAX_PAGE)),
-            Select::Records(_) | Select::Account { .. } => (height - (span - 1), span as u32),
+            _ => (height - (span - 1), span as u32),
         };
         self.searches.tokens += 1;
         let (token, bytes) = (self.searches.tokens, ANSWER_BYTES);
@@ -145,14 +145,26 @@ impl Search {
             }
             Select::Commits(_) => (self.found, self.next) = (decoded.map(whole).collect(), None),
             Select::Account { account, commits: wanted } => {
-                self.walk_back(&account, wanted.min(MAX_ACCOUNT_COMMITS) as usize, commits);
+                self.walk_back(wanted, commits, |commit, _| concerning(commit, &account));
+            }
+            Select::Deltas { market, newest, commits: wanted } => {
+                let link =
+                    |commit, is_first: bool| deltas(commit, market, is_first.then_some(newest));
+                self.walk_back(wanted, commits, link);
             }
         }
         Searched(self)
     }
 
-    /// Follows the account's chain through `commits`, which should end at the next height.
-    fn walk_back(&mut self, account: &Account, wanted: usize, commits: &[Bytes]) {
+    /// Follows a chain through `commits`, which should end at the next height. `link` gives a
+    /// commit's part of it and the height of the part before, and is told if it is the first.
+    fn walk_back(
+        &mut self,
+        wanted: u32,
+        commits: &[Bytes],
+        link: impl Fn(StoredCommit, bool) -> Option<(Extract, Height)>,
+    ) {
+        let wanted = wanted.min(MAX_CHAIN_COMMITS) as usize;
         let (Some(top), before) = (self.next, self.found.len()) else { return };
         if (commits.len() as u64) < self.span.min(top).max(1) {
             // The read stopped at its size limit or at a gap. One commit alone may still be there.
@@ -162,7 +174,8 @@ impl Search {
         while let Some(height) = self.next
             && let Some(bytes) = commits.iter().rev().nth((top - height) as usize)
         {
-            let found = codec::decode(bytes).ok().and_then(|commit| concerning(commit, account));
+            let found =
+                codec::decode(bytes).ok().and_then(|commit| link(commit, self.found.is_empty()));
             self.next = found.and_then(|(extract, previous)| {
                 self.found.push(extract);
                 let room =
@@ -204,4 +217,22 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
         }
     }
     previous.map(|previous| (CertifiedCommit::from(commit).extract(&indices), previous))
+}
+
+/// The commit's deltas of `market`, which must include the record `named`, and the height of the
+/// delta before them.
+fn deltas(commit: StoredCommit, market: MarketId, named: Option<u32>) -> Option<(Extract, Height)> {
+    let blank = Depth { market, sequence: 0, previous: None, levels: vec![], trades: vec![] };
+    let variant = codec::encode(&Record::Depth(blank))[0];
+    let (mut indices, mut previous) = (Vec::new(), None);
+    for (index, bytes) in (0..).zip(&commit.records).filter(|(_, r)| r.first() == Some(&variant)) {
+        if let Record::Depth(depth) = codec::decode(bytes).ok()?
+            && depth.market == market
+        {
+            indices.push(index);
+            previous.get_or_insert(depth.previous.map_or(0, |at| at.height));
+        }
+    }
+    let previous = previous.filter(|_| named.is_none_or(|index| indices.contains(&index)))?;
+    Some((CertifiedCommit::from(commit).extract(&indices), previous))
 }

@@ -66,3 +66,20 @@ fn an_accounts_history_is_whole_however_it_is_spread_and_a_dense_one_takes_few_r
         assert!(others_between > 0 || net.elapsed - started < 30);
     }
 }
+
+#[test]
+fn one_fetch_brings_a_run_of_deltas_and_only_from_a_delta() {
+    let mut net = network();
+    let (market, mut head) = (harbourline_types::MarketId(0), None);
+    for price in 10..40 {
+        rest(&mut net, 0, Side::Sell, price, 1);
+        head = Some(read(&mut net, BASE, Query::Book { market, after: None, levels: 0 }));
+    }
+    let Some(Reading::Book { sequence, last: Some(last), .. }) = head else { panic!("{head:?}") };
+    let page = fetch(&mut net, Fetch::deltas(market, last, 64));
+    let Ok(Reply::Deltas(page)) = page else { panic!("{page:?}") };
+    assert!(sequence == 30 && page.iter().map(|delta| delta.depth.sequence).eq((1..=30).rev()));
+    let beside = harbourline_types::RecordRef { index: last.index + 1, ..last };
+    let denied = fetch(&mut net, Fetch::deltas(market, beside, 64));
+    assert_eq!(denied.err(), Some(Unserved::NoSuchHistory));
+}
