@@ -133,7 +133,7 @@ impl SignedHead {
 pub enum Evidence {
     /// Two blocks for one round.
     Equivocation(Box<[SignedHead; 2]>),
-    /// A block with a forged or malformed input. Only the inputs, which are not kept, show that.
+    /// A block with a forged or malformed input. Only the inputs show that, and they are kept on disk.
     InvalidInputs(Box<SignedHead>),
 }
 
@@ -227,7 +227,7 @@ impl Block {
 
     /// Fills in the inputs. A payload that is malformed leaves the block void.
     pub fn unpack(&mut self) {
-        self.inputs = self.decode_inputs().unwrap_or_default();
+        self.inputs = decode_inputs(&self.payload).unwrap_or_default();
     }
 
     pub fn make_void(&mut self) {
@@ -238,14 +238,15 @@ impl Block {
     pub fn is_void(&self) -> bool {
         self.inputs.is_empty() && !self.payload.is_empty()
     }
+}
 
-    fn decode_inputs(&self) -> Option<Vec<Input>> {
-        let (mut inputs, mut rest) = (Vec::new(), &self.payload[..]);
-        while !rest.is_empty() && inputs.len() < MAX_INPUTS {
-            let (input, after) = postcard::take_from_bytes(rest).ok()?;
-            inputs.push(input);
-            rest = after;
-        }
-        rest.is_empty().then_some(inputs)
+/// `None` if the payload is malformed.
+pub fn decode_inputs(mut rest: &[u8]) -> Option<Vec<Input>> {
+    let mut inputs = Vec::new();
+    while !rest.is_empty() && inputs.len() < MAX_INPUTS {
+        let (input, after) = postcard::take_from_bytes(rest).ok()?;
+        inputs.push(input);
+        rest = after;
     }
+    rest.is_empty().then_some(inputs)
 }

@@ -11,6 +11,7 @@ mod block;
 mod certifier;
 mod checkpoint;
 mod clock;
+mod evidence;
 mod execution;
 mod fetcher;
 mod flagged;
@@ -34,6 +35,7 @@ mod waste;
 
 pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead};
+pub use evidence::{Accusation, Unproved};
 pub use flagged::Flagged;
 pub use message::Message;
 pub use order::{Round, Seats};

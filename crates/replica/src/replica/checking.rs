@@ -65,7 +65,7 @@ impl<M: Machine> Replica<M> {
         } else {
             block.make_void();
             self.counters.entries_refused += 1;
-            self.accuse(Evidence::InvalidInputs(Box::new(block.signed.clone())));
+            self.accuse(Evidence::InvalidInputs(Box::new(block.signed.clone())), &block.payload);
         }
     }
 }

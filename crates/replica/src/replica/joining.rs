@@ -1,7 +1,7 @@
 //! Learning which rounds this member may have signed and forgotten (K1, K2).
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Machine, Micros, QUORUM, SEATS};
+use harbourline_types::{Machine, Micros, QUORUM, SEATS, Seat};
 
 use super::Replica;
 use crate::block::{Block, EpochRound, SignedHead};
@@ -140,6 +140,11 @@ impl<M: Machine> Replica<M> {
             // The request lists them, so whoever lacks one asks in return.
             self.fetch_from_all(now);
         }
+    }
+
+    pub(super) fn unanswered(&self) -> Vec<Seat> {
+        let answered = self.joining.as_ref().map_or(Seats::ALL, |joining| joining.answered);
+        self.others().iter().filter(|seat| !answered.contains(*seat)).map(Seat::wrapping).collect()
     }
 
     pub(super) fn has_heard_the_group(&self) -> bool {

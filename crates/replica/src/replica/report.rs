@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use harbourline_types::{Committee, Height, Machine, Micros, Millis, Seat};
+use harbourline_types::{Committee, Digest, Height, Machine, Micros, Millis, Seat};
 
 use super::Replica;
 use super::rest::SPARE;
@@ -34,6 +34,11 @@ impl<M: Machine> Replica<M> {
 
     pub fn certified_height(&self) -> Height {
         self.certifier.certified()
+    }
+
+    /// The digest of the last certified header, which the next one points back to.
+    pub fn certified_digest(&self) -> Digest {
+        self.certifier.next_header().map_or(self.position.previous, |next| next.previous)
     }
 
     /// Group time at the last commit.
@@ -138,7 +143,9 @@ impl<M: Machine> Replica<M> {
             last_heard_micros: Seat::ALL
                 .map(|seat| Some(self.now.monotonic - self.last_heard(seat)?)),
             round_trip_micros: self.round_trip(),
-            evidence: self.evidence.clone(),
+            evidence: self.evidence().cloned().collect(),
+            awaited: self.unanswered(),
+            has_lost_data: self.in_doubt,
             counters: self.counters,
             stages: self.stages,
         }

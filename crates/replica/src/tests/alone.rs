@@ -71,13 +71,20 @@ struct Alone {
     /// The blocks that it has sent to seat 1.
     sent: Vec<Head>,
     disk_works: bool,
+    kept: Vec<crate::Accusation>,
 }
 
 impl Alone {
     fn new() -> Alone {
         let replica = open(genesis(), &MemoryDisk::default(), Settings::default()).unwrap();
-        let mut alone =
-            Alone { replica, now: Now::default(), run: 0, sent: Vec::new(), disk_works: true };
+        let mut alone = Alone {
+            replica,
+            now: Now::default(),
+            run: 0,
+            sent: Vec::new(),
+            disk_works: true,
+            kept: Vec::new(),
+        };
         alone.run();
         alone
     }
@@ -90,6 +97,9 @@ impl Alone {
                 match event {
                     Event::Disk(DiskOp::Sync(token)) if self.disk_works => {
                         self.replica.handle_disk(DiskReply::Synced(token), self.now);
+                    }
+                    Event::Disk(DiskOp::KeepEvidence { contents, .. }) => {
+                        self.kept.push(serde_json::from_slice(&contents).unwrap());
                     }
                     Event::Send { to: Seat(1), message } => self.note(message.0),
                     _ => {}
@@ -281,6 +291,15 @@ fn g1_a_block_with_a_forged_request_in_either_half_is_void() {
         let status = alone.replica.status();
         assert!(status.decided_round >= 1 && alone.replica.machine().seen.is_empty());
         assert!(matches!(status.evidence[..], [Evidence::InvalidInputs(_)]));
+
+        let (proof, verifier) = (&mut alone.kept[0], alone.replica.verifier());
+        let forger = fixture::peer_key(PeerId(author.into())).public();
+        assert_eq!(proof.culprit(verifier).unwrap().key, forger);
+        proof.inputs.clear();
+        assert_eq!(proof.culprit(verifier), Err(crate::Unproved::OtherInputs));
+        let honest = crate::SignedHead::of_entry(&second[0].entry).unwrap();
+        proof.evidence = Evidence::InvalidInputs(honest.into());
+        assert_eq!(proof.culprit(verifier), Err(crate::Unproved::ValidInputs));
     }
 }
 

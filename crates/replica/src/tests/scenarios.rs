@@ -473,6 +473,34 @@ fn an_equivocator_and_twins_leave_signed_evidence() {
 }
 
 #[test]
+fn evidence_outlasts_checkpoints_and_restarts_and_counts_until_the_liar_is_replaced() {
+    let mut world = with_frequent_checkpoints();
+    world.set_lie(3, Some(Lie::Equivocate));
+    world.load(&ALL, 500, SECOND);
+    world.set_lie(3, None);
+    let (evidence, before) = (world.replica(0).status().evidence, world.replica(0).status());
+    world.load(&[0, 1, 2], 500, 5 * SECOND);
+    assert!(!evidence.is_empty() && world.replica(0).status().checkpoint > before.checkpoint + 2);
+    world.crash(0);
+    world.start(0);
+    assert_eq!(world.replica(0).status().evidence, evidence);
+
+    let file = world.processes[0].disk.recover().evidence.remove(0);
+    let mut proof: crate::Accusation = serde_json::from_slice(&file).unwrap();
+    let mut verifier = harbourline_types::Verifier::new(world.genesis.clone());
+    assert_eq!(proof.culprit(&mut verifier).unwrap().key, world.processes[3].key.public());
+    let block = proof.evidence.block().clone();
+    proof.evidence = Evidence::Equivocation(Box::new([block.clone(), block]));
+    assert_eq!(proof.culprit(&mut verifier), Err(crate::Unproved::NoConflict));
+
+    world.crash(3);
+    world.replace(Seat(3), 1, 1);
+    world.run_for(5 * SECOND);
+    let status = world.replica(0).status();
+    assert_eq!((status.epoch, status.evidence), (1, Vec::new()));
+}
+
+#[test]
 fn mangled_messages_from_one_member_change_nothing() {
     let mut world = with_frequent_checkpoints();
     world.checker.keep_samples = true;
