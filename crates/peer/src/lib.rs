@@ -2,22 +2,31 @@
 //!
 //! A peer has three roles. As a **member** it orders inputs and runs its group's ledger. As a
 //! **broker** it serves clients. As a **gateway** it joins its group to a third of the others.
+//!
+//! Each role is a type with its own state. They meet only in [`Peer`], which hands each event to
+//! the role that it concerns. Imports run one way: from the roles to `shared`, then `history` and
+//! `feeds`, `admission`, `routing`, `context` and `outbox`.
 
 mod admission;
 mod broker;
 mod causes;
+mod context;
 mod events;
 mod feeds;
 mod gateway;
 mod history;
+mod inputs;
 mod liar;
 mod lineage;
 mod member;
 mod outbox;
 mod peer;
 mod poll;
+mod priority;
+mod records;
 mod routing;
 pub mod sampling;
+mod shared;
 mod status;
 mod tuning;
 pub mod wire;

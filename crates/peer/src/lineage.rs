@@ -14,17 +14,19 @@ impl Peer {
         if lineage.len() <= known {
             return;
         }
-        let Some(committee) = self.replica.verifier().committee(group, lineage) else { return };
-        self.effects.push(Effect::Reseat(committee));
+        let Some(committee) = self.member.replica.verifier().committee(group, lineage) else {
+            return;
+        };
+        self.cx.effects.push(Effect::Reseat(committee));
         self.lineages.insert(group, lineage.to_vec());
-        self.outbox.sessions.send_to_all(&BrokerMessage::Lineage(lineage.to_vec()));
+        self.cx.outbox.sessions.send_to_all(&BrokerMessage::Lineage(lineage.to_vec()));
         // No peer knows a new member's key, so those who do must introduce it: to their
         // counterparts, who tell their own groups.
-        let (me, ours) = (self.id, group == self.id.group());
+        let (me, ours) = (self.cx.id, group == self.cx.id.group());
         let listens = |p: &PeerId| p.group() == me.group() || (ours && p.seat() == me.seat());
-        for peer in self.genesis.peers().filter(|peer| *peer != me).filter(listens) {
+        for peer in self.cx.genesis.peers().filter(|peer| *peer != me).filter(listens) {
             let message = PeerMessage::Lineage(lineage.to_vec());
-            self.outbox.links.send(self.now.monotonic, peer, Priority::Lazy, &message);
+            self.cx.outbox.links.send(self.cx.now.monotonic, peer, Priority::Lazy, &message);
         }
     }
 
@@ -32,7 +34,7 @@ impl Peer {
     pub(crate) fn share_lineages(&mut self, peer: PeerId) {
         for lineage in self.lineages.values() {
             let message = PeerMessage::Lineage(lineage.clone());
-            self.outbox.links.send(self.now.monotonic, peer, Priority::Lazy, &message);
+            self.cx.outbox.links.send(self.cx.now.monotonic, peer, Priority::Lazy, &message);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Keeps one sender from using up what all share.
 
 use crate::Map;
-use crate::admission::quota::Bucket;
 use crate::outbox::Asker;
+use harbourline_flow::RateLimiter;
 use harbourline_types::{GroupId, Header, Height, Micros, Millis, PeerId};
 
 /// Each sender is first held to one part in this many of what a link may carry, and at worst to
@@ -21,7 +21,7 @@ struct Throttle {
     changed: Micros,
     is_pressed: bool,
     /// Cancels have a bucket of their own.
-    buckets: Map<(Asker, bool), Bucket>,
+    buckets: Map<(Asker, bool), RateLimiter>,
 }
 
 /// A member sees only a gateway's traffic as a whole, and a gateway a broker's. So while a group
@@ -70,7 +70,7 @@ impl Backpressure {
                 throttle.rate << calm_spells.min(8)
             };
             (throttle.rate, throttle.changed) = (rate, now);
-            throttle.buckets.retain(|_, bucket| !bucket.is_full(now));
+            throttle.buckets.retain(|_, bucket| bucket.paid_off_at() > now);
         }
         if throttle.rate > self.first_rate {
             return self.on.remove(&group).is_some();

@@ -1,9 +1,13 @@
-//! An input's way in: limits and signatures, and then either the order or the next hop.
+//! An input's way in: limits first, and then signatures, in batches.
 
-use crate::admission::quota::{Traffic, weight};
+use super::Admission;
+use super::quota::{Traffic, weight};
+use crate::context::Context;
 use crate::outbox::Asker;
-use crate::peer::Peer;
-use harbourline_types::{ActionId, GroupId, Input, Query, Read, Reason, Verified, limits};
+use crate::routing::route_health::RouteHealth;
+use harbourline_types::{
+    ActionId, GroupId, Input, Micros, Query, Read, Reason, Verified, Verifier, limits,
+};
 use std::collections::BTreeSet;
 
 /// What a bad signature costs its sender, in actions, since it spoils a whole batch's check.
@@ -16,7 +20,7 @@ const FULL_BATCH: usize = 256;
 const REPEAT_FACTOR: u64 = 10;
 
 /// The ids by which an input's answers are found.
-pub(crate) fn ids(input: &Input) -> Vec<ActionId> {
+pub fn ids(input: &Input) -> Vec<ActionId> {
     match input {
         Input::Request { request, .. } => request.request.identified().map(|(id, _)| id).collect(),
         Input::Read(read) => vec![read.id],
@@ -25,48 +29,60 @@ pub(crate) fn ids(input: &Input) -> Vec<ActionId> {
     }
 }
 
-impl Peer {
-    /// The group that must order `input`, if there is one.
-    pub(crate) fn destination(&self, input: &Input) -> Option<GroupId> {
-        let group = match input {
-            Input::Request { request, .. } => request.request.group,
-            Input::Stream(_) => self.id.group(),
-            Input::Read(read) => read.id.group,
-            Input::Match(hint) => hint.id.group,
-            Input::Approval(approval) => approval.replacement.group,
-            Input::Revise => return None,
-        };
-        self.genesis.asset(group).map(|_| group)
-    }
+/// The group that must order `input`, if there is one.
+pub fn destination(cx: &Context, input: &Input) -> Option<GroupId> {
+    let group = match input {
+        Input::Request { request, .. } => request.request.group,
+        Input::Stream(_) => cx.group(),
+        Input::Read(read) => read.id.group,
+        Input::Match(hint) => hint.id.group,
+        Input::Approval(approval) => approval.replacement.group,
+        Input::Revise => return None,
+    };
+    cx.genesis.asset(group).map(|_| group)
+}
 
-    /// Takes an input, to be checked with the others of this turn.
-    pub(crate) fn receive(&mut self, from: Asker, input: Input) {
-        if let Err(reason) = self.screen(from, &input) {
-            return self.turn_away(from, &input, reason);
-        }
-        if let Input::Request { request, .. } = &input {
-            self.count_claims(from, &request.request);
-        }
-        self.unchecked.push((from, input));
-    }
+/// Whether this peer is the one to order `input`. A client's input first takes a route.
+pub fn is_ours_to_order(cx: &Context, from: Asker, input: &Input) -> bool {
+    matches!(from, Asker::Peer(_)) && destination(cx, input) == Some(cx.group())
+}
 
-    pub(crate) fn screen(&mut self, from: Asker, input: &Input) -> Result<(), Reason> {
+/// An input after the check of its batch.
+pub enum Checked {
+    ToOrder(Verified<Input>),
+    /// It has had a spot check at most.
+    ToPassOn(Input),
+    Forged(Input),
+}
+
+impl Admission {
+    /// Charges for `input`, and says why not if this peer will not take it from that sender.
+    pub fn screen(
+        &mut self,
+        cx: &mut Context,
+        health: &mut RouteHealth,
+        from: Asker,
+        input: &Input,
+    ) -> Result<(), Reason> {
         let is_within_rate = match (from, input) {
             (Asker::Peer(peer), Input::Stream(extract)) => {
                 match self.repeats.is_new(peer, &extract.header.header) {
-                    true => self.charge(from, Traffic::Streams, weight(input)),
-                    false => {
-                        self.charge(from, Traffic::RepeatedStreams, REPEAT_FACTOR * weight(input))
-                    }
+                    true => self.charge(cx, from, Traffic::Streams, weight(input)),
+                    false => self.charge(
+                        cx,
+                        from,
+                        Traffic::RepeatedStreams,
+                        REPEAT_FACTOR * weight(input),
+                    ),
                 }
             }
-            (Asker::Peer(peer), _) => self.charge_input(peer, input),
-            _ => self.charge(from, Traffic::Inputs, weight(input)),
+            (Asker::Peer(peer), _) => self.charge_input(cx, health, peer, input),
+            _ => self.charge(cx, from, Traffic::Inputs, weight(input)),
         };
         if !is_within_rate {
             return Err(Reason::RateLimited);
         }
-        let destination = self.destination(input).ok_or(Reason::WrongGroup)?;
+        let destination = destination(cx, input).ok_or(Reason::WrongGroup)?;
         match (from, input) {
             (_, Input::Request { request, .. }) if !request.request.within_limits() => {
                 Err(Reason::Malformed)
@@ -79,7 +95,6 @@ impl Peer {
                     ..
                 }),
             ) if accounts.len() > limits::MAX_PAGE as usize => Err(Reason::Malformed),
-            (Asker::Client(_), _) if !self.is_ready() => Err(Reason::CatchingUp),
             (Asker::Client(_), _) => Ok(()),
             // A peer speaks for its own group's brokers and streams only.
             (Asker::Peer(peer), Input::Request { broker, .. })
@@ -92,7 +107,7 @@ impl Peer {
             {
                 Err(Reason::Malformed)
             }
-            (Asker::Peer(peer), _) if ![peer.group(), destination].contains(&self.id.group()) => {
+            (Asker::Peer(peer), _) if ![peer.group(), destination].contains(&cx.group()) => {
                 Err(Reason::WrongGroup)
             }
             _ => Ok(()),
@@ -100,10 +115,10 @@ impl Peer {
     }
 
     /// Spends `cost` of the asker's rate; false if it has too little left.
-    pub(crate) fn charge(&mut self, asker: Asker, traffic: Traffic, cost: u64) -> bool {
-        let (now, limits) = (self.now.monotonic, &self.tuning.limits);
+    pub fn charge(&mut self, cx: &mut Context, asker: Asker, traffic: Traffic, cost: u64) -> bool {
+        let (now, limits) = (cx.now.monotonic, &cx.tuning.limits);
         match asker {
-            Asker::Client(session) => (self.outbox.sessions.rate(session))
+            Asker::Client(session) => (cx.outbox.sessions.rate(session))
                 .is_some_and(|rate| rate.take(now, cost, limits.session_rate)),
             Asker::Peer(peer) => {
                 self.peer_rates[peer.index()][traffic as usize].take(now, cost, limits.peer_rate)
@@ -111,75 +126,101 @@ impl Peer {
         }
     }
 
-    /// Checks this turn's inputs in one batch, and sends each on its way. Those that this peer
-    /// only passes on get spot checks.
-    pub(crate) fn admit_inputs(&mut self) {
-        let now = self.now.monotonic;
+    /// Tells `from`, if it deserves to hear, that `input` goes no further.
+    pub fn turn_away(
+        &mut self,
+        cx: &mut Context,
+        health: &RouteHealth,
+        from: Asker,
+        input: &Input,
+        reason: Reason,
+    ) {
+        cx.counters.rejected += 1;
+        if !self.deserves_reply(cx.now.monotonic, health, from) {
+            return;
+        }
+        let ids = ids(input);
+        if !ids.is_empty() {
+            cx.outbox.reject(cx.now.monotonic, from, ids, reason);
+        }
+    }
+
+    /// Keeps `input` for the next batch.
+    pub fn push(&mut self, from: Asker, input: Input) {
+        self.unchecked.push((from, input));
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.unchecked.first().map(|_| self.next_check)
+    }
+
+    /// Whether it is time for a batch. One that is not full comes `gap` after the last.
+    pub fn begin_batch(&mut self, now: Micros, gap: Micros) -> bool {
         if !self.unchecked.is_empty() && self.unchecked.len() < FULL_BATCH {
             if now < self.next_check {
-                return;
+                return false;
             }
-            self.next_check = now + self.batching.check_gap();
+            self.next_check = now + gap;
         }
-        while !self.unchecked.is_empty() {
-            let (mut to_check, mut arrivals) = (Vec::new(), Vec::new());
-            for (from, input) in std::mem::take(&mut self.unchecked) {
-                let orders = self.orders(from, &input);
-                if orders && !self.has_room_for(from, &input) {
-                    self.turn_away(from, &input, Reason::Overloaded);
-                } else if orders || self.spot_checks.must_check(now, from) {
-                    to_check.push(input);
-                    arrivals.push((from, None));
-                } else {
-                    arrivals.push((from, Some(input)));
-                }
-            }
-            let checked = self.replica.verifier().verify_each(to_check);
-            let senders = arrivals.iter().filter(|(_, trusted)| trusted.is_none());
-            let forgers: BTreeSet<_> =
-                senders.zip(&checked).filter(|(_, c)| c.is_err()).map(|(s, _)| s.0).collect();
-            let mut checked = checked.into_iter();
-            for (from, trusted) in arrivals {
-                match trusted {
-                    // The next hop would charge this peer for the forgeries that it let through.
-                    Some(input) if forgers.contains(&from) => {
-                        let verdict = self.replica.verifier().verify(input);
-                        self.admit(from, verdict);
-                    }
-                    Some(input) => self.relay(from, input),
-                    None => self.admit(from, checked.next().expect("one for each input checked")),
-                }
-            }
-        }
-        self.refusable.clear();
+        true
     }
 
-    /// Whether this peer is the one to order `input`. A client's input first takes a route.
-    fn orders(&self, from: Asker, input: &Input) -> bool {
-        matches!(from, Asker::Peer(_)) && self.destination(input) == Some(self.id.group())
+    pub fn take_batch(&mut self) -> Option<Vec<(Asker, Input)>> {
+        Some(std::mem::take(&mut self.unchecked)).filter(|batch| !batch.is_empty())
     }
 
-    fn admit(&mut self, from: Asker, checked: Result<Verified<Input>, Input>) {
-        self.spot_checks.checked(self.now.monotonic, from, checked.is_ok());
-        match checked {
-            Ok(input) if self.orders(from, &input) => self.order(from, input),
-            Ok(input) => self.relay(from, input.into_inner()),
+    /// Checks the signatures of `batch` all at once. What this peer only passes on gets spot
+    /// checks.
+    pub fn check(
+        &mut self,
+        cx: &mut Context,
+        verifier: &mut Verifier,
+        batch: Vec<(Asker, Input)>,
+    ) -> Vec<(Asker, Checked)> {
+        let (mut to_check, mut arrivals) = (Vec::new(), Vec::new());
+        for (from, input) in batch {
+            if is_ours_to_order(cx, from, &input)
+                || self.spot_checks.must_check(cx.now.monotonic, from)
+            {
+                to_check.push(input);
+                arrivals.push((from, None));
+            } else {
+                arrivals.push((from, Some(input)));
+            }
+        }
+        let checked = verifier.verify_each(to_check);
+        let senders = arrivals.iter().filter(|(_, trusted)| trusted.is_none());
+        let forgers: BTreeSet<_> =
+            senders.zip(&checked).filter(|(_, c)| c.is_err()).map(|(s, _)| s.0).collect();
+        let mut checked = checked.into_iter();
+        let conclude = |(from, trusted)| {
+            let verdict = match trusted {
+                // The next hop would charge this peer for the forgeries that it let through.
+                Some(input) if forgers.contains(&from) => verifier.verify(input),
+                Some(input) => return (from, Checked::ToPassOn(input)),
+                None => checked.next().expect("one for each input checked"),
+            };
+            (from, self.judge(cx, from, verdict))
+        };
+        arrivals.into_iter().map(conclude).collect()
+    }
+
+    fn judge(
+        &mut self,
+        cx: &mut Context,
+        from: Asker,
+        verdict: Result<Verified<Input>, Input>,
+    ) -> Checked {
+        self.spot_checks.checked(cx.now.monotonic, from, verdict.is_ok());
+        match verdict {
+            Ok(input) if is_ours_to_order(cx, from, &input) => Checked::ToOrder(input),
+            Ok(input) => Checked::ToPassOn(input.into_inner()),
             Err(input) => {
                 let is_stream = matches!(input, Input::Stream(_));
                 let traffic = if is_stream { Traffic::Streams } else { Traffic::Inputs };
-                self.charge(from, traffic, FORGERY_COST);
-                if let (Asker::Peer(peer), true) = (from, is_stream) {
-                    self.forged_by(peer);
-                }
-                self.turn_away(from, &input, Reason::BadSignature);
+                self.charge(cx, from, traffic, FORGERY_COST);
+                Checked::Forged(input)
             }
         }
-    }
-
-    /// Notes that `from` waits for the answers to `input`, and gives their ids.
-    pub(crate) fn watch(&mut self, from: Asker, input: &Input) -> Vec<ActionId> {
-        let ids = ids(input);
-        ids.iter().for_each(|id| self.watches.add(self.now.monotonic, *id, from));
-        ids
     }
 }

@@ -1,8 +1,50 @@
-//! What is let in: rates, signatures, overload and floods.
+//! What is let in: rates, signatures and floods.
 
-pub mod backpressure;
+mod backpressure;
 pub mod intake;
-pub mod overload;
-pub mod peer_score;
+mod peer_score;
 pub mod quota;
 pub mod spot_checks;
+
+use crate::context::Context;
+use crate::outbox::Asker;
+use backpressure::{Backpressure, Repeats};
+use harbourline_types::{ActionId, Digest, Input, Micros, PublicKey};
+use peer_score::PeerScore;
+use quota::{Rates, Usage};
+use spot_checks::SpotChecks;
+use std::collections::BTreeSet;
+
+pub struct Admission {
+    /// Inputs that wait for the next batch of checks, and the earliest time for one that is not
+    /// full.
+    unchecked: Vec<(Asker, Input)>,
+    next_check: Micros,
+    /// The first actions of those whose senders will take an early refusal.
+    pub refusable: BTreeSet<ActionId>,
+    pub spot_checks: SpotChecks,
+    pub backpressure: Backpressure,
+    pub repeats: Repeats,
+    /// By sender too, since anyone can send a trader's requests again.
+    pub trader_use: Usage<(Asker, PublicKey)>,
+    peer_rates: Vec<Rates>,
+    scores: Vec<PeerScore>,
+}
+
+impl Admission {
+    /// `secret` keeps senders from knowing which items will be checked.
+    pub fn new(cx: &Context, secret: Digest) -> Admission {
+        let peers = cx.genesis.peers().count();
+        Admission {
+            unchecked: Vec::new(),
+            next_check: 0,
+            refusable: BTreeSet::new(),
+            spot_checks: SpotChecks::new(secret),
+            backpressure: Backpressure::new(cx.tuning.limits.peer_rate),
+            repeats: Repeats::default(),
+            trader_use: Usage::default(),
+            peer_rates: vec![Rates::default(); peers],
+            scores: vec![PeerScore::default(); peers],
+        }
+    }
+}

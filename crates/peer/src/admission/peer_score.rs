@@ -4,10 +4,13 @@
 //! for an honest peer with a backlog. One that passes a limit again and again is no such peer,
 //! since honest peers keep to the limits as they send. It is shunned.
 
-use crate::admission::quota::{Bucket, KINDS, Rates, Traffic, price_for_peers};
+use super::Admission;
+use crate::admission::quota::{KINDS, Rates, Traffic, price_for_peers};
+use crate::context::Context;
 use crate::outbox::Asker;
-use crate::peer::Peer;
+use crate::routing::route_health::RouteHealth;
 use crate::wire::{PeerMessage, decode_frame};
+use harbourline_flow::RateLimiter;
 use harbourline_types::io::Effect;
 use harbourline_types::{Input, Micros, PeerId};
 
@@ -34,7 +37,7 @@ const REFUSAL_RATE: u64 = 100;
 #[derive(Clone, Copy, Default)]
 pub struct PeerScore {
     sent: Rates,
-    paid_off_at: Micros,
+    debt: RateLimiter,
     rested_at: Micros,
     spell_ends: Micros,
     forgiven_at: Micros,
@@ -42,8 +45,8 @@ pub struct PeerScore {
     /// The traffic that it offended with is dropped. The rest still passes, since a route that died
     /// without a word would cost its users more than the flood does.
     barred_until: [Micros; KINDS],
-    refusals: Bucket,
-    ration: Bucket,
+    refusals: RateLimiter,
+    ration: RateLimiter,
 }
 
 impl PeerScore {
@@ -55,12 +58,12 @@ impl PeerScore {
     fn read(&mut self, now: Micros, bytes: usize, messages: usize) -> Option<Micros> {
         let price = FRAME_PRICE + MESSAGE_PRICE * messages as u64 + bytes as u64 / BYTES_PER_MICRO;
         let factor = if self.is_shunned(now) { SHUNNED_FACTOR } else { 1 };
-        self.paid_off_at = self.paid_off_at.max(now) + factor * price;
+        self.debt.charge(now, factor * price);
         // Frames that were read before the rest began make it longer, in steps.
-        if self.paid_off_at <= now.max(self.rested_at) + CREDIT {
+        if self.debt.paid_off_at() <= now.max(self.rested_at) + CREDIT {
             return None;
         }
-        self.rested_at = self.paid_off_at - CREDIT / 2;
+        self.rested_at = self.debt.paid_off_at() - CREDIT / 2;
         Some(self.rested_at - now)
     }
 
@@ -79,76 +82,96 @@ impl PeerScore {
     }
 }
 
-impl Peer {
-    pub(crate) fn is_shunned(&self, peer: PeerId) -> bool {
-        self.scores[peer.index()].is_shunned(self.now.monotonic)
-    }
-
+impl Admission {
     /// Whether a peer's input is within its rate. One in disgrace gets few reads, which anyone can
     /// make up. It has not been told so, and passing that rate is no offence.
-    pub(crate) fn charge_input(&mut self, peer: PeerId, input: &Input) -> bool {
-        let (now, (traffic, cost)) = (self.now.monotonic, price_for_peers(input));
-        if !self.charge(Asker::Peer(peer), traffic, cost) {
-            self.offended(peer, Some(traffic));
+    pub(super) fn charge_input(
+        &mut self,
+        cx: &mut Context,
+        health: &mut RouteHealth,
+        peer: PeerId,
+        input: &Input,
+    ) -> bool {
+        let (now, (traffic, cost)) = (cx.now.monotonic, price_for_peers(input));
+        if !self.charge(cx, Asker::Peer(peer), traffic, cost) {
+            self.offended(cx, health, peer, Some(traffic));
             return false;
         }
-        let is_rationed = matches!(traffic, Traffic::Questions) && self.is_in_disgrace(peer);
-        let (score, rate) = (&mut self.scores[peer.index()], self.tuning.limits.peer_rate);
+        let is_rationed = matches!(traffic, Traffic::Questions) && health.is_in_disgrace(now, peer);
+        let (score, rate) = (&mut self.scores[peer.index()], cx.tuning.limits.peer_rate);
         now >= score.barred_until[traffic as usize]
             && (!is_rationed || score.ration.take(now, cost, rate / RATION))
     }
 
     /// Whether to tell `asker` of a refusal. A peer that is shunned or in disgrace hears of few.
-    pub(crate) fn deserves_reply(&mut self, asker: Asker) -> bool {
-        let (now, Asker::Peer(peer)) = (self.now.monotonic, asker) else { return true };
-        !(self.is_shunned(peer) || self.is_in_disgrace(peer))
+    pub(super) fn deserves_reply(
+        &mut self,
+        now: Micros,
+        health: &RouteHealth,
+        asker: Asker,
+    ) -> bool {
+        let Asker::Peer(peer) = asker else { return true };
+        !(self.scores[peer.index()].is_shunned(now) || health.is_in_disgrace(now, peer))
             || self.scores[peer.index()].refusals.take(now, 1, REFUSAL_RATE)
     }
 
     /// Charges for a frame, and gives its messages.
-    pub(crate) fn open_frame(&mut self, peer: PeerId, frame: &[u8]) -> Vec<PeerMessage> {
-        if self.genesis.member(peer).is_none() {
-            self.counters.malformed += 1;
+    pub fn open_frame(
+        &mut self,
+        cx: &mut Context,
+        health: &mut RouteHealth,
+        peer: PeerId,
+        frame: &[u8],
+    ) -> Vec<PeerMessage> {
+        if cx.genesis.member(peer).is_none() {
+            cx.counters.malformed += 1;
             return Vec::new();
         }
         let messages = decode_frame(frame).unwrap_or_else(|_| {
-            self.counters.malformed += 1;
-            self.offended(peer, None);
+            cx.counters.malformed += 1;
+            self.offended(cx, health, peer, None);
             Vec::new()
         });
-        let (now, score) = (self.now.monotonic, &mut self.scores[peer.index()]);
-        if peer != self.id
+        let (now, score) = (cx.now.monotonic, &mut self.scores[peer.index()]);
+        if peer != cx.id
             && let Some(micros) = score.read(now, frame.len(), messages.len())
         {
-            self.effects.push(Effect::Rest { peer, micros });
+            cx.effects.push(Effect::Rest { peer, micros });
             // At the higher price, even honest traffic could keep it shunned for good.
             if !score.is_shunned(now) {
-                self.offended(peer, None);
+                self.offended(cx, health, peer, None);
             }
         }
         messages
     }
 
     /// Whether `to` will take `input` within its rate, with a little to spare for jitter.
-    pub(crate) fn may_send(&mut self, to: PeerId, input: &Input) -> bool {
-        let ((traffic, cost), rate) = (price_for_peers(input), self.tuning.limits.peer_rate);
+    pub fn may_send(&mut self, cx: &Context, to: PeerId, input: &Input) -> bool {
+        let ((traffic, cost), rate) = (price_for_peers(input), cx.tuning.limits.peer_rate);
         let sent = &mut self.scores[to.index()].sent[traffic as usize];
-        sent.take(self.now.monotonic, cost, rate - rate / 16)
+        sent.take(cx.now.monotonic, cost, rate - rate / 16)
     }
 
     /// Notes that `peer` has sent what an honest peer would not, such as too much of `traffic`.
-    fn offended(&mut self, peer: PeerId, traffic: Option<Traffic>) {
-        let (now, score) = (self.now.monotonic, &mut self.scores[peer.index()]);
+    fn offended(
+        &mut self,
+        cx: &mut Context,
+        health: &mut RouteHealth,
+        peer: PeerId,
+        traffic: Option<Traffic>,
+    ) {
+        let (now, score) = (cx.now.monotonic, &mut self.scores[peer.index()]);
         let was_shunned = score.is_shunned(now);
-        if peer == self.id || !score.offend(now) {
+        if peer == cx.id || !score.offend(now) {
             return;
         }
+        health.disgrace(peer, score.shunned_until);
         if let Some(traffic) = traffic {
             score.barred_until[traffic as usize] = score.shunned_until;
         }
         if !was_shunned {
             tracing::warn!(%peer, "shunning a peer that floods");
-            self.counters.peers_shunned += 1;
+            cx.counters.peers_shunned += 1;
         }
     }
 }

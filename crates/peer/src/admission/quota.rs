@@ -1,6 +1,7 @@
 //! What inputs cost, and the rates that they count against.
 
 use crate::Map;
+use harbourline_flow::RateLimiter;
 use harbourline_types::{Action, Input, Micros, Query, Which};
 use std::hash::Hash;
 
@@ -26,7 +27,7 @@ pub enum Traffic {
 }
 
 pub const KINDS: usize = Traffic::Upkeep as usize + 1;
-pub type Rates = [Bucket; KINDS];
+pub type Rates = [RateLimiter; KINDS];
 
 /// The rate that a peer's input counts against, unless it is a stream's, and its cost.
 pub fn price_for_peers(input: &Input) -> (Traffic, u64) {
@@ -56,31 +57,6 @@ pub fn weight(input: &Input) -> u64 {
         Input::Approval(_) | Input::Revise => 1000,
     };
     weight.max(1) as u64
-}
-
-/// A token bucket that holds one second's worth.
-#[derive(Clone, Copy, Default)]
-pub struct Bucket {
-    /// When the bucket will be full again, in nanoseconds.
-    full_at: u128,
-}
-
-impl Bucket {
-    /// Spends `cost` of a rate of `per_second`, unless that would overdraw the bucket.
-    pub fn take(&mut self, now: Micros, cost: u64, per_second: u64) -> bool {
-        let now = u128::from(now) * 1000;
-        let after = self.full_at.max(now)
-            + u128::from(cost) * 1_000_000_000 / u128::from(per_second.max(1));
-        let allowed = after <= now + 1_000_000_000;
-        if allowed {
-            self.full_at = after;
-        }
-        allowed
-    }
-
-    pub fn is_full(&self, now: Micros) -> bool {
-        self.full_at <= u128::from(now) * 1000
-    }
 }
 
 /// What each of any number of senders has used in the current second.
@@ -127,15 +103,4 @@ pub fn only_cancels(input: &Input) -> bool {
         )
     };
     request.request.actions.iter().all(cancels)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    #[test]
-    fn a_bucket_allows_a_seconds_worth_and_then_the_rate() {
-        let mut bucket = Bucket::default();
-        assert_eq!((0..150).filter(|_| bucket.take(5, 1, 100)).count(), 100);
-        assert_eq!((0..150).filter(|_| bucket.take(500_005, 1, 100)).count(), 50);
-    }
 }

@@ -5,7 +5,7 @@
 
 use crate::Map;
 use crate::outbox::Asker;
-use harbourline_types::{Digest, Micros};
+use harbourline_types::{Digest, Extract, Micros, PeerId, Verifier};
 
 /// Items of a new sender that are all checked.
 const PROBATION: u32 = 16;
@@ -44,6 +44,22 @@ impl SpotChecks {
             standing.sound = standing.sound.saturating_add(1);
         } else {
             *standing = Standing { sound: 0, suspect_until: now + SUSPICION };
+        }
+    }
+
+    /// Whether `extract` from the peer `from` escapes a check or passes it.
+    pub fn passes(
+        &mut self,
+        now: Micros,
+        verifier: &mut Verifier,
+        from: PeerId,
+        extract: &Extract,
+    ) -> bool {
+        let sender = Asker::Peer(from);
+        !self.must_check(now, sender) || {
+            let valid = verifier.all_valid([extract]);
+            self.checked(now, sender, valid);
+            valid
         }
     }
 

@@ -1,34 +1,21 @@
 //! A broker's side of a client's request for history: it asks one member after another.
 
 use crate::admission::quota::Traffic;
-use crate::history::fair_queue::FairQueue;
+use crate::context::Context;
+use crate::history::{WAIT, bytes_of, fetch_cost};
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
-use crate::peer::Peer;
+use crate::shared::Shared;
 use crate::wire::PeerMessage;
+use harbourline_flow::FairQueue;
 use harbourline_types::io::SessionId;
 use harbourline_types::{
-    BrokerMessage, Extract, Fetch, GroupId, Micros, PeerId, SEATS, Seat, Select,
+    BrokerMessage, Extract, Fetch, GroupId, Micros, PeerId, SEATS, Seat, Select, Verifier,
 };
 use std::collections::BTreeMap;
 
-/// How long each member has to answer.
-pub const WAIT: Micros = 1_000_000;
 /// Fetches of whole commits or of an account's history that are under way at a time.
 const LARGE_AT_ONCE: usize = 64;
-
-/// What a fetch costs against a rate, in actions.
-pub fn fetch_cost(fetch: &Fetch) -> u64 {
-    match &fetch.select {
-        Select::Records(indices) => 40 + indices.len() as u64,
-        Select::Commits(_) | Select::Account { .. } | Select::Deltas { .. } => 40,
-    }
-}
-
-/// The size of the records in an answer.
-pub fn bytes_of(extracts: &[Extract]) -> usize {
-    extracts.iter().flat_map(|extract| &extract.records).map(|(_, record)| record.len()).sum()
-}
 
 /// Whether a fetch waits its turn. Single records do not, since they back the answers to orders.
 fn is_large(fetch: &Fetch) -> bool {
@@ -65,95 +52,112 @@ impl Fetches {
         let deadline = self.asked.values().next().map(|asked| asked.deadline);
         deadline.into_iter().chain(self.large.next_wake()).min()
     }
-}
 
-impl Peer {
-    pub(crate) fn fetch_for(&mut self, session: SessionId, client_token: u64, fetch: Fetch) {
-        let (now, group) = (self.now.monotonic, fetch.group);
-        if !self.charge(Asker::Client(session), Traffic::Fetches, fetch_cost(&fetch)) {
-            return self.answer_fetch(session, client_token, None);
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        session: SessionId,
+        client_token: u64,
+        fetch: Fetch,
+    ) {
+        let (now, group) = (cx.now.monotonic, fetch.group);
+        if !shared.admission.charge(
+            cx,
+            Asker::Client(session),
+            Traffic::Fetches,
+            fetch_cost(&fetch),
+        ) {
+            return Self::answer(cx, session, client_token, None);
         }
-        if self.genesis.asset(group).is_none() {
-            return self.answer_fetch(session, client_token, Some(Vec::new()));
+        if cx.genesis.asset(group).is_none() {
+            return Self::answer(cx, session, client_token, Some(Vec::new()));
         }
-        let member = PeerId::new(group, self.routes.seat(now, group, &self.health));
+        let member = PeerId::new(group, shared.routing.seat(now, group));
         let asked =
             Asked { session, client_token, fetch, member, tries: 0, denials: 0, deadline: 0 };
         if !is_large(&asked.fetch) {
-            self.ask(asked);
-        } else if !self.fetches.large.push((session, group), asked) {
-            self.answer_fetch(session, client_token, None);
+            self.ask(cx, asked);
+        } else if !self.large.push((session, group), asked) {
+            Self::answer(cx, session, client_token, None);
         }
     }
 
     /// `None` says that the broker could not find out.
-    fn answer_fetch(&mut self, session: SessionId, token: u64, found: Option<Vec<Extract>>) {
+    fn answer(cx: &mut Context, session: SessionId, token: u64, found: Option<Vec<Extract>>) {
         let fetched = |extracts| BrokerMessage::Fetched { token, extracts };
-        self.outbox.sessions.send(session, found.map_or(BrokerMessage::Busy { token }, fetched));
+        cx.outbox.sessions.send(session, found.map_or(BrokerMessage::Busy { token }, fetched));
     }
 
-    fn ask(&mut self, mut asked: Asked) {
-        if !self.outbox.sessions.is_open(asked.session) {
-            return self.end_fetch(asked, None);
+    fn ask(&mut self, cx: &mut Context, mut asked: Asked) {
+        if !cx.outbox.sessions.is_open(asked.session) {
+            return self.end_fetch(cx, asked, None);
         }
-        let now = self.now.monotonic;
-        self.fetches.tokens += 1;
-        let token = self.fetches.tokens;
+        let now = cx.now.monotonic;
+        self.tokens += 1;
+        let token = self.tokens;
         let message = PeerMessage::Fetch { token, fetch: asked.fetch.clone() };
-        self.outbox.links.send(now, asked.member, Priority::Now, &message);
+        cx.send(asked.member, Priority::Now, &message);
         (asked.tries, asked.deadline) = (asked.tries + 1, now + WAIT);
-        self.fetches.asked.insert(token, asked);
+        self.asked.insert(token, asked);
     }
 
     /// History is said not to exist only on the word of a quorum. Silence is not such a word.
-    fn ask_next(&mut self, mut asked: Asked) {
+    fn ask_next(&mut self, cx: &mut Context, mut asked: Asked) {
         if asked.tries == SEATS {
             let is_denied = asked.denials >= SEATS - 1;
-            return self.end_fetch(asked, is_denied.then(Vec::new));
+            return self.end_fetch(cx, asked, is_denied.then(Vec::new));
         }
         let seat = Seat::wrapping(asked.member.seat().index() + 1);
         asked.member = PeerId::new(asked.fetch.group, seat);
-        self.ask(asked);
+        self.ask(cx, asked);
     }
 
-    fn end_fetch(&mut self, asked: Asked, found: Option<Vec<Extract>>) {
+    fn end_fetch(&mut self, cx: &mut Context, asked: Asked, found: Option<Vec<Extract>>) {
         if is_large(&asked.fetch) {
             let (line, bytes) =
                 ((asked.session, asked.fetch.group), found.as_deref().map(bytes_of));
-            self.fetches.large.finish(self.now.monotonic, line, bytes.unwrap_or(0));
+            self.large.finish(cx.now.monotonic, line, bytes.unwrap_or(0));
         }
-        self.answer_fetch(asked.session, asked.client_token, found);
+        Self::answer(cx, asked.session, asked.client_token, found);
     }
 
     /// Handles a member's answer: `None` if it is busy, and empty if it lacks that history.
-    pub(crate) fn fetched(&mut self, from: PeerId, token: u64, found: Option<Vec<Extract>>) {
-        if self.fetches.asked.get(&token).is_none_or(|asked| asked.member != from) {
+    pub fn fetched(
+        &mut self,
+        cx: &mut Context,
+        verifier: &mut Verifier,
+        from: PeerId,
+        token: u64,
+        found: Option<Vec<Extract>>,
+    ) {
+        if self.asked.get(&token).is_none_or(|asked| asked.member != from) {
             return;
         }
-        let Some(mut asked) = self.fetches.asked.remove(&token) else { return };
-        let Some(extracts) = found else { return self.ask_next(asked) };
+        let Some(mut asked) = self.asked.remove(&token) else { return };
+        let Some(extracts) = found else { return self.ask_next(cx, asked) };
         let start = extracts.first().map(|first| first.place(0));
         if start.is_some_and(|at| (at.group, at.height) == (asked.fetch.group, asked.fetch.height))
-            && self.replica.verifier().all_valid(&extracts)
+            && verifier.all_valid(&extracts)
         {
-            self.end_fetch(asked, Some(extracts));
+            self.end_fetch(cx, asked, Some(extracts));
         } else {
             asked.denials += usize::from(extracts.is_empty());
-            self.ask_next(asked);
+            self.ask_next(cx, asked);
         }
     }
 
     /// Starts the fetches whose turn has come, and moves on from members that have not answered.
-    pub(crate) fn run_fetches(&mut self) {
-        let now = self.now.monotonic;
-        while let Some(first) = self.fetches.asked.first_entry()
+    pub fn run(&mut self, cx: &mut Context) {
+        let now = cx.now.monotonic;
+        while let Some(first) = self.asked.first_entry()
             && first.get().deadline <= now
         {
             let asked = first.remove();
-            self.ask_next(asked);
+            self.ask_next(cx, asked);
         }
-        while let Some(asked) = self.fetches.large.start(now) {
-            self.ask(asked);
+        while let Some(asked) = self.large.start(now) {
+            self.ask(cx, asked);
         }
     }
 }

@@ -1,4 +1,149 @@
-//! The broker's role: it takes clients' requests to the groups that must order them.
+//! The broker's role: it takes clients' inputs to the groups that must order them, and tries
+//! another route when one fails. It has no part in any order, and needs no ledger.
 
 pub mod fetches;
-pub mod routes;
+mod refusals;
+mod requests;
+
+use crate::admission::intake::{destination, ids};
+use crate::context::Context;
+use crate::outbox::Asker;
+use crate::routing::pairing::next_hop;
+use crate::routing::table::RouteTable;
+use crate::sampling::Point;
+use crate::shared::Shared;
+use fetches::Fetches;
+use harbourline_replica::Timer;
+use harbourline_types::io::SessionId;
+use harbourline_types::{GroupId, Input, Micros, PeerId, Record, Seat};
+use requests::{Answer, Outgoing, Requests};
+
+/// From a broker taking an input to its holding the answer.
+#[derive(Default)]
+pub struct Stages {
+    /// Answers that took one commit.
+    pub receipt: Timer,
+    /// Answers that waited for a fill.
+    pub fill: Timer,
+}
+
+pub struct Broker {
+    requests: Requests,
+    pub fetches: Fetches,
+    pub stages: Stages,
+}
+
+/// Sends a client's input to `group` by the route `seat`.
+fn send_by(
+    cx: &mut Context,
+    shared: &mut Shared,
+    (group, seat): (GroupId, Seat),
+    outgoing: Outgoing,
+) {
+    let (next, (input, urgent)) = (next_hop(cx.id, group, seat), outgoing);
+    if next == cx.id {
+        shared.admission.push(Asker::Peer(cx.id), input);
+    } else {
+        shared.forward(cx, next, input, urgent);
+    }
+}
+
+/// The same, but an urgent input also takes a second route if that one has yet to prove itself.
+fn dispatch(
+    cx: &mut Context,
+    shared: &mut Shared,
+    (group, seat): (GroupId, Seat),
+    outgoing: Outgoing,
+) {
+    let (now, routing) = (cx.now.monotonic, &mut shared.routing);
+    if outgoing.1
+        && let Some(third) = routing.table.hedge(now, group, seat, &routing.health)
+    {
+        send_by(cx, shared, (group, third), outgoing.clone());
+    }
+    send_by(cx, shared, (group, seat), outgoing);
+}
+
+impl Broker {
+    pub fn new(cx: &Context) -> Broker {
+        let requests = Requests::new(cx.genesis.assets.len());
+        Broker { requests, fetches: Fetches::default(), stages: Stages::default() }
+    }
+
+    /// Takes on a client's input for `group`.
+    pub fn take(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (client, group): (SessionId, GroupId),
+        input: Input,
+        urgent: bool,
+    ) {
+        let now = cx.now.monotonic;
+        let ids = shared.watch(now, Asker::Client(client), &input);
+        cx.counters.brokered += ids.len() as u64;
+        for id in ids.iter().filter(|_| urgent) {
+            cx.sampler.brokered(now, id, Point::Received);
+        }
+        let seat = shared.routing.seat(now, group);
+        if let Some(first) = ids.first() {
+            self.requests.sent(now, &shared.routing.table, *first, (input.clone(), urgent), seat);
+        }
+        dispatch(cx, shared, (group, seat), (input, urgent));
+    }
+
+    /// Sends clients' inputs again, after their route has moved.
+    fn send_again(&mut self, cx: &mut Context, shared: &mut Shared, inputs: Vec<Outgoing>) {
+        cx.counters.resent += inputs.len() as u64;
+        for outgoing in inputs {
+            let Some(group) = destination(cx, &outgoing.0) else { continue };
+            let seat = shared.routing.seat(cx.now.monotonic, group);
+            ids(&outgoing.0).first().inspect(|id| self.requests.went_by(id, seat));
+            dispatch(cx, shared, (group, seat), outgoing);
+        }
+    }
+
+    pub fn resend_overdue(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let overdue = self.requests.overdue(cx.now.monotonic, &mut shared.routing);
+        self.send_again(cx, shared, overdue);
+    }
+
+    /// Sends again what was lost on routes through a member of `changed`.
+    pub fn reroute(&mut self, cx: &mut Context, shared: &mut Shared, changed: GroupId) {
+        let (genesis, ours) = (cx.genesis.clone(), cx.group());
+        for group in genesis.groups().filter(|group| [*group, ours].contains(&changed)) {
+            let again = self.requests.leave_closed(cx.now.monotonic, group, &shared.routing.health);
+            self.send_again(cx, shared, again);
+        }
+    }
+
+    /// Notes a record of `group` that has come from `from`. If it ends a client's fill, gives the
+    /// wait.
+    pub fn saw(
+        &mut self,
+        cx: &mut Context,
+        table: &mut RouteTable,
+        (group, record): (GroupId, &Record),
+        from: PeerId,
+    ) -> Option<Micros> {
+        let id = record.subject().filter(|id| id.group == group && record.is_answer())?;
+        let (answer, timer) = match record {
+            Record::Completed(_) => (Answer::Fill, &mut self.stages.fill),
+            Record::Reading { .. } | Record::Provisional { .. } => {
+                (Answer::Reading, &mut self.stages.receipt)
+            }
+            _ => (Answer::Receipt, &mut self.stages.receipt),
+        };
+        let now = cx.now.monotonic;
+        let sent = self.requests.answered(now, table, &id, answer, from.seat())?;
+        timer.record(sent, now);
+        (answer == Answer::Fill).then(|| {
+            cx.sampler.brokered(now, &id, Point::Answered);
+            now - sent
+        })
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.requests.next_wake().into_iter().chain(self.fetches.next_wake()).min()
+    }
+}

@@ -4,10 +4,12 @@
 //! brokers did so too, every pair of groups would need one. So groups form runs of about the square
 //! root of their number, and brokers follow the last group of a run, which relays for all of it.
 
-use crate::history::record_cache::Source;
+use super::Feeds;
+use crate::context::Context;
 use crate::outbox::Asker;
+use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
-use crate::peer::Peer;
+use crate::routing::Routing;
 use crate::routing::watches::Askers;
 use harbourline_types::{Feed, GroupId, Micros, PeerId, Record, RecordRef, Request, Topic};
 use std::collections::BTreeMap;
@@ -79,17 +81,17 @@ fn direct(group: GroupId) -> Topic {
     Topic { group, feed: Feed::Gone }
 }
 
-impl Peer {
+impl Feeds {
     /// The run that `group` belongs to.
     fn run_of(&self, group: GroupId) -> RangeInclusive<u16> {
-        let groups = self.genesis.assets.len();
+        let groups = self.groups;
         let length = if groups <= FEW_GROUPS { 1 } else { groups.isqrt() as u16 + 1 };
         let first = group.0 - group.0 % length;
         first..=first.saturating_add(length - 1).min(groups as u16 - 1)
     }
 
     /// What a broker follows for `group`'s gone offers.
-    pub(crate) fn relayed(&self, group: GroupId) -> Topic {
+    pub fn relayed(&self, group: GroupId) -> Topic {
         Topic { group: GroupId(*self.run_of(group).end()), feed: Feed::GoneInRun }
     }
 
@@ -103,26 +105,24 @@ impl Peer {
     }
 
     fn is_wanted(&self, topic: &Topic) -> bool {
-        self.upstream.interests.follows(topic) || self.topics.subscribers(topic).next().is_some()
+        self.interests.follows(topic) || self.topics.subscribers(topic).next().is_some()
     }
 
     /// Whether this peer follows `group`'s gone offers, for itself or for others.
-    pub(crate) fn hears_of_gone(&self, group: GroupId) -> bool {
+    pub fn hears_of_gone(&self, group: GroupId) -> bool {
         self.is_wanted(&direct(group)) || self.is_wanted(&self.relayed(group))
     }
 
     /// What would spare the claims in `request`. A gateway leaves that to its brokers.
     fn topics_for(&self, from: Asker, request: &Request) -> Vec<Topic> {
         let is_member = matches!(from, Asker::Peer(_));
-        if is_member && request.group != self.id.group() {
+        if is_member && request.group != self.me.group() {
             return Vec::new();
         }
         let lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
-        let groups =
-            lists.map(|offers| offers[0].group).filter(|g| self.genesis.asset(*g).is_some());
+        let groups = lists.map(|offers| offers[0].group).filter(|g| g.index() < self.groups);
         let topic = |group| {
-            let has_it =
-                group == self.id.group() || self.upstream.interests.follows(&direct(group));
+            let has_it = group == self.me.group() || self.interests.follows(&direct(group));
             if is_member || has_it { direct(group) } else { self.relayed(group) }
         };
         groups.map(topic).collect()
@@ -130,82 +130,101 @@ impl Peer {
 
     /// Credits the groups whose offers are being named. Only the paying group follows them on that
     /// alone: a race reaches every broker, and its losers cannot be refused early.
-    pub(crate) fn count_claims(&mut self, from: Asker, request: &Request) {
+    pub fn count_claims(
+        &mut self,
+        cx: &mut Context,
+        routing: &mut Routing,
+        from: Asker,
+        request: &Request,
+    ) {
         for topic in self.topics_for(from, request) {
-            self.upstream.interests.earn(self.now.monotonic, topic);
+            self.interests.earn(cx.now.monotonic, topic);
         }
-        if request.group == self.id.group() {
-            self.follow_for(from, request);
+        if request.group == self.me.group() {
+            self.follow_for(cx, routing, from, request);
         }
     }
 
     /// Starts to follow what would spare such requests, if enough of them have come.
-    pub(crate) fn follow_for(&mut self, from: Asker, request: &Request) {
+    pub fn follow_for(
+        &mut self,
+        cx: &mut Context,
+        routing: &mut Routing,
+        from: Asker,
+        request: &Request,
+    ) {
         for topic in self.topics_for(from, request) {
-            if self.upstream.interests.start(&topic) {
-                self.follow(topic);
-                self.start_relaying(topic);
+            if self.interests.start(&topic) {
+                self.follow(cx, routing, topic);
+                self.start_relaying(cx, routing, topic);
             }
         }
     }
 
     /// What this peer must follow in order to serve `topic`, if that is its own group's relay.
     fn relay_sources(&self, topic: Topic) -> impl Iterator<Item = Topic> + use<> {
-        let run = self.sources(topic).filter(|_| topic.group == self.id.group());
+        let run = self.sources(topic).filter(|_| topic.group == self.me.group());
         run.into_iter().flatten().map(|group| direct(GroupId(group)))
     }
 
-    fn start_relaying(&mut self, topic: Topic) {
-        self.relay_sources(topic).for_each(|source| self.follow(source));
+    fn start_relaying(&mut self, cx: &mut Context, routing: &mut Routing, topic: Topic) {
+        self.relay_sources(topic).for_each(|source| self.follow(cx, routing, source));
     }
 
     /// The topics to renew for this peer's own use, and as a relay.
-    pub(crate) fn followed(&mut self) -> Vec<Topic> {
-        let interests = &mut self.upstream.interests.0;
-        interests.values_mut().for_each(|interest| interest.spend(self.now.monotonic, 0));
+    pub(super) fn followed(&mut self, now: Micros) -> Vec<Topic> {
+        let interests = &mut self.interests.0;
+        interests.values_mut().for_each(|interest| interest.spend(now, 0));
         let followed = interests.iter().filter(|(_, interest)| interest.is_following);
         let mut topics: Vec<_> = followed.map(|(topic, _)| *topic).collect();
-        let relay = self.relayed(self.id.group());
+        let relay = self.relayed(self.me.group());
         topics.extend(self.relay_sources(relay).filter(|_| self.is_wanted(&relay)));
         topics
     }
 
     /// Sends a peer that is about to subscribe to `topic` the offers that went lately. A client
     /// gets none, since it could subscribe anew thousands of times a second.
-    pub(crate) fn backfill(&mut self, to: Asker, topic: Topic) {
+    pub(super) fn backfill(
+        &mut self,
+        cx: &mut Context,
+        routing: &mut Routing,
+        to: Asker,
+        topic: Topic,
+    ) {
         let (Asker::Peer(_), Some(groups)) = (to, self.sources(topic)) else { return };
         if !self.is_wanted(&topic) {
-            self.start_relaying(topic);
+            self.start_relaying(cx, routing, topic);
         }
         let mut kept = self.tombstones.of(groups).peekable();
         if kept.peek().is_some()
-            && let Some(bundle) = self.outbox.bundle(self.now.monotonic, to, Priority::Lazy)
+            && let Some(bundle) = cx.outbox.bundle(cx.now.monotonic, to, Priority::Lazy)
         {
             kept.for_each(|(source, index)| bundle.add(source, index));
         }
     }
 
     /// Keeps the `Gone` records of another group that `from` has passed on, if they are wanted.
-    pub(crate) fn heard_of_gone(
+    pub fn heard_of_gone(
         &mut self,
+        now: Micros,
         from: PeerId,
         source: &Arc<Source>,
         records: &[(RecordRef, Record)],
     ) {
-        let (now, group) = (self.now.monotonic, source.header().group);
-        if group != self.id.group() && self.hears_of_gone(group) {
+        let group = source.header().group;
+        if group != self.me.group() && self.hears_of_gone(group) {
             let records = records.iter().map(|(at, record)| (at.index, record));
             let offers = self.tombstones.keep(now, Some(from), source, records);
             for topic in [direct(group), self.relayed(group)] {
-                self.upstream.interests.spend(now, &topic, offers);
+                self.interests.spend(now, &topic, offers);
             }
         }
     }
 
     /// Those to whom a `Gone` record of `group` goes on, once it has come from `from`.
-    pub(crate) fn followers_of_gone(&self, group: GroupId, from: PeerId) -> Askers {
-        let (own, topic, relay) = (self.id.group(), direct(group), self.relayed(group));
-        let is_direct = from == self.id || (from.group() == group && group != own);
+    pub fn followers_of_gone(&self, group: GroupId, from: PeerId) -> Askers {
+        let (own, topic, relay) = (self.me.group(), direct(group), self.relayed(group));
+        let is_direct = from == self.me || (from.group() == group && group != own);
         let is_relayed = relay.group == own || relay.group == from.group();
         let direct = self.topics.subscribers(&topic);
         let direct = direct.filter(|asker| is_direct || matches!(asker, Asker::Client(_)));

@@ -1,7 +1,8 @@
 //! The last few seconds of certified `Gone` records, and the proofs that they give (M5).
 
 use crate::Map;
-use crate::history::record_cache::Source;
+use crate::outbox::bundle::Source;
+use harbourline_flow::Generations;
 use harbourline_types::{
     ActionId, Bytes, Extract, GoneOffer, Micros, Millis, PeerId, Record, Request, limits::MAX_GONE,
 };
@@ -40,9 +41,7 @@ struct Generation {
 
 #[derive(Default)]
 pub struct Tombstones {
-    /// The newer first.
-    generations: [Generation; 2],
-    started: Micros,
+    generations: Generations<Generation>,
 }
 
 impl Tombstone {
@@ -85,13 +84,8 @@ impl Tombstones {
         });
         let indices: Vec<_> = listed.collect();
         let Some(source) = (offers > 0).then(|| only(source, &indices)).flatten() else { return 0 };
-        let newer = &self.generations[0];
-        let is_full = newer.offers >= MAX_OFFERS || newer.bytes >= MAX_BYTES;
-        if is_full || now >= self.started + GENERATION {
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
-            self.started = now;
-        }
-        let newer = &mut self.generations[0];
+        let is_full = |newer: &Generation| newer.offers >= MAX_OFFERS || newer.bytes >= MAX_BYTES;
+        let newer = self.generations.at(now, GENERATION, is_full);
         newer.offers += offers;
         let tombstone = Tombstone { source, from, is_forged: false };
         let Extract { header, records, proof } = tombstone.extract();

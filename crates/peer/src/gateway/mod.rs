@@ -1,5 +1,136 @@
-//! The gateway's role: it joins its group to a third of the others.
+//! The gateway's role: it joins its group to a third of the others. It passes on its own group's
+//! brokers' inputs, and sends its group's streams.
 
-pub mod refusals;
-pub mod relaying;
-pub mod stream_sender;
+mod stream_sender;
+
+use crate::context::Context;
+use crate::outbox::Asker;
+use crate::outbox::bundle::Source;
+use crate::outbox::links::Priority;
+use crate::priority::on_a_fills_path;
+use crate::routing::Routing;
+use crate::routing::pairing::usual_seat;
+use crate::shared::Shared;
+use crate::wire::PeerMessage;
+use harbourline_types::{ActionId, Extract, GroupId, Input, Message, PeerId, Record, Seat, codec};
+use std::sync::Arc;
+use stream_sender::StreamSender;
+
+pub struct Gateway {
+    pub streams: StreamSender,
+}
+
+/// How much of `group`'s stream the signer of `extract` has applied.
+fn acknowledged(extract: &Extract, group: GroupId) -> u64 {
+    match extract.records.last().and_then(|(_, bytes)| codec::decode(bytes).ok()) {
+        Some(Record::Sent(envelope)) if envelope.to == group => envelope.ack,
+        _ => 0,
+    }
+}
+
+impl Gateway {
+    pub fn new(cx: &Context) -> Gateway {
+        Gateway { streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us) }
+    }
+
+    /// Connects to the counterparts that this peer is the gateway to, so that no order waits for
+    /// a handshake.
+    pub fn open_usual_links(&self, cx: &mut Context) {
+        let (ours, seat, genesis) = (cx.group(), cx.id.seat(), cx.genesis.clone());
+        for group in genesis.groups().filter(|g| *g != ours && usual_seat(ours, *g) == seat) {
+            cx.send(PeerId::new(group, seat), Priority::Idle, &PeerMessage::Subscribe(Vec::new()));
+        }
+    }
+
+    /// Passes a broker's input on to this peer's counterpart in `group`.
+    pub fn pass_on(
+        &self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (broker, group): (PeerId, GroupId),
+        input: Input,
+        urgent: bool,
+    ) {
+        shared.watch(cx.now.monotonic, Asker::Peer(broker), &input);
+        shared.forward(cx, PeerId::new(group, cx.id.seat()), input, urgent);
+    }
+
+    /// Passes a `refusal` by another group's member back to the brokers that wait for `first`.
+    pub fn pass_back(
+        &self,
+        cx: &mut Context,
+        routing: &Routing,
+        by: PeerId,
+        first: &ActionId,
+        refusal: &PeerMessage,
+    ) {
+        for asker in routing.watches.askers(first).into_iter().flatten() {
+            if let Asker::Peer(broker) = *asker
+                && cx.is_mate(broker)
+                && !cx.is_mate(by)
+            {
+                cx.send(broker, Priority::Lazy, refusal);
+            }
+        }
+    }
+
+    /// Takes note of another group's stream `extract`, and says whether a fill is waiting on it.
+    pub fn stream_arrived(&mut self, cx: &Context, from: Asker, extract: &Extract) -> bool {
+        let (source, mut urgent, mut news) = (extract.header.header.group, false, false);
+        for (_, record) in extract.decoded() {
+            if let Record::Sent(envelope) = record {
+                urgent |= on_a_fills_path(source, &envelope.message);
+                news |= envelope.message != Message::Ack;
+            }
+        }
+        if news && from == Asker::Peer(PeerId::new(source, cx.id.seat())) {
+            self.streams.heard(cx.now.monotonic, source);
+        }
+        urgent
+    }
+
+    /// Notes that `author` has ordered another group's stream `extract`.
+    pub fn ordered(
+        &mut self,
+        cx: &Context,
+        routing: &mut Routing,
+        author: Seat,
+        extract: &Extract,
+    ) {
+        let (now, from) = (cx.now.monotonic, extract.header.header.group);
+        self.streams.ordered(now, from, author, acknowledged(extract, cx.group()));
+        if self.streams.was_passed_over(now, from, author, &routing.health) {
+            routing.detector.suspect(now, PeerId::new(from, cx.id.seat()));
+        }
+    }
+
+    /// Sends what a commit of this group says to others.
+    pub fn certified(
+        &mut self,
+        cx: &mut Context,
+        routing: &Routing,
+        source: &Arc<Source>,
+        records: &[Record],
+    ) {
+        let (now, ours) = (cx.now.monotonic, cx.group());
+        let envelopes = (0..).zip(records).filter_map(|(index, record)| match record {
+            Record::Sent(envelope) if envelope.to != ours => Some((index, envelope)),
+            _ => None,
+        });
+        self.streams.certified(now, source, envelopes, &routing.health, &mut cx.outbox.links);
+    }
+
+    /// Handles the news that `counterpart` has become the backup sender of its group's stream.
+    pub fn backing_up(&mut self, cx: &mut Context, routing: &Routing, counterpart: PeerId) {
+        if routing.depends_on(counterpart) && !cx.is_mate(counterpart) {
+            self.streams.follow(
+                cx.now.monotonic,
+                counterpart,
+                &routing.health,
+                &mut cx.outbox.links,
+            );
+        } else {
+            cx.counters.malformed += 1;
+        }
+    }
+}

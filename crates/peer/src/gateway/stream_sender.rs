@@ -4,17 +4,16 @@
 //! turn: one that sees no acknowledgement in time sends all that is unacknowledged to its own
 //! counterpart, and then carries that stream until an earlier seat is seen to work again.
 
-use crate::history::record_cache::Source;
+use crate::outbox::bundle::Source;
 use crate::outbox::links::{Links, Priority};
-use crate::routing::due::Due;
+use crate::priority::{is_rescue, on_a_fills_path};
 use crate::routing::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::routing::route_health::RouteHealth;
-use crate::routing::timeout::TimeoutEstimator;
 use crate::wire::PeerMessage;
+use harbourline_flow::Due;
+use harbourline_flow::TimeoutEstimator;
 use harbourline_replica::Timer;
-use harbourline_types::{
-    Envelope, GroupId, Input, Message, Micros, PanelStep, PeerId, SEATS, Seat, Step,
-};
+use harbourline_types::{Envelope, GroupId, Input, Message, Micros, PeerId, SEATS, Seat, Step};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -73,26 +72,6 @@ pub struct StreamSender {
     pub backups: u64,
     /// From a record being certified to the other group's reply being certified here.
     pub reply_time: Timer,
-}
-
-/// Whether a trader's wait depends on this message. The maker group's Ready is one, though it
-/// needs no reply; the home's Ready only lets the maker group settle.
-pub fn on_a_fills_path(from: GroupId, message: &Message) -> bool {
-    match message {
-        Message::Fill(fill, Step::Ready(_)) => fill.home != from,
-        other => other.is_urgent() || is_rescue(other),
-    }
-}
-
-/// Whether this message ends a fill that has missed its deadline. That takes up to ten in a row, on
-/// routes that may never have been tried, so it cannot wait for a backup sender at each.
-fn is_rescue(message: &Message) -> bool {
-    match message {
-        Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
-        Message::Pair(_, step) => matches!(step, Step::Decided(_)),
-        Message::Panel(appeal) => appeal.step != PanelStep::Forget,
-        _ => false,
-    }
 }
 
 impl StreamSender {

@@ -2,13 +2,15 @@
 //! background, so that trading does not wait.
 
 use crate::Map;
+use crate::admission::Admission;
 use crate::admission::quota::Traffic;
-use crate::broker::fetches::{WAIT, bytes_of, fetch_cost};
-use crate::history::fair_queue::FairQueue;
+use crate::context::Context;
+use crate::history::record_cache::RecordCache;
+use crate::history::{WAIT, bytes_of, fetch_cost};
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
-use crate::peer::Peer;
 use crate::wire::PeerMessage;
+use harbourline_flow::FairQueue;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
     Account, Bytes, CertifiedCommit, Depth, Extract, Fetch, Height, MarketId, Micros, PeerId,
@@ -47,11 +49,18 @@ pub struct Searches {
     queue: FairQueue<PeerId, Search>,
     reading: Map<u64, Search>,
     tokens: u64,
+    /// Whether this member was, at its last turn.
+    is_caught_up: bool,
 }
 
 impl Default for Searches {
     fn default() -> Searches {
-        Searches { queue: FairQueue::new(AT_ONCE), reading: Map::default(), tokens: 0 }
+        Searches {
+            queue: FairQueue::new(AT_ONCE),
+            reading: Map::default(),
+            tokens: 0,
+            is_caught_up: false,
+        }
     }
 }
 
@@ -59,78 +68,96 @@ impl Searches {
     pub fn next_wake(&self) -> Option<Micros> {
         self.queue.next_wake()
     }
-}
 
-impl Peer {
-    pub(crate) fn serve_fetch(&mut self, asker: PeerId, token: u64, fetch: Fetch) {
-        if fetch.group != self.id.group()
-            || !self.charge(Asker::Peer(asker), Traffic::Fetches, fetch_cost(&fetch))
+    pub fn serve(
+        &mut self,
+        cx: &mut Context,
+        admission: &mut Admission,
+        cache: &RecordCache,
+        asker: PeerId,
+        token: u64,
+        fetch: Fetch,
+    ) {
+        if fetch.group != cx.group()
+            || !admission.charge(cx, Asker::Peer(asker), Traffic::Fetches, fetch_cost(&fetch))
         {
-            return self.answer_broker(asker, token, None);
+            return self.answer_broker(cx, asker, token, None);
         }
         if let Select::Records(indices) = &fetch.select
-            && let Some(commit) = self.cache.commit(fetch.group, fetch.height)
+            && let Some(commit) = cache.commit(fetch.group, fetch.height)
         {
-            return self.answer_broker(asker, token, Some(Vec::from_iter(pick(&commit, indices))));
+            return self.answer_broker(
+                cx,
+                asker,
+                token,
+                Some(Vec::from_iter(pick(&commit, indices))),
+            );
         }
         let search = Search {
             asker,
             token,
             select: fetch.select,
-            deadline: self.now.monotonic + TIME_ALLOWED,
+            deadline: cx.now.monotonic + TIME_ALLOWED,
             found: Vec::new(),
             next: Some(fetch.height),
             span: 1,
             bytes_read: 0,
         };
-        if !self.searches.queue.push(asker, search) {
-            self.answer_broker(asker, token, None);
+        if !self.queue.push(asker, search) {
+            self.answer_broker(cx, asker, token, None);
         }
     }
 
     /// `None` says that this member is busy. One that is behind cannot tell what does not exist.
-    fn answer_broker(&mut self, broker: PeerId, token: u64, found: Option<Vec<Extract>>) {
-        let found = found.filter(|found| !found.is_empty() || self.replica.is_caught_up());
+    fn answer_broker(
+        &mut self,
+        cx: &mut Context,
+        broker: PeerId,
+        token: u64,
+        found: Option<Vec<Extract>>,
+    ) {
+        let found = found.filter(|found| !found.is_empty() || self.is_caught_up);
         let fetched = |extracts| PeerMessage::Fetched { token, extracts };
         let message = found.map_or(PeerMessage::Busy { token }, fetched);
-        self.outbox.links.send(self.now.monotonic, broker, Priority::Urgent, &message);
+        cx.send(broker, Priority::Urgent, &message);
     }
 
     /// Starts the searches whose turn has come.
-    pub(crate) fn run_searches(&mut self) {
-        while let Some(search) = self.searches.queue.start(self.now.monotonic) {
-            self.history_searched(Searched(search));
+    pub fn run(&mut self, cx: &mut Context, is_caught_up: bool) {
+        self.is_caught_up = is_caught_up;
+        while let Some(search) = self.queue.start(cx.now.monotonic) {
+            self.history_searched(cx, Searched(search));
         }
     }
 
-    fn read_history(&mut self, search: Search, height: Height) {
+    fn read_history(&mut self, cx: &mut Context, search: Search, height: Height) {
         let span = search.span.min(height).max(1);
         let (from, commits) = match search.select {
             Select::Commits(commits) => (height, commits.min(limits::MAX_PAGE)),
             _ => (height - (span - 1), span as u32),
         };
-        self.searches.tokens += 1;
-        let (token, bytes) = (self.searches.tokens, ANSWER_BYTES);
-        self.searches.reading.insert(token, search);
-        self.effects.push(Effect::Disk(DiskOp::ReadHistory { token, from, commits, bytes }));
+        self.tokens += 1;
+        let (token, bytes) = (self.tokens, ANSWER_BYTES);
+        self.reading.insert(token, search);
+        cx.effects.push(Effect::Disk(DiskOp::ReadHistory { token, from, commits, bytes }));
     }
 
-    pub(crate) fn history_read(&mut self, token: u64, commits: Vec<Bytes>) {
-        if let Some(search) = self.searches.reading.remove(&token) {
-            self.effects.push(Effect::Job(Box::new(move || Box::new(search.run(&commits)))));
+    pub fn history_read(&mut self, cx: &mut Context, token: u64, commits: Vec<Bytes>) {
+        if let Some(search) = self.reading.remove(&token) {
+            cx.effects.push(Effect::Job(Box::new(move || Box::new(search.run(&commits)))));
         }
     }
 
-    pub(crate) fn history_searched(&mut self, Searched(search): Searched) {
-        let now = self.now.monotonic;
+    pub fn history_searched(&mut self, cx: &mut Context, Searched(search): Searched) {
+        let now = cx.now.monotonic;
         if let Some(height) = search.next.filter(|_| now < search.deadline) {
-            return self.read_history(search, height);
+            return self.read_history(cx, search, height);
         }
         // Reading and hashing a byte costs far less than sending it.
         let bytes = bytes_of(&search.found).max(search.bytes_read / 8);
-        self.searches.queue.finish(now, search.asker, bytes);
+        self.queue.finish(now, search.asker, bytes);
         let has_looked = search.next.is_none() || !search.found.is_empty();
-        self.answer_broker(search.asker, search.token, has_looked.then_some(search.found));
+        self.answer_broker(cx, search.asker, search.token, has_looked.then_some(search.found));
     }
 }
 

@@ -1,7 +1,8 @@
 //! Asks other groups' peers for the time, when this member doubts its own clock (G5).
 
+use super::Member;
+use crate::context::Context;
 use crate::outbox::links::Priority;
-use crate::peer::Peer;
 use crate::wire::PeerMessage;
 use harbourline_replica::WITNESSES;
 use harbourline_types::{GroupId, Millis, PeerId, SEATS, Seat};
@@ -15,26 +16,21 @@ fn witnesses(me: PeerId, groups: usize) -> impl Iterator<Item = PeerId> {
     (0..SEATS).flat_map(seat).take(WITNESSES)
 }
 
-impl Peer {
-    pub(crate) fn ask_time(&mut self) {
-        for witness in witnesses(self.id, self.genesis.assets.len()) {
-            self.outbox.links.send(
-                self.now.monotonic,
-                witness,
-                Priority::Now,
-                &PeerMessage::AskTime,
-            );
-        }
+pub fn ask_time(cx: &mut Context) {
+    for witness in witnesses(cx.id, cx.genesis.assets.len()) {
+        cx.send(witness, Priority::Now, &PeerMessage::AskTime);
     }
+}
 
-    pub(crate) fn tell_time(&mut self, to: PeerId) {
-        let time = PeerMessage::Time(self.now.wall);
-        self.outbox.links.send(self.now.monotonic, to, Priority::Now, &time);
-    }
+pub fn tell_time(cx: &mut Context, to: PeerId) {
+    let time = PeerMessage::Time(cx.now.wall);
+    cx.send(to, Priority::Now, &time);
+}
 
-    pub(crate) fn time_told(&mut self, from: PeerId, wall: Millis) {
-        if witnesses(self.id, self.genesis.assets.len()).any(|witness| witness == from) {
-            self.replica.handle_time(from, wall, self.now);
+impl Member {
+    pub fn time_told(&mut self, cx: &Context, from: PeerId, wall: Millis) {
+        if witnesses(cx.id, cx.genesis.assets.len()).any(|witness| witness == from) {
+            self.replica.handle_time(from, wall, cx.now);
         }
     }
 }

@@ -1,6 +1,157 @@
-//! The member's role: it orders its group's inputs, and gives out what is certified.
+//! The member's role: it orders its group's inputs, runs the ledger, and serves what is certified.
 
 pub mod clock;
-pub mod delivery;
-pub mod ordering;
-pub mod priority;
+mod overload;
+
+use crate::context::Context;
+use crate::history::record_cache::RecordCache;
+use crate::history::search::Searches;
+use crate::outbox::Asker;
+use crate::priority::may_overtake;
+use crate::routing::Attendance;
+use crate::shared::Shared;
+use harbourline_market::Exchange;
+use harbourline_replica::{Phase, Replica, Urgency};
+use harbourline_types::{Input, Micros, Reason, Request, SEATS, Seat, Verified};
+use overload::Overload;
+
+/// A queue shorter than this is no overload, however old: the group is waiting out a fault.
+const SHORT_QUEUE: usize = 256;
+/// The pressure from which cancels pass the orders that wait.
+const CANCELS_FIRST: u64 = 60;
+/// A member whose inputs have waited this long, and that has not heard from two others in that
+/// time, is cut off from its group.
+const CUT_OFF_AFTER: Micros = 1_000_000;
+/// How long a member may be behind and still pass on its commits.
+const STALL: Micros = 1_000_000;
+
+pub struct Member {
+    pub replica: Replica<Exchange>,
+    pub cache: RecordCache,
+    pub searches: Searches,
+    overload: Overload,
+    /// When a turn last ended with this member caught up.
+    caught_up_at: Option<Micros>,
+}
+
+impl Member {
+    pub fn new(replica: Replica<Exchange>) -> Member {
+        let (cache, searches, overload) = Default::default();
+        Member { replica, cache, searches, overload, caught_up_at: None }
+    }
+
+    /// Whether this member is of use to clients and other groups.
+    pub fn is_ready(&self, now: Micros) -> bool {
+        self.replica.is_caught_up() && !self.is_cut_off(now)
+    }
+
+    fn is_cut_off(&self, now: Micros) -> bool {
+        let heard_lately =
+            |seat: &Seat| self.replica.last_heard(*seat).is_some_and(|at| now < at + CUT_OFF_AFTER);
+        self.replica.backlog().age_micros > CUT_OFF_AFTER
+            && Seat::ALL.into_iter().filter(heard_lately).count() < 2
+    }
+
+    /// Whether others may be waiting for this member's commits. After a stall they are: its routes
+    /// are still open, and a commit passed over would leave a hole in each stream that it carries.
+    pub fn has_news(&self, now: Micros) -> bool {
+        self.replica.is_caught_up() || self.caught_up_at.is_some_and(|at| now < at + STALL)
+    }
+
+    pub fn attendance(&self) -> [Attendance; SEATS] {
+        Seat::ALL.map(|seat| Attendance {
+            is_silent: self.replica.is_silent(seat),
+            last_heard: self.replica.last_heard(seat),
+            last_caught: self.replica.last_caught(seat),
+        })
+    }
+
+    /// Whether `request` would claim anything. The ledger is not waited for.
+    pub fn would_claim(&self, request: &Request) -> bool {
+        self.replica.is_executing() || self.replica.machine().would_claim(request)
+    }
+
+    /// This comes before the check of signatures, so that a refusal costs next to nothing.
+    /// Streams finish work that is already under way, so load never turns them away.
+    pub fn has_room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> bool {
+        let pressure = self.pressure(cx);
+        // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
+        let has_funds = |owner: &_| {
+            let balance = || self.replica.machine().balance(owner);
+            self.replica.is_executing() || balance().free > 0 || balance().escrowed > 0
+        };
+        matches!(input, Input::Stream(_))
+            || self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds)
+    }
+
+    fn pressure(&mut self, cx: &Context) -> u64 {
+        let backlog = self.replica.backlog();
+        let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
+        self.overload.pressure(cx.now.monotonic, wait, cx.tuning.limits.overload_after_ms)
+    }
+
+    /// A member that is only behind, or cut off, still queues stream extracts. Their sender hears
+    /// of no refusal, and one that is lost holds up all that follow it until a timer runs out.
+    fn keeps_streams(&self) -> bool {
+        matches!(self.replica.phase(), Phase::Active | Phase::Lagging)
+    }
+
+    /// Queues `input` for this member's next block. It is `urgent` if a fill may be waiting on it.
+    pub fn order(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        from: Asker,
+        input: Verified<Input>,
+        urgent: bool,
+    ) {
+        let now = cx.now.monotonic;
+        if from != Asker::Peer(cx.id) {
+            shared.watch(now, from, &input);
+        }
+        let is_stream = matches!(*input, Input::Stream(_));
+        if !(self.is_ready(now) || is_stream && self.keeps_streams()) {
+            return shared.turn_away(cx, from, &input, Reason::CatchingUp);
+        }
+        // A fill has waited its turn once, as an order, and holds others' funds until it ends.
+        let passes = self.replica.backlog().inputs >= SHORT_QUEUE
+            && (is_stream || (may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST));
+        let urgency = match (urgent, passes) {
+            (_, true) => Urgency::Foremost,
+            (true, false) => Urgency::Urgent,
+            (false, false) => Urgency::Lazy,
+        };
+        if urgent {
+            cx.sampler.queued(now, &input);
+        }
+        let copy = (!is_stream).then(|| Input::clone(&input));
+        if self.replica.submit(input, urgency, cx.now).is_err()
+            && let Some(input) = copy
+        {
+            shared.turn_away(cx, from, &input, Reason::Overloaded);
+        }
+    }
+
+    /// Runs the replica, and says whether it has put queued inputs in a block.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        let (now, queued) = (cx.now.monotonic, self.replica.backlog().inputs);
+        self.replica.tick(cx.now);
+        let left = self.replica.backlog().inputs;
+        if left == 0 {
+            cx.sampler.proposed(now);
+        }
+        cx.sampler.executed(now, self.replica.height());
+        left < queued
+    }
+
+    pub fn end_turn(&mut self, cx: &mut Context) {
+        self.searches.run(cx, self.replica.is_caught_up());
+        if self.replica.is_caught_up() {
+            self.caught_up_at = Some(cx.now.monotonic);
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.replica.next_wake().into_iter().chain(self.searches.next_wake()).min()
+    }
+}

@@ -2,10 +2,10 @@
 //! how long it can wait, and all that waits for a link leaves in one frame.
 
 use crate::causes::Cause;
-use crate::history::record_cache::Bundle;
-use crate::routing::due::Due;
+use crate::outbox::bundle::Bundle;
 use crate::tuning::LinkTuning;
 use crate::wire::PeerMessage;
+use harbourline_flow::Due;
 use harbourline_types::{Bytes, Micros, PeerId, codec};
 
 /// A frame is closed once it passes this size.

@@ -1,10 +1,11 @@
 //! One way to answer whoever asked, be it a client or another peer.
 
 pub mod batching;
+pub mod bundle;
 pub mod links;
 pub mod sessions;
 
-use crate::history::record_cache::Bundle;
+use crate::outbox::bundle::Bundle;
 use crate::outbox::links::{Links, Priority};
 use crate::outbox::sessions::Sessions;
 use crate::wire::PeerMessage;

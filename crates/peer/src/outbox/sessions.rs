@@ -1,8 +1,8 @@
 //! Connected clients, and what waits to go to them.
 
 use crate::Map;
-use crate::admission::quota::Bucket;
-use crate::history::record_cache::Bundle;
+use crate::outbox::bundle::Bundle;
+use harbourline_flow::RateLimiter;
 use harbourline_types::io::{Effect, SessionId};
 use harbourline_types::{BrokerMessage, Reason, codec};
 
@@ -10,7 +10,7 @@ use harbourline_types::{BrokerMessage, Reason, codec};
 struct Session {
     messages: Vec<BrokerMessage>,
     bundle: Bundle,
-    rate: Bucket,
+    rate: RateLimiter,
     closing: bool,
 }
 
@@ -38,7 +38,7 @@ impl Sessions {
     }
 
     /// The session's rate limit; `None` once it is closed.
-    pub fn rate(&mut self, id: SessionId) -> Option<&mut Bucket> {
+    pub fn rate(&mut self, id: SessionId) -> Option<&mut RateLimiter> {
         self.open.get_mut(&id).filter(|session| !session.closing).map(|session| &mut session.rate)
     }
 

@@ -4,9 +4,10 @@
 //! answers that without its ledger. One that does not is down, until it answers one promptly.
 //! Links that are answering or unused carry no pings.
 
-use crate::routing::due::Due;
-use crate::routing::ping_timeout::{Peak, PingTimeout};
-use crate::routing::timeout::Scale;
+use crate::routing::ping_timeout::PingTimeout;
+use crate::routing::scale::Scale;
+use harbourline_flow::Due;
+use harbourline_flow::Peak;
 use harbourline_types::{Micros, PeerId};
 use std::collections::BTreeMap;
 

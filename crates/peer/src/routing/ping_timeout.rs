@@ -1,30 +1,11 @@
 //! How long a peer may take over a ping.
 
-use crate::routing::timeout::Scale;
+use crate::routing::scale::Scale;
+use harbourline_flow::Peak;
 use harbourline_types::Micros;
 
-/// The longest wait that a peer's own slow answers can earn it, and how fast that fades.
+/// The longest wait that a peer's own slow answers can earn it.
 const MOST_SLACK: Micros = 360_000;
-const SLACK_HALF_LIFE: Micros = 20_000_000;
-
-/// The highest of recent values, which halves with each [`SLACK_HALF_LIFE`].
-#[derive(Clone, Copy, Default)]
-pub struct Peak {
-    value: Micros,
-    set: Micros,
-}
-
-impl Peak {
-    pub fn get(self, now: Micros) -> Micros {
-        self.value >> ((now - self.set) / SLACK_HALF_LIFE).min(63)
-    }
-
-    pub fn raise(&mut self, now: Micros, value: Micros) {
-        if value >= self.get(now) {
-            *self = Peak { value, set: now };
-        }
-    }
-}
 
 /// What goes into the wait for any peer's answer.
 pub struct PingTimeout {

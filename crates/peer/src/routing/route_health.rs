@@ -1,4 +1,5 @@
-//! Which routes are closed, as brokers and stream senders both need to know.
+//! The one table of health: which routes are closed, as brokers and stream senders both need to
+//! know.
 //!
 //! A route is closed if its gateway has stopped, or if the gateway says that its counterpart has.
 //! A gateway speaks only of its own route, so a liar can close no route but one that it could
@@ -16,6 +17,8 @@ pub struct RouteHealth {
     ours: GroupId,
     /// The members of this group that have lied, or stopped taking part in its order.
     silent: [bool; SEATS],
+    /// Until when each of them is known to lie or flood.
+    disgraced_until: [Micros; SEATS],
     /// For each group, until when each of its members is taken to be down.
     down_until: Vec<[Micros; SEATS]>,
     warnings: Vec<Warning>,
@@ -32,7 +35,13 @@ struct Warning {
 impl RouteHealth {
     pub fn new(ours: GroupId, groups: usize) -> RouteHealth {
         let (down_until, warnings) = (vec![[0; SEATS]; groups], vec![Warning::default(); groups]);
-        RouteHealth { ours, silent: [false; SEATS], down_until, warnings }
+        RouteHealth {
+            ours,
+            silent: [false; SEATS],
+            disgraced_until: [0; SEATS],
+            down_until,
+            warnings,
+        }
     }
 
     /// The routes to `group` that should be passed over. If that is all of them, none is better
@@ -49,9 +58,25 @@ impl RouteHealth {
     }
 
     /// The member that `group` has warned of, while that holds.
-    pub fn warned_of(&self, now: Micros, group: GroupId) -> Option<Seat> {
+    fn warned_of(&self, now: Micros, group: GroupId) -> Option<Seat> {
         let Warning { seat, until } = self.warnings[group.index()];
         seat.filter(|_| now < until)
+    }
+
+    /// Whether `peer`'s own group holds it to be faulty.
+    pub fn is_in_disgrace(&self, now: Micros, peer: PeerId) -> bool {
+        match peer.group() == self.ours {
+            true => now < self.disgraced_until[peer.seat().index()],
+            false => self.warned_of(now, peer.group()) == Some(peer.seat()),
+        }
+    }
+
+    /// Notes that `peer` has lied or flooded. Only its own group holds that against it.
+    pub fn disgrace(&mut self, peer: PeerId, until: Micros) {
+        if peer.group() == self.ours {
+            let held = &mut self.disgraced_until[peer.seat().index()];
+            *held = until.max(*held);
+        }
     }
 
     /// Returns whether that is news.

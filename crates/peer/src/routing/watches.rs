@@ -3,6 +3,7 @@
 
 use crate::Map;
 use crate::outbox::Asker;
+use harbourline_flow::Generations;
 use harbourline_types::{ActionId, Micros, Millis};
 use smallvec::SmallVec;
 
@@ -22,38 +23,31 @@ pub type Askers = SmallVec<[Asker; 1]>;
 const SPAN: Millis = 128;
 const SHARDS: usize = 64;
 
-type Generation = [Map<ActionId, Askers>; SHARDS];
-
-/// Two generations, the newer first, so that forgetting costs nothing for each watch.
-pub struct Watches {
-    generations: [Box<Generation>; 2],
-    /// When the newer began, and the watches in it.
-    started: Micros,
+struct Generation {
+    shards: Box<[Map<ActionId, Askers>; SHARDS]>,
     held: usize,
+}
+
+impl Default for Generation {
+    fn default() -> Generation {
+        Generation { shards: Box::new(std::array::from_fn(|_| Map::default())), held: 0 }
+    }
 }
 
 fn shard(id: &ActionId) -> usize {
     (id.admit_by / SPAN) as usize % SHARDS
 }
 
-impl Default for Watches {
-    fn default() -> Watches {
-        let generation = |_| Box::new(std::array::from_fn(|_| Map::default()));
-        Watches { generations: std::array::from_fn(generation), started: 0, held: 0 }
-    }
-}
+#[derive(Default)]
+pub struct Watches(Generations<Generation>);
 
 impl Watches {
     pub fn add(&mut self, now: Micros, id: ActionId, asker: Asker) {
-        if now >= self.started + GENERATION || self.held >= MAX_WATCHES {
-            self.generations.swap(0, 1);
-            self.generations[0].fill_with(Map::default);
-            (self.started, self.held) = (now, 0);
-        }
-        let [newer, older] = self.generations.each_mut().map(|shards| &mut shards[shard(&id)]);
-        let askers = newer.entry(id).or_insert_with(|| {
-            self.held += 1;
-            older.remove(&id).unwrap_or_default()
+        self.0.at(now, GENERATION, |newer| newer.held >= MAX_WATCHES);
+        let Generations { newer, older, .. } = &mut self.0;
+        let askers = newer.shards[shard(&id)].entry(id).or_insert_with(|| {
+            newer.held += 1;
+            older.shards[shard(&id)].remove(&id).unwrap_or_default()
         });
         if !askers.contains(&asker) {
             if askers.len() == MAX_ASKERS {
@@ -64,11 +58,12 @@ impl Watches {
     }
 
     pub fn askers(&self, id: &ActionId) -> Option<&Askers> {
-        self.generations.iter().find_map(|generation| generation[shard(id)].get(id))
+        self.0.iter().find_map(|generation| generation.shards[shard(id)].get(id))
     }
 
     pub fn remove(&mut self, id: &ActionId) -> Option<Askers> {
-        let [newer, older] = self.generations.each_mut().map(|shards| &mut shards[shard(id)]);
-        newer.remove(id).inspect(|_| self.held -= 1).or_else(|| older.remove(id))
+        self.0.iter_mut().find_map(|generation| {
+            generation.shards[shard(id)].remove(id).inspect(|_| generation.held -= 1)
+        })
     }
 }

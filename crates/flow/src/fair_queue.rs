@@ -1,7 +1,7 @@
 //! Costly work that waits its turn. Askers are served in rotation, a few pieces at a time and at a
 //! bounded rate of bytes, so one that asks for much delays only itself.
 
-use harbourline_types::Micros;
+use crate::Micros;
 use std::collections::{BTreeMap, VecDeque};
 
 /// The bytes of answers that may be given out in a microsecond, on average.

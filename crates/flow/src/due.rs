@@ -1,6 +1,6 @@
 //! When something must next be looked at.
 
-use harbourline_types::Micros;
+use crate::Micros;
 
 /// The earliest of the times that were asked for, if any.
 #[derive(Clone, Copy, Default)]

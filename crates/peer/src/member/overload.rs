@@ -14,13 +14,13 @@ const STANDING_FACTOR: u64 = 3;
 
 /// A member's admission control.
 #[derive(Default)]
-pub struct Admission {
+pub struct Overload {
     usage: Usage<Asker>,
     /// When inputs last waited for next to nothing.
     calm_at: Micros,
 }
 
-impl Admission {
+impl Overload {
     /// The `wait` for a block, as a percentage of the most that it should be. A burst drains by
     /// itself, so it may queue. A queue that stands gains nothing by being long.
     pub fn pressure(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> u64 {
@@ -77,10 +77,9 @@ mod tests {
 
     #[test]
     fn a_burst_may_queue_for_longer_than_lasting_overload() {
-        let mut admission = Admission::default();
+        let mut overload = Overload::default();
         let waits = [(10, 0), (11, 150), (12, 150), (13, 20), (14, 150)];
-        let pressures =
-            waits.map(|(at, wait)| admission.pressure(at * 1_000_000, wait * 1000, 300));
+        let pressures = waits.map(|(at, wait)| overload.pressure(at * 1_000_000, wait * 1000, 300));
         assert_eq!(pressures, [0, 50, 150, 6, 50]);
     }
 
@@ -91,9 +90,9 @@ mod tests {
         let (spend, cancel) =
             (request(Action::Transfer { to, amount: 1 }), request(Action::Cancel { order }));
         let (heavy, light) = (Asker::Peer(PeerId(0)), Asker::Peer(PeerId(1)));
-        let mut admission = Admission::default();
+        let mut overload = Overload::default();
         let mut admits =
-            |from, input, percent, funded| admission.admits(0, (from, input), percent, |_| funded);
+            |from, input, percent, funded| overload.admits(0, (from, input), percent, |_| funded);
         for sender in (1..10).chain([0; 100]) {
             assert!(admits(Asker::Peer(PeerId(sender)), &spend, 99, true));
         }

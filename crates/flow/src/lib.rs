@@ -1,0 +1,16 @@
+//! The parts that pace and bound work, each written once. None of them reads a clock.
+
+mod due;
+mod estimator;
+mod fair_queue;
+mod generations;
+mod rate;
+
+pub use due::Due;
+pub use estimator::{Peak, TimeoutEstimator};
+pub use fair_queue::FairQueue;
+pub use generations::Generations;
+pub use rate::RateLimiter;
+
+/// Microseconds, or a reading of a clock that counts them and never falls.
+pub type Micros = u64;

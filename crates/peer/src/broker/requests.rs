@@ -1,0 +1,347 @@
+//! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
+
+use crate::Map;
+use crate::routing::Routing;
+use crate::routing::pairing::ROUTES;
+use crate::routing::route_health::RouteHealth;
+use crate::routing::table::RouteTable;
+use harbourline_flow::Due;
+use harbourline_types::{ActionId, GroupId, Input, Micros, Seat};
+use hashbrown::hash_map::Entry;
+use std::collections::VecDeque;
+
+/// Requests of one group that are kept for sending again. Older ones are left to their clients.
+const MAX_OUTSTANDING: usize = 50_000;
+
+/// An input, and whether a fill may be waiting on it.
+pub type Outgoing = (Input, bool);
+
+/// What an input was answered with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The result of an action, after one commit.
+    Receipt,
+    /// The end of an order's claims, after two commits or more.
+    Fill,
+    Reading,
+}
+
+struct Outstanding {
+    outgoing: Outgoing,
+    first_sent: Micros,
+    first_route: Seat,
+    sent: Micros,
+    route: Seat,
+    attempts: u8,
+}
+
+pub struct Requests {
+    /// By the id of the first action.
+    outstanding: Map<ActionId, Outstanding>,
+    /// For each group, in the order sent. Answered ones are dropped when they reach the front.
+    queues: Vec<VecDeque<ActionId>>,
+    due: Due,
+}
+
+impl Requests {
+    pub fn new(groups: usize) -> Requests {
+        let queues = vec![VecDeque::new(); groups];
+        Requests { outstanding: Map::default(), queues, due: Due::default() }
+    }
+
+    /// Notes that an input, whose first action is `id`, is on its way.
+    pub fn sent(
+        &mut self,
+        now: Micros,
+        table: &RouteTable,
+        id: ActionId,
+        outgoing: Outgoing,
+        by: Seat,
+    ) {
+        let entry = Outstanding {
+            outgoing,
+            first_sent: now,
+            first_route: by,
+            sent: now,
+            route: by,
+            attempts: 1,
+        };
+        if self.outstanding.try_insert(id, entry).is_err() {
+            return;
+        }
+        self.due.by(table.deadline(id.group, by, now));
+        let queue = &mut self.queues[id.group.index()];
+        queue.push_back(id);
+        if queue.len() > MAX_OUTSTANDING {
+            queue.pop_front().map(|oldest| self.outstanding.remove(&oldest));
+        }
+    }
+
+    /// Notes an answer that came by the route `by`, and gives the time at which its input was first
+    /// sent.
+    pub fn answered(
+        &mut self,
+        now: Micros,
+        table: &mut RouteTable,
+        id: &ActionId,
+        answer: Answer,
+        by: Seat,
+    ) -> Option<Micros> {
+        let Entry::Occupied(entry) = self.outstanding.entry(*id) else { return None };
+        // Anyone can give a read the id of an action.
+        if matches!(entry.get().outgoing.0, Input::Request { .. }) == (answer == Answer::Reading) {
+            return None;
+        }
+        let entry = entry.remove();
+        if entry.attempts > 1 && by == entry.first_route {
+            table.take_back(id.group, by);
+        }
+        let sent = if by == entry.first_route { entry.first_sent } else { entry.sent };
+        // A broker cannot tell which orders will fill, so it allows each the time of a fill.
+        let as_a_fill = if answer == Answer::Fill { now - sent } else { 2 * (now - sent) };
+        table.answered(now, (id.group, by), sent, as_a_fill);
+        Some(entry.first_sent)
+    }
+
+    /// Notes that the input was turned away. Gives it back if it has been sent fewer than `tries`
+    /// times, and otherwise forgets it.
+    pub fn turned_away(&mut self, now: Micros, id: &ActionId, tries: u8) -> Option<Outgoing> {
+        if self.outstanding.get(id)?.attempts >= tries {
+            self.outstanding.remove(id);
+            return None;
+        }
+        let entry = self.outstanding.get_mut(id)?;
+        (entry.sent, entry.attempts) = (now, entry.attempts + 1);
+        Some(entry.outgoing.clone())
+    }
+
+    /// The input whose first action is `id`, if it has had no answer.
+    pub fn awaited(&self, id: &ActionId) -> Option<&Input> {
+        self.outstanding.get(id).map(|entry| &entry.outgoing.0)
+    }
+
+    /// Forgets an input that was refused with proof. That took no commit, so it says nothing of
+    /// how well the route works.
+    pub fn withdraw(&mut self, id: &ActionId) {
+        self.outstanding.remove(id);
+    }
+
+    /// Notes the route by which an input was sent again.
+    pub fn went_by(&mut self, id: &ActionId, by: Seat) {
+        if let Some(entry) = self.outstanding.get_mut(id) {
+            entry.route = by;
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.due.at()
+    }
+
+    /// Moves each route that has fallen silent, and gives the inputs to send again.
+    pub fn overdue(&mut self, now: Micros, routing: &mut Routing) -> Vec<Outgoing> {
+        let mut again = Vec::new();
+        if !self.due.take(now) {
+            return again;
+        }
+        for group in (0..self.queues.len() as u16).map(GroupId) {
+            while let Some((front, by, sent)) = self.front(group) {
+                let deadline = routing.table.deadline(group, by, sent);
+                if deadline > now {
+                    self.due.by(deadline);
+                    break;
+                }
+                if routing.table.has_answered_later(group, by, sent) {
+                    // The route works, and this one is only slow.
+                    self.outstanding.remove(&front);
+                    continue;
+                }
+                if routing.table.time_out(now, group, by) >= 2 {
+                    routing.health.ignore_warnings(now, group);
+                }
+                again.extend(self.take_off(now, group, |seat| seat == by));
+            }
+        }
+        again
+    }
+
+    /// The oldest unanswered input for `group`, its route, and when it was last sent.
+    fn front(&mut self, group: GroupId) -> Option<(ActionId, Seat, Micros)> {
+        let queue = &mut self.queues[group.index()];
+        while queue.pop_front_if(|id| !self.outstanding.contains_key(id)).is_some() {}
+        let (id, entry) = self.outstanding.get_key_value(queue.front()?)?;
+        Some((*id, entry.route, entry.sent))
+    }
+
+    /// Gives the inputs for `group` that went by a route which is now closed.
+    pub fn leave_closed(
+        &mut self,
+        now: Micros,
+        group: GroupId,
+        health: &RouteHealth,
+    ) -> Vec<Outgoing> {
+        let closed = health.closed(now, group);
+        self.take_off(now, group, |seat| closed[seat.index()])
+    }
+
+    /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back.
+    fn take_off(
+        &mut self,
+        now: Micros,
+        group: GroupId,
+        failed: impl Fn(Seat) -> bool,
+    ) -> Vec<Outgoing> {
+        let queue = std::mem::take(&mut self.queues[group.index()]);
+        let (lost, mut queue): (VecDeque<_>, _) = (queue.into_iter())
+            .partition(|id| self.outstanding.get(id).is_none_or(|entry| failed(entry.route)));
+        let mut again = Vec::new();
+        for id in lost {
+            if let Some(outgoing) = self.turned_away(now, &id, ROUTES as u8) {
+                again.push(outgoing);
+                queue.push_back(id);
+            }
+        }
+        self.queues[group.index()] = queue;
+        again
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::routing::table::SHUN_FOR;
+    use harbourline_types::{PeerId, Query, Read, Tag};
+
+    const FAR: GroupId = GroupId(1);
+    const LEAST: Micros = 50_000;
+
+    struct Bench {
+        requests: Requests,
+        routing: Routing,
+    }
+
+    impl Bench {
+        /// A broker that has seen one answer take 5 ms.
+        fn warm() -> Bench {
+            let routing = Routing::new(PeerId(0), 2, LEAST);
+            let mut bench = Bench { requests: Requests::new(2), routing };
+            let id = bench.send(0, 0);
+            assert_eq!(bench.answer(5_000, &id, Seat(1)), Some(0));
+            bench
+        }
+
+        fn send(&mut self, now: Micros, number: u8) -> ActionId {
+            let id = ActionId { admit_by: 0, group: FAR, tag: Tag([number; 16]) };
+            let input = Input::Read(Read { id, query: Query::Health });
+            self.requests.sent(now, &self.routing.table, id, (input, false), Seat(1));
+            id
+        }
+
+        fn answer(&mut self, now: Micros, id: &ActionId, by: Seat) -> Option<Micros> {
+            self.requests.answered(now, &mut self.routing.table, id, Answer::Reading, by)
+        }
+
+        fn resent(&mut self, now: Micros) -> usize {
+            self.requests.overdue(now, &mut self.routing).len()
+        }
+    }
+
+    #[test]
+    fn a_failed_seats_routes_are_split_between_the_other_two() {
+        let mut routing = Routing::new(PeerId(3), 61, LEAST);
+        routing.health.set_down(0, PeerId(1), true);
+        let mut load = [0; ROUTES];
+        (1..61).for_each(|group| load[routing.seat(1, GroupId(group)).index()] += 1);
+        assert_eq!(load, [30, 0, 30]);
+    }
+
+    #[test]
+    fn a_silent_route_moves_on_and_its_inputs_go_again() {
+        let mut bench = Bench::warm();
+        bench.send(100_000, 1);
+        bench.send(140_000, 2);
+        assert_eq!(bench.resent(100_000 + LEAST - 1), 0);
+        assert_eq!(bench.resent(100_000 + LEAST), 2);
+        assert_eq!(bench.routing.seat(200_000, FAR), Seat(2));
+        assert_eq!(bench.routing.seat(200_000 + SHUN_FOR, FAR), Seat(1));
+    }
+
+    #[test]
+    fn the_nearest_gateway_takes_over_all_but_a_route_that_has_moved() {
+        let mut bench = Bench::warm();
+        bench.routing.table.prefer(Some(Seat(0)));
+        assert_eq!(bench.routing.seat(10_000, FAR), Seat(0));
+        bench.routing.table.fail(10_000, FAR, Seat(1));
+        bench.routing.table.prefer(None);
+        assert_eq!(bench.routing.seat(10_000, FAR), Seat(2));
+        assert_eq!(bench.routing.seat(20_000 + SHUN_FOR, FAR), Seat(1));
+    }
+
+    #[test]
+    fn a_route_that_proves_faster_than_its_backup_is_taken_back() {
+        let mut bench = Bench::warm();
+        let id = bench.send(100_000, 1);
+        assert_eq!(bench.resent(200_000), 1);
+        bench.answer(201_000, &id, Seat(1));
+        assert_eq!(bench.routing.seat(202_000, FAR), Seat(1));
+    }
+
+    #[test]
+    fn one_slow_answer_does_not_move_a_working_route() {
+        let mut bench = Bench::warm();
+        bench.send(100_000, 1);
+        let later = bench.send(110_000, 2);
+        bench.answer(115_000, &later, Seat(1));
+        assert_eq!(bench.resent(900_000), 0);
+        assert_eq!((bench.routing.table.moves, bench.requests.next_wake()), (0, None));
+    }
+
+    #[test]
+    fn an_input_tries_each_route_once_and_is_then_left_to_its_client() {
+        let mut bench = Bench::warm();
+        bench.send(100_000, 1);
+        let mut resent = 0;
+        while let Some(due) = bench.requests.next_wake() {
+            resent += bench.resent(due);
+        }
+        assert_eq!(resent, ROUTES - 1);
+    }
+
+    #[test]
+    fn a_closed_route_gives_up_its_inputs_and_is_passed_over_until_it_opens() {
+        for stopped in [PeerId(1), PeerId::new(FAR, Seat(1))] {
+            let mut bench = Bench::warm();
+            let id = bench.send(100_000, 1);
+            bench.routing.health.set_down(101_000, stopped, true);
+            assert_eq!(bench.requests.leave_closed(101_000, FAR, &bench.routing.health).len(), 1);
+            assert_eq!(bench.routing.seat(101_000, FAR), Seat(2));
+            bench.requests.went_by(&id, Seat(2));
+            assert_eq!(bench.requests.leave_closed(102_000, FAR, &bench.routing.health).len(), 0);
+            bench.routing.health.set_down(103_000, stopped, false);
+            assert_eq!(bench.routing.seat(103_000, FAR), Seat(1));
+        }
+    }
+
+    #[test]
+    fn a_false_warning_cannot_keep_the_sound_route_closed() {
+        let mut bench = Bench::warm();
+        let sound = PeerId::new(FAR, Seat(0));
+        bench.routing.health.set_warning(0, sound, true);
+        let id = bench.send(100_000, 1);
+        for (now, seat) in [(200_000, Seat(2)), (400_000, sound.seat())] {
+            assert_eq!(bench.resent(now), 1);
+            bench.routing.health.set_warning(now, sound, true);
+            assert_eq!(bench.routing.seat(now, FAR), seat);
+            bench.requests.went_by(&id, seat);
+        }
+    }
+
+    #[test]
+    fn answers_by_one_route_do_not_vouch_for_inputs_on_another() {
+        let mut bench = Bench::warm();
+        bench.send(100_000, 1);
+        let later = bench.send(110_000, 2);
+        bench.requests.went_by(&later, Seat(2));
+        bench.answer(115_000, &later, Seat(2));
+        assert_eq!(bench.resent(100_000 + LEAST), 1);
+    }
+}

@@ -1,0 +1,152 @@
+//! Hands each input, and each refusal of one, to the role that it concerns.
+
+use crate::admission::intake::{Checked, destination, is_ours_to_order};
+use crate::outbox::Asker;
+use crate::peer::Peer;
+use crate::priority::may_take;
+use crate::wire::PeerMessage;
+use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, limits};
+
+impl Peer {
+    /// Takes an input, to be checked with the others of this turn.
+    pub(crate) fn receive(&mut self, from: Asker, input: Input) {
+        if self.screen(from, &input) {
+            self.shared.admission.push(from, input);
+        }
+    }
+
+    /// The same, if its sender will take proof that it can never fill for an answer (M5).
+    pub(crate) fn receive_claim(&mut self, from: Asker, input: Input) {
+        if self.screen(from, &input)
+            && !self.shared.refuse_if_stale(
+                &mut self.cx,
+                self.member.replica.verifier(),
+                from,
+                &input,
+            )
+        {
+            self.shared.admission.push(from, input);
+        }
+    }
+
+    /// Whether `input` may go on. If not, its sender is told.
+    fn screen(&mut self, from: Asker, input: &Input) -> bool {
+        let is_early = matches!(from, Asker::Client(_)) && !self.is_ready();
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        let screened = shared.admission.screen(cx, &mut shared.routing.health, from, input);
+        if let Some(reason) = screened.err().or(is_early.then_some(Reason::CatchingUp)) {
+            shared.turn_away(cx, from, input, reason);
+            return false;
+        }
+        if let Input::Request { request, .. } = input {
+            shared.feeds.count_claims(cx, &mut shared.routing, from, &request.request);
+        }
+        true
+    }
+
+    /// Checks this turn's inputs in one batch, and sends each on its way.
+    pub(crate) fn admit_inputs(&mut self) {
+        if !self.shared.admission.begin_batch(self.cx.now.monotonic, self.batching.check_gap()) {
+            return;
+        }
+        while let Some(mut batch) = self.shared.admission.take_batch() {
+            let cx = &mut self.cx;
+            batch.retain(|(from, input)| {
+                let fits = !is_ours_to_order(cx, *from, input)
+                    || self.member.has_room_for(cx, *from, input);
+                if !fits {
+                    self.shared.turn_away(cx, *from, input, Reason::Overloaded);
+                }
+                fits
+            });
+            for (from, checked) in
+                self.shared.admission.check(cx, self.member.replica.verifier(), batch)
+            {
+                self.admit(from, checked);
+            }
+        }
+        self.shared.admission.refusable.clear();
+    }
+
+    fn admit(&mut self, from: Asker, checked: Checked) {
+        match checked {
+            Checked::ToOrder(input) => {
+                let urgent = self.is_urgent(from, &input);
+                self.member.order(&mut self.cx, &mut self.shared, from, input, urgent);
+            }
+            Checked::ToPassOn(input) => self.pass_on(from, input),
+            Checked::Forged(input) => {
+                if let (Asker::Peer(peer), Input::Stream(_)) = (from, &input) {
+                    self.shared.routing.forged_by(self.cx.now.monotonic, peer);
+                }
+                self.shared.turn_away(&mut self.cx, from, &input, Reason::BadSignature);
+            }
+        }
+    }
+
+    /// Passes on a client's input as its broker, or a broker's as its gateway.
+    fn pass_on(&mut self, from: Asker, input: Input) {
+        let Some(group) = destination(&self.cx, &input) else { return };
+        let urgent = match self.shared.let_through(&self.cx, from, group, &input) {
+            Ok(may_hurry) => may_hurry && self.is_urgent(from, &input),
+            Err(reason) => return self.shared.turn_away(&mut self.cx, from, &input, reason),
+        };
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        match from {
+            Asker::Client(client) => self.broker.take(cx, shared, (client, group), input, urgent),
+            Asker::Peer(broker) => self.gateway.pass_on(cx, shared, (broker, group), input, urgent),
+        }
+    }
+
+    /// Whether a fill may be waiting on `input`. A member can see whether an order crosses, and
+    /// others go by its kind.
+    fn is_urgent(&mut self, from: Asker, input: &Input) -> bool {
+        let request = match input {
+            Input::Request { request, .. } => &request.request,
+            Input::Stream(extract) => return self.gateway.stream_arrived(&self.cx, from, extract),
+            _ => return true,
+        };
+        let is_ours = request.group == self.cx.group();
+        (if is_ours { self.member.would_claim(request) } else { may_take(request) })
+            && self.shared.prove_stale(&self.cx, self.member.replica.verifier(), request).is_none()
+    }
+
+    /// Handles the next hop's refusal to order some actions.
+    pub(crate) fn rejected(&mut self, by: PeerId, ids: Vec<ActionId>, reason: Reason) {
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        if let Some(&first) = ids.first().filter(|first| shared.heed_refusal(cx, by, first, reason))
+        {
+            self.broker.rejected(cx, shared, self.member.replica.verifier(), (by, reason), &ids);
+            self.gateway.pass_back(
+                cx,
+                &shared.routing,
+                by,
+                &first,
+                &PeerMessage::Rejected { ids, reason },
+            );
+        }
+    }
+
+    /// Handles the next hop's refusal of the request whose first action is `id`. One that proves
+    /// nothing counts as a member that cannot serve, so the request goes by another route at once.
+    pub(crate) fn stale_refused(&mut self, by: PeerId, id: ActionId, proofs: Vec<Extract>) {
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        if shared.routing.watches.askers(&id).is_none()
+            || ![id.group, cx.group()].contains(&by.group())
+            || proofs.len() > limits::MAX_NAMED_OFFERS
+        {
+            return;
+        }
+        self.gateway.pass_back(
+            cx,
+            &shared.routing,
+            by,
+            &id,
+            &PeerMessage::Stale { id, proofs: proofs.clone() },
+        );
+        if !self.broker.stale_refused(cx, shared, self.member.replica.verifier(), (by, id), proofs)
+        {
+            self.rejected(by, vec![id], Reason::CatchingUp);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Tells the inputs and messages that a fill may be waiting on from those that can wait.
+
+use harbourline_types::{Action, GroupId, Input, Message, PanelStep, Request, Step, TimeInForce};
+
+/// Whether `input` may pass its owner's earlier orders. A cancel that does so bars its order (O5),
+/// but a cancel-all would leave them to rest.
+pub fn may_overtake(input: &Input) -> bool {
+    let Input::Request { request, .. } = input else { return false };
+    request.request.actions.iter().all(|(_, action)| matches!(action, Action::Cancel { .. }))
+}
+
+/// Whether `action` can only take, and never rests.
+pub fn takes(action: &Action) -> bool {
+    match action {
+        Action::Place(order) => matches!(order.tif, TimeInForce::Ioc | TimeInForce::Fok),
+        other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
+    }
+}
+
+/// Whether `request` may fill at once, by the kinds of its actions.
+pub fn may_take(request: &Request) -> bool {
+    let may_cross =
+        |action: &Action| matches!(action, Action::Place(o) if o.tif == TimeInForce::Gtc);
+    request.actions.iter().any(|(_, action)| takes(action) || may_cross(action))
+}
+
+/// Whether a trader's wait depends on this message. The maker group's Ready is one, though it
+/// needs no reply; the home's Ready only lets the maker group settle.
+pub fn on_a_fills_path(from: GroupId, message: &Message) -> bool {
+    match message {
+        Message::Fill(fill, Step::Ready(_)) => fill.home != from,
+        other => other.is_urgent() || is_rescue(other),
+    }
+}
+
+/// Whether this message ends a fill that has missed its deadline. That takes up to ten in a row, on
+/// routes that may never have been tried, so it cannot wait for a backup sender at each.
+pub fn is_rescue(message: &Message) -> bool {
+    match message {
+        Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
+        Message::Pair(_, step) => matches!(step, Step::Decided(_)),
+        Message::Panel(appeal) => appeal.step != PanelStep::Forget,
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{ActionId, Digest, PeerId, fixture};
+
+    #[test]
+    fn a_cancel_all_keeps_its_place_behind_its_owners_orders() {
+        let (key, group) = (fixture::trader_key(0), GroupId(0));
+        let overtakes = |actions: &[&Action]| {
+            let actions = (1..).zip(actions.iter().copied().cloned()).collect();
+            let request = Request::new(key.public(), group, 1, actions);
+            let request = request.sign(&Digest::ZERO, &key).into();
+            may_overtake(&Input::Request { request, broker: PeerId(0) })
+        };
+        let one = Action::Cancel { order: ActionId::new(group, 1, &key.public(), 9) };
+        let all = Action::CancelAll { market: None };
+        assert!(overtakes(&[&one, &one]));
+        assert!(!overtakes(&[&all]) && !overtakes(&[&one, &all]));
+    }
+}

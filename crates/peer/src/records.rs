@@ -1,0 +1,104 @@
+//! Hands certified records, of this group and of others, to the roles that they concern.
+
+use crate::causes::Cause;
+use crate::history::record_cache::{Keep, RecordCache};
+use crate::outbox::Asker;
+use crate::outbox::bundle::Source;
+use crate::peer::Peer;
+use harbourline_replica::Certified;
+use harbourline_types::{Extract, Input, PeerId, Record};
+use std::sync::Arc;
+
+fn lists_gone_offers(extract: &Extract) -> bool {
+    extract.decoded().all(|(_, record)| matches!(record, Record::Gone(_)))
+}
+
+impl Peer {
+    /// Handles a commit of this peer's own group.
+    pub(crate) fn certified(&mut self, Certified { commit, records, inputs }: Certified) {
+        let (now, header) = (self.cx.now.monotonic, &commit.stored.header);
+        self.learn_lineage(&header.lineage);
+        self.commits.count(Cause::of_commit(&records));
+        if !self.member.has_news(now) {
+            return;
+        }
+        let (time, height) = (header.header.time, header.header.height);
+        for (author, input) in inputs {
+            if author == self.cx.id.seat() {
+                self.cx.sampler.certified(now, height, &input);
+            }
+            if let Input::Stream(extract) = input {
+                self.batching.count_extract();
+                self.shared.admission.repeats.saw(&extract.header.header);
+                self.gateway.ordered(&self.cx, &mut self.shared.routing, author, &extract);
+                self.learn_lineage(&extract.header.lineage);
+                self.member.cache.insert(time, Source::part(extract), Keep::ForAppeals);
+            }
+        }
+        let source = Source::whole(commit);
+        self.member.cache.insert(time, source.clone(), Keep::Briefly);
+        self.shared.feeds.tombstones.keep(now, None, &source, (0..).zip(&records));
+        self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
+        let cache = std::mem::take(&mut self.member.cache);
+        for (index, record) in (0..).zip(&records) {
+            self.deliver(&cache, (&source, index, record), self.cx.id);
+        }
+        self.member.cache = cache;
+    }
+
+    /// Handles the extracts that another peer has passed on in one frame.
+    pub(crate) fn extracts_arrived(&mut self, from: PeerId, extracts: Vec<Extract>) {
+        let now = self.cx.now.monotonic;
+        if !self.pass_spot_check(from, &extracts) {
+            self.cx.counters.forged += 1;
+            return self.shared.routing.forged_by(now, from);
+        }
+        // All go on a cache first, since a record may refer to one that comes after it.
+        let (mut cache, mut news) = (RecordCache::default(), Vec::new());
+        for extract in extracts {
+            self.learn_lineage(&extract.header.lineage);
+            let group = extract.header.header.group;
+            let in_its_name = [self.cx.group(), group].contains(&from.group());
+            let mut records: Vec<_> = extract.decoded().collect();
+            let only_lists = records.iter().all(|(_, record)| matches!(record, Record::Gone(_)));
+            if !(in_its_name
+                || only_lists && self.shared.feeds.relayed(group).group == from.group())
+            {
+                records.clear();
+            }
+            let source = Source::part(extract);
+            if !only_lists {
+                cache.insert(self.member.replica.group_time(), source.clone(), Keep::Briefly);
+            }
+            news.push((source, records));
+        }
+        for (source, records) in &news {
+            self.shared.feeds.heard_of_gone(now, from, source, records);
+            for (place, record) in records {
+                self.deliver(&cache, (source, place.index, record), from);
+            }
+        }
+    }
+
+    /// Few lists of gone offers are ever used, so they are checked then.
+    fn pass_spot_check(&mut self, from: PeerId, extracts: &[Extract]) -> bool {
+        let (now, sender) = (self.cx.now.monotonic, Asker::Peer(from));
+        let spot_checks = &mut self.shared.admission.spot_checks;
+        let answers = || extracts.iter().filter(|extract| !lists_gone_offers(extract));
+        if !spot_checks.must_check(now, sender) || answers().next().is_none() {
+            return true;
+        }
+        let valid = self.member.replica.verifier().all_valid(answers());
+        spot_checks.checked(now, sender, valid);
+        valid
+    }
+
+    fn deliver(&mut self, cache: &RecordCache, found: (&Arc<Source>, u32, &Record), from: PeerId) {
+        let (source, _, record) = found;
+        let (cx, table) = (&mut self.cx, &mut self.shared.routing.table);
+        if let Some(took) = self.broker.saw(cx, table, (source.header().group, record), from) {
+            self.batching.saw_fill(cx.now.monotonic, took);
+        }
+        self.shared.deliver(cx, cache, found, from);
+    }
+}

@@ -1,0 +1,179 @@
+//! The one table of routes: this peer's way to each group, and how well each way has answered (G4).
+
+use super::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
+use super::route_health::RouteHealth;
+use harbourline_flow::{RateLimiter, TimeoutEstimator};
+use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
+
+/// How long a broker keeps away from a group's usual route after it failed.
+pub const SHUN_FOR: Micros = 60_000_000;
+/// The wait before any answer has been timed. It covers a fill over long links, since a peer that
+/// has stopped is found sooner by a ping.
+const FIRST_WAIT: Micros = 1_200_000;
+/// Inputs a second that may go by two detours at once.
+const HEDGE_RATE: u64 = 50;
+
+/// The route that `me` shares with the rest of its group.
+fn shared_seat(me: PeerId, to: GroupId) -> Seat {
+    if to == me.group() {
+        Seat::wrapping(me.seat().index() % ROUTES)
+    } else {
+        usual_seat(me.group(), to)
+    }
+}
+
+struct Route {
+    usual: Seat,
+    seat: Seat,
+    moved: Micros,
+    /// Moves since the last answer. Each doubles the wait.
+    failures: u32,
+    /// For each seat, when its last answer came, and when the latest input that it answered was
+    /// sent.
+    heard: [Micros; SEATS],
+    proven: [Micros; SEATS],
+    estimator: TimeoutEstimator,
+}
+
+pub struct RouteTable {
+    me: PeerId,
+    routes: Vec<Route>,
+    overall: TimeoutEstimator,
+    least_wait: Micros,
+    hedges: RateLimiter,
+    pub moves: u64,
+}
+
+impl RouteTable {
+    pub fn new(me: PeerId, groups: usize, least_wait: Micros) -> RouteTable {
+        let route = |group| Route {
+            usual: shared_seat(me, group),
+            seat: shared_seat(me, group),
+            moved: 0,
+            failures: 0,
+            heard: [0; SEATS],
+            proven: [0; SEATS],
+            estimator: TimeoutEstimator::default(),
+        };
+        let routes = (0..groups as u16).map(GroupId).map(route).collect();
+        let (overall, hedges) = Default::default();
+        RouteTable { me, routes, overall, least_wait, hedges, moves: 0 }
+    }
+
+    /// Makes the `nearest` gateway the usual way to every group, or with `None` the shared ones.
+    /// Sharing saves packets, but a gateway at another site costs a long hop each way.
+    pub fn prefer(&mut self, nearest: Option<Seat>) {
+        for (group, route) in (0..).map(GroupId).zip(&mut self.routes) {
+            let usual = nearest.unwrap_or_else(|| shared_seat(self.me, group));
+            if route.seat == std::mem::replace(&mut route.usual, usual) {
+                route.seat = usual;
+            }
+        }
+    }
+
+    /// The median time that answers take, counted as fills.
+    pub fn usual_wait(&self) -> Option<Micros> {
+        self.overall.median()
+    }
+
+    pub fn set_least_wait(&mut self, least_wait: Micros) {
+        self.least_wait = least_wait;
+    }
+
+    /// The seat to use for `group`, passing over closed routes.
+    pub fn seat(&mut self, now: Micros, group: GroupId, health: &RouteHealth) -> Seat {
+        let closed = health.closed(now, group);
+        let route = &mut self.routes[group.index()];
+        if now > route.moved + SHUN_FOR {
+            route.seat = route.usual;
+        }
+        let mut seats =
+            (0..ROUTES).map(|step| route_after((self.me.group(), group), route.seat, step));
+        seats.find(|seat| !closed[seat.index()]).unwrap_or(route.seat)
+    }
+
+    /// The route to use as well as `seat`, if that has yet to prove itself. A detour may end at the
+    /// other faulty member, and the third route is then sure to be sound. A usual route that has
+    /// just reopened is backed by its detour.
+    pub fn hedge(
+        &mut self,
+        now: Micros,
+        group: GroupId,
+        seat: Seat,
+        health: &RouteHealth,
+    ) -> Option<Seat> {
+        let route = &self.routes[group.index()];
+        let heard = |seat: &Seat| route.heard[seat.index()];
+        if heard(&seat) > 0 && now < heard(&seat) + PROVEN_FOR {
+            return None;
+        }
+        let mut others =
+            (0..ROUTES).map(Seat::wrapping).filter(|s| ![seat, route.usual].contains(s));
+        let third = match seat == route.usual {
+            true => others.max_by_key(heard).filter(|detour| heard(detour) > heard(&seat))?,
+            false => others.next()?,
+        };
+        let is_open = !health.closed(now, group)[third.index()];
+        (is_open && self.hedges.take(now, 1, HEDGE_RATE)).then_some(third)
+    }
+
+    /// Notes that the route `by` has answered what was `sent` to `group`, as if a fill had taken
+    /// `wait`.
+    pub fn answered(
+        &mut self,
+        now: Micros,
+        (group, by): (GroupId, Seat),
+        sent: Micros,
+        wait: Micros,
+    ) {
+        let route = &mut self.routes[group.index()];
+        (route.failures, route.heard[by.index()]) = (0, now);
+        route.proven[by.index()] = route.proven[by.index()].max(sent);
+        route.estimator.observe(wait);
+        self.overall.observe(wait);
+    }
+
+    /// Goes back to a route that was given up on and won all the same: it was slow and not faulty.
+    pub fn take_back(&mut self, group: GroupId, seat: Seat) {
+        self.routes[group.index()].seat = seat;
+    }
+
+    /// Whether the route to `group` has answered anything lately.
+    pub fn is_answering(&self, now: Micros, group: GroupId) -> bool {
+        let route = &self.routes[group.index()];
+        let heard = route.heard.into_iter().max().unwrap_or(0);
+        heard > 0 && now < heard + self.wait(route)
+    }
+
+    /// Moves the route for `group` to the seat after `failed`.
+    pub fn fail(&mut self, now: Micros, group: GroupId, failed: Seat) {
+        let route = &mut self.routes[group.index()];
+        (route.seat, route.moved) = (route_after((self.me.group(), group), failed, 1), now);
+        self.moves += 1;
+    }
+
+    fn wait(&self, route: &Route) -> Micros {
+        route.estimator.wait(&self.overall, self.least_wait).unwrap_or(FIRST_WAIT)
+    }
+
+    /// When to give up on what was `sent` to `group` by the route `by`.
+    pub fn deadline(&self, group: GroupId, by: Seat, sent: Micros) -> Micros {
+        let route = &self.routes[group.index()];
+        // A route that still answers is only slow, and a second copy would add to its load.
+        // Two routes in a row can be faulty. After that the trouble is the group's.
+        sent.max(route.heard[by.index()])
+            + (self.wait(route) << route.failures.saturating_sub(1).min(4))
+    }
+
+    /// Whether the route `by` has answered anything that was sent after `sent`.
+    pub fn has_answered_later(&self, group: GroupId, by: Seat, sent: Micros) -> bool {
+        self.routes[group.index()].proven[by.index()] > sent
+    }
+
+    /// Moves on from a route that has fallen silent. Gives how many have, since the last answer.
+    pub fn time_out(&mut self, now: Micros, group: GroupId, failed: Seat) -> u32 {
+        self.fail(now, group, failed);
+        self.routes[group.index()].failures += 1;
+        self.routes[group.index()].failures
+    }
+}

@@ -1,0 +1,56 @@
+//! The tables that the three roles share, and the steps that more than one of them takes.
+
+mod delivery;
+mod relaying;
+mod stale;
+
+use crate::admission::Admission;
+use crate::admission::intake::ids;
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::outbox::Asker;
+use crate::routing::Routing;
+use harbourline_types::{ActionId, Digest, Input, Micros, PeerId, Reason};
+
+pub struct Shared {
+    pub routing: Routing,
+    pub admission: Admission,
+    pub feeds: Feeds,
+    /// Inputs that were not sent to the next hop, since it would have refused them for its rate.
+    pub withheld: Vec<(PeerId, Vec<ActionId>)>,
+}
+
+impl Shared {
+    /// `secret` keeps senders from knowing which of their items will be checked.
+    pub fn new(cx: &Context, secret: Digest) -> Shared {
+        let groups = cx.genesis.assets.len();
+        Shared {
+            routing: Routing::new(cx.id, groups, cx.tuning.links.least_patience_us),
+            admission: Admission::new(cx, secret),
+            feeds: Feeds::new(cx.id, groups),
+            withheld: Vec::new(),
+        }
+    }
+
+    pub fn turn_away(&mut self, cx: &mut Context, from: Asker, input: &Input, reason: Reason) {
+        self.admission.turn_away(cx, &self.routing.health, from, input, reason);
+    }
+
+    /// Notes that `from` waits for the answers to `input`, and gives their ids.
+    pub fn watch(&mut self, now: Micros, from: Asker, input: &Input) -> Vec<ActionId> {
+        let ids = ids(input);
+        ids.iter().for_each(|id| self.routing.watches.add(now, *id, from));
+        ids
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        let withheld = self.withheld.first().map(|_| 0);
+        let wakes = [
+            self.routing.detector.next_wake(),
+            self.admission.next_wake(),
+            self.feeds.next_wake(),
+            withheld,
+        ];
+        wakes.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,77 @@
+//! Passes inputs on towards the group that must order them, as brokers and gateways both do.
+
+use super::Shared;
+use crate::admission::intake::ids;
+use crate::admission::quota::{only_cancels, weight};
+use crate::context::Context;
+use crate::outbox::Asker;
+use crate::outbox::links::Priority;
+use crate::priority::takes;
+use crate::wire::PeerMessage;
+use harbourline_types::{ActionId, GroupId, Input, PeerId, Reason};
+
+/// The orders of a trader that sends more than this in a second are taken for quotes, unless they
+/// can only take.
+const QUOTER_RATE: u64 = 20;
+
+impl Shared {
+    /// Holds `input` to its sender's share of the way to `group`. If it may go on, gives whether it
+    /// keeps any urgency that it has.
+    pub fn let_through(
+        &mut self,
+        cx: &Context,
+        from: Asker,
+        group: GroupId,
+        input: &Input,
+    ) -> Result<bool, Reason> {
+        let (now, admission) = (cx.now.monotonic, &mut self.admission);
+        if !admission.backpressure.allow(now, group, (from, only_cancels(input)), weight(input)) {
+            return Err(Reason::Overloaded);
+        }
+        let Input::Request { request, .. } = input else { return Ok(true) };
+        let used =
+            admission.trader_use.add(now, (from, request.request.signing_key()), weight(input));
+        if used > cx.tuning.limits.trader_rate && matches!(from, Asker::Client(_)) {
+            return Err(Reason::RateLimited);
+        }
+        Ok(used < QUOTER_RATE || request.request.actions.iter().any(|(_, action)| takes(action)))
+    }
+
+    pub fn forward(&mut self, cx: &mut Context, to: PeerId, input: Input, urgent: bool) {
+        if !self.admission.may_send(cx, to, &input) {
+            cx.counters.rejected += 1;
+            return self.withheld.push((to, ids(&input)));
+        }
+        let refusable = &mut self.admission.refusable;
+        let is_refusable =
+            !refusable.is_empty() && ids(&input).first().is_some_and(|id| refusable.remove(id));
+        let message =
+            if is_refusable { PeerMessage::Claim(input) } else { PeerMessage::Input(input) };
+        cx.send(to, if urgent { Priority::Urgent } else { Priority::Lazy }, &message);
+        cx.outbox.links.expect_answer(to);
+    }
+
+    /// Takes note that `by` has refused the input whose first action is `first`; false if it is in
+    /// no position to.
+    pub fn heed_refusal(
+        &mut self,
+        cx: &Context,
+        by: PeerId,
+        first: &ActionId,
+        reason: Reason,
+    ) -> bool {
+        let now = cx.now.monotonic;
+        if !cx.exists(first.group) || ![first.group, cx.group()].contains(&by.group()) {
+            return false;
+        }
+        let is_ours = self.routing.watches.askers(first).is_some();
+        if is_ours && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
+            self.admission.backpressure.tighten(now, first.group);
+        }
+        if reason == Reason::CatchingUp && by.group() == first.group && self.routing.depends_on(by)
+        {
+            self.routing.detector.suspect(now, by);
+        }
+        true
+    }
+}

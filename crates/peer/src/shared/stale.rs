@@ -1,0 +1,86 @@
+//! Refuses claims on offers that are gone, with their group's certificate and no commit (M5).
+//!
+//! The broker is the first line. The gateway and the paying group's member are the second, for a
+//! broker that sees too few claims to follow the offers' group, or has yet to hear.
+
+use super::Shared;
+use crate::admission::quota::Traffic;
+use crate::context::Context;
+use crate::feeds::tombstones::Proofs;
+use crate::outbox::Asker;
+use crate::outbox::bundle::Bundle;
+use crate::outbox::links::Priority;
+use crate::wire::PeerMessage;
+use harbourline_types::{Extract, Input, Millis, Reason, Request, Verifier, io::Lie};
+
+/// What each record of a refusal costs against its receiver's rate, in actions.
+const PROOF_COST: u64 = 2;
+
+impl Shared {
+    /// Takes an input whose sender will accept such a refusal, and says whether it was refused.
+    pub fn refuse_if_stale(
+        &mut self,
+        cx: &mut Context,
+        verifier: &mut Verifier,
+        from: Asker,
+        input: &Input,
+    ) -> bool {
+        let Input::Request { request, .. } = input else { return false };
+        let Some(proofs) = self.prove_stale(cx, verifier, &request.request) else {
+            self.admission.refusable.extend(request.request.identified().map(|(id, _)| id).next());
+            return false;
+        };
+        // A small sweep can call for hundreds of extracts.
+        if self.admission.charge(cx, from, Traffic::Inputs, proofs.len() as u64 * PROOF_COST) {
+            self.refuse_stale(cx, from, &request.request, &proofs);
+        } else {
+            self.turn_away(cx, from, input, Reason::RateLimited);
+        }
+        true
+    }
+
+    /// The proof that no action of `request` can fill, if this peer has it. The client checks every
+    /// proof. A peer checks some as it uses them, to find who passes on forgeries.
+    pub fn prove_stale(
+        &mut self,
+        cx: &Context,
+        verifier: &mut Verifier,
+        request: &Request,
+    ) -> Option<Proofs> {
+        let mut lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
+        let is_heard = lists.any(|offers| self.feeds.hears_of_gone(offers[0].group));
+        // This liar refuses even the claim that filled the offer.
+        let lies = cx.liar.as_ref().is_some_and(|liar| liar.tells(Lie::StaleBook));
+        let admit_by = if lies { Millis::MAX } else { request.admit_by };
+        let passes = |from, extract: &Extract| {
+            self.admission.spot_checks.passes(cx.now.monotonic, verifier, from, extract)
+        };
+        is_heard.then(|| self.feeds.tombstones.prove_stale(request, admit_by, passes))?
+    }
+
+    pub fn refuse_stale(
+        &mut self,
+        cx: &mut Context,
+        to: Asker,
+        request: &Request,
+        proofs: &Proofs,
+    ) {
+        let (now, ids) = (cx.now.monotonic, request.identified().map(|(id, _)| id));
+        let ids: Vec<_> = ids.collect();
+        cx.counters.stale_refused += ids.len() as u64;
+        let fill = |bundle: &mut Bundle| proofs.iter().for_each(|(s, at)| bundle.add(s, *at));
+        match to {
+            Asker::Client(session) => {
+                self.feeds.follow_for(cx, &mut self.routing, to, request);
+                cx.outbox.reject(now, to, ids, Reason::OfferGone);
+                cx.outbox.sessions.bundle(session).map(fill);
+            }
+            Asker::Peer(peer) => {
+                let mut bundle = Bundle::default();
+                fill(&mut bundle);
+                let refusal = PeerMessage::Stale { id: ids[0], proofs: bundle.take() };
+                cx.send(peer, Priority::Lazy, &refusal);
+            }
+        }
+    }
+}
