@@ -72,6 +72,7 @@ impl Exchange {
                 Timer::Market(market) => _ = self.offers.touched.insert(market),
                 Timer::WaitOver(fill) => self.turn_down(fill, Reason::Contended, out),
                 Timer::Retry(order) => self.attempt(order, out),
+                Timer::Stop => {}
             }
             self.follow_through(out);
         }
@@ -105,7 +106,13 @@ impl Machine for Exchange {
         self.core.now = out.time();
         self.adopt_rules(out);
         self.scratch.closes_left = CLOSES_PER_COMMIT;
-        // Expiry comes before the inputs, since no input may use an offer whose time has passed.
+        // These come before the inputs, since no input may use an order whose time has passed.
+        if out.rules().has(Rule::Stops)
+            && self.switches.first().is_some_and(|due| due.0 <= out.time())
+        {
+            self.fire_switches(out);
+            self.give_up_stopped_fills(out);
+        }
         self.expire(out);
         self.serve_deferred(out);
         let mut balance_reads = Vec::new();
@@ -135,7 +142,11 @@ impl Machine for Exchange {
         balance_reads.into_iter().for_each(|read| self.read(read, Vec::new(), out));
         self.resume_reads(out);
         self.core.succession.conclude(out);
-        self.memory.forget(self.core.now, self.genesis.timings.fate_retention_ms);
+        self.memory.forget(
+            self.core.now,
+            self.genesis.timings.fate_retention_ms,
+            self.longest_validity(),
+        );
     }
 
     fn next_timer(&self) -> Option<Millis> {

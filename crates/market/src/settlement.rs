@@ -21,6 +21,7 @@ impl Exchange {
             Event::Settle { with, filled } => self.settle(with, filled, out),
             Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
             Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
+            Event::Note { from, fill, note } => self.take_note(from, fill, note),
             Event::Top { from, market, price } => self.take_top(from, market, price),
             Event::TopWanted { market, height } => {
                 self.scratch.tops_wanted.insert(market, height);
@@ -48,6 +49,7 @@ impl Exchange {
     /// Adds a Filled record to the answer of the order that the fill is for.
     fn credit(&mut self, filled: &Filled, at: RecordRef) {
         let fill = filled.terms.fill;
+        self.credit_own_offers(fill);
         if let Some(order) = self.taker_in(fill) {
             let taker = self.taker_mut(&order);
             if filled.stage == FillStage::Certified {
@@ -152,6 +154,9 @@ impl Exchange {
 
     fn end(&mut self, fill: FillId, aborted: Option<Reason>, held_ms: u64, out: &mut Output) {
         let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
+        if self.core.holds.get(&fill).is_some_and(|hold| !hold.is_all_or_none()) {
+            self.credit_own_offers(fill);
+        }
         let Some(hold) = self.core.holds.remove(&fill) else { return };
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
         if aborted.is_some() && hold.locked {

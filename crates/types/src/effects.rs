@@ -24,6 +24,13 @@ pub struct Replaced {
     pub counted: Lots,
 }
 
+impl Replaced {
+    /// Whether a replacement's receipt alone tells all there is.
+    pub fn was_untouched(&self) -> bool {
+        (self.filled, self.reserved, self.counted) == (0, 0, 0)
+    }
+}
+
 /// An action did not run, because an earlier one holds its client id (O9).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Duplicate {

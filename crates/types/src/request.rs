@@ -198,10 +198,11 @@ impl Request {
 
     /// Whose ids and client ids the actions have.
     pub fn namer(&self) -> Account {
-        match self.signer {
-            None => self.owner,
-            Some(signer) => PublicKey(Digest::of([self.owner.0, signer.0].as_flattened()).0),
-        }
+        Request::namer_of(&self.owner, self.signer.as_ref())
+    }
+
+    pub fn namer_of(owner: &Account, signer: Option<&PublicKey>) -> Account {
+        signer.map_or(*owner, |signer| PublicKey(Digest::of([owner.0, signer.0].as_flattened()).0))
     }
 
     /// The ids of all these requests' actions, in order. Many are hashed at once.

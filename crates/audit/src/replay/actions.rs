@@ -1,12 +1,16 @@
 //! Who may act, and that each action runs once (O1, O5).
 
-use super::Replay;
+use super::{
+    Replay,
+    client_ids::{ClientIds, Name},
+};
 use crate::{
     Map, Set,
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Millis, PublicKey, Reason, SignedRequest,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Millis, PublicKey, Reason, Rule,
+    SignedRequest, Stamp,
 };
 use std::sync::Arc;
 
@@ -16,10 +20,20 @@ enum End {
     Refused,
 }
 
+/// An action, with what its request says of it.
+pub(super) struct Signed {
+    owner: Account,
+    pub action: Action,
+    pub stamp: Option<Stamp>,
+    pub full_size: bool,
+    name: Option<Box<Name>>,
+}
+
 #[derive(Default)]
 pub(super) struct Actions {
+    pub client_ids: ClientIds,
     /// Actions that their owners signed in time, and that have yet to run.
-    admitted: Map<ActionId, (Account, Action)>,
+    admitted: Map<ActionId, Signed>,
     /// Kept until the admit-by time, after which nothing with the same id is admitted.
     ended: Map<ActionId, End>,
     cancelled_first: Set<(ActionId, Account)>,
@@ -31,23 +45,37 @@ pub(super) struct Actions {
     fired_through: Map<Account, u64>,
     /// The cancel-alls at work, which may take several commits.
     clearing: Map<Account, Vec<ActionId>>,
+    usable: Set<Account>,
     latest: Option<Arc<SignedRequest>>,
     forget_at: usize,
 }
 
 impl Actions {
     /// Starts an action, which must be signed by `owner` and new.
-    pub fn run(&mut self, id: ActionId, owner: &Account) -> Check<Action> {
+    pub fn run(&mut self, id: ActionId, owner: &Account, time: Millis) -> Check<Signed> {
         require!(!self.ended.contains_key(&id), AtMostOnce, "{id} has already ended");
-        let signed = self.admitted.remove(&id).filter(|(signer, _)| signer == owner);
-        let (_, action) =
-            signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id} in time"))?;
+        let signed = self.admitted.remove(&id).filter(|signed| signed.owner == *owner);
+        let signed = signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id} in time"))?;
         let is_order =
-            matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
+            matches!(signed.action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
         let barred = is_order && self.cancelled_first.contains(&(id, *owner));
         require!(!barred, CancelIsFinal, "{id} runs after its cancel was acknowledged");
         self.ended.insert(id, End::Ran);
-        Ok(action)
+        signed.name.iter().try_for_each(|name| self.client_ids.take(**name, id, time))?;
+        Ok(signed)
+    }
+
+    /// An action of `owner` that is admitted, and has yet to end.
+    pub fn pending(&self, id: &ActionId, owner: &Account) -> Option<&Signed> {
+        self.admitted.get(id).filter(|signed| signed.owner == *owner)
+    }
+
+    /// Ends an action that does not run.
+    pub fn pass_over(&mut self, id: ActionId) -> Check {
+        self.admitted.remove(&id);
+        let end = self.ended.insert(id, End::Refused);
+        require!(end != Some(End::Ran), TrueRecords, "{id} ran, and is now refused");
+        Ok(())
     }
 
     /// Lets a sweep of another home be funded again, once an attempt has moved nothing (F1).
@@ -66,7 +94,7 @@ impl Actions {
     pub fn asked_to_close(&self, order: ActionId, owner: &Account, cause: CloseCause) -> bool {
         match cause {
             CloseCause::Cancel(id) => {
-                self.admitted.get(&id) == Some(&(*owner, Action::Cancel { order }))
+                self.pending(&id, owner).is_some_and(|it| it.action == Action::Cancel { order })
             }
             CloseCause::CancelAll => self
                 .clearing
@@ -76,15 +104,15 @@ impl Actions {
                 let latest = self.latest.iter().filter(|signed| signed.request.owner == *owner);
                 let latest = latest.flat_map(|signed| &signed.request.actions).map(|(_, a)| a);
                 // An order that has had to wait was admitted some commits ago (S1).
-                let waiting = self.admitted.values().filter(|(signer, _)| signer == owner);
-                let mut actions = latest.chain(waiting.map(|(_, action)| action));
+                let waiting = self.admitted.values().filter(|signed| signed.owner == *owner);
+                let mut actions = latest.chain(waiting.map(|signed| &signed.action));
                 actions.any(|a| matches!(a, Action::Place(new) if new.replaces == Some(order)))
             }
             _ => false,
         }
     }
 
-    fn switch_is_due(&self, owner: &Account, time: Millis) -> bool {
+    pub fn switch_is_due(&self, owner: &Account, time: Millis) -> bool {
         self.switches.get(owner).is_some_and(|due| *due <= time)
     }
 
@@ -111,7 +139,7 @@ impl Replay {
         timings.retry_for_ms.saturating_add(timings.fill_deadline_ms)
     }
 
-    pub(super) fn admitted(&mut self, signed: Arc<SignedRequest>) -> Check {
+    pub(super) fn admitted(&mut self, signed: Arc<SignedRequest>, skipped: &[u8]) -> Check {
         let grace = if signed.request.group == self.group { 0 } else { self.grace() };
         let (request, actions) = (&signed.request, &mut self.actions);
         let delegate = request.signer.filter(|key| *key != request.owner);
@@ -120,14 +148,28 @@ impl Replay {
         if stranger || request.admit_by.saturating_add(grace) < self.time {
             return Ok(());
         }
-        for (id, action) in request.identified() {
+        let is_exact = self.rules.has(Rule::WholeAnswers) && request.group == self.group;
+        for (position, (id, action)) in request.identified().enumerate() {
+            if skipped.contains(&(position as u8)) {
+                continue;
+            }
+            let is_used = actions.ended.contains_key(&id) || actions.admitted.contains_key(&id);
+            require!(!(is_exact && is_used), AtMostOnce, "{id} is admitted a second time");
             let owner_only = matches!(
                 action,
                 Action::Transfer { .. } | Action::GrantKey { .. } | Action::RevokeKey { .. }
             );
             let for_us = request.group == self.group || matches!(action, Action::Sweep { .. });
             if for_us && !(owner_only && delegate.is_some()) && !actions.ended.contains_key(&id) {
-                actions.admitted.entry(id).or_insert_with(|| (request.owner, action.clone()));
+                let extras = request.extras_of(position);
+                let name = extras.client_id().filter(|_| is_exact);
+                actions.admitted.entry(id).or_insert_with(|| Signed {
+                    owner: request.owner,
+                    action: action.clone(),
+                    stamp: request.stamp,
+                    full_size: extras.is_full_size(),
+                    name: name.map(|name| Box::new((request.namer(), *name))),
+                });
                 if matches!(action, Action::CancelAll { .. }) {
                     let ids = actions.clearing.entry(request.owner).or_default();
                     ids.retain(|id| actions.admitted.contains_key(id));
@@ -140,12 +182,20 @@ impl Replay {
     }
 
     pub(super) fn refused(&mut self, id: ActionId, reason: Reason) -> Check {
-        self.actions.admitted.remove(&id);
-        let end = self.actions.ended.insert(id, End::Refused);
+        self.check_refusal(id)?;
+        self.actions.client_ids.refused(&id);
         if self.orders.get(&id).is_some() {
-            return self.refuse_order(id, reason);
+            self.actions.ended.remove(&id);
+            self.refuse_order(id, reason)?;
         }
-        require!(end != Some(End::Ran), TrueRecords, "{id} ran, and is now refused");
+        self.actions.pass_over(id)
+    }
+
+    /// Under the first rules, funds could go to an account that nobody can sign for.
+    pub(super) fn check_payee(&mut self, id: ActionId, payee: &Account) -> Check {
+        if self.rules.has(Rule::UsableAccounts) && self.actions.usable.insert(*payee) {
+            require!(payee.is_usable(), Conserved, "{id} pays {payee}, for which nobody can sign");
+        }
         Ok(())
     }
 
@@ -156,14 +206,16 @@ impl Replay {
         to: Account,
         amount: Atoms,
     ) -> Check {
-        let as_signed = self.actions.run(id, &from)? == Action::Transfer { to, amount };
+        let as_signed =
+            self.actions.run(id, &from, self.time)?.action == Action::Transfer { to, amount };
         require!(as_signed, Signed, "{id} is not this transfer");
+        self.check_payee(id, &to)?;
         self.accounts.pay(&from, &to, amount)
     }
 
     pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {
         let actions = &mut self.actions;
-        match actions.run(id, &owner)? {
+        match actions.run(id, &owner, self.time)?.action {
             Action::GrantKey { key } => _ = actions.keys.insert((owner, key)),
             Action::RevokeKey { key } => _ = actions.keys.remove(&(owner, key)),
             Action::CancelAllAfter { after_ms } => {
@@ -175,7 +227,7 @@ impl Replay {
                     None => actions.switches.remove(&owner),
                 };
             }
-            Action::CancelAll { .. } => {}
+            Action::CancelAll { .. } => self.stops.acknowledge(&owner, id),
             _ => return Err(fault!(TrueRecords, "{id} is acknowledged, but was not carried out")),
         }
         Ok(())
@@ -190,7 +242,7 @@ impl Replay {
     ) -> Check {
         // The fate is from before the cancel ran, which matters if the cancel names itself.
         self.actions.check_fate(order, fate)?;
-        let as_signed = self.actions.run(id, &owner)? == Action::Cancel { order };
+        let as_signed = self.actions.run(id, &owner, self.time)?.action == Action::Cancel { order };
         require!(as_signed, Signed, "{id} is not this cancel");
         let rests = self.orders.get(&order).is_some_and(|o| o.owner == owner && o.rests());
         require!(!rests, CancelIsFinal, "{order} stays in the book after its cancel");

@@ -57,8 +57,7 @@ impl Replay {
         let waited = self.change(offer, |order| order.claims.push(claim, at))?;
         let ClaimResult::Reserved(lots) = result else { return Ok(()) };
         // A claim that queued chose its offers when it arrived.
-        let order = self.orders.get(&offer).filter(|_| !waited);
-        if let Some(passed) = order.and_then(|order| self.orders.ahead_of(order, self.time)) {
+        if !waited && let Some(passed) = self.ahead_of(&offer) {
             self.evidence.jumps.push(Jump { at, fill, offer, passed });
         }
         self.reserve(fill, offer, 0, lots)

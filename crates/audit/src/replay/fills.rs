@@ -103,6 +103,11 @@ impl Replay {
         self.evidence.next_fill = fill.sequence.saturating_add(1);
         for (position, leg) in open.legs.iter().enumerate() {
             let id = leg.claimant.order;
+            if open.kind == FillKind::Match
+                && let Some(passed) = self.ahead_of(&id)
+            {
+                return Err(fault!(Priority, "fill {fill} matches {id} ahead of {passed}"));
+            }
             let order = self.orders.get(&id).filter(|order| order.open);
             let order =
                 order.ok_or_else(|| fault!(CancelIsFinal, "{id} claims, but is not open"))?;
@@ -113,11 +118,6 @@ impl Replay {
             });
             let part =
                 part.ok_or_else(|| fault!(Signed, "{id} did not sign for leg {position}"))?;
-            if open.kind == FillKind::Match
-                && let Some(passed) = self.orders.ahead_of(order, self.time)
-            {
-                return Err(fault!(Priority, "fill {fill} matches {id} ahead of {passed}"));
-            }
             self.evidence.named.extend(leg.offers.iter().map(|offer| (fill.sequence, offer.tag)));
             if part.paid_here {
                 self.reserve(fill, id, index, leg.limit.lots)?;
@@ -138,6 +138,7 @@ impl Replay {
     }
 
     pub(super) fn reserve(&mut self, fill: FillId, id: ActionId, part: usize, lots: Lots) -> Check {
+        self.check_live(&id)?;
         let limit = self.change(id, |order| {
             let part = &mut order.parts[part];
             let left = part.unreserved();

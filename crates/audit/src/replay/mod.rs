@@ -3,9 +3,12 @@
 mod accounts;
 mod actions;
 mod claims;
+mod client_ids;
 mod fills;
 mod orders;
+mod replacing;
 mod settling;
+mod stops;
 mod streams;
 
 use crate::{
@@ -30,6 +33,8 @@ pub(crate) struct Replay {
     accounts: accounts::Accounts,
     actions: actions::Actions,
     orders: orders::Orders,
+    stops: stops::Stops,
+    vacated: Option<replacing::Vacated>,
     fills: fills::Fills,
     streams: streams::Streams,
     evidence: Evidence,
@@ -49,6 +54,8 @@ impl Replay {
             accounts: accounts::Accounts::new(&network.opening, group),
             actions: Default::default(),
             orders: Default::default(),
+            stops: Default::default(),
+            vacated: None,
             fills: Default::default(),
             streams: Default::default(),
             evidence: Evidence::default(),
@@ -72,7 +79,10 @@ impl Replay {
             self.accounts.count(&record);
             self.record(record).map_err(|fault| fault.at(self.at))?;
         }
-        self.orders.end_commit();
+        for id in self.orders.end_commit() {
+            self.actions.client_ids.ended(&id, self.time);
+        }
+        self.actions.client_ids.forget_old(self.time);
         self.actions.forget_old(self.time.saturating_sub(self.grace()));
         self.accounts.end_commit().map_err(|fault| fault.in_commit(header.group, header.height))
     }
@@ -91,10 +101,11 @@ impl Replay {
 
     fn record(&mut self, record: Record) -> Check {
         match record {
-            Record::Admitted(request) | Record::PartlyAdmitted { request, .. } => {
-                self.admitted(request)
-            }
-            Record::Duplicate(_) | Record::Effects(_) | Record::Stopped { .. } => Ok(()),
+            Record::Admitted(request) => self.admitted(request, &[]),
+            Record::PartlyAdmitted { request, skipped } => self.admitted(request, &skipped),
+            Record::Duplicate(duplicate) => self.actions.pass_over(duplicate.id),
+            Record::Effects(effects) => self.effects(&effects),
+            Record::Stopped { owner, market, by } => self.stopped(owner, market, by),
             Record::Escrowed(receipt) => self.escrowed(&receipt),
             Record::Completed(completed) => self.completed(&completed),
             Record::Refused { id, reason, .. } => self.refused(id, reason),

@@ -1,6 +1,6 @@
 //! Open orders, their escrow and their places in the book (O2-O4).
 
-use super::{Replay, claims::Claims};
+use super::{Replay, claims::Claims, replacing::Vacated};
 use crate::{
     Map,
     summary::short_id,
@@ -8,7 +8,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Side, Ticks, TimeInForce, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Side, Ticks, TimeInForce,
+    limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -36,6 +37,11 @@ pub(super) struct Order {
     pub is_sweep: bool,
     pub fee: Option<Box<Fee>>,
     expires_at: Millis,
+    /// Counts the group's orders as they are escrowed.
+    pub number: u64,
+    pub replaced: Option<Box<Replaced>>,
+    /// Whether its answer must yet say what the order that it replaced had filled.
+    pub owes_effects: bool,
     /// Its place among the offers at its price; `None` if it never enters the book.
     arrival: Option<u64>,
     /// Whether its unreserved size can still trade.
@@ -88,6 +94,9 @@ impl Order {
             is_sweep,
             fee: fee.map(Box::new),
             expires_at: expires_at.unwrap_or(Millis::MAX),
+            number: 0,
+            replaced: None,
+            owes_effects: false,
             arrival: None,
             open: true,
             claiming: false,
@@ -146,23 +155,38 @@ impl Orders {
         self.open.get(id).map(Box::as_ref)
     }
 
-    pub fn end_commit(&mut self) {
-        for id in self.over.drain(..) {
-            if self.open.get(&id).is_some_and(|order| order.is_over()) {
-                self.open.remove(&id);
-            }
-        }
-    }
-
-    /// An offer that a book claim should be served from before `order`.
-    pub fn ahead_of(&self, order: &Order, time: Millis) -> Option<ActionId> {
-        let rank = order.rank()?;
-        let mut better = self.servable.range((rank.0, 0, 0)..rank).map(|(_, id)| *id);
-        better.find(|id| self.open[id].expires_at > time)
+    /// Forgets the orders that this commit has ended, and gives their ids.
+    pub fn end_commit(&mut self) -> Vec<ActionId> {
+        let mut over = std::mem::take(&mut self.over);
+        over.retain(|id| {
+            self.open.get(id).is_some_and(|order| order.is_over()) && self.open.remove(id).is_some()
+        });
+        over
     }
 }
 
 impl Replay {
+    /// An offer that a book claim should be served from before the order `id`. Dead ones that it
+    /// passes are dropped from the book, so that no claim passes them again.
+    pub(super) fn ahead_of(&mut self, id: &ActionId) -> Option<ActionId> {
+        let Orders { open, servable, .. } = &mut self.orders;
+        let rank = open.get(id)?.rank()?;
+        loop {
+            let (&first, &other) = servable.range((rank.0, 0, 0)..rank).next()?;
+            if open[&other].expires_at > self.time && !self.stops.cover(&open[&other]) {
+                return Some(other);
+            }
+            servable.remove(&first);
+        }
+    }
+
+    /// Checks that the order may take on another fill.
+    pub(super) fn check_live(&self, id: &ActionId) -> Check {
+        let is_stopped = self.orders.get(id).is_some_and(|order| self.stops.cover(order));
+        require!(!is_stopped, CancelIsFinal, "{id} takes on a fill after its owner's stop");
+        Ok(())
+    }
+
     /// Changes an order, and brings its escrow and its place in the book into line.
     pub(super) fn change<T>(
         &mut self,
@@ -187,8 +211,18 @@ impl Replay {
 
     pub(super) fn escrowed(&mut self, receipt: &Escrowed) -> Check {
         let Escrowed { id, owner, amount, .. } = *receipt;
-        let order = Order::new(owner, self.actions.run(id, &owner)?, &self.genesis, self.group);
+        let mut signed = self.actions.run(id, &owner, self.time)?;
+        let replaced = self.replace(id, &mut signed)?;
+        let order = Order::new(owner, signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
+        let is_barred = signed.stamp.is_some_and(|stamp| self.stops.bar(&order, &stamp));
+        require!(!is_barred, CancelIsFinal, "{id} runs, though it was signed before a stop");
+        order.fee.iter().try_for_each(|fee| self.check_payee(id, &fee.to))?;
+        order.owes_effects =
+            signed.stamp.is_some() && replaced.is_some_and(|old| !old.was_untouched());
+        require!(receipt.claiming || !order.owes_effects, TrueRecords, "{id} hides earlier fills");
+        order.replaced = replaced.map(Box::new);
+        self.actions.client_ids.opened(&id);
         let rests = matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let offer = rests.then_some(order.parts[0].limit);
         require!(receipt.offer == offer, Signed, "{id} enters the book otherwise than as signed");
@@ -196,6 +230,7 @@ impl Replay {
         require!(amount == needed, Escrow, "{id} escrows {amount}, but needs {needed}");
         self.accounts.hold(&owner, 0, amount)?;
         self.orders.arrivals += 1;
+        order.number = self.orders.arrivals;
         order.arrival = rests.then_some(self.orders.arrivals);
         if id.group == self.group {
             order.claiming = receipt.claiming;
@@ -210,8 +245,12 @@ impl Replay {
 
     pub(super) fn completed(&mut self, completed: &Completed) -> Check {
         let Completed { id, owner, filled, resting, .. } = *completed;
+        if resting == 0 {
+            self.actions.client_ids.ended(&id, self.time);
+        }
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
+            require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
             let counted = order.is_sweep || order.filled() == filled.into();
             require!(counted, TrueRecords, "{id} filled {}, not {filled}", order.filled());
             let left = order.arrival.map_or(0, |_| order.parts[0].limit.lots - filled);
@@ -275,6 +314,9 @@ impl Replay {
             _ => self.actions.asked_to_close(id, owner, cause),
         };
         require!(justified, StaysFillable, "{id} is closed without cause: {cause:?}");
+        if cause == CloseCause::Replaced && !order.closing {
+            self.vacated = Some(Vacated::of(id, order));
+        }
         self.change(id, |order| {
             (order.open, order.closing) = (false, true);
             Ok(())
@@ -285,7 +327,8 @@ impl Replay {
         let Closed { order: id, owner, cause, filled, released } = *closed;
         self.closing(id, &owner, cause)?;
         if let CloseCause::Cancel(cancel) = cause {
-            let as_signed = self.actions.run(cancel, &owner)? == Action::Cancel { order: id };
+            let as_signed =
+                self.actions.run(cancel, &owner, self.time)?.action == Action::Cancel { order: id };
             require!(as_signed, Signed, "{cancel} is not this cancel");
         }
         self.change(id, |order| {

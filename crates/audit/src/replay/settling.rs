@@ -93,6 +93,9 @@ impl Replay {
         let cost = market.cost(side, price, lots);
         let order = self.orders.get(&order_id);
         let index = if order.is_some_and(|order| order.is_sweep) { trade.leg.into() } else { 0 };
+        // A sweep's certificate answers it, and may come before the stop that its settling follows.
+        let is_over = fill.certified.is_none() && order.is_some_and(|it| self.stops.have_ended(it));
+        require!(!is_over, CancelIsFinal, "{order_id} trades after its cancel-all was answered");
         let was_held = lots > 0 && fill.use_up(order_id, index, lots);
         require!(was_held, NoOverfill, "fill {id} takes more of {order_id} than it held");
         if order.is_some_and(|order| !order.parts[index].named.is_empty()) {

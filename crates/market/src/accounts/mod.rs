@@ -3,6 +3,7 @@
 pub mod directory;
 mod opening;
 pub mod settings;
+pub mod usable;
 
 use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::settings::Settings;

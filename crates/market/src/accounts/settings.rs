@@ -1,6 +1,6 @@
 //! What an owner has set for its account.
 
-use harbourline_types::{Millis, PublicKey};
+use harbourline_types::{Millis, PublicKey, Stamp, version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,4 +16,82 @@ pub struct Settings {
     pub switch_as_of: Millis,
     /// When the account's aborts will be paid off (C6).
     pub debt_until: Millis,
+    /// When the switch's setting was signed (O5).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub switch_signed: Option<Stamp>,
+    /// When each key's latest grant or revocation was signed, in the order in which they ran.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub keys_signed: Vec<(PublicKey, Stamp)>,
+    /// No grant that was signed before this takes effect. It stands for entries that were dropped.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub no_grants_before: Millis,
+}
+
+/// Changes of keys remembered one by one. Past this, the oldest bars all grants as old as it.
+const MAX_REMEMBERED: usize = 64;
+
+/// When a setting was signed and until when it could be admitted. Requests in the first form say
+/// only the second, so they are ordered by that, and otherwise taken as signed on arrival.
+#[derive(Clone, Copy)]
+pub struct Signed {
+    pub stamp: Option<Stamp>,
+    pub admit_by: Millis,
+    pub now: Millis,
+}
+
+impl Signed {
+    /// A signer whose clock is ahead must not shut out those who sign after it.
+    fn as_kept(self) -> Stamp {
+        let stamp = self.stamp.unwrap_or(Stamp { time: self.now, session: 0, sequence: 0 });
+        Stamp { time: stamp.time.min(self.now), ..stamp }
+    }
+}
+
+impl Settings {
+    /// Notes a setting of the switch, unless one that was signed later has run.
+    pub fn order_switch(&mut self, signed: Signed) -> bool {
+        let is_superseded = match signed.stamp {
+            Some(stamp) => self.switch_signed.is_some_and(|last| stamp.precedes(&last)),
+            None => signed.admit_by < self.switch_as_of,
+        };
+        if !is_superseded {
+            (self.switch_as_of, self.switch_signed) = (signed.admit_by, Some(signed.as_kept()));
+        }
+        !is_superseded
+    }
+
+    /// Whether a change of `key` that was signed later has run.
+    pub fn has_later_change(&self, key: &PublicKey, signed: Signed) -> bool {
+        let mut changes = self.keys_signed.iter().filter(|(changed, _)| changed == key);
+        signed.stamp.is_some_and(|stamp| changes.any(|(_, last)| stamp.precedes(last)))
+    }
+
+    /// Whether a revocation of `key` may have been signed after this grant.
+    pub fn bars_grant(&self, key: &PublicKey, signed: Signed) -> bool {
+        let overtook =
+            |(time, revoked): &(Millis, PublicKey)| revoked == key && *time >= signed.admit_by;
+        match signed.stamp {
+            Some(stamp) => stamp.time < self.no_grants_before || self.has_later_change(key, signed),
+            None => signed.admit_by <= self.no_grants_until || self.revoked.iter().any(overtook),
+        }
+    }
+
+    pub fn note_change(&mut self, key: PublicKey, signed: Signed) {
+        self.keys_signed.retain(|(changed, _)| *changed != key);
+        self.keys_signed.push((key, signed.as_kept()));
+        if self.keys_signed.len() > MAX_REMEMBERED {
+            self.no_grants_before = self.no_grants_before.max(self.keys_signed.remove(0).1.time);
+        }
+    }
+
+    pub fn revoke(&mut self, key: PublicKey, signed: Signed) {
+        self.keys.retain(|granted| *granted != key);
+        self.note_change(key, signed);
+        self.revoked.retain(|(time, _)| *time >= signed.now);
+        self.revoked.push((signed.admit_by, key));
+        self.revoked.sort_unstable();
+        if self.revoked.len() > MAX_REMEMBERED {
+            self.no_grants_until = self.no_grants_until.max(self.revoked.remove(0).0);
+        }
+    }
 }

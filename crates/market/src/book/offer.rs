@@ -4,7 +4,7 @@ use crate::accounts::AccountNo;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
     CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef, Side,
-    Ticks,
+    Ticks, version,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -31,15 +31,41 @@ pub struct Offer {
     pub owner: AccountNo,
     pub market: MarketId,
     pub side: Side,
-    pub post_only: bool,
+    pub flags: Flags,
     pub price: Ticks,
-    /// As signed.
+    /// As its receipt has it.
     pub lots: Lots,
     pub receipt: Mark,
     pub escrowed_at: Millis,
     /// [`NEVER`] if it does not expire.
     pub expires_at: Millis,
     pub activity: Option<Box<Activity>>,
+}
+
+/// One byte, which version 1 stored as the bool for post-only.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flags(u8);
+
+impl Flags {
+    const POST_ONLY: u8 = 1;
+    const WITHDRAWN: u8 = 2;
+
+    pub fn new(post_only: bool) -> Flags {
+        Flags(if post_only { Flags::POST_ONLY } else { 0 })
+    }
+
+    pub fn is_post_only(self) -> bool {
+        self.0 & Flags::POST_ONLY != 0
+    }
+
+    /// Whether the offer is dead and out of its book, and waits to be closed (O11).
+    pub fn is_withdrawn(self) -> bool {
+        self.0 & Flags::WITHDRAWN != 0
+    }
+
+    pub fn withdraw(&mut self) {
+        self.0 |= Flags::WITHDRAWN;
+    }
 }
 
 pub const NEVER: Millis = Millis::MAX;
@@ -67,6 +93,9 @@ pub struct Activity {
     pub completed: Option<Mark>,
     /// Set once it must close as soon as no fill holds it (O4).
     pub closing: Option<CloseCause>,
+    /// What the orders that it replaced took off its signed size (O3).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub counted: Lots,
 }
 
 const UNTOUCHED: Activity = Activity {
@@ -82,6 +111,7 @@ const UNTOUCHED: Activity = Activity {
     arriving: None,
     completed: None,
     closing: None,
+    counted: 0,
 };
 
 /// How an offer appears in its book.
@@ -123,14 +153,14 @@ impl Offer {
         Limit { market: self.market, side: self.side, price: self.price, lots }
     }
 
-    /// Whether it is still on offer at `now`. An expired offer may be closed a few commits late.
+    /// Whether it is still on offer at `now`, unless its owner has been stopped.
     pub fn is_live(&self, now: Millis) -> bool {
-        self.activity().closing.is_none() && now < self.expires_at
+        self.activity().closing.is_none() && !self.flags.is_withdrawn() && now < self.expires_at
     }
 
     pub fn standing(&self) -> Standing {
         let activity = self.activity();
-        if activity.closing.is_some() {
+        if activity.closing.is_some() || self.flags.is_withdrawn() {
             return Standing::default();
         }
         Standing {

@@ -9,12 +9,16 @@ use crate::tables::{Key, Mark};
 use harbourline_types::{MarketId, Millis};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
+use std::ops::Bound;
 
 const PERIODS: usize = 512;
 
 fn period(key: &Key) -> usize {
     (key.admit_by / 256 % PERIODS as u64) as usize
 }
+
+/// Sorts offers by when they expire.
+pub type Expiry = (Millis, Mark);
 
 /// The part of [`Offers`] that a snapshot holds.
 #[derive(Clone, Default)]
@@ -30,7 +34,7 @@ pub struct Offers {
     by_id: Vec<Index<1>>,
     by_owner: Owners,
     /// Only offers that are not yet closing.
-    by_expiry: BTreeMap<(Millis, Mark), Slot>,
+    by_expiry: BTreeMap<Expiry, Slot>,
     books: Vec<Book>,
     /// What joins the offers at one price.
     queued: Links,
@@ -143,6 +147,17 @@ impl Offers {
     /// The offer that expires first, and when.
     pub fn next_expiry(&self) -> Option<(Millis, Slot)> {
         self.by_expiry.first_key_value().map(|((time, _), slot)| (*time, *slot))
+    }
+
+    /// The offers that have expired by `now`, from `after` on, and are not yet closing.
+    pub fn expired(
+        &self,
+        after: Option<Expiry>,
+        now: Millis,
+    ) -> impl Iterator<Item = (Expiry, Slot)> {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let later = self.by_expiry.range((from, Bound::Unbounded));
+        later.map(|(expiry, slot)| (*expiry, *slot)).take_while(move |(expiry, _)| expiry.0 <= now)
     }
 
     pub fn insert(&mut self, offer: Offer) -> Slot {

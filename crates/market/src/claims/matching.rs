@@ -2,6 +2,7 @@
 
 use crate::book::offer::{Slot, rank};
 use crate::bounds::LAZY_TOP_MS;
+use crate::claims::plan::MAX_DEAD;
 use crate::state::Cross;
 use crate::state::Exchange;
 use crate::state::Hold;
@@ -36,11 +37,21 @@ impl Exchange {
         }
     }
 
+    /// The rank of the best price that a claim could get now. Behind many dead offers it is unknown
+    /// until they are withdrawn.
+    fn best_live(&self, market: MarketId) -> Option<u64> {
+        if !self.lists_dead_offers() {
+            return self.offers.book(market).best();
+        }
+        let mut first = self.offers.free(market).take(MAX_DEAD).map(|slot| &self.offers[slot]);
+        first.find(|offer| self.is_live(offer)).map(|offer| offer.priority().0)
+    }
+
     /// M3: a better price goes out at once, since it may cross. A worse one costs at most a claim
     /// that finds nothing, so it waits for the answer to a claim, or for a timer.
     pub(crate) fn tell_top(&mut self, market: MarketId, out: &mut Output) {
         let ((side, other), now) = (self.half(market), self.core.now);
-        let best = self.offers.book(market).best().into_iter().chain(self.best_tied(market)).min();
+        let best = self.best_live(market).into_iter().chain(self.best_tied(market)).min();
         let price = best.map(|best| rank(side, best));
         let rides_along = self.scratch.claimed.contains(&market);
         let cross = self.core.crosses.entry(market).or_default();
@@ -67,7 +78,7 @@ impl Exchange {
         let free = is_idle.then(|| self.offers.free(market));
         let crosses = |slot: &Slot| {
             let offer = &self.offers[*slot];
-            offer.is_live(self.core.now) && self.crosses(&offer.limit(0))
+            self.is_live(offer) && self.crosses(&offer.limit(0))
         };
         free.into_iter().flatten().take_while(crosses).take(limits::MAX_LEGS)
     }

@@ -9,7 +9,7 @@ use harbourline_types::{
 };
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
-const MAX_DEAD: usize = 512;
+pub const MAX_DEAD: usize = 512;
 
 /// What to do with a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +75,7 @@ impl Exchange {
         let mut slots: Vec<_> = leg.offers.iter().filter_map(|id| self.slot_of(id)).collect();
         slots.retain(|slot| {
             let offer = &self.offers[*slot];
-            offer.market == leg.limit.market && offer.is_live(self.core.now)
+            offer.market == leg.limit.market && self.is_live(offer)
         });
         slots.sort_unstable_by_key(|slot| self.offers[*slot].priority());
         slots.dedup();
@@ -174,9 +174,9 @@ impl<'a> Planner<'a> {
     fn gives_way(&mut self, leg: &Leg, slot: Slot, offer: &Offer) -> Result<bool, Decision> {
         let is_own = *self.exchange.accounts.key(offer.owner) == leg.claimant.owner;
         let cause = match (self.is_newer(leg, offer), is_own) {
-            _ if !offer.is_live(self.exchange.core.now) => None,
+            _ if !self.exchange.is_live(offer) => None,
             _ if self.seen.get(&slot) == Some(&None) => return Ok(true),
-            (true, _) if offer.post_only => Some(CloseCause::WouldTake),
+            (true, _) if offer.flags.is_post_only() => Some(CloseCause::WouldTake),
             (false, _) if leg.post_only => return Err(Decision::Refuse(Reason::WouldTake)),
             (true, true) => return Err(Decision::Refuse(Reason::SelfTrade)),
             (false, true) => Some(CloseCause::SelfTrade),

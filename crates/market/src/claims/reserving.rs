@@ -18,6 +18,7 @@ impl Exchange {
             wait_until: None,
             places: Vec::new(),
             own: Vec::new(),
+            noted: Default::default(),
         })
     }
 
@@ -60,7 +61,7 @@ impl Exchange {
                 limit: offer.limit(offer.unreserved()),
                 offers: Vec::new(),
                 escrowed_at: offer.escrowed_at,
-                post_only: offer.post_only,
+                post_only: offer.flags.is_post_only(),
             }
         };
         let open = Arc::new(Open { kind, legs: slots.iter().map(leg).collect() });

@@ -4,7 +4,7 @@ use crate::book::offer::Slot;
 use crate::claims::plan::{Decision, Plan};
 use crate::state::Exchange;
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, FillKind, MarketId, Open, Output, Reason, Record,
+    ClaimResult, Claimed, FillId, FillKind, MarketId, Note, Open, Output, Reason, Record, Rule,
 };
 use std::sync::Arc;
 
@@ -63,10 +63,8 @@ impl Exchange {
         let hold = &self.core.holds[&fill];
         // An all-or-none claim that fails leaves its owner's offers alone.
         let evicts = decision == Decision::Grant || !hold.is_all_or_none();
-        if evicts && matches!(hold.open.kind, FillKind::Sweep(_)) {
-            self.set_aside(fill, &mut plan);
-        } else if evicts {
-            plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out));
+        if evicts {
+            self.evict(fill, &mut plan, out);
         }
         match decision {
             Decision::Grant => self.grant(fill, plan, out),
@@ -78,7 +76,24 @@ impl Exchange {
         None
     }
 
-    /// Another group may yet fail a sweep, so its trader's own offers are only reserved for now.
+    /// O6: makes the offers that may not trade with a claim give way, and tells its home of them.
+    fn evict(&mut self, fill: FillId, plan: &mut Plan, out: &mut Output) {
+        let own_offers = plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
+        self.send_note(fill, Note { own_offers, more: false }, out);
+        let leg = self.core.holds[&fill].first_leg();
+        if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..])
+            && out.rules().has(Rule::WholeAnswers)
+        {
+            self.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
+        }
+        match self.core.holds[&fill].open.kind {
+            FillKind::Sweep(_) => self.set_aside(fill, plan),
+            FillKind::Whole if out.rules().has(Rule::WholeAnswers) => self.set_aside(fill, plan),
+            _ => plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out)),
+        }
+    }
+
+    /// A claim for all or none may yet be refused, so its trader's own offers are only reserved.
     fn set_aside(&mut self, fill: FillId, plan: &mut Plan) {
         let evicted = || plan.evicted.iter().map(|(slot, _)| (*slot, &self.offers[*slot]));
         let free = evicted().filter(|(_, offer)| offer.standing().free);

@@ -3,7 +3,10 @@
 use crate::book::offer::Offer;
 use crate::state::Exchange;
 use crate::state::NamedGrants;
-use harbourline_types::{GoneOffer, Millis, Open, Output, Record, Trade, limits::MAX_GONE};
+use crate::tables::Key;
+use harbourline_types::{
+    ActionId, GoneOffer, Millis, Open, Output, Record, Trade, limits::MAX_GONE,
+};
 
 const PRUNE_EVERY_MS: Millis = 1_000;
 
@@ -26,16 +29,20 @@ impl Exchange {
         }
     }
 
+    /// A take that cancels its owner's offer has had an effect, which no early refusal may hide.
+    pub(crate) fn note_evicted_by_name(&mut self, offer: Key, take: ActionId) {
+        if let Some(revised) = &mut self.revised {
+            let until = revised.named.latest.entry(offer).or_default();
+            *until = take.admit_by.max(*until);
+        }
+    }
+
     /// Adds an offer that has just been removed to this commit's list.
     pub(crate) fn list_gone(&mut self, offer: &Offer) {
         let Some(revised) = &mut self.revised else { return };
-        let latest = if offer.activity().places > 0 {
-            revised.named.latest.remove(&offer.key)
-        } else {
-            None
-        };
+        let latest = revised.named.latest.remove(&offer.key);
         let named_until = if offer.activity().places == 0 {
-            0
+            latest.unwrap_or(0)
         } else if offer.receipt < revised.since {
             // Some of its claims came before grants were noted.
             Millis::MAX

@@ -2,6 +2,7 @@
 
 use crate::book::offer::Slot;
 use crate::state::Exchange;
+use crate::state::names::Name;
 use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::{
@@ -70,7 +71,10 @@ impl Exchange {
                     .collect();
             }
             Which::Id(order) => self.slot_of(order),
-            Which::Named { .. } => None,
+            Which::Named { signer, client_id } => {
+                let name = Name::new(&Request::namer_of(owner, signer.as_ref()), client_id);
+                self.memory.names.open(&name).and_then(|named| self.offers.find(&named.key))
+            }
         };
         one.into_iter().filter(|slot| self.offers[*slot].owner == number).collect()
     }
@@ -79,11 +83,11 @@ impl Exchange {
         let offer = &self.offers[slot];
         OrderDetail {
             open: offer.view(self.group),
-            post_only: offer.post_only,
+            post_only: offer.flags.is_post_only(),
             fee: offer.activity().fee,
             placed_at: offer.escrowed_at,
-            counted: 0,
-            client_id: None,
+            counted: offer.activity().counted,
+            client_id: self.memory.names.of(&offer.key).and_then(|named| named.text.parse().ok()),
         }
     }
 

@@ -1,12 +1,15 @@
 //! Runs each action of a request at most once, and says what became of it (O1).
 
+use crate::orders::placing::Manner;
 use crate::orders::prefetch::Ahead;
 use crate::state::Ended;
 use crate::state::Exchange;
 use crate::state::Source;
 use crate::tables::Key;
+use foldhash::{HashSet, HashSetExt};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Lots, Output, Party, Reason, Record, SignedRequest,
+    Account, Action, ActionId, Atoms, Fate, Lots, Output, Party, Reason, Record, Request, Rule,
+    SignedRequest,
 };
 use std::sync::Arc;
 
@@ -36,11 +39,40 @@ impl Exchange {
                 continue;
             }
             if !std::mem::replace(&mut admitted, true) {
-                out.push(Record::Admitted(signed.clone()));
+                out.push(self.admission(
+                    signed,
+                    position,
+                    ahead.ids(request.actions.len() - position),
+                ));
             }
             let party = Party { order: id, owner: request.owner };
-            self.run_or_wait(party, (signed, position), source, out);
+            if self.take_client_id(party, (request, position), out) {
+                self.run_or_wait(party, (signed, position), source, out);
+            }
             self.follow_through(out);
+        }
+    }
+
+    /// The record of a request whose first new action is at `first`. `ids` start with that one's.
+    fn admission(
+        &self,
+        signed: &Arc<SignedRequest>,
+        first: usize,
+        ids: impl Iterator<Item = ActionId>,
+    ) -> Record {
+        let request = signed.clone();
+        if request.request.actions.len() == 1 || !self.core.rules.has(Rule::WholeAnswers) {
+            return Record::Admitted(request);
+        }
+        let mut new = HashSet::with_capacity(request.request.actions.len());
+        let is_used =
+            |(_, id): &(usize, ActionId)| !new.insert(*id) || self.fate(id) != Fate::NotYet;
+        let used = (first..).zip(ids).filter(is_used).map(|(position, _)| position);
+        let skipped: Vec<_> = (0..first).chain(used).map(|position| position as u8).collect();
+        if skipped.is_empty() {
+            Record::Admitted(request)
+        } else {
+            Record::PartlyAdmitted { request, skipped }
         }
     }
 
@@ -53,27 +85,45 @@ impl Exchange {
     pub(crate) fn run(
         &mut self,
         party: Party,
-        action: &Action,
-        signed: &Arc<SignedRequest>,
+        (signed, position): (&Arc<SignedRequest>, usize),
         source: Source,
         out: &mut Output,
     ) -> Verdict {
-        self.authorise(&signed.request, action)?;
-        let is_order =
-            matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
-        if is_order && self.memory.is_barred(party.order.admit_by, &party) {
-            return Err(Reason::CancelledFirst);
+        let (request, action) = (&signed.request, &signed.request.actions[position].1);
+        let Request { stamp, admit_by, .. } = *request;
+        self.authorise(request, action)?;
+        if stamp.is_some_and(|stamp| admit_by.saturating_sub(stamp.time) > self.longest_validity())
+        {
+            return Err(Reason::Malformed);
         }
+        if matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. }) {
+            if self.memory.is_barred(admit_by, &party) {
+                return Err(Reason::CancelledFirst);
+            }
+            self.check_stops(request, action)?;
+        }
+        let told = stamp.is_some();
         match action {
-            Action::Place(order) => self.place(party, order, out),
+            Action::Place(order) => {
+                let counts_fills = told && !request.extras_of(position).is_full_size();
+                self.place(party, order, Manner { told, counts_fills }, out)
+            }
             Action::Cancel { order } => self.cancel(party, order, out),
-            Action::Take { limit, offer, fee } => self.take(party, limit, offer, fee, out),
+            Action::Take { limit, offer, fee } => self.take(party, (limit, offer, fee), told, out),
             Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, source, out),
             Action::Transfer { to, amount } => self.transfer(party, to, *amount, out),
-            Action::CancelAll { market } => self.cancel_all(party, *market, out),
-            Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, out),
-            Action::GrantKey { key } => self.grant_key(party, key, out),
-            Action::RevokeKey { key } => self.revoke_key(party, key, out),
+            Action::CancelAll { market } => self.cancel_all(party, *market, stamp, out),
+            Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, stamp, out),
+            Action::GrantKey { key } => self.grant_key(party, key, stamp, out),
+            Action::RevokeKey { key } => self.revoke_key(party, key, stamp, out),
+        }
+    }
+
+    /// Refuses an account or a key that nobody can sign for.
+    pub(crate) fn check_usable(&mut self, key: Option<&Account>) -> Verdict {
+        match key.filter(|_| self.core.rules.has(Rule::UsableAccounts)) {
+            Some(key) if !self.usable.contains(key) => Err(Reason::UnusableAccount),
+            _ => Ok(()),
         }
     }
 
@@ -81,6 +131,7 @@ impl Exchange {
         if amount == 0 {
             return Err(Reason::ZeroAmount);
         }
+        self.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;
         let payee = self.accounts.enter_if_room(to)?;
         self.accounts.pay(payer, payee, amount);
@@ -97,6 +148,7 @@ impl Exchange {
 
     pub(crate) fn refuse(&mut self, party: Party, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
+        self.memory.names.remove(&(&id).into());
         self.answer(&id, Record::Refused { id, owner, reason }, 0, out);
     }
 

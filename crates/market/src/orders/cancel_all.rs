@@ -1,12 +1,12 @@
 //! Closes all of an account's offers, over as many commits as it takes to stall none.
 
 use crate::accounts::AccountNo;
-use crate::bounds::MAX_WAITING;
+use crate::bounds::{MAX_WAITING, WITHDRAWALS_PER_COMMIT};
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use crate::state::Purge;
 use crate::tables::Mark;
-use harbourline_types::{ActionId, CloseCause, MarketId, Output, Party, Reason};
+use harbourline_types::{ActionId, MarketId, Output, Party, Reason, Rule, Stamp};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -18,19 +18,22 @@ impl Exchange {
         &mut self,
         party: Party,
         market: Option<MarketId>,
+        stamp: Option<Stamp>,
         out: &mut Output,
     ) -> Verdict {
         if market.is_some_and(|market| self.genesis.market(market).is_none()) {
             return Err(Reason::UnknownMarket);
         }
-        let Some(account) = self.accounts.find(&party.owner) else {
-            self.stop_waiting_orders(&party.owner, market, out);
+        let account = self.accounts.find(&party.owner);
+        let purges = account.and_then(|account| self.core.purges.get(&account));
+        if purges.is_some_and(|purges| purges.len() >= MAX_WAITING) {
+            return Err(Reason::Overloaded);
+        }
+        self.stop(party.owner, market, Some((party.order, stamp)), out);
+        let Some(account) = account else {
             self.acknowledge(party, 0, out);
             return Ok(());
         };
-        if self.core.purges.get(&account).is_some_and(|purges| purges.len() >= MAX_WAITING) {
-            return Err(Reason::Overloaded);
-        }
         self.core.waiting.insert(party.order, None);
         self.start_purge(account, Some(party.order), market, out);
         Ok(())
@@ -38,24 +41,41 @@ impl Exchange {
 
     pub(crate) fn start_purge(
         &mut self,
-        account: AccountNo,
+        owner: AccountNo,
         id: Option<ActionId>,
         market: Option<MarketId>,
         out: &mut Output,
     ) {
-        let owner = *self.accounts.key(account);
-        self.stop_waiting_orders(&owner, market, out);
-        let (began, closing) = (Mark::next(out), Vec::new());
-        let purge = Purge { id, market, began, cursor: None, scanning: true, closed: 0, closing };
-        self.advance_purge(account, purge, self.scratch.closes_left, out);
+        let purge = Purge {
+            id,
+            market,
+            began: Mark::next(out),
+            cursor: None,
+            scanning: true,
+            closed: 0,
+            closing: Vec::new(),
+            withdrawing: out.rules().has(Rule::PromptExpiry),
+            withdrawn_through: None,
+            // Until they are counted, at the end of the commit.
+            takers: out.rules().has(Rule::Stops).into(),
+        };
+        let purges = self.core.purges.entry(owner).or_default();
+        let at = purges.len();
+        purges.push(purge);
+        self.advance_purge(owner, at, (self.scratch.closes_left, 0), out);
     }
 
     /// Shares what is left of the commit's allowance among the purges under way.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
+        self.give_up_stopped_fills(out);
+        self.note_stopped_takers(out);
         let scanning = self.core.purges.values().flatten().filter(|purge| purge.scanning).count();
-        let share = self.scratch.closes_left / scanning.max(1);
-        for (account, purges) in std::mem::take(&mut self.core.purges) {
-            purges.into_iter().for_each(|purge| self.advance_purge(account, purge, share, out));
+        let share = |all: usize| (all / scanning.max(1)).max(LEAST_STEPS);
+        let shares = (share(self.scratch.closes_left), share(WITHDRAWALS_PER_COMMIT));
+        let counts = self.core.purges.iter().map(|(owner, purges)| (*owner, purges.len()));
+        for (owner, count) in counts.collect::<Vec<_>>() {
+            (0..count)
+                .fold(0, |at, _| at + usize::from(self.advance_purge(owner, at, shares, out)));
         }
     }
 
@@ -64,29 +84,41 @@ impl Exchange {
         self.core.purges.values().flatten().any(|purge| purge.scanning)
     }
 
+    /// Closes and withdraws so many offers for the owner's purge `at`, and says whether it goes on.
     fn advance_purge(
         &mut self,
         owner: AccountNo,
-        mut purge: Purge,
-        steps: usize,
+        at: usize,
+        (closes, withdrawals): (usize, usize),
         out: &mut Output,
-    ) {
-        for _ in 0..steps.max(LEAST_STEPS) {
+    ) -> bool {
+        // The original stays in place meanwhile, so that the claims which this wakes see the stop.
+        let mut purge = self.core.purges[&owner][at].clone();
+        for _ in 0..closes.max(LEAST_STEPS) {
             if !purge.scanning {
                 break;
             }
             self.scratch.closes_left = self.scratch.closes_left.saturating_sub(1);
             self.purge_next(owner, &mut purge, out);
         }
+        self.withdraw_purged(owner, &mut purge, withdrawals, out);
         self.follow_through(out);
         while purge.closing.pop_if(|key| self.offers.find(key).is_none()).is_some() {}
-        if purge.scanning || !purge.closing.is_empty() {
-            self.core.purges.entry(owner).or_default().push(purge);
-        } else if let Some(order) = purge.id {
+        let purges = self.core.purges.entry(owner).or_default();
+        if purge.scanning || !purge.closing.is_empty() || purge.takers > 0 {
+            purges[at] = purge;
+            return true;
+        }
+        purges.remove(at);
+        if purges.is_empty() {
+            self.core.purges.remove(&owner);
+        }
+        if let Some(order) = purge.id {
             self.core.waiting.remove(&order);
             let party = Party { order, owner: *self.accounts.key(owner) };
             self.acknowledge(party, purge.closed, out);
         }
+        false
     }
 
     fn purge_next(&mut self, owner: AccountNo, purge: &mut Purge, out: &mut Output) {
@@ -99,9 +131,8 @@ impl Exchange {
             return;
         };
         purge.closed += u32::from(self.offers[slot].activity().closing.is_none());
-        let cause = purge.id.map_or(CloseCause::DeadMansSwitch, |_| CloseCause::CancelAll);
-        self.close(slot, cause, out);
-        if purge.id.is_some() && self.offers.get(slot).is_some() {
+        self.close(slot, purge.cause(), out);
+        if (purge.id.is_some() || out.rules().has(Rule::Stops)) && self.offers.get(slot).is_some() {
             purge.closing.push(key);
         }
     }

@@ -145,5 +145,6 @@ impl Exchange {
             self.close(slot, CloseCause::Expired, out);
         }
         self.follow_through(out);
+        self.withdraw_expired(out);
     }
 }

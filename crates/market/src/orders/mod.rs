@@ -3,9 +3,13 @@
 pub mod admission;
 mod budget;
 mod cancel_all;
+mod client_ids;
 mod closing;
+mod effects;
 mod placing;
 pub mod prefetch;
 mod settings;
+mod stopping;
 mod sweep;
 mod taker;
+mod withdrawing;

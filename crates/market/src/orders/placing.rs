@@ -1,6 +1,6 @@
 //! Limit orders and takes as they arrive (O2, O3).
 
-use crate::book::offer::{NEVER, Offer, Slot};
+use crate::book::offer::{Activity, Flags, NEVER, Offer, Slot};
 use crate::bounds::{MAX_ORDERS, MAX_ORDERS_PER_ACCOUNT};
 use crate::money;
 use crate::orders::admission::Verdict;
@@ -8,16 +8,26 @@ use crate::state::Exchange;
 use crate::tables::Mark;
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Open, Order,
-    Output, Party, Reason, Record, TimeInForce,
+    Output, Party, Reason, Record, Replaced, Rule, TimeInForce,
 };
+
+/// What the request says of how to place an order.
+#[derive(Clone, Copy)]
+pub(crate) struct Manner {
+    /// Whether its signer can read the record of its effects.
+    pub told: bool,
+    /// Whether its size includes what the order that it replaces has filled (O3).
+    pub counts_fills: bool,
+}
 
 impl Exchange {
     /// Checks a limit that this group would pay for, and returns its escrow.
-    fn escrow_for(&self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
+    fn escrow_for(&mut self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
         money::check(&self.genesis, limit, fee.as_ref())?;
         if self.payer_of(limit) != self.group {
             return Err(Reason::WrongGroup);
         }
+        self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
         Ok(money::escrow(&self.genesis, limit, fee.as_ref()))
     }
 
@@ -26,12 +36,26 @@ impl Exchange {
         self.engine.admits(self.half(limit.market).1, self.core.now)
     }
 
-    pub(crate) fn place(&mut self, party: Party, order: &Order, out: &mut Output) -> Verdict {
-        let amount = self.escrow_for(&order.limit, &order.fee)?;
-        if order.expires_at.is_some_and(|time| time <= self.core.now) {
+    pub(crate) fn place(
+        &mut self,
+        party: Party,
+        signed: &Order,
+        manner: Manner,
+        out: &mut Output,
+    ) -> Verdict {
+        self.escrow_for(&signed.limit, &signed.fee)?;
+        if signed.expires_at.is_some_and(|time| time <= self.core.now) {
             return Err(Reason::Expired);
         }
-        let replaced = order.replaces.map(|old| self.replaceable(party, old)).transpose()?;
+        let replaced =
+            signed.replaces.map(|old| self.replaceable(party, old, signed.tif)).transpose()?;
+        let old = replaced.map(|slot| self.as_replaced(slot, &signed.limit, manner));
+        let lots = signed.limit.lots.saturating_sub(old.map_or(0, |old| old.counted));
+        if lots == 0 {
+            return Err(Reason::AlreadyFilled);
+        }
+        let order = &Order { limit: Limit { lots, ..signed.limit }, ..*signed };
+        let amount = money::escrow(&self.genesis, &order.limit, order.fee.as_ref());
         let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
         let owner = self.funded(&party.owner, amount.saturating_sub(freed))?;
         let full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
@@ -51,10 +75,11 @@ impl Exchange {
             TimeInForce::Fok => FillKind::Whole,
             TimeInForce::Gtc | TimeInForce::PostOnly => {
                 self.accounts.lock(owner, amount);
-                self.rest(party, order, amount, out);
+                self.rest(party, (order, amount), old, manner.told, out);
                 return Ok(());
             }
         };
+        self.expect_effects(party.order, old, manner.told);
         self.stake(owner, Open { kind, legs: vec![leg] }, order.fee, None, out);
         self.attempt(party.order, out);
         Ok(())
@@ -63,9 +88,8 @@ impl Exchange {
     pub(crate) fn take(
         &mut self,
         party: Party,
-        limit: &Limit,
-        offer: &ActionId,
-        fee: &Option<Fee>,
+        (limit, offer, fee): (&Limit, &ActionId, &Option<Fee>),
+        told: bool,
         out: &mut Output,
     ) -> Verdict {
         let amount = self.escrow_for(limit, fee)?;
@@ -75,6 +99,7 @@ impl Exchange {
         let owner = self.funded(&party.owner, amount)?;
         self.can_claim(limit)?;
         let legs = vec![self.leg(party, *limit, vec![*offer])];
+        self.expect_effects(party.order, None, told);
         self.stake(owner, Open { kind: FillKind::Partial, legs }, *fee, None, out);
         self.attempt(party.order, out);
         Ok(())
@@ -85,11 +110,19 @@ impl Exchange {
         Leg { claimant, limit, offers, escrowed_at: self.core.now, post_only: false }
     }
 
-    /// The open offer that a new order replaces. One that has yet to arrive is barred, as its
-    /// owner wants it gone.
-    fn replaceable(&mut self, party: Party, old: ActionId) -> Result<Slot, Reason> {
+    /// The open offer that a new order replaces. A fok has none, since it may be refused later.
+    fn replaceable(
+        &mut self,
+        party: Party,
+        old: ActionId,
+        tif: TimeInForce,
+    ) -> Result<Slot, Reason> {
+        let refusals_are_clean = self.core.rules.has(Rule::WholeAnswers);
+        if refusals_are_clean && tif == TimeInForce::Fok {
+            return Err(Reason::Malformed);
+        }
         let Some(slot) = self.slot_of(&old) else {
-            if old.group == self.group && old != party.order {
+            if !refusals_are_clean && old.group == self.group && old != party.order {
                 self.bar_if_unseen(Party { order: old, ..party })?;
             }
             return Err(Reason::NothingToReplace);
@@ -98,16 +131,34 @@ impl Exchange {
         if *self.accounts.key(offer.owner) != party.owner {
             return Err(Reason::NotAuthorised);
         }
-        if offer.is_live(self.core.now) { Ok(slot) } else { Err(Reason::NothingToReplace) }
+        if self.is_live(offer) { Ok(slot) } else { Err(Reason::NothingToReplace) }
+    }
+
+    /// Reserved size counts as filled, so that the orders together can never pass the new size.
+    fn as_replaced(&self, slot: Slot, by: &Limit, manner: Manner) -> Replaced {
+        let offer = &self.offers[slot];
+        let Activity { filled, reserved, counted, .. } = *offer.activity();
+        let counts = manner.counts_fills && offer.market == by.market;
+        let counted = if counts { counted + filled + reserved } else { 0 };
+        Replaced { order: offer.key.id(self.group), filled, reserved, counted }
     }
 
     /// Gives an escrowed order its place in the book, and lets it take first if it crosses (M3).
-    fn rest(&mut self, party: Party, order: &Order, amount: Atoms, out: &mut Output) {
+    fn rest(
+        &mut self,
+        party: Party,
+        (order, amount): (&Order, Atoms),
+        old: Option<Replaced>,
+        told: bool,
+        out: &mut Output,
+    ) {
         let Limit { market, side, price, lots } = order.limit;
-        let claiming = self.crosses(&order.limit) && self.can_claim(&order.limit).is_ok();
-        if claiming {
+        let takes = self.crosses(&order.limit) && self.can_claim(&order.limit).is_ok();
+        if takes {
             self.match_if_due(market, out);
         }
+        // A receipt cannot say what the replaced order had filled, so a Completed record follows.
+        let claiming = takes || (told && old.is_some_and(|old| !old.was_untouched()));
         let Party { order: id, owner } = party;
         let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };
         let mut offer = Offer {
@@ -115,7 +166,7 @@ impl Exchange {
             owner: self.accounts.enter(&owner),
             market,
             side,
-            post_only: order.tif == TimeInForce::PostOnly,
+            flags: Flags::new(order.tif == TimeInForce::PostOnly),
             price,
             lots,
             receipt: out.push(Record::Escrowed(receipt)).into(),
@@ -127,27 +178,33 @@ impl Exchange {
             offer.activity_mut().fee = order.fee;
         }
         if claiming {
-            offer.activity_mut().arriving = Some(Vec::new());
+            let activity = offer.activity_mut();
+            (activity.arriving, activity.counted) =
+                (Some(Vec::new()), old.map_or(0, |old| old.counted));
+            self.expect_effects(id, old, told);
         }
         self.accounts.get_mut(offer.owner).open_orders += 1;
         let slot = self.offers.insert(offer);
         if claiming {
-            self.continue_arrival(slot, true, out);
+            self.continue_arrival(slot, takes, out);
         }
     }
 
     /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
     pub(crate) fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
         let offer = &self.offers[slot];
-        let wants = more && offer.unreserved() > 0 && offer.is_live(self.core.now);
+        let wants = more && offer.unreserved() > 0 && self.is_live(offer);
         if wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok() {
             return;
         }
         let (group, Party { order: id, owner }) = (self.group, self.party(slot));
+        let effects = self.tell_effects(Party { order: id, owner }, out);
         self.offers.update(slot, |offer| {
             let (receipt, resting) = (offer.receipt.record(group), offer.remaining());
             let activity = offer.activity_mut();
-            let (fills, filled) = (activity.arriving.take().unwrap_or_default(), activity.filled);
+            let (mut fills, filled) =
+                (activity.arriving.take().unwrap_or_default(), activity.filled);
+            fills.extend(effects);
             let completed = Completed { id, owner, receipt, fills, filled, resting };
             activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
         });

@@ -47,6 +47,11 @@ impl<'a> Ahead<'a> {
         self.actions.len()
     }
 
+    /// The ids of `count` actions, starting with the one last taken.
+    pub fn ids(&self, count: usize) -> impl Iterator<Item = ActionId> {
+        self.actions[self.taken - 1..].iter().take(count).map(|coming| coming.id)
+    }
+
     /// The id of the next action.
     pub fn next(&mut self, exchange: &Exchange) -> ActionId {
         let rest = &self.actions[self.taken..];

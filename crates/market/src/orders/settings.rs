@@ -1,16 +1,15 @@
 //! An account's trading keys and its dead man's switch.
 //!
-//! Requests may overtake each other, and a broker may hold one back. So a switch is refused if a
-//! request with a later admit-by time has set it, and a grant if one no earlier has revoked the key.
+//! Requests may overtake each other, and a broker may hold one back. So of two settings, the one
+//! that was signed later holds (O5).
 
-use crate::accounts::settings::Settings;
+use crate::accounts::settings::{Settings, Signed};
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
-use harbourline_types::{Account, Action, Millis, Output, Party, PublicKey, Reason, Request};
-
-/// Revocations remembered one by one. Past this, the oldest bars all grants as old as it.
-const MAX_REVOKED: usize = 64;
+use harbourline_types::{
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Request, Rule, Stamp,
+};
 
 impl Exchange {
     pub(crate) fn settings(&self, account: &Account) -> Option<&Settings> {
@@ -30,39 +29,62 @@ impl Exchange {
         if may { Ok(()) } else { Err(Reason::NotAuthorised) }
     }
 
-    pub(crate) fn grant_key(&mut self, party: Party, key: &PublicKey, out: &mut Output) -> Verdict {
+    fn signed(&self, party: Party, stamp: Option<Stamp>) -> Signed {
+        Signed { stamp, admit_by: party.order.admit_by, now: self.core.now }
+    }
+
+    /// The owner's key signs whatever the ledger says, so it can be neither granted nor revoked.
+    fn check_trading_key(&self, party: Party, key: &PublicKey) -> Verdict {
+        let is_own = *key == party.owner && self.core.rules.has(Rule::WholeAnswers);
+        if is_own { Err(Reason::Malformed) } else { Ok(()) }
+    }
+
+    pub(crate) fn grant_key(
+        &mut self,
+        party: Party,
+        key: &PublicKey,
+        stamp: Option<Stamp>,
+        out: &mut Output,
+    ) -> Verdict {
+        self.check_trading_key(party, key)?;
+        self.check_usable(Some(key))?;
         let account = self.accounts.enter_if_room(&party.owner)?;
-        let (settings, as_of) = (self.accounts.settings_mut(account), party.order.admit_by);
-        let overtaken = |(time, revoked): &(Millis, PublicKey)| revoked == key && *time >= as_of;
-        if as_of <= settings.no_grants_until || settings.revoked.iter().any(overtaken) {
-            return Err(Reason::Superseded);
-        }
+        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
         if !settings.keys.contains(key) {
-            if settings.keys.len() >= MAX_KEYS {
+            if settings.bars_grant(key, signed) {
+                return Err(Reason::Superseded);
+            } else if settings.keys.len() >= MAX_KEYS {
                 return Err(Reason::TooManyOpen);
             }
             settings.keys.push(*key);
+        } else if stamp.is_none() && settings.bars_grant(key, signed) {
+            return Err(Reason::Superseded);
+        }
+        if !settings.has_later_change(key, signed) {
+            settings.note_change(*key, signed);
         }
         self.acknowledge(party, 0, out);
         Ok(())
     }
 
+    /// The answer counts the key if it had been granted.
     pub(crate) fn revoke_key(
         &mut self,
         party: Party,
         key: &PublicKey,
+        stamp: Option<Stamp>,
         out: &mut Output,
     ) -> Verdict {
+        self.check_trading_key(party, key)?;
         let account = self.accounts.enter_if_room(&party.owner)?;
-        let settings = self.accounts.settings_mut(account);
-        settings.keys.retain(|granted| granted != key);
-        settings.revoked.retain(|(time, _)| *time >= out.time());
-        settings.revoked.push((party.order.admit_by, *key));
-        settings.revoked.sort_unstable();
-        if settings.revoked.len() > MAX_REVOKED {
-            settings.no_grants_until = settings.no_grants_until.max(settings.revoked.remove(0).0);
+        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
+        let was_granted = settings.keys.contains(key);
+        if !settings.has_later_change(key, signed) {
+            settings.revoke(*key, signed);
+        } else if was_granted {
+            return Err(Reason::Superseded);
         }
-        self.acknowledge(party, 0, out);
+        self.acknowledge(party, (was_granted && out.rules().has(Rule::WholeAnswers)).into(), out);
         Ok(())
     }
 
@@ -70,16 +92,16 @@ impl Exchange {
         &mut self,
         party: Party,
         after_ms: Option<Millis>,
+        stamp: Option<Stamp>,
         out: &mut Output,
     ) -> Verdict {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
         let account = self.accounts.enter_if_room(&party.owner)?;
-        let settings = self.accounts.settings_mut(account);
-        if party.order.admit_by < settings.switch_as_of {
+        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
+        if !settings.order_switch(signed) {
             return Err(Reason::Superseded);
         }
-        settings.switch_as_of = party.order.admit_by;
         if let Some(old) = std::mem::replace(&mut settings.switch, due) {
             self.switches.remove(&(old, account));
         }
@@ -91,9 +113,11 @@ impl Exchange {
     pub(crate) fn fire_switches(&mut self, out: &mut Output) {
         for _ in 0..CLOSES_PER_COMMIT {
             let due = self.switches.first().filter(|(due, _)| *due <= out.time());
-            let Some(&(_, account)) = due.filter(|_| self.scratch.closes_left > 0) else { return };
+            let has_time = self.scratch.closes_left > 0 || out.rules().has(Rule::Stops);
+            let Some(&(_, account)) = due.filter(|_| has_time) else { return };
             self.switches.pop_first();
             self.accounts.settings_mut(account).switch = None;
+            self.stop(*self.accounts.key(account), None, None, out);
             self.start_purge(account, None, None, out);
         }
     }

@@ -31,6 +31,7 @@ impl Exchange {
         // Only a sweep that one group can fail while another has granted costs others anything.
         let source = self.is_spanning(&open).then_some(source);
         source.map_or(Ok(()), |source| self.check_budget(&party.owner, source))?;
+        self.expect_effects(party.order, None, signed.request.stamp.is_some());
         self.stake(owner, open, *fee, source, out);
         self.attempt(party.order, out);
         Ok(())
@@ -47,6 +48,7 @@ impl Exchange {
         if self.payer_of(&first.limit) != first.claimant.order.group {
             return Err(Reason::WrongGroup);
         }
+        self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
         let amount = self.stake_of(legs, &self.share(legs), fee).ok_or(Reason::Overflow)?;
         self.funded(&first.claimant.owner, amount)
     }
@@ -72,6 +74,7 @@ impl Exchange {
         } else if self.core.takers.contains_key(&party.order) {
             return Err(Reason::Contended);
         }
+        self.check_stops(&signed.request, action)?;
         let owner = self.afford(&open.legs, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, None, out).fill = Some(fill);

@@ -67,9 +67,11 @@ impl Exchange {
         self.core.takers.get_mut(order).expect("a taker stays until its last fill has ended")
     }
 
-    /// Opens a fill for a taker of this group, unless its owner has asked to cancel it.
+    /// Opens a fill for a taker of this group, unless its owner has asked to end it.
     pub(crate) fn attempt(&mut self, order: ActionId, out: &mut Output) {
-        if self.core.watchers.contains_key(&order) {
+        if self.is_stopped(&order) {
+            return self.finish(&order, Some(Reason::Stopped), out);
+        } else if self.core.watchers.contains_key(&order) {
             return self.finish(&order, Some(Reason::Contended), out);
         }
         let open = self.core.takers[&order].open.clone();
@@ -99,6 +101,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let retry_for = self.genesis.timings.retry_for_ms;
+        let is_stopped = self.is_stopped(&order);
         let taker = self.taker_mut(&order);
         taker.fill = None;
         let is_partial = taker.open.kind == FillKind::Partial;
@@ -106,7 +109,9 @@ impl Exchange {
         let in_time = again - taker.open.legs[0].escrowed_at <= retry_for;
         // A rival may have given way to this order, so running out of time is worth a retry too.
         let died = matches!(aborted, Some(Reason::Contended | Reason::FillAborted));
-        if is_partial && brimming && taker.staked[0] > 0 {
+        if died && is_stopped {
+            self.finish(&order, Some(Reason::Stopped), out);
+        } else if is_partial && brimming && taker.staked[0] > 0 {
             Arc::make_mut(&mut taker.open).legs[0].limit.lots = taker.staked[0];
             self.attempt(order, out);
         } else if !is_partial && died && in_time && !taker.answered {
@@ -122,13 +127,15 @@ impl Exchange {
         let is_partial = taker.open.kind == FillKind::Partial;
         let is_ioc = is_partial && taker.open.legs[0].offers.is_empty();
         let found_nothing = is_ioc && failure == Some(Reason::NotEnoughOffered);
-        let refusal = failure.filter(|_| taker.fills.is_empty() && !found_nothing);
+        let changed_nothing = taker.fills.is_empty() && !self.has_effects(order);
+        let refusal = failure.filter(|_| changed_nothing && !found_nothing);
         if refusal.is_none() && !taker.answered {
             self.complete(order, out);
         }
         // A Completed record stands for the release too, except a sweep's.
         let taker = self.unstake(order, refusal.is_some() || !is_partial, out);
         if let Some(reason) = refusal {
+            self.core.effects.remove(order);
             self.charge(&taker, reason);
             self.refuse(taker.party(), reason, out);
             self.answer_watchers(order, out);
@@ -140,8 +147,9 @@ impl Exchange {
         let taker = self.taker_mut(order);
         taker.answered = true;
         let Party { order: id, owner } = taker.party();
-        let (receipt, fills, filled) =
+        let (receipt, mut fills, filled) =
             (taker.receipt.record(group), taker.fills.clone(), taker.filled);
+        fills.extend(self.tell_effects(Party { order: id, owner }, out));
         let completed = Completed { id, owner, receipt, fills, filled, resting: 0 };
         self.answer(order, Record::Completed(completed), filled, out);
         self.answer_watchers(order, out);

@@ -2,7 +2,7 @@
 
 use crate::book::offer::Slot;
 use crate::tables::Key;
-use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Open};
+use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open, version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -21,8 +21,11 @@ pub struct Hold {
     pub wait_until: Option<Millis>,
     /// The offers on which it queues, with its place on each.
     pub places: Vec<(Slot, u32)>,
-    /// The offers of a sweep's own trader that lay in its way. They close if it settles (O6).
+    /// The trader's own offers that lay in the way of all or none. They close if it settles (O6).
     pub own: Vec<Key>,
+    /// In the home, what the maker groups have said of the claim.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub noted: Note,
 }
 
 /// Orders rival claims for wait-die (C5). An order keeps its age through its retries.

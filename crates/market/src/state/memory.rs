@@ -1,5 +1,7 @@
 //! What the ledger remembers of actions that are over, so that each runs once (O1, O5).
 
+use crate::state::names::{HELD_FOR_MS, Names};
+use crate::state::stops::Stops;
 use crate::tables::{Expiring, Keyed};
 use crate::tables::{Key, Mark};
 use harbourline_types::{Lots, Millis, Party};
@@ -39,10 +41,13 @@ pub struct Memory {
     /// has filled. The owner is part of the key, so nobody can bar another's order. Each is filed
     /// by the last time at which it could arrive.
     pub barred: Expiring<Party, 1024>,
+    pub names: Names,
+    pub stops: Stops,
 }
 
 impl Memory {
     pub fn remember(&mut self, now: Millis, ended: Ended) {
+        self.names.end(now, &ended);
         if now <= ended.key.admit_by {
             self.prompt.insert(ended.key.admit_by, ended);
         } else {
@@ -65,8 +70,11 @@ impl Memory {
         self.barred.get(until, order).is_some()
     }
 
-    /// Forgets some of what has been over, and past its admit-by time, for `retention`.
-    pub fn forget(&mut self, now: Millis, retention: Millis) {
+    /// Forgets some of what has been over, and past its admit-by time, for `retention`. No
+    /// request is admitted later than `validity` after it was signed.
+    pub fn forget(&mut self, now: Millis, retention: Millis, validity: Millis) {
+        self.names.lapsing.forget_before(now.saturating_sub(HELD_FOR_MS));
+        self.stops.0.forget_before(now.saturating_sub(validity));
         self.prompt.forget_before(now.saturating_sub(retention));
         self.late.forget_before(now.saturating_sub(retention));
         self.barred.forget_before(now);

@@ -5,8 +5,10 @@ mod handover;
 mod hold;
 mod markets;
 mod memory;
+pub(crate) mod names;
 mod purge;
 pub(crate) mod snapshot;
+mod stops;
 mod taker;
 mod waits;
 
@@ -15,12 +17,13 @@ pub(crate) use hold::Hold;
 pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
 pub(crate) use memory::Ended;
 pub(crate) use purge::Purge;
-pub(crate) use taker::{Source, Taker};
+pub(crate) use taker::{SideEffects, Source, Taker};
 pub(crate) use waits::{Arrival, UnfundedSweep, WaitingRequest, Waits};
 
+use crate::accounts::usable::UsableKeys;
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Slot;
-use crate::book::offers::Offers;
+use crate::book::offers::{Expiry, Offers};
 use crate::tables::Mark;
 use handover::Succession;
 use harbourline_commit::Engine;
@@ -54,6 +57,7 @@ pub struct Exchange {
     /// The armed dead man's switches, by when they fire. It follows from the accounts.
     pub(crate) switches: BTreeSet<(Millis, AccountNo)>,
     pub(crate) scratch: Scratch,
+    pub(crate) usable: UsableKeys,
 }
 
 /// The state whose size follows the work in flight, and which a snapshot therefore copies.
@@ -81,6 +85,15 @@ pub(crate) struct Core {
     pub rules: Rules,
     #[serde(deserialize_with = "version::added_in_2")]
     pub waits: Waits,
+    /// For each arriving order, what it has done so far to its owner's other orders.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub effects: BTreeMap<ActionId, SideEffects>,
+    /// The offers that expire up to here are in no book.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub withdrawn_through: Option<Expiry>,
+    /// When the group will have paid for the young fills that switches ended (O8).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub haste_debt: Millis,
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].
@@ -100,6 +113,8 @@ pub(crate) enum Timer {
     WaitOver(FillId),
     /// An order that died tries again (C5).
     Retry(ActionId),
+    /// A stopped order's fill has had its grace (O8).
+    Stop,
 }
 
 /// Work within one commit. None is left when it ends.

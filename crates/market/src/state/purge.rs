@@ -1,7 +1,7 @@
 //! How far a cancel-all has come.
 
 use crate::tables::{Key, Mark};
-use harbourline_types::{ActionId, MarketId};
+use harbourline_types::{ActionId, CloseCause, MarketId, version};
 use serde::{Deserialize, Serialize};
 
 /// A cancel-all, or a dead man's switch that has fired.
@@ -18,4 +18,23 @@ pub struct Purge {
     pub closed: u32,
     /// Offers that fills still held when their turn came.
     pub closing: Vec<Key>,
+    /// Whether a book may still list one of its offers, and the last that was looked at for that.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub withdrawing: bool,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub withdrawn_through: Option<Key>,
+    /// The orders that never rest and have yet to end.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub takers: u32,
+}
+
+impl Purge {
+    /// Whether it ends its owner's order with this receipt, in the markets that `is_in` picks.
+    pub fn covers(&self, receipt: Mark, is_in: impl Fn(MarketId) -> bool) -> bool {
+        receipt < self.began && self.market.is_none_or(is_in)
+    }
+
+    pub fn cause(&self) -> CloseCause {
+        self.id.map_or(CloseCause::DeadMansSwitch, |_| CloseCause::CancelAll)
+    }
 }

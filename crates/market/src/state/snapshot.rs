@@ -31,6 +31,9 @@ enum Section {
     Revised,
     /// The first chunk: the newest rules of the build that saved it. Version 1 has none.
     Version,
+    Named,
+    Lapsing(Millis),
+    Stops(Millis),
 }
 
 /// All but the large tables.
@@ -61,7 +64,10 @@ pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
         .chain(table(Section::Vacant, offers.vacant.into_cells()))
         .chain(buckets(Section::Prompt, exchange.memory.prompt.freeze()))
         .chain(buckets(Section::Late, exchange.memory.late.freeze()))
-        .chain(buckets(Section::Barred, exchange.memory.barred.freeze()));
+        .chain(buckets(Section::Barred, exchange.memory.barred.freeze()))
+        .chain(table(Section::Named, exchange.memory.names.freeze().into_cells()))
+        .chain(buckets(Section::Lapsing, exchange.memory.names.lapsing.freeze()))
+        .chain(buckets(Section::Stops, exchange.memory.stops.0.freeze()));
     Box::new(chunks)
 }
 
@@ -156,6 +162,13 @@ impl Parts {
                 (Section::Prompt(at), bytes) => read_bucket(bytes, at, &mut parts.memory.prompt)?,
                 (Section::Late(at), bytes) => read_bucket(bytes, at, &mut parts.memory.late)?,
                 (Section::Barred(at), bytes) => read_bucket(bytes, at, &mut parts.memory.barred)?,
+                (Section::Named, bytes) => read_cells(bytes, |cell| {
+                    cell.into_iter().for_each(|named| parts.memory.names.insert(named))
+                })?,
+                (Section::Lapsing(at), bytes) => {
+                    read_bucket(bytes, at, &mut parts.memory.names.lapsing)?
+                }
+                (Section::Stops(at), bytes) => read_bucket(bytes, at, &mut parts.memory.stops.0)?,
             }
         }
         parts.head = codec::decode(&head)?;
@@ -194,6 +207,7 @@ impl Parts {
             core: self.head.core,
             revised: self.revised,
             scratch: Default::default(),
+            usable: Default::default(),
             genesis,
             group,
         }

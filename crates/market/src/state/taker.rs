@@ -2,7 +2,9 @@
 
 use crate::accounts::AccountNo;
 use crate::tables::Mark;
-use harbourline_types::{Fee, FillId, Lots, Open, Party, PeerId, RecordRef, Seat};
+use harbourline_types::{
+    ActionId, Fee, FillId, Lots, MarketId, Open, Party, PeerId, RecordRef, Replaced, Seat,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -30,7 +32,20 @@ pub struct Taker {
     pub answered: bool,
 }
 
+/// What an arriving order has done so far to its owner's other orders (O10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SideEffects {
+    pub replaced: Option<Replaced>,
+    pub own_offers: Vec<ActionId>,
+    /// A request in the first form gets no record that its signer could not read.
+    pub told: bool,
+}
+
 impl Taker {
+    pub fn is_in(&self, market: MarketId) -> bool {
+        self.open.legs.iter().any(|leg| leg.limit.market == market)
+    }
+
     pub fn party(&self) -> Party {
         self.open.legs[0].claimant
     }

@@ -1,4 +1,4 @@
-//! Entries that are written once, and forgotten by age.
+//! Entries that are forgotten by age.
 
 use super::{Index, Paged};
 use harbourline_types::Millis;
@@ -19,9 +19,12 @@ struct Bucket<T> {
 }
 
 impl<T: Keyed> Bucket<T> {
+    fn position(&self, key: &T::Key) -> Option<u32> {
+        self.index.find(key, |at| self.entries.get(at).is_some_and(|entry| entry.key() == key))
+    }
+
     fn get(&self, key: &T::Key) -> Option<&T> {
-        let holds_key = |at| self.entries.get(at).is_some_and(|entry| entry.key() == key);
-        self.entries.get(self.index.find(key, holds_key)?)
+        self.entries.get(self.position(key)?)
     }
 }
 
@@ -48,6 +51,15 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         bucket.entries.push(Some(entry));
     }
 
+    /// Files an entry, in place of any with its key in the same bucket.
+    pub fn put(&mut self, time: Millis, entry: T) {
+        let bucket = self.buckets.get_mut(&(time - time % SPAN));
+        match bucket.and_then(|bucket| Some((bucket.position(entry.key())?, bucket))) {
+            Some((at, bucket)) => *bucket.entries.cell(at) = Some(entry),
+            None => self.insert(time, entry),
+        }
+    }
+
     /// The entry filed at `time` under `key`.
     pub fn get(&self, time: Millis, key: &T::Key) -> Option<&T> {
         self.buckets.get(&(time - time % SPAN))?.get(key)
@@ -60,7 +72,7 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         }
     }
 
-    /// The entry under `key`, whenever it was filed.
+    /// The latest entry under `key`, whenever it was filed.
     pub fn search(&self, key: &T::Key) -> Option<&T> {
         self.buckets.values().rev().find_map(|bucket| bucket.get(key))
     }

@@ -25,13 +25,7 @@ fn spends(action: &Action) -> bool {
 
 /// Whether `action` is an order, and has a leg in `market` if one is given.
 fn is_order_in(action: &Action, market: Option<MarketId>) -> bool {
-    let is_meant = |its: MarketId| market.is_none_or(|market| market == its);
-    match action {
-        Action::Place(order) => is_meant(order.limit.market),
-        Action::Take { limit, .. } => is_meant(limit.market),
-        Action::Sweep { legs, .. } => legs.iter().any(|leg| is_meant(leg.limit.market)),
-        _ => false,
-    }
+    action.limits().any(|limit| market.is_none_or(|market| market == limit.market))
 }
 
 impl Exchange {
@@ -93,7 +87,7 @@ impl Exchange {
         {
             return false;
         }
-        let Err(reason) = self.run(party, action, signed, source, out) else { return true };
+        let Err(reason) = self.run(party, (signed, position), source, out) else { return true };
         let ruling = match (reason, action) {
             (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, arrival),
             (Reason::WouldTake, Action::Place(order)) if out.rules().has(Rule::OwnFills) => {
@@ -169,7 +163,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let is_meant = |_, action: &Action| is_order_in(action, market);
-        self.end_waiting(owner, is_meant, Reason::CancelledFirst, out);
+        self.end_waiting(owner, is_meant, Reason::Stopped, out);
     }
 
     fn end_waiting(

@@ -18,16 +18,18 @@ impl Exchange {
         self.core.waits.reads.push((arrival(out), read.clone()));
     }
 
-    /// A read that finds no room to wait is answered as if its fill were in doubt.
+    /// A read that finds no room to wait is answered as if its fill were in doubt. One of a book
+    /// that lists dead offers is dropped then (O11).
     pub(super) fn answer_due_reads(&mut self, out: &mut Output) {
-        let mut held = 0;
+        let (mut held, lists_dead) = (0, self.lists_dead_offers());
         for (arrival, read) in std::mem::take(&mut self.core.waits.reads) {
             let exposure = self.exposure_of_query(&read.query);
             let (awaited, size) = (exposure.awaited_by(arrival.height), size(&read.query));
-            if awaited.is_some() && held + size <= MAX_WAITING_READS {
+            let would_show_dead = lists_dead && matches!(read.query, Query::Book { .. });
+            if (awaited.is_some() || would_show_dead) && held + size <= MAX_WAITING_READS {
                 held += size;
                 self.core.waits.reads.push((arrival, read));
-            } else {
+            } else if !would_show_dead {
                 let left_out = awaited.into_iter().chain(exposure.in_doubt).take(MAX_IN_DOUBT);
                 self.read(&read, left_out.collect(), out);
             }

@@ -2,7 +2,9 @@
 
 mod accounts;
 mod admission;
+mod answers;
 mod claims;
+mod client_ids;
 mod closing;
 mod gone;
 mod harness;
@@ -13,6 +15,7 @@ mod random;
 mod reads;
 mod script;
 mod shelter;
+mod stops;
 mod sweeps;
 mod traces;
 mod waiting;

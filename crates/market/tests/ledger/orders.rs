@@ -40,7 +40,12 @@ fn a_fok_fills_whole_or_leaves_everything_alone() {
     let short = s.place(1, buy(100, 4), Fok);
     assert_eq!((s.outcome(short), s.closed(own)), (Err(Reason::NotEnoughOffered), None));
     let whole = s.place(1, buy(100, 3), Fok);
-    assert_eq!((s.outcome(whole), s.closed(own)), (Ok(3), Some((CloseCause::SelfTrade, 0, 1))));
+    assert_eq!(s.outcome(whole), Ok(3));
+    assert!(matches!(
+        s.read(BASE, Query::Fate(own)),
+        Reading::Fate(Fate::Answered { open: None, .. })
+    ));
+    assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
     s.finish();
     assert_eq!(s.holds(1, QUOTE), (-300, 0));
 }

@@ -43,6 +43,8 @@ pub fn for_each_seed(usual: &str, run: fn(u64)) {
 pub struct Script {
     net: Net,
     sent: u64,
+    /// The session that stamps requests; none for the first form.
+    pub session: Option<u32>,
 }
 
 impl Deref for Script {
@@ -69,14 +71,17 @@ impl Script {
     }
 
     pub fn on(network: (Arc<Genesis>, Arc<Opening>), conditions: Conditions, seed: u64) -> Script {
-        Script { net: Net::new(network, conditions, seed), sent: 0 }
+        let session = conditions.revised.then_some(1);
+        Script { net: Net::new(network, conditions, seed), sent: 0, session }
     }
 
     /// A request that may be admitted for ten seconds.
     pub fn request(&mut self, trader: u64, group: GroupId, actions: Vec<Action>) -> Request {
         let actions: Vec<_> = (self.sent..).zip(actions).collect();
         self.sent += actions.len() as u64;
-        Request::new(account(trader), group, self.now + 10_000, actions)
+        let (time, sequence) = (self.now, self.sent);
+        let stamp = self.session.map(|session| Stamp { time, session, sequence });
+        Request { stamp, ..Request::new(account(trader), group, time + 10_000, actions) }
     }
 
     /// Signs with the key of `signer`, sends, and returns the first action's id.

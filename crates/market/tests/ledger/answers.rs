@@ -1,0 +1,165 @@
+//! O3, O6 and O10: a refusal changes nothing, and an answer tells all that its action did.
+
+use crate::script::*;
+use harbourline_types::*;
+
+fn replacing(old: ActionId, limit: Limit, tif: TimeInForce) -> Order {
+    Order { replaces: Some(old), ..Order::new(limit, tif) }
+}
+
+/// What an order's answer says that it filled, left resting and did besides.
+fn told(s: &mut Script, order: ActionId) -> (Lots, Lots, Effects) {
+    let answer = s.answer(order);
+    let Record::Completed(completed) = &answer else { panic!("{answer:?}") };
+    let mut records = s.groups[order.group.index()].records.iter();
+    match records.find(|(at, _)| Some(at) == completed.fills.last()) {
+        Some((_, Record::Effects(effects))) => {
+            (completed.filled, completed.resting, *effects.clone())
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+fn fill(s: &mut Script, lots: Lots) {
+    let ioc = s.place(1, buy(200, lots), Ioc);
+    assert_eq!(s.outcome(ioc), Ok(lots));
+    s.run_for(20);
+}
+
+#[test]
+fn a_refused_replacement_leaves_the_old_order_alone() {
+    let mut s = Script::new(2, 2);
+    let bid = s.rest(0, buy(100, 10));
+    let fok = s.order(0, replacing(bid, buy(102, 10), Fok));
+    assert_eq!((s.outcome(fok), s.closed(bid)), (Err(Reason::Malformed), None));
+
+    let held = s.request(0, BASE, vec![Action::Place(Order::new(sell(200, 1), Gtc))]);
+    let early = s.order(0, replacing(held.action_id(held.actions[0].0), sell(201, 1), Gtc));
+    assert_eq!(s.outcome(early), Err(Reason::NothingToReplace));
+    let held = s.submit(0, &held);
+    assert_eq!(s.outcome(held), Ok(0));
+    s.finish();
+}
+
+#[test]
+fn an_ioc_that_replaced_an_order_is_not_refused_when_its_fill_aborts() {
+    let mut s = Script::new(5, 1);
+    let bid = s.rest(0, buy(100, 10));
+    s.cut.insert(BASE);
+    let ioc = s.order(0, replacing(bid, buy(102, 10), Ioc));
+    assert_eq!((s.outcome(ioc), s.closed(bid)), (Ok(0), Some((CloseCause::Replaced, 0, 10))));
+    s.finish();
+}
+
+#[test]
+fn replacements_count_every_earlier_fill_and_say_so() {
+    let mut s = Script::new(2, 2);
+    let first = s.rest(0, sell(100, 10));
+    fill(&mut s, 4);
+    let second = s.order(0, replacing(first, sell(101, 10), Gtc));
+    let (_, resting, effects) = told(&mut s, second);
+    let old = Replaced { order: first, filled: 4, reserved: 0, counted: 4 };
+    assert_eq!((resting, effects.replaced), (6, Some(old)));
+
+    s.place(1, buy(200, 1), Ioc);
+    s.run_for(6);
+    let third = s.order(0, replacing(second, sell(102, 10), PostOnly));
+    let (_, resting, effects) = told(&mut s, third);
+    let old = Replaced { order: second, filled: 0, reserved: 1, counted: 5 };
+    assert_eq!((resting, effects.replaced), (5, Some(old)));
+
+    let too_small = s.order(0, replacing(third, sell(103, 5), Gtc));
+    assert_eq!((s.outcome(too_small), s.closed(third)), (Err(Reason::AlreadyFilled), None));
+    let all = s.place(1, buy(200, 50), Ioc);
+    assert_eq!(s.outcome(all), Ok(5));
+    s.finish();
+    assert_eq!(s.holds(0, BASE), (-100, 0));
+}
+
+#[test]
+fn a_full_size_replacement_and_one_in_the_first_form_count_nothing() {
+    let mut s = Script::new(2, 2);
+    let first = s.rest(0, sell(100, 10));
+    fill(&mut s, 4);
+    let mut request = s.request(0, BASE, Vec::new());
+    request.push(99, Action::Place(replacing(first, sell(101, 10), Gtc)), [Extra::FullSize]);
+    let second = s.submit(0, &request);
+    let (_, resting, effects) = told(&mut s, second);
+    assert_eq!(
+        (resting, effects.replaced.map(|old| (old.filled, old.counted))),
+        (10, Some((4, 0)))
+    );
+    fill(&mut s, 4);
+    s.session = None;
+    let third = s.order(0, replacing(second, sell(102, 10), Gtc));
+    assert!(matches!(s.answer(third), Record::Escrowed(Escrowed { amount: 100, .. })));
+    s.finish();
+}
+
+#[test]
+fn an_order_names_the_own_offers_that_it_cancelled() {
+    for kind in 0..5 {
+        let mut s = Script::new(3, 2);
+        let own = s.rest(0, sell(100, 1));
+        s.rest(1, sell(101, 1));
+        s.rest(1, on(1, buy(50, 1)));
+        let order = match kind {
+            0..3 => s.place(0, buy(101, 1), [Gtc, Ioc, Fok][kind]),
+            3 => s.take(0, buy(101, 1), own),
+            _ => s.sweep(0, &[(on(1, sell(50, 1)), &[]), (buy(101, 1), &[])]),
+        };
+        assert_eq!(told(&mut s, order).2.own_offers, [own], "{kind}");
+        s.finish();
+        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
+        let gone = s.records(BASE).flat_map(|it| it.gone_offers(BASE)).find(|it| it.offer == own);
+        assert!(kind != 3 || !gone.unwrap().excludes(order.admit_by), "a broker could refuse it");
+    }
+}
+
+#[test]
+fn a_fok_that_is_granted_and_then_aborted_leaves_its_owners_offer() {
+    let mut s = Script::new(5, 2);
+    let own = s.rest(0, sell(100, 1));
+    s.rest(1, sell(101, 1));
+    let fok = s.place(0, buy(101, 1), Fok);
+    s.run_for(6);
+    s.cut.insert(BASE);
+    assert!(s.outcome(fok).is_err());
+    s.finish();
+    assert_eq!(s.closed(own), None);
+}
+
+#[test]
+fn a_revocation_says_whether_it_found_the_key_and_the_owners_own_is_refused() {
+    let mut s = Script::new(2, 2);
+    s.act(0, BASE, Action::GrantKey { key: account(1) });
+    for found in [1, 0] {
+        let revoke = s.act(0, BASE, Action::RevokeKey { key: account(1) });
+        assert!(matches!(s.answer(revoke), Record::Acknowledged { closed, .. } if closed == found));
+    }
+    let own = s.act(0, BASE, Action::RevokeKey { key: account(0) });
+    assert_eq!(s.outcome(own), Err(Reason::Malformed));
+    s.finish();
+}
+
+#[test]
+fn nothing_is_paid_to_an_account_that_nobody_can_sign_for() {
+    let mut s = Script::new(2, 2);
+    let offer = s.rest(1, sell(100, 10));
+    let off_the_curve = (2..).map(|byte| PublicKey([byte; 32])).find(|key| !key.is_usable());
+    for to in [PublicKey([0; 32]), off_the_curve.unwrap()] {
+        let (limit, fee) = (buy(100, 1), Some(Fee { to, ppm: 10_000 }));
+        for action in [
+            Action::Transfer { to, amount: 1 },
+            Action::Place(Order { fee, ..Order::new(limit, Gtc) }),
+            Action::Take { limit, offer, fee },
+            Action::Sweep { legs: vec![SweepLeg { limit, offers: Vec::new() }], fee },
+            Action::GrantKey { key: to },
+        ] {
+            let id = s.act(0, QUOTE, action);
+            assert_eq!(s.outcome(id), Err(Reason::UnusableAccount));
+        }
+    }
+    s.finish();
+    assert_eq!(s.holds(0, QUOTE), (0, 0));
+}

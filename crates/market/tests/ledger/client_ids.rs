@@ -1,0 +1,98 @@
+//! O1 and O9: a retry runs once, and no record vouches for an action that did not run.
+
+use crate::script::*;
+use harbourline_types::*;
+
+/// Signs `action` anew, under the client id `name`.
+fn named(s: &mut Script, trader: u64, name: &str, action: &Action) -> ActionId {
+    let mut request = s.request(trader, BASE, vec![action.clone()]);
+    request.extras.push((0, Extra::ClientId(name.parse().unwrap())));
+    let id = s.submit(trader, &request);
+    s.answer(id);
+    id
+}
+
+fn duplicate(s: &mut Script, id: ActionId) -> Option<Duplicate> {
+    if let Record::Duplicate(duplicate) = s.answer(id) { Some(*duplicate) } else { None }
+}
+
+fn quote(price: Ticks) -> Action {
+    Action::Place(Order::new(sell(price, 1), Gtc))
+}
+
+#[test]
+fn a_client_id_holds_while_its_order_is_open_and_for_a_minute_after() {
+    let mut s = Script::new(2, 2);
+    let first = named(&mut s, 0, "a", &quote(9));
+    s.run_for(200_000);
+    for (price, is_same) in [(9, true), (10, false)] {
+        let again = named(&mut s, 0, "a", &quote(price));
+        let Duplicate { first: holder, same, fate, .. } = duplicate(&mut s, again).unwrap();
+        assert_eq!((holder, same), (first, is_same));
+        assert!(matches!(fate, Fate::Answered { open: Some(_), .. }));
+    }
+    assert_eq!(s.holds(0, BASE), (-10, 10));
+    let others = [named(&mut s, 1, "a", &quote(20)), named(&mut s, 0, "b", &quote(20))];
+    assert_eq!(others.map(|id| duplicate(&mut s, id)), [None, None]);
+
+    s.place(1, buy(9, 1), Ioc);
+    s.run_for(59_900);
+    let again = named(&mut s, 0, "a", &quote(9));
+    let fate = duplicate(&mut s, again).unwrap().fate;
+    assert!(matches!(fate, Fate::Answered { filled: 1, open: None, .. }));
+    s.run_for(200);
+    let again = named(&mut s, 0, "a", &quote(9));
+    assert_eq!(duplicate(&mut s, again), None);
+    s.finish();
+}
+
+#[test]
+fn a_repeated_transfer_pays_once_and_a_refused_one_keeps_no_id() {
+    let mut s = Script::new(2, 2);
+    let pay = |amount| Action::Transfer { to: account(1), amount };
+    let too_much = named(&mut s, 0, "deposit-7", &pay(FUNDS + 1));
+    assert_eq!(s.outcome(too_much), Err(Reason::InsufficientFunds));
+    let [first, second] = [(); 2].map(|()| named(&mut s, 0, "deposit-7", &pay(5)));
+    assert_eq!(duplicate(&mut s, second).map(|it| it.first), Some(first));
+    s.finish();
+    assert_eq!(s.holds(0, BASE), (-5, 0));
+}
+
+#[test]
+fn each_of_many_orders_is_found_by_its_client_id_until_it_closes() {
+    let mut s = Script::new(2, 1);
+    let orders: Vec<_> = (0..40).map(|n| named(&mut s, 0, &n.to_string(), &quote(9 + n))).collect();
+    for order in orders.iter().step_by(3) {
+        s.cancel(0, *order);
+    }
+    for (n, order) in (0..).zip(orders) {
+        let which = Which::Named { signer: None, client_id: ClientId::from(n).into() };
+        let Reading::Orders(found) = s.read(BASE, Query::Orders { owner: account(0), which })
+        else {
+            panic!()
+        };
+        let found = found.first().map(|detail| (detail.open.id, detail.client_id));
+        assert_eq!(found, (n % 3 > 0).then_some((order, Some(n.into()))));
+    }
+    s.finish();
+}
+
+#[test]
+fn an_id_used_again_beside_a_fresh_action_is_not_admitted_again() {
+    let mut s = Script::new(2, 1);
+    let first = s.request(0, BASE, vec![quote(9)]);
+    let id = s.submit(0, &first);
+    s.answer(id);
+    let used = first.actions[0].0;
+    let actions = vec![(77, quote(10)), (used, quote(66)), (77, quote(67)), (78, quote(11))];
+    let fresh = s.submit(0, &Request { actions, ..first });
+    s.answer(fresh);
+    s.finish();
+    let skipped = |record: &Record| match record {
+        Record::Admitted(_) => Some(Vec::new()),
+        Record::PartlyAdmitted { skipped, .. } => Some(skipped.clone()),
+        _ => None,
+    };
+    assert_eq!(s.records(BASE).filter_map(skipped).collect::<Vec<_>>(), [vec![], vec![1, 2]]);
+    assert_eq!(s.holds(0, BASE), (-30, 30));
+}

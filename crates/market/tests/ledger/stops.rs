@@ -1,0 +1,245 @@
+//! O5, O8 and O11: a stop ends all that was signed before it, and what is dead counts for nothing.
+
+use crate::harness::Conditions;
+use crate::script::*;
+use harbourline_types::*;
+
+const CANCEL_ALL: Action = Action::CancelAll { market: None };
+
+fn switch(after_ms: Millis) -> Action {
+    Action::CancelAllAfter { after_ms: Some(after_ms) }
+}
+
+fn quote(price: Ticks) -> Action {
+    Action::Place(Order::new(sell(price, 1), Gtc))
+}
+
+/// Each kind of order that never rests, to buy one lot at 100 in market 0.
+fn takers(offer: ActionId) -> [Action; 4] {
+    let (limit, fee) = (buy(100, 1), None);
+    [
+        Action::Place(Order::new(limit, Ioc)),
+        Action::Place(Order::new(limit, Fok)),
+        Action::Take { limit, offer, fee },
+        Action::Sweep { legs: vec![SweepLeg { limit, offers: Vec::new() }], fee },
+    ]
+}
+
+#[test]
+fn an_escrowed_taker_never_fills_after_a_cancel_all_or_the_switch() {
+    for kind in 0..4 {
+        for stop in [CANCEL_ALL, switch(0)] {
+            let mut s = Script::new(5, 2);
+            let offer = s.request(0, BASE, vec![quote(100)]);
+            s.cut.insert(BASE);
+            let taker = s.act(1, QUOTE, takers(offer.action_id(offer.actions[0].0))[kind].clone());
+            s.run_for(50);
+            let stopping = s.act(1, QUOTE, stop.clone());
+            s.run_for(if stop == CANCEL_ALL { 650 } else { 10 });
+            s.submit(0, &offer);
+            s.run_for(10);
+            s.cut.clear();
+            let closed = u32::from(stop == CANCEL_ALL);
+            assert_eq!(
+                s.answer(stopping),
+                Record::Acknowledged { id: stopping, owner: account(1), closed }
+            );
+            assert!(stop != CANCEL_ALL || s.holds(1, QUOTE) == (0, 0), "answered with escrow held");
+            assert_eq!(s.outcome(taker), Err(Reason::Stopped), "{kind}: {stop:?}");
+            s.finish();
+            assert_eq!(s.trades, 0);
+        }
+    }
+}
+
+#[test]
+fn a_cancel_all_waits_for_a_fill_that_is_about_to_be_made() {
+    let mut s = Script::new(2, 2);
+    s.rest(0, sell(100, 1));
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.run_for(2);
+    let stop = s.act(1, QUOTE, CANCEL_ALL);
+    s.answer(stop);
+    assert!(s.answers.contains_key(&ioc));
+    assert_eq!((s.outcome(ioc), s.holds(1, QUOTE)), (Ok(1), (-100, 0)));
+    s.finish();
+}
+
+#[test]
+fn a_fok_that_queues_behind_a_rival_is_stopped() {
+    let mut s = Script::new(5, 3);
+    s.rest(0, sell(100, 1));
+    s.cut.insert(GroupId(2));
+    let in_third = (0..).map(MarketId).zip(s.genesis.markets.clone());
+    let (market, _) =
+        in_third.into_iter().find(|(_, m)| (m.base, m.quote) == (QUOTE, GroupId(2))).unwrap();
+    s.sweep(1, &[(buy(100, 1), &[]), (Limit { market, ..sell(1, 1) }, &[])]);
+    s.run_for(30);
+    let fok = s.place(2, buy(100, 1), Fok);
+    s.run_for(30);
+    let stop = s.act(2, QUOTE, CANCEL_ALL);
+    assert!(matches!(s.answer(stop), Record::Acknowledged { closed: 1, .. }));
+    assert_eq!(s.outcome(fok), Err(Reason::Stopped));
+    s.finish();
+    assert_eq!(s.trades, 0);
+}
+
+#[test]
+fn an_arriving_offer_does_not_take_after_its_switch_has_fired() {
+    let mut s = Script::new(5, 2);
+    s.rest(0, sell(100, 1));
+    s.cut.insert(BASE);
+    let order = s.place(1, buy(100, 1), Gtc);
+    s.act(1, QUOTE, switch(20));
+    s.run_for(40);
+    s.finish();
+    assert_eq!((s.trades, s.closed(order)), (0, Some((CloseCause::DeadMansSwitch, 0, 1))));
+}
+
+#[test]
+fn a_held_order_is_refused_and_one_signed_after_the_stop_rests_at_once() {
+    for (stop, session) in [(CANCEL_ALL, 1), (CANCEL_ALL, 2), (switch(0), 1)] {
+        let mut s = Script::new(2, 1);
+        let held = s.request(0, BASE, vec![quote(100)]);
+        s.session = Some(session);
+        let stop = s.act(0, BASE, stop);
+        s.answer(stop);
+        s.session = Some(1);
+        let fresh = s.act(0, BASE, quote(101));
+        assert_eq!(s.outcome(fresh), Ok(0));
+        s.run_until(held.admit_by - 10);
+        let held = s.submit(0, &held);
+        assert_eq!((s.outcome(held), s.closed(fresh)), (Err(Reason::Stopped), None));
+        s.finish();
+    }
+}
+
+#[test]
+fn one_session_needs_no_clock_to_order_its_stop_and_its_orders() {
+    let mut s = Script::new(2, 1);
+    let timed = |request: Request, time| Request {
+        stamp: request.stamp.map(|it| Stamp { time, ..it }),
+        ..request
+    };
+    let now = s.now;
+    let before = timed(s.request(0, BASE, vec![quote(100)]), now + 5_000);
+    let both = s.request(0, BASE, vec![quote(101), CANCEL_ALL, quote(102)]);
+    let after = timed(s.request(0, BASE, vec![quote(103)]), now - 60_000);
+    let [_, before, after] = [&both, &before, &after].map(|request| s.submit(0, request));
+    assert_eq!([before, after].map(|id| s.outcome(id)), [Err(Reason::Stopped), Ok(0)]);
+    assert_eq!(s.holds(0, BASE), (-20, 20));
+    s.finish();
+}
+
+#[test]
+fn a_stop_in_one_market_spares_the_others_and_lasts_as_long_as_any_request() {
+    let mut s = Script::new(3, 1);
+    let held = |s: &mut Script, market, valid_for| {
+        let request =
+            s.request(0, BASE, vec![Action::Place(Order::new(on(market, sell(9, 1)), Gtc))]);
+        Request { admit_by: s.now + valid_for, ..request }
+    };
+    let longest = 2 * s.genesis.timings.admit_window_ms;
+    let requests =
+        [held(&mut s, 0, longest), held(&mut s, 1, longest), held(&mut s, 0, longest + 1)];
+    s.act(0, BASE, Action::CancelAll { market: Some(MarketId(0)) });
+    while s.now < requests[0].admit_by - 2_000 {
+        s.read(BASE, Query::Health);
+        s.run_for(1_000);
+    }
+    let outcomes = requests.map(|request| s.submit(0, &request)).map(|id| s.outcome(id));
+    assert_eq!(outcomes, [Err(Reason::Stopped), Ok(0), Err(Reason::Malformed)]);
+    s.finish();
+}
+
+#[test]
+fn a_stop_in_any_group_that_pays_ends_a_held_sweep() {
+    let mut s = Script::new(3, 2);
+    s.rest(0, sell(100, 1));
+    s.rest(0, on(1, buy(100, 1)));
+    let legs =
+        [buy(100, 1), on(1, sell(100, 1))].map(|limit| SweepLeg { limit, offers: Vec::new() });
+    let held = s.request(1, QUOTE, vec![Action::Sweep { legs: legs.into(), fee: None }]);
+    let stop = s.act(1, BASE, switch(0));
+    s.answer(stop);
+    let sweep = s.submit(1, &held);
+    assert_eq!(s.outcome(sweep), Err(Reason::Stopped));
+    s.finish();
+    assert_eq!(s.trades, 0);
+}
+
+#[test]
+fn of_two_settings_the_one_signed_later_holds() {
+    let key = account(1);
+    let (grant, revoke) = (Action::GrantKey { key }, Action::RevokeKey { key });
+    let disarm = Action::CancelAllAfter { after_ms: None };
+    let pairs = [(&grant, &revoke, false), (&revoke, &grant, true), (&switch(50), &disarm, false)];
+    for (earlier, later, is_granted) in pairs {
+        let mut s = Script::new(2, 2);
+        let offer = s.rest(0, sell(9, 1));
+        // As over HTTP, the earlier one may be admitted for longer.
+        let held =
+            Request { admit_by: s.now + 30_000, ..s.request(0, BASE, vec![earlier.clone()]) };
+        s.run_for(1_000);
+        s.session = Some(2);
+        let later = s.act(0, BASE, later.clone());
+        assert_eq!(s.outcome(later), Ok(0));
+        let held = s.submit(0, &held);
+        assert_eq!(s.outcome(held), Err(Reason::Superseded));
+        let by_key = Request { signer: Some(key), ..s.request(0, BASE, vec![quote(9)]) };
+        let by_key = s.submit(1, &by_key);
+        assert_eq!(s.outcome(by_key).is_ok(), is_granted);
+        s.finish();
+        assert_eq!(s.closed(offer), None);
+    }
+}
+
+#[test]
+fn a_setting_from_a_clock_that_is_ahead_shuts_out_nobody() {
+    let mut s = Script::new(2, 1);
+    let mut early = s.request(0, BASE, vec![switch(60_000)]);
+    early.stamp.iter_mut().for_each(|stamp| stamp.time += 9_000);
+    let early = s.submit(0, &early);
+    s.answer(early);
+    s.session = Some(2);
+    let disarm = s.act(0, BASE, Action::CancelAllAfter { after_ms: None });
+    assert_eq!(s.outcome(disarm), Ok(0));
+    s.finish();
+}
+
+/// More than one commit can close or withdraw.
+const MANY: usize = 40_000;
+
+/// Trader 0 has `MANY` offers at 9 that die at the time returned, and trader 1 two lots at 10.
+fn doomed_book(by_switch: bool) -> (Script, Millis) {
+    let mut s = Script::with(2, 3, Conditions { restores: 0.03, ..Conditions::CALM }, 1);
+    let due = s.now + 1_000;
+    let expires_at = Some(due).filter(|_| !by_switch);
+    s.flood(0, Order { expires_at, ..Order::new(sell(9, 1), Gtc) }, MANY);
+    s.rest(1, sell(10, 2));
+    if by_switch {
+        let after_ms = due - s.now - 5;
+        s.act(0, BASE, switch(after_ms));
+    }
+    (s, due)
+}
+
+#[test]
+fn dead_offers_are_in_no_book_price_or_trade_long_before_they_are_closed() {
+    for by_switch in [false, true] {
+        let (mut s, due) = doomed_book(by_switch);
+        s.run_until(due - 10);
+        let ioc = s.place(2, buy(10, 1), Ioc);
+        let post_only = {
+            s.run_for(5);
+            s.place(2, buy(9, 1), PostOnly)
+        };
+        let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 9 });
+        let Reading::Book { levels, .. } = book else { panic!() };
+        assert!(levels.iter().map(|level| level.price).eq([10]), "{levels:?}");
+        assert_eq!([ioc, post_only].map(|order| s.outcome(order)), [Ok(1), Ok(0)]);
+        assert!(s.holds(0, BASE).1 > 0, "the test must ask while some are still to close");
+        s.finish();
+        assert_eq!((s.holds(0, BASE), s.holds(2, QUOTE)), ((0, 0), (-19, 9)));
+    }
+}
