@@ -133,6 +133,7 @@ formats! {
         Duplicate,
         Effects { id: Id, owner: Key, replaced: Option<(Id, u64, u64, u64)>, own_offers: Vec<Id> },
         Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
+        Round,
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }

@@ -119,6 +119,8 @@ pub enum Record {
         /// The cancel-all; none for the dead man's switch.
         by: Option<ActionId>,
     },
+    /// The last record of a commit. It names the blocks that were ordered (R5).
+    Round(crate::Digest),
 }
 
 /// The escrow receipt.

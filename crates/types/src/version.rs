@@ -62,6 +62,8 @@ pub enum Rule {
     SafeHandovers,
     /// A commit does a bounded amount of work.
     CommitBudget,
+    /// A commit names its round's blocks, so that members can sign its header with their votes.
+    NamedRounds,
 }
 
 impl Rule {

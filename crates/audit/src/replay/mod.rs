@@ -130,6 +130,7 @@ impl Replay {
                 self.epoch += 1;
                 Ok(())
             }
+            Record::Round(_) => Ok(()),
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");
                 require!(
