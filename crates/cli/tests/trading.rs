@@ -1,5 +1,8 @@
 //! The trader's commands, on a real local network.
 
+mod calling;
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Output, Stdio};
@@ -229,4 +232,104 @@ fn keys_transfers_and_mistakes() {
         dev.fails("alice", line, message);
     }
     assert_eq!(dev.open_orders("alice"), 1);
+}
+
+/// A decimal's digits, which are its atoms.
+fn atoms(decimal: &Value) -> i64 {
+    decimal.as_str().unwrap().replace('.', "").parse().unwrap()
+}
+
+#[test]
+fn trades_give_the_balances_to_the_atom_and_can_be_paged_and_resumed() {
+    let dev = Dev::start();
+    let fee = format!("--fee-to {} --fee-ppm 1999", dev.account("carol"));
+    for _ in 0..7 {
+        dev.id("alice", &format!("sell BTC/EUR 0.001 60010 {fee}"));
+    }
+    dev.id("alice", "buy GOLD/EUR 1 1999");
+    let sweep = format!("sweep buy_BTC/EUR_0.005_60010 sell_GOLD/EUR_0.33_1999 {fee}");
+    let swept = dev.json("bob", &sweep);
+    let part = dev.json("bob", "buy BTC/EUR 1 60010 --tif ioc --save part.json");
+    assert_eq!(
+        [&part["status"], &part["filled"], &part["released"]],
+        ["cancelled", "0.002", "0.998"]
+    );
+    let saved = &dev.json("bob", "verify part.json")["records"][0];
+    assert_eq!(
+        [&saved["status"], &saved["size"], &saved["price"]],
+        ["cancelled", "1.000", "60010"]
+    );
+    dev.text("bob", "buy BTC/EUR 2 50000 --tif ioc");
+
+    for who in ["alice", "bob"] {
+        eventually(8, || calling::items(&dev.json(who, "trades")["trades"]).len());
+        let (mut next, mut trades) = ("start".to_owned(), Vec::new());
+        for has_more in [true, true, false, false] {
+            let page = dev.json(who, &format!("trades --limit 3 --after {next}"));
+            assert_eq!(page["has_more"], has_more);
+            trades.extend_from_slice(calling::items(&page["trades"]));
+            next = page["next"].as_str().unwrap().to_owned();
+        }
+        assert_eq!(json!(trades), dev.json(who, "trades")["trades"]);
+        assert_eq!(json!(trades[6..]), dev.json(who, "trades --limit 2")["trades"]);
+        let ids: std::collections::BTreeSet<_> = trades.iter().map(|t| t["id"].as_str()).collect();
+        assert_eq!(ids.len(), 8);
+        assert!(calling::items(&swept["trades"]).iter().all(|t| ids.contains(&t["id"].as_str())));
+        for (asset, opening) in
+            [("BTC", 10_000_000_000), ("EUR", 1_000_000_000), ("GOLD", 10_000_000)]
+        {
+            let change = |trade: &Value| {
+                i64::from(trade["received_in"] == asset) * atoms(&trade["received"])
+                    - i64::from(trade["paid_in"] == asset)
+                        * (atoms(&trade["paid"]) + atoms(&trade["fee"]))
+            };
+            eventually(opening + trades.iter().map(change).sum::<i64>(), || {
+                let held = &dev.json(who, &format!("balances --asset {asset}"))[0];
+                atoms(&held["free"]) + atoms(&held["escrowed"])
+            });
+        }
+    }
+
+    dev.text("bob", "statement bob.csv --asset EUR");
+    dev.text("bob", "verify bob.csv");
+    let csv = std::fs::read_to_string(dev.dir.path().join("bob.csv")).unwrap();
+    let signer = dev.account("bob").to_lowercase();
+    let has =
+        |cells: &str, more: &str| csv.lines().any(|row| row.contains(cells) && row.contains(more));
+    assert!(has(",order,,,,BTC/EUR,buy,2.000,50000,", &signer), "{csv}");
+    assert!(has(",closed,,,,BTC/EUR,buy,0.000,50000,", "nothing filled"), "{csv}");
+}
+
+#[test]
+fn an_interrupted_order_and_an_unwritable_result_still_give_their_ids() {
+    let api = calling::Api::start();
+    let command = |line: &str| {
+        let mut command = Command::new(PROGRAM);
+        command.args(line.split(' ')).current_dir(&api.dir).stderr(Stdio::piped());
+        command.args(
+            "--genesis net/genesis.json --key net/setup/bob.key --broker EUR/0 --json".split(' '),
+        );
+        command
+    };
+    let full = std::fs::File::create("/dev/full").unwrap();
+    let paid =
+        command(&format!("transfer EUR 1 {}", calling::account(0))).stdout(full).output().unwrap();
+    let said = String::from_utf8(paid.stderr).unwrap();
+    assert!(paid.status.success() && said.contains(r#""id":"1-"#), "{said}");
+
+    // With BTC and GOLD stopped, the order's fill can neither settle nor abort.
+    (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::STOP));
+    let buy = command("buy BTC/EUR 1 60000 --tif ioc --timeout 5m")
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    eventually(true, || {
+        let balances = command("balances --asset EUR").output().unwrap().stdout;
+        String::from_utf8(balances).unwrap().contains("60000.00")
+    });
+    kill_process(Pid::from_child(&buy), Signal::INT).unwrap();
+    let ended = buy.wait_with_output().unwrap();
+    let result: Value = serde_json::from_slice(&ended.stdout).unwrap();
+    assert_eq!((ended.status.code(), &result["might_run"]), (Some(130), &json!(true)));
+    assert!(String::from_utf8(ended.stderr).unwrap().contains(result["id"].as_str().unwrap()));
 }

@@ -3,7 +3,7 @@
 mod mock;
 
 use harbourline_client::statement::{self, StatementError};
-use harbourline_client::{Error, Options, SavedCertificate, Trader};
+use harbourline_client::{Error, Options, SavedCertificate, Start, Trader};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
 use std::sync::Arc;
@@ -291,4 +291,26 @@ async fn a_statement_with_any_row_changed_added_or_left_out_fails() {
         statement::verify(&other, csv.as_bytes()),
         Err(StatementError::BadCertificate(_))
     ));
+}
+
+#[tokio::test]
+async fn pruned_history_shortens_a_statement_and_breaks_no_call() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);
+    let mut answers = Vec::new();
+    for _ in 0..3 {
+        answers.push(client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap());
+    }
+    for (kept_from, changes) in [(answers[1].at.height, 2), (Height::MAX, 0)] {
+        served.brokers().kept_from = kept_from;
+        let mut csv = Vec::new();
+        let made = client.statement(account, &assets, 0).await.unwrap();
+        made.write_csv(client.genesis(), &mut csv).unwrap();
+        let read = &statement::verify(client.genesis(), &csv).unwrap().assets[0];
+        assert!(made.assets[0].is_pruned);
+        assert_eq!((read.commits.len(), read.omitted()), (changes, 3 - changes as u64));
+        let page = client.trades(account, &assets, Start::Latest, 9).await.unwrap();
+        assert_eq!((page.trades.len(), &page.pruned[..]), (changes, &assets[..]));
+        assert!(client.fate(answers[0].id).await.unwrap().answer.is_none());
+    }
 }

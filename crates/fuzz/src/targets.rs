@@ -139,7 +139,7 @@ impl Rig {
         let Ok(Reply::Account(mut commits)) = net.reply(fetch)? else { return None };
         commits.reverse();
         let closing = Certified { value: found[0], proof };
-        let assets = vec![AssetStatement { asset: GROUP, commits, closing }];
+        let assets = vec![AssetStatement { asset: GROUP, commits, closing, is_pruned: false }];
         let mut csv = Vec::new();
         Statement { account, assets }.write_csv(&net.genesis, &mut csv).ok()?;
         self.samples.push((Target::Statement, csv));

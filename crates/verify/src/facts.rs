@@ -58,6 +58,17 @@ impl Signed {
         }
     }
 
+    /// The actions that a record admits. One of the first release's may include some that were
+    /// skipped, because an earlier record had admitted their ids.
+    pub fn all_in(record: &Record) -> impl Iterator<Item = Signed> {
+        let skipped =
+            if let Record::PartlyAdmitted { skipped, .. } = record { &skipped[..] } else { &[] };
+        request_in(record).into_iter().flat_map(move |SignedRequest { request, .. }| {
+            let ran = (0..request.actions.len()).filter(|at| !skipped.contains(&(*at as u8)));
+            ran.map(|position| Signed::at(request, position))
+        })
+    }
+
     /// The action that `told` answers, if the record at `at` admitted it.
     ///
     /// A used id is skipped, but its request is admitted if another of its actions is new (O1).
@@ -66,13 +77,9 @@ impl Signed {
     pub fn admitted(at: RecordRef, record: &Record, told: &Told) -> Option<Signed> {
         let id = told.record.subject().filter(|id| id.group == at.group)?;
         let request = &request_in(record)?.request;
-        let position = request.identified().position(|(found, _)| found == id)?;
-        let ran = match record {
-            Record::PartlyAdmitted { skipped, .. } => !skipped.contains(&(position as u8)),
-            _ if request.stamp.is_some() || request.actions.len() == 1 => true,
-            _ => told.receipt().is_some_and(|receipt| at < receipt),
-        };
-        ran.then(|| Signed::at(request, position))
+        let is_exact = request.stamp.is_some() || request.actions.len() == 1;
+        let ran = is_exact || told.receipt().is_some_and(|receipt| at < receipt);
+        Signed::all_in(record).find(|signed| ran && signed.id == id)
     }
 }
 

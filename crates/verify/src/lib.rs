@@ -2,6 +2,7 @@
 //! socket or reads a clock, so clients, the API and offline tools share it.
 
 mod answer;
+mod bookmark;
 pub mod chain;
 mod evidence;
 mod facts;
@@ -13,6 +14,7 @@ pub mod statement;
 mod trade;
 
 pub use answer::*;
+pub use bookmark::*;
 pub use evidence::*;
 pub use facts::*;
 pub use gone::*;

@@ -2,8 +2,8 @@
 
 use crate::AccountCommit;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, FillStage, Genesis, Lots, MarketId, Party, Print,
-    Record, RecordRef, Side, Terms, Ticks, Trade, limits::MAX_FEE_PPM,
+    Account, ActionId, Atoms, Fee, FillId, FillStage, Genesis, Lots, MarketId, Millis, Party,
+    Print, Record, RecordRef, Side, Terms, Ticks, Trade, limits::MAX_FEE_PPM,
 };
 use smallvec::SmallVec;
 use std::fmt;
@@ -108,7 +108,27 @@ impl OwnTrade {
     }
 }
 
+/// A trade as an account's history has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SettledTrade {
+    pub trade: OwnTrade,
+    /// When the paying group settled it.
+    pub time: Millis,
+    /// Its `Filled` record.
+    pub at: RecordRef,
+    /// The number of the account's change, and the trade's position among that change's.
+    pub sequence: u64,
+    pub position: u32,
+}
+
 impl AccountCommit {
+    /// [`AccountCommit::trades`], each with its time and its place in the account's history.
+    pub fn settled_trades(&self, genesis: &Genesis) -> Vec<SettledTrade> {
+        let (time, sequence) = (self.proven.header().time, self.change.sequence);
+        let placed = |(position, (at, trade))| SettledTrade { trade, time, at, sequence, position };
+        (0..).zip(self.trades(genesis)).map(placed).collect()
+    }
+
     /// The account's trades that this commit settled and that it paid for in this asset, each with
     /// its fee and its `Filled` record. Over all assets, that gives each of its trades once.
     pub fn trades(&self, genesis: &Genesis) -> Vec<(RecordRef, OwnTrade)> {

@@ -4,6 +4,7 @@ use super::files::Save;
 use super::options::{Online, Signer, duration};
 use super::report::Report;
 use super::show;
+use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use harbourline_client::{Client, Error, Options};
@@ -51,14 +52,17 @@ impl Acting {
             About::Asset(_) | About::Order => None,
             About::MarketOf(order) => client.market_of(order).await.ok().flatten(),
         };
-        let printed = self.online.print(show::answer(client.genesis(), &answer.facts, market));
+        self.online.print(show::answer(client.genesis(), &answer.facts, market))?;
         if file.is_some()
             && let Err(error) = client.add_request(&mut answer).await
         {
-            anstream::eprintln!("warning: the certificate lacks the signed request: {error}");
+            eprintln!("warning: the certificate lacks the signed request: {error}");
         }
-        Save::write(file, client.genesis(), &answer)?;
-        printed.and(result.map(drop).map_err(Into::into))
+        // The exit status says what the action did, so that a script does not send it again.
+        if let Err(error) = Save::write(file, client.genesis(), &answer) {
+            eprintln!("warning: {error:#}; try `harbourline fate {} --save FILE`", answer.id);
+        }
+        result.map(drop).map_err(Into::into)
     }
 }
 

@@ -80,6 +80,12 @@ impl Statement {
         let (account, assets) = (self.signer.account()?, self.assets.groups(&genesis)?);
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         file.finish(|draft| statement.write_csv(&genesis, draft))?;
+        for part in statement.assets.iter().filter(|part| part.is_pruned) {
+            let (symbol, omitted) = (&genesis.assets[part.asset.index()].symbol, part.omitted());
+            anstream::eprintln!(
+                "warning: {symbol}'s custodians no longer keep the account's first {omitted} changes"
+            );
+        }
         self.online.print(show::statement(&genesis, &statement))
     }
 }

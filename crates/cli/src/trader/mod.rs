@@ -6,7 +6,9 @@ mod keys;
 mod look;
 mod options;
 mod report;
+mod sent;
 mod show;
+mod trades;
 
 use clap::Subcommand;
 use harbourline_types::Side;
@@ -42,6 +44,8 @@ pub enum Command {
     Balances(look::Holdings),
     /// Show an account's open orders
     Orders(look::Holdings),
+    /// Show an account's trades, with their ids and fees
+    Trades(trades::Trades),
     /// Show a market's book, or follow it and its trades
     Book(look::Book),
     /// Show what has become of an order or any other action
@@ -55,27 +59,45 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        match command {
-            Command::Key(args) => args.run().await,
-            Command::Markets(args) => args.run(),
-            Command::Buy(args) => args.run(Side::Buy).await,
-            Command::Sell(args) => args.run(Side::Sell).await,
-            Command::Take(args) => args.run().await,
-            Command::Sweep(args) => args.run().await,
-            Command::Match(args) => args.run().await,
-            Command::Cancel(args) => args.run().await,
-            Command::CancelAll(args) => args.run().await,
-            Command::Transfer(args) => args.run(false).await,
-            Command::Deposit(args) => args.run(true).await,
-            Command::Withdraw(args) => args.run().await,
-            Command::Balances(args) => args.balances().await,
-            Command::Orders(args) => args.orders().await,
-            Command::Book(args) => args.run().await,
-            Command::Fate(args) => args.run().await,
-            Command::Claims(args) => args.run().await,
-            Command::Statement(args) => args.run().await,
-            Command::Verify(args) => args.run(),
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // These send nothing, and may compute for too long to notice a signal that is caught.
+    if let Command::Verify(_) | Command::Statement(_) = command {
+        return runtime.block_on(dispatch(command));
+    }
+    let status = runtime.block_on(async {
+        let interruption = sent::interruption()?;
+        tokio::select! {
+            biased;
+            result = dispatch(command) => result.map(|()| None),
+            status = interruption => Ok(Some(status)),
         }
-    })
+    })?;
+    let Some(status) = status else { return Ok(()) };
+    sent::report_interruption();
+    std::process::exit(status)
+}
+
+async fn dispatch(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Key(args) => args.run().await,
+        Command::Markets(args) => args.run(),
+        Command::Buy(args) => args.run(Side::Buy).await,
+        Command::Sell(args) => args.run(Side::Sell).await,
+        Command::Take(args) => args.run().await,
+        Command::Sweep(args) => args.run().await,
+        Command::Match(args) => args.run().await,
+        Command::Cancel(args) => args.run().await,
+        Command::CancelAll(args) => args.run().await,
+        Command::Transfer(args) => args.run(false).await,
+        Command::Deposit(args) => args.run(true).await,
+        Command::Withdraw(args) => args.run().await,
+        Command::Balances(args) => args.balances().await,
+        Command::Orders(args) => args.orders().await,
+        Command::Trades(args) => args.run().await,
+        Command::Book(args) => args.run().await,
+        Command::Fate(args) => args.run().await,
+        Command::Claims(args) => args.run().await,
+        Command::Statement(args) => args.run().await,
+        Command::Verify(args) => args.run(),
+    }
 }

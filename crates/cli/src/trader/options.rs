@@ -1,6 +1,7 @@
 //! The options that several commands share.
 
 use super::report::Report;
+use super::sent;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_client::{Client, Config, PerGroup, Trader};
@@ -55,7 +56,7 @@ impl Offline {
     }
 
     pub fn print(&self, report: Report) -> Result<()> {
-        report.print(self.json)
+        sent::report(report, self.json)
     }
 }
 
@@ -82,6 +83,8 @@ impl Online {
         let (seeds, roster_file) = (self.peer.clone(), Some(self.offline.roster_file()));
         let config = Config { brokers, seeds, roster_file, ..Config::default() };
         let client = Client::connect(genesis.clone(), config)?;
+        let as_json = self.offline.json;
+        let client = client.with_observer(move |id| sent::note(id, as_json));
         Ok((self.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout)), genesis))
     }
 

@@ -39,9 +39,10 @@ impl Report {
     /// Adds a part: its lines below, and its JSON under `key`.
     pub fn with(mut self, key: &str, part: Report) -> Report {
         self.json[key] = part.json;
-        if !part.text.is_empty() {
-            self.text = format!("{}\n{}", self.text, part.text);
+        if !self.text.is_empty() && !part.text.is_empty() {
+            self.text.push('\n');
         }
+        self.text += &part.text;
         self
     }
 
@@ -50,14 +51,14 @@ impl Report {
         Report::new(lines.join("\n"), values.into())
     }
 
-    pub fn print(self, as_json: bool) -> anyhow::Result<()> {
+    pub fn form(&self, as_json: bool) -> String {
         // A name in a genesis file must not be able to command the terminal.
         let is_plain = |c: &char| !c.is_control() || *c == '\n';
-        let text = if as_json {
-            self.json.to_string()
-        } else {
-            self.text.chars().filter(is_plain).collect()
-        };
+        if as_json { self.json.to_string() } else { self.text.chars().filter(is_plain).collect() }
+    }
+
+    pub fn print(&self, as_json: bool) -> anyhow::Result<()> {
+        let text = self.form(as_json);
         if !text.is_empty() {
             // In one write, which a reader such as `head` cannot cut short.
             std::io::stdout().write_all((text + "\n").as_bytes())?;

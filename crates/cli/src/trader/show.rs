@@ -320,11 +320,13 @@ pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
         let (asset, closing) = (&genesis.assets[part.asset.index()], &part.closing);
         let [free, escrowed] =
             [closing.value.free, closing.value.escrowed].map(|n| asset.scale().format(n));
+        let first = part.commits.first();
         let [changes, omitted] = [part.commits.len() as u64, part.omitted()].map(|n| n.to_string());
         [
             asset.symbol.clone(),
             changes,
             omitted,
+            first.map(|first| time_text(first.proven.header().time)).unwrap_or_default(),
             free,
             escrowed,
             time_text(closing.proof.header().time),
@@ -334,6 +336,6 @@ pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
         format!("account {}", statement.account.checksummed()),
         json!(statement.account),
     );
-    let columns = ["asset", "changes", "earlier_changes", "free", "escrowed", "as_of"];
+    let columns = ["asset", "changes", "earlier_changes", "starts", "free", "escrowed", "as_of"];
     verified(genesis).with("account", account).with("assets", Report::table(columns, rows))
 }

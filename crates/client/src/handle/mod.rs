@@ -1,14 +1,15 @@
 //! The async client: a cheap handle to a task that drives a [`crate::Core`].
 
+mod account;
 mod follower;
 mod hub;
 mod past;
 mod reads;
 mod repair;
-mod statement;
 mod trade;
 mod watch;
 
+pub use account::*;
 pub use follower::{Follower, Progress, Vigilance};
 pub use past::*;
 pub use reads::*;
@@ -115,6 +116,7 @@ pub struct Client {
     valid_for: Duration,
     read_timeout: Duration,
     action_timeout: Duration,
+    observer: Option<Arc<dyn Fn(ActionId) + Send + Sync>>,
 }
 
 impl Client {
@@ -127,7 +129,15 @@ impl Client {
         let hub = Hub::new(Driver::new(genesis.clone(), config)?, late_fills.clone());
         tokio::spawn(hub.run(receiver));
         let read_timeout = Duration::from_secs(10);
-        Ok(Client { genesis, commands, late_fills, valid_for, read_timeout, action_timeout })
+        Ok(Client {
+            genesis,
+            commands,
+            late_fills,
+            valid_for,
+            read_timeout,
+            action_timeout,
+            observer: None,
+        })
     }
 
     /// A handle whose calls give up after `timeout`. By default a read waits 10 s, and an action
@@ -135,6 +145,12 @@ impl Client {
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         let timeout = timeout.min(LONGEST_WAIT);
         Client { read_timeout: timeout, action_timeout: timeout, ..self.clone() }
+    }
+
+    /// A handle that gives `observer` the id of each action that it signs, before that is sent. A
+    /// program can log them, and ask for their fates after a crash.
+    pub fn with_observer(&self, observer: impl Fn(ActionId) + Send + Sync + 'static) -> Client {
+        Client { observer: Some(Arc::new(observer)), ..self.clone() }
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {

@@ -123,20 +123,14 @@ impl Client {
             matches!(record, Record::Filled(whole)
                 if (whole.terms.fill, whole.stage) == (settled.terms.fill, FillStage::Certified))
         };
-        let (mut next, mut opened) = (Some(at.height), None);
-        while next.is_some() {
-            let page = self.history(at.group, trade.claimant.owner, next, LOOK_BACK).await?;
-            for commit in &page.commits {
-                let time = commit.proven.header().time;
-                if time < *opened.get_or_insert(time.saturating_sub(settled.held_ms)) {
-                    return Ok(None);
-                } else if let Some((at, _)) = commit.records().find(|(_, r)| is_whole(r)) {
-                    return Ok(Some(*at));
-                }
-            }
-            next = page.next;
-        }
-        Ok(None)
+        let (mut found, mut opened) = (None, None);
+        let search = |commit: AccountCommit| {
+            let time = commit.proven.header().time;
+            found = commit.records().find(|(_, record)| is_whole(record)).map(|(at, _)| *at);
+            found.is_none() && time >= *opened.get_or_insert(time.saturating_sub(settled.held_ms))
+        };
+        self.walk_back((at.group, trade.claimant.owner), at.height, search).await?;
+        Ok(found)
     }
 
     /// One or more whole commits of a group, from the height `from` on.

@@ -79,6 +79,7 @@ impl Client {
             let now = hub.driver.now();
             let submit = |(action, options)| {
                 let id = hub.driver.core().submit(now, &trader, action, options)?;
+                client.observer.iter().for_each(|observe| observe(id));
                 Ok(hub.await_action(id, None, client.action_timeout, client.clone()))
             };
             actions.into_iter().map(submit).collect()

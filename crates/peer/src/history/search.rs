@@ -228,7 +228,7 @@ fn whole(StoredCommit { header, records }: StoredCommit) -> Extract {
     Extract { header, records: (0..).zip(records).collect(), proof: Vec::new() }
 }
 
-/// The commit's records that concern `account`, and the height of its change before.
+/// The commit's records that concern `account` or admit its requests, and the height of its change before.
 fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Height)> {
     let (mut indices, mut previous) = (Vec::new(), None);
     // A record that concerns an account holds its key, so the others need not be decoded.
@@ -236,7 +236,10 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
     for (index, bytes) in (0..).zip(&commit.records).filter(|(_, bytes)| key.find(bytes).is_some())
     {
         let record: Record = codec::decode(bytes).ok()?;
-        if record.concerns(account) {
+        let is_own_request = matches!(&record,
+            Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. }
+                if signed.request.owner == *account);
+        if is_own_request || record.concerns(account) {
             indices.push(index);
             if let Record::Account(change) = record {
                 previous = Some(change.previous);

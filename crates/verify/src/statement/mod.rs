@@ -12,6 +12,7 @@ pub use verify::{StatementError, verify};
 
 use crate::{AccountCommit, Certified};
 use harbourline_types::{Account, Balance, Genesis, GroupId};
+use rows::Layout;
 use std::io::Write;
 
 /// One asset's part of a statement.
@@ -21,6 +22,8 @@ pub struct AssetStatement {
     /// Oldest first and with no gap, up to the closing balance.
     pub commits: Vec<AccountCommit>,
     pub closing: Certified<Balance>,
+    /// Whether earlier changes were asked for and are no longer kept. A file does not show this.
+    pub is_pruned: bool,
 }
 
 impl AssetStatement {
@@ -41,7 +44,7 @@ impl Statement {
     pub fn write_csv(&self, genesis: &Genesis, out: impl Write) -> std::io::Result<()> {
         let mut writer = csv::Writer::from_writer(out);
         writer.write_record(rows::COLUMNS)?;
-        for row in rows::of(genesis, self) {
+        for row in rows::of(genesis, self, Layout::Current) {
             writer.write_record(row.cells())?;
         }
         writer.flush()
@@ -50,5 +53,5 @@ impl Statement {
 
 /// Whether `file` starts with the header row of [`Statement::write_csv`].
 pub fn starts_as_written(file: &[u8]) -> bool {
-    file.starts_with(rows::COLUMNS.join(",").as_bytes())
+    file.starts_with(rows::COLUMNS[..rows::ADDED.start].join(",").as_bytes())
 }

@@ -2,13 +2,14 @@
 
 use super::cells::{number, text};
 use super::{AssetStatement, Statement};
-use crate::{AccountCommit, Proven, saved::to_text};
+use crate::{AccountCommit, OwnTrade, Proven, Signed, request_in, saved::to_text};
 use harbourline_types::{
-    Account, ActionId, Atoms, FillStage, Filled, Genesis, GroupId, Limit, Record, RecordRef, Scale,
-    Side,
+    Account, Action, ActionId, Atoms, Completed, Escrowed, FillStage, Filled, Genesis, GroupId,
+    Limit, Record, RecordRef, Scale,
 };
+use hashbrown::HashMap;
 
-pub const COLUMNS: [&str; 15] = [
+pub const COLUMNS: [&str; 18] = [
     "time",
     "asset",
     "sequence",
@@ -23,8 +24,22 @@ pub const COLUMNS: [&str; 15] = [
     "order",
     "account",
     "note",
+    "trade",
+    "signed_by",
+    "client_id",
     "certificate",
 ];
+/// The columns that the first release lacked.
+pub const ADDED: std::ops::Range<usize> = 14..17;
+
+/// The rules that a statement's rows are made by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Layout {
+    /// The first release's: no [`ADDED`] columns, and no row for an order's completion.
+    First,
+    Current,
+}
+
 /// Starts a certificate's cell. It keeps the cell from being read as a formula.
 pub const CERTIFICATE: &str = "cert:";
 /// Starts a cell that goes on from the one above.
@@ -49,6 +64,9 @@ pub struct Row {
     order: String,
     account: String,
     note: String,
+    trade: String,
+    signed_by: String,
+    client_id: String,
     certificate: String,
 }
 
@@ -69,15 +87,23 @@ impl Row {
             &self.order,
             &self.account,
             &self.note,
+            &self.trade,
+            &self.signed_by,
+            &self.client_id,
             &self.certificate,
         ]
     }
 }
 
-pub fn of<'a>(genesis: &'a Genesis, statement: &'a Statement) -> impl Iterator<Item = Row> + 'a {
-    statement.assets.iter().flat_map(|part| {
+pub fn of<'a>(
+    genesis: &'a Genesis,
+    statement: &'a Statement,
+    layout: Layout,
+) -> impl Iterator<Item = Row> + 'a {
+    statement.assets.iter().flat_map(move |part| {
         let scale = genesis.assets[part.asset.index()].scale();
-        let sheet = Sheet { genesis, group: part.asset, account: statement.account, scale };
+        let (group, account, claiming) = (part.asset, statement.account, HashMap::new());
+        let mut sheet = Sheet { genesis, group, account, scale, layout, claiming };
         let closing = sheet.closing(part);
         part.commits.iter().flat_map(move |commit| sheet.commit(commit)).chain(closing)
     })
@@ -89,6 +115,9 @@ struct Sheet<'a> {
     group: GroupId,
     account: Account,
     scale: Scale,
+    layout: Layout,
+    /// The signed limits of the orders that are claiming.
+    claiming: HashMap<ActionId, Limit>,
 }
 
 impl Sheet<'_> {
@@ -101,13 +130,26 @@ impl Sheet<'_> {
         }
     }
 
-    fn commit(&self, commit: &AccountCommit) -> Vec<Row> {
+    fn commit(&mut self, commit: &AccountCommit) -> Vec<Row> {
         let AccountCommit { change, proven } = commit;
-        let blank = self.blank(proven, change.sequence);
-        let entries = commit.records().flat_map(|(_, record)| self.entries(record, &blank));
-        let mut rows: Vec<_> = entries.collect();
+        let (blank, account) = (self.blank(proven, change.sequence), self.account);
+        let is_current = self.layout == Layout::Current;
+        let is_request = |record: &Record| {
+            is_current && request_in(record).is_some_and(|r| r.request.owner == account)
+        };
+        let (mut rows, mut signed) = (Vec::new(), HashMap::new());
+        for (_, record) in proven.records() {
+            if is_request(record) {
+                for action in Signed::all_in(record) {
+                    signed.entry(action.id).or_insert(action);
+                }
+            } else if record.concerns(&account) {
+                let action = record.subject().and_then(|id| signed.get(&id));
+                rows.extend(self.entries(record, action, &blank));
+            }
+        }
         let row = Row { entry: "balance".into(), ..blank };
-        let is_own = |_, record: &Record| record.concerns(&self.account);
+        let is_own = |_, record: &Record| record.concerns(&account) || is_request(record);
         rows.extend(self.certified(row, (change.free, change.escrowed), proven, is_own));
         rows
     }
@@ -161,11 +203,49 @@ impl Sheet<'_> {
         }
     }
 
-    fn entries(&self, record: &Record, blank: &Row) -> Vec<Row> {
+    /// The rows of an escrow receipt: one for each leg that this asset pays for.
+    fn order(&mut self, receipt: &Escrowed, signed: Option<&Signed>, row: Row) -> Vec<Row> {
+        let mut limits = match (receipt.offer, signed.map(|signed| &signed.action)) {
+            (Some(limit), _) | (_, Some(&Action::Take { limit, .. })) => vec![limit],
+            (_, Some(Action::Place(order))) => vec![order.limit],
+            (_, Some(Action::Sweep { legs, .. })) => legs.iter().map(|leg| leg.limit).collect(),
+            _ => return vec![row],
+        };
+        if let ([limit], true) = (&limits[..], receipt.claiming) {
+            self.claiming.insert(receipt.id, *limit);
+        }
+        let payer =
+            |limit: &Limit| Some(self.genesis.market(limit.market)?.paying_group(limit.side));
+        limits.retain(|limit| payer(limit) == Some(self.group));
+        let mut rows: Vec<_> =
+            limits.iter().map(|limit| self.with_limit(row.clone(), limit)).collect();
+        rows.iter_mut().skip(1).for_each(|leg| leg.note = "another leg".into());
+        rows
+    }
+
+    /// The row that closes an order which is over as soon as it has arrived. Its size is what
+    /// filled.
+    fn completion(&mut self, done: &Completed, row: Row) -> Option<Row> {
+        let limit = self.claiming.remove(&done.id);
+        let note = if done.filled == 0 { "nothing filled" } else { "completed" }.to_owned();
+        let row = Some(Row { note, ..row }).filter(|_| done.resting == 0)?;
+        Some(match limit {
+            Some(limit) => self.with_limit(row, &Limit { lots: done.filled, ..limit }),
+            None => row,
+        })
+    }
+
+    /// `signed` is the action that the record is about, if its commit admitted that.
+    fn entries(&mut self, record: &Record, signed: Option<&Signed>, blank: &Row) -> Vec<Row> {
         let about = |entry: &str, order: &ActionId, note: String| Row {
             entry: entry.into(),
             order: order.to_string(),
             note,
+            signed_by: signed.map(|signed| signed.key.to_string()).unwrap_or_default(),
+            client_id: signed
+                .and_then(|s| s.client_id)
+                .map(|id| text(id.as_str()))
+                .unwrap_or_default(),
             ..blank.clone()
         };
         let payment = |row: Row, from: &Account, to: &Account, atoms: Atoms| {
@@ -181,13 +261,16 @@ impl Sheet<'_> {
         match record {
             Record::Escrowed(receipt) => {
                 let note = format!("locks {}", self.scale.format(receipt.amount));
-                let row = about("order", &receipt.id, note);
-                vec![receipt.offer.map_or(row.clone(), |limit| self.with_limit(row, &limit))]
+                self.order(receipt, signed, about("order", &receipt.id, note))
+            }
+            Record::Completed(done) if self.layout == Layout::Current => {
+                Vec::from_iter(self.completion(done, about("closed", &done.id, String::new())))
             }
             Record::Closed(closed) => {
                 vec![about("closed", &closed.order, closed.cause.to_string())]
             }
             Record::Released { order, amount, .. } => {
+                self.claiming.remove(order);
                 vec![about("released", order, format!("frees {}", self.scale.format(*amount)))]
             }
             Record::Transferred { id, from, to, amount } => {
@@ -205,34 +288,25 @@ impl Sheet<'_> {
 
     /// This asset's half of each of the account's trades.
     fn trades(&self, filled: &Filled, blank: &Row) -> Vec<Row> {
-        let mut rows = Vec::new();
-        for trade in &filled.terms.trades {
-            let Some(market) = self.genesis.market(trade.market) else { continue };
-            let parties = [
-                (trade.claimant, trade.offer, trade.side),
-                (trade.offer, trade.claimant, trade.side.opposite()),
-            ];
-            for (own, other, side) in
-                parties.into_iter().filter(|party| party.0.owner == self.account)
-            {
-                let payer = if market.base == self.group { Side::Sell } else { Side::Buy };
-                let atoms = market.cost(payer, trade.price, trade.lots);
-                let role = if *trade.taker() == own { "taker" } else { "maker" };
-                let row = Row {
-                    entry: "trade".into(),
-                    amount: atoms
-                        .map(|atoms| self.amount(atoms, side != payer))
-                        .unwrap_or_default(),
-                    order: own.order.to_string(),
-                    account: other.owner.to_string(),
-                    note: format!("{role} in fill {}", filled.terms.fill),
-                    ..blank.clone()
-                };
-                let limit =
-                    Limit { market: trade.market, side, price: trade.price, lots: trade.lots };
-                rows.push(self.with_limit(row, &limit));
-            }
-        }
-        rows
+        let row = |trade: OwnTrade| {
+            let OwnTrade { id, side, price, lots, .. } = trade;
+            let pays = self.genesis.markets[id.market.index()].paying_group(side) == self.group;
+            let role = if trade.is_taker { "taker" } else { "maker" };
+            let row = Row {
+                entry: "trade".into(),
+                amount: self.amount(if pays { trade.paid } else { trade.received }, !pays),
+                order: trade.order.to_string(),
+                account: trade.counterparty.owner.to_string(),
+                note: format!("{role} in fill {}", id.fill),
+                trade: if self.layout == Layout::Current {
+                    text(&id.to_string())
+                } else {
+                    String::new()
+                },
+                ..blank.clone()
+            };
+            self.with_limit(row, &Limit { market: id.market, side, price, lots })
+        };
+        OwnTrade::all_of(self.genesis, &filled.terms, self.account).map(row).collect()
     }
 }

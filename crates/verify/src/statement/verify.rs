@@ -1,8 +1,8 @@
 //! Checks a statement against the genesis file alone.
 
-use super::rows::{self, CERTIFICATE, COLUMNS, CONTINUED};
+use super::rows::{self, ADDED, CERTIFICATE, COLUMNS, CONTINUED, Layout};
 use super::{AssetStatement, Statement, cells};
-use crate::{AccountCommit, Certified, Proven, saved::from_text};
+use crate::{AccountCommit, Certified, Proven, request_in, saved::from_text};
 use harbourline_types::{Account, Balance, Extract, Genesis, Query, Reading, Record, Verifier};
 use std::sync::Arc;
 
@@ -49,7 +49,7 @@ pub(super) fn balance_in(record: &Record) -> Option<(Account, Balance)> {
 }
 
 /// The rows below the header, less blank ones.
-fn read(bytes: &[u8]) -> Result<Vec<Line>, StatementError> {
+fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
     let mut records = csv::ReaderBuilder::new()
         .has_headers(false)
         .flexible(true)
@@ -67,22 +67,29 @@ fn read(bytes: &[u8]) -> Result<Vec<Line>, StatementError> {
             break record;
         }
     };
-    let places =
-        COLUMNS.iter().map(|name| place(&header, name).ok_or(StatementError::MissingColumn(name)));
-    let places = places.collect::<Result<Vec<_>, _>>()?;
+    let places = COLUMNS.map(|name| place(&header, name));
+    let layout =
+        if places[ADDED].iter().all(Option::is_none) { Layout::First } else { Layout::Current };
+    let is_needed = |column: &usize| layout == Layout::Current || !ADDED.contains(column);
+    if let Some(column) = (0..COLUMNS.len()).filter(is_needed).find(|n| places[*n].is_none()) {
+        return Err(StatementError::MissingColumn(COLUMNS[column]));
+    }
     let mut lines = Vec::new();
     for record in records {
         let record = record?;
-        let cells = std::array::from_fn(|n| record.get(places[n]).unwrap_or("").to_owned());
+        let cells = std::array::from_fn(|n| {
+            places[n].and_then(|at| record.get(at)).unwrap_or("").to_owned()
+        });
         let line = Line { number: record.position().map_or(0, csv::Position::line), cells };
-        if record.iter().enumerate().any(|(n, cell)| !cell.is_empty() && !places.contains(&n)) {
+        if record.iter().enumerate().any(|(n, cell)| !cell.is_empty() && !places.contains(&Some(n)))
+        {
             return Err(StatementError::ExtraColumn(line.number));
         }
         if line.cells.iter().any(|cell| !cell.is_empty()) {
             lines.push(line);
         }
     }
-    Ok(lines)
+    Ok((lines, layout))
 }
 
 /// Each certificate, verified, with its row's number.
@@ -103,12 +110,16 @@ fn certificates(
         from_text::<Extract>(text).map_err(|_| StatementError::BadCertificate(*row))
     };
     let extracts = numbers.iter().zip(&texts).map(decode).collect::<Result<_, _>>()?;
-    let verdicts = Verifier::new(genesis.clone()).verify_each(extracts);
-    let proven = numbers.into_iter().zip(verdicts).map(|(row, verdict)| match verdict {
-        Ok(extract) => Ok((row, Proven::new(extract, genesis.id()))),
-        Err(_) => Err(StatementError::BadCertificate(row)),
-    });
-    proven.collect()
+    let mut verifier = Verifier::new(genesis.clone());
+    let verdicts = numbers.into_iter().zip(verifier.verify_each(extracts));
+    let check = |(row, verdict): (u64, Result<_, _>)| {
+        let proven = verdict.ok().map(|extract| Proven::new(extract, genesis.id()));
+        let signed = |proven: &Arc<Proven>| {
+            verifier.all_valid(proven.records().iter().filter_map(|(_, record)| request_in(record)))
+        };
+        Ok((row, proven.filter(signed).ok_or(StatementError::BadCertificate(row))?))
+    };
+    verdicts.map(check).collect()
 }
 
 /// Chains the certificates into each asset's run of commits and its closing balance.
@@ -130,7 +141,8 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
                 return Err(StatementError::Gap(row));
             }
             let closing = Certified { value: balance, proof: proven };
-            assets.push(AssetStatement { asset, commits: std::mem::take(&mut commits), closing });
+            let commits = std::mem::take(&mut commits);
+            assets.push(AssetStatement { asset, commits, closing, is_pruned: false });
         } else {
             let is_next =
                 |commit: &AccountCommit| commit.change.sequence.checked_sub(1).is_some_and(follows);
@@ -143,10 +155,10 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
 
 /// Verifies a statement's file, and returns what it proves.
 pub fn verify(genesis: &Arc<Genesis>, csv: &[u8]) -> Result<Statement, StatementError> {
-    let lines = read(csv)?;
+    let (lines, layout) = read(csv)?;
     let statement = assemble(certificates(genesis, &lines)?)?;
     let mut lines = lines.iter();
-    for row in rows::of(genesis, &statement) {
+    for row in rows::of(genesis, &statement, layout) {
         let line = lines.next().ok_or(StatementError::Unfinished)?;
         for ((column, certified), found) in COLUMNS.into_iter().zip(row.cells()).zip(&line.cells) {
             if !cells::same(certified, found) {

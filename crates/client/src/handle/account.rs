@@ -1,0 +1,147 @@
+//! What is read from an account's history as a whole: its statement and its trades.
+
+use super::past::unless_pruned;
+use super::{Client, Error};
+use crate::statement::{AssetStatement, Statement};
+use crate::{AccountCommit, Bookmark, SettledTrade};
+use harbourline_types::{Account, GroupId, Height, Millis};
+use std::collections::VecDeque;
+
+/// Some of an account's trades, oldest first.
+#[derive(Clone, Debug)]
+pub struct TradePage {
+    pub trades: Vec<SettledTrade>,
+    /// Asks for the trades after these, now or at any later time.
+    pub next: Bookmark,
+    /// Whether more had already settled.
+    pub has_more: bool,
+    /// The assets whose custodians no longer keep all of the history that was asked for.
+    pub pruned: Vec<GroupId>,
+}
+
+/// Which of an account's trades are wanted.
+#[derive(Clone, Debug)]
+pub enum Start {
+    Latest,
+    /// The first at or after this group time.
+    Since(Millis),
+    After(Bookmark),
+}
+
+/// One asset's share of a [`TradePage`].
+struct AssetTrades {
+    trades: VecDeque<SettledTrade>,
+    /// The account's last change.
+    sequence: u64,
+    is_pruned: bool,
+}
+
+impl Client {
+    /// Shows `visit` an account's commits, back from the height `from`, until it returns false.
+    /// Returns whether the walk was cut short because no more history is kept.
+    pub(super) async fn walk_back(
+        &self,
+        (asset, account): (GroupId, Account),
+        from: Height,
+        mut visit: impl FnMut(AccountCommit) -> bool,
+    ) -> Result<bool, Error> {
+        let (mut next, mut most) = (Some(from), 4);
+        while next.is_some() {
+            let page = unless_pruned(self.history(asset, account, next, most).await)?;
+            let Some(page) = page else { return Ok(true) };
+            let goes_on = page.commits.into_iter().all(&mut visit);
+            next = page.next.filter(|_| goes_on);
+            most = most.saturating_mul(4);
+        }
+        Ok(false)
+    }
+
+    /// An account's history in `assets`, from the group time `since` up to the present, or from
+    /// where the custodians' history starts if that is later.
+    pub async fn statement(
+        &self,
+        account: Account,
+        assets: &[GroupId],
+        since: Millis,
+    ) -> Result<Statement, Error> {
+        let part = |client: Client, asset| async move {
+            let (closing, mut commits) = (client.balance(asset, account).await?, Vec::new());
+            let keep = |commit: AccountCommit| {
+                let is_wanted = commit.proven.header().time >= since;
+                commits.extend(is_wanted.then_some(commit));
+                is_wanted
+            };
+            let is_pruned = client.walk_back((asset, account), closing.value.height, keep).await?;
+            commits.reverse();
+            Ok(AssetStatement { asset, commits, closing, is_pruned })
+        };
+        let parts = self.in_each(assets, part).await.into_iter().map(|(_, part)| part);
+        Ok(Statement { account, assets: parts.collect::<Result<_, Error>>()? })
+    }
+
+    /// Up to `most` of the trades that `account` paid for in `assets`, each with its id and fee.
+    /// History is read from the present back to `start`, so large pages are the quicker way through
+    /// a long one.
+    pub async fn trades(
+        &self,
+        account: Account,
+        assets: &[GroupId],
+        start: Start,
+        most: usize,
+    ) -> Result<TradePage, Error> {
+        let each = self.in_each(assets, |client, asset| {
+            let start = start.clone();
+            async move { client.trades_in((asset, account), &start, most).await }
+        });
+        let parts = each.await.into_iter().map(|(asset, part)| Ok((asset, part?)));
+        let mut parts = parts.collect::<Result<Vec<_>, Error>>()?;
+        let mut trades = Vec::new();
+        while trades.len() < most || matches!(start, Start::Latest) {
+            let queues = parts.iter_mut().map(|(_, part)| &mut part.trades);
+            let oldest = queues.filter(|queue| !queue.is_empty()).min_by_key(|queue| queue[0].time);
+            let Some(trade) = oldest.and_then(VecDeque::pop_front) else { break };
+            trades.push(trade);
+        }
+        trades.drain(..trades.len().saturating_sub(most));
+        let mut next =
+            if let Start::After(bookmark) = start { bookmark } else { Bookmark::default() };
+        for (asset, part) in &parts {
+            match part.trades.front() {
+                Some(first) => next.set(*asset, first.sequence, first.position),
+                None => next.set(*asset, part.sequence + 1, 0),
+            }
+        }
+        let has_more = parts.iter().any(|(_, part)| !part.trades.is_empty());
+        let pruned = parts.iter().filter(|(_, part)| part.is_pruned).map(|part| part.0).collect();
+        Ok(TradePage { trades, next, has_more, pruned })
+    }
+
+    /// Keeps one trade more than `most`, which shows where the next page starts.
+    async fn trades_in(
+        &self,
+        (asset, account): (GroupId, Account),
+        start: &Start,
+        most: usize,
+    ) -> Result<AssetTrades, Error> {
+        let head = self.balance(asset, account).await?.value;
+        let (since, first) = match start {
+            Start::Latest => (0, (0, 0)),
+            Start::Since(time) => (*time, (0, 0)),
+            Start::After(bookmark) => (0, bookmark.get(asset)),
+        };
+        let mut trades = VecDeque::new();
+        let visit = |commit: AccountCommit| {
+            let found = commit.settled_trades(&self.genesis).into_iter().rev();
+            let wanted = found.filter(|t| t.time >= since && (t.sequence, t.position) >= first);
+            wanted.for_each(|trade| trades.push_front(trade));
+            if let Start::Latest = start {
+                return trades.len() < most;
+            }
+            trades.truncate(most.saturating_add(1));
+            commit.proven.header().time >= since && commit.change.sequence > first.0
+        };
+        let from = if head.sequence < first.0 { 0 } else { head.height };
+        let is_pruned = self.walk_back((asset, account), from, visit).await?;
+        Ok(AssetTrades { trades, sequence: head.sequence, is_pruned })
+    }
+}
