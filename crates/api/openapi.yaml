@@ -489,7 +489,7 @@ paths:
   /v1/status:
     get:
       operationId: status
-      summary: This peer's own account of itself. It is not certified.
+      summary: This peer's own account of itself. It is not certified, and is served only at the `http_admin` address.
       responses:
         "200": {description: "Its group, readiness, height, lag, silent members, liars, fills in doubt and counters.", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -517,7 +517,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
-      summary: The peer's status in the Prometheus text format.
+      summary: The peer's status in the Prometheus text format, only at the `http_admin` address.
       responses:
         "200": {description: Metrics., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -539,6 +539,8 @@ components:
   responses:
     Error:
       description: The broker's word that the call failed. It proves nothing.
+      headers:
+        Retry-After: {description: "With 429 and 503: the seconds to wait.", schema: {type: integer}}
       content:
         application/json:
           schema:

@@ -1,10 +1,11 @@
-//! Counts connections, and each address's rate of calls.
+//! Counts connections, and what each address uses: connections, subscriptions and its rate of calls.
 
 use crate::Limits;
 use crate::error::{Code, Result};
+use axum::http::HeaderMap;
 use harbourline_link::address::subscriber;
 use std::collections::HashMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ const BURST: Duration = Duration::from_secs(2);
 
 struct Usage {
     connections: u32,
+    subscriptions: u32,
     /// When its calls so far would be paid for, at the allowed rate.
     paid_until: Instant,
 }
@@ -26,66 +28,142 @@ struct Table {
 
 pub struct Addresses {
     limits: Limits,
+    proxies: Vec<IpAddr>,
     table: Mutex<Table>,
 }
 
-/// One admitted connection. It is counted until it is dropped.
+/// One admitted connection, or one call that a proxy has passed on. It is counted until it is
+/// dropped.
 pub struct Visitor {
     addresses: Arc<Addresses>,
     address: IpAddr,
+    /// This machine and proxies have no limits of their own, and may name whom they call for.
+    is_trusted: bool,
+    /// The proxy's connection, if the call came through one.
+    carrier: Option<Arc<Visitor>>,
 }
 
+/// One subscription, which counts against its address until it is dropped.
+pub struct Subscribed(Arc<Visitor>);
+
 impl Addresses {
-    pub fn new(limits: Limits) -> Arc<Addresses> {
-        Arc::new(Addresses { limits, table: Mutex::default() })
+    pub fn new(limits: Limits, proxies: &[IpAddr]) -> Arc<Addresses> {
+        let proxies = proxies.iter().map(IpAddr::to_canonical).collect();
+        Arc::new(Addresses { limits, proxies, table: Mutex::default() })
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn trusts(&self, address: IpAddr) -> bool {
+        let address = address.to_canonical();
+        address.is_loopback() || self.proxies.contains(&address)
+    }
+
     pub fn admit(self: &Arc<Self>, address: IpAddr, now: Instant) -> Result<Visitor> {
-        let (address, mut table) = (subscriber(address), self.table());
-        if table.connections >= self.limits.connections {
+        self.count(address, None, now)
+    }
+
+    fn count(
+        self: &Arc<Self>,
+        address: IpAddr,
+        carrier: Option<Arc<Visitor>>,
+        now: Instant,
+    ) -> Result<Visitor> {
+        let (is_trusted, address) = (self.trusts(address), subscriber(address));
+        let mut table = self.table();
+        if carrier.is_none() && table.connections >= self.limits.connections {
             return Err(Code::Overloaded.because("this broker has too many connections"));
         }
         if table.by_address.len() >= table.sweep_at_size {
             table.by_address.retain(|_, usage| usage.connections > 0 || usage.paid_until > now);
             table.sweep_at_size = 2 * table.by_address.len() + 64;
         }
-        let fresh = Usage { connections: 0, paid_until: now };
+        let fresh = Usage { connections: 0, subscriptions: 0, paid_until: now };
         let usage = table.by_address.entry(address).or_insert(fresh);
-        if usage.connections >= self.limits.connections_per_address && !address.is_loopback() {
+        if usage.connections >= self.limits.connections_per_address && !is_trusted {
             return Err(Code::Overloaded.because("your address has too many connections"));
         }
-        usage.connections += 1;
-        table.connections += 1;
-        Ok(Visitor { addresses: self.clone(), address })
+        usage.connections += u32::from(!is_trusted);
+        table.connections += u32::from(carrier.is_none());
+        Ok(Visitor { addresses: self.clone(), address, is_trusted, carrier })
+    }
+
+    /// The nearest address in `X-Forwarded-For` that is no proxy's. Each proxy adds its own caller
+    /// at the end, so all before that is the caller's own word.
+    fn forwarded_for(&self, headers: &HeaderMap) -> Option<IpAddr> {
+        let lines = headers.get_all("x-forwarded-for").iter().rev();
+        let hops = lines.flat_map(|line| line.as_bytes().rsplit(|byte| *byte == b','));
+        let parse = |hop: &[u8]| {
+            let hop = str::from_utf8(hop).ok()?.trim();
+            hop.parse().or_else(|_| hop.parse().map(|at: SocketAddr| at.ip())).ok()
+        };
+        // Callers whom a proxy cannot name share one address's limits.
+        let mut hops = hops.map(|hop| parse(hop).unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
+        hops.find(|hop| !self.trusts(*hop))
     }
 }
 
 impl Visitor {
+    /// Who makes the call with these `headers` on this connection.
+    pub fn caller(self: Arc<Self>, headers: &HeaderMap, now: Instant) -> Result<Arc<Visitor>> {
+        match self.is_trusted.then(|| self.addresses.forwarded_for(headers)).flatten() {
+            Some(address) => self.addresses.count(address, Some(self.clone()), now).map(Arc::new),
+            None => Ok(self),
+        }
+    }
+
+    /// Lets `change` refuse or count a use, unless the address has no limits.
+    fn using(&self, change: impl FnOnce(&mut Usage, &Limits) -> Result<()>) -> Result<()> {
+        let mut table = self.addresses.table();
+        let usage = table.by_address.get_mut(&self.address).filter(|_| !self.is_trusted);
+        usage.map_or(Ok(()), |usage| change(usage, &self.addresses.limits))
+    }
+
     /// Counts one call against the address's rate.
     pub fn charge(&self, now: Instant) -> Result<()> {
-        let rate = self.addresses.limits.calls_per_second;
+        self.using(|usage, &Limits { calls_per_second: rate, .. }| {
+            let cost = Duration::from_secs(1).checked_div(rate).unwrap_or(2 * BURST);
+            let paid_until = usage.paid_until.max(now) + cost;
+            if paid_until > now + BURST {
+                return Err(
+                    Code::RateLimited.because(format!("the limit is {rate} calls a second"))
+                );
+            }
+            usage.paid_until = paid_until;
+            Ok(())
+        })
+    }
+
+    pub fn subscribe(self: &Arc<Self>) -> Result<Subscribed> {
+        self.using(|usage, limits| {
+            if usage.subscriptions >= limits.subscriptions_per_address {
+                return Err(Code::TooManySubscriptions.because("your address has too many"));
+            }
+            usage.subscriptions += 1;
+            Ok(())
+        })?;
+        Ok(Subscribed(self.clone()))
+    }
+
+    fn release(&self, counter: fn(&mut Usage) -> &mut u32) {
         let mut table = self.addresses.table();
-        let usage = table.by_address.get_mut(&self.address).filter(|_| !self.address.is_loopback());
-        let Some(usage) = usage else { return Ok(()) };
-        let cost = Duration::from_secs(1).checked_div(rate).unwrap_or(2 * BURST);
-        let paid_until = usage.paid_until.max(now) + cost;
-        if paid_until > now + BURST {
-            return Err(Code::RateLimited.because(format!("the limit is {rate} calls a second")));
-        }
-        usage.paid_until = paid_until;
-        Ok(())
+        let usage = table.by_address.get_mut(&self.address).filter(|_| !self.is_trusted);
+        usage.into_iter().for_each(|usage| *counter(usage) -= 1);
     }
 }
 
 impl Drop for Visitor {
     fn drop(&mut self) {
-        let mut table = self.addresses.table();
-        table.connections -= 1;
-        table.by_address.entry(self.address).and_modify(|usage| usage.connections -= 1);
+        self.release(|usage| &mut usage.connections);
+        self.addresses.table().connections -= u32::from(self.carrier.is_none());
+    }
+}
+
+impl Drop for Subscribed {
+    fn drop(&mut self) {
+        self.0.release(|usage| &mut usage.subscriptions);
     }
 }
 
@@ -96,7 +174,8 @@ mod tests {
     fn addresses() -> Arc<Addresses> {
         let (connections, connections_per_address, calls_per_second) = (4, 2, 10);
         let limits = Limits::default();
-        Addresses::new(Limits { connections, connections_per_address, calls_per_second, ..limits })
+        let limits = Limits { connections, connections_per_address, calls_per_second, ..limits };
+        Addresses::new(limits, &[ip("10.0.0.1")])
     }
 
     fn ip(text: &str) -> IpAddr {
@@ -126,6 +205,22 @@ mod tests {
         assert_eq!(calls("::ffff:192.0.2.1", now), 0);
         assert_eq!(calls("192.0.2.1", now + Duration::from_secs(1)), 10);
         assert_eq!(calls("::1", now), 100);
+    }
+
+    #[test]
+    fn only_proxies_name_a_caller_and_only_the_nearest_name_counts() {
+        let (addresses, now) = (addresses(), Instant::now());
+        let caller = |from, lines: &[&str]| {
+            let named =
+                lines.iter().map(|l| ("x-forwarded-for".parse().unwrap(), l.parse().unwrap()));
+            let connection = Arc::new(addresses.admit(ip(from), now).unwrap());
+            connection.caller(&named.collect(), now).unwrap().address.to_string()
+        };
+        assert_eq!(caller("192.0.2.1", &["192.0.2.9"]), "192.0.2.1");
+        assert_eq!(caller("10.0.0.1", &["127.0.0.1, 192.0.2.8", "192.0.2.9"]), "192.0.2.9");
+        assert_eq!(caller("::1", &["192.0.2.8, 192.0.2.9:4711, 10.0.0.1"]), "192.0.2.9");
+        assert_eq!(caller("127.0.0.1", &["192.0.2.8, unknown"]), "0.0.0.0");
+        assert_eq!(caller("127.0.0.1", &[]), "127.0.0.1");
     }
 
     #[test]

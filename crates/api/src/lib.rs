@@ -9,6 +9,7 @@ mod bundle;
 mod call;
 mod calls;
 mod chain;
+mod door;
 mod draft;
 mod error;
 mod gateway;
@@ -24,15 +25,22 @@ mod versions;
 
 pub use limits::Limits;
 
+use addresses::Addresses;
 use harbourline_types::{Genesis, Member, PeerId};
-use std::{io, net::TcpListener, path::PathBuf, sync::Arc};
+use std::net::{IpAddr, TcpListener};
+use std::{io, path::PathBuf, sync::Arc};
 
 /// Asks the peer's event loop for its status. It may block, for a few seconds at most.
 pub type AskStatus = Arc<dyn Fn() -> Option<serde_json::Value> + Send + Sync>;
 
 /// What the API needs of its node.
 pub struct Setup {
-    pub listener: TcpListener,
+    /// For everyone.
+    pub listener: Option<TcpListener>,
+    /// For the operator: the peer's status and metrics.
+    pub admin_listener: Option<TcpListener>,
+    /// Other machines that pass calls on, and name their callers.
+    pub proxies: Vec<IpAddr>,
     pub genesis: Arc<Genesis>,
     pub opening_file: PathBuf,
     pub peer: PeerId,
@@ -42,12 +50,33 @@ pub struct Setup {
     pub limits: Limits,
 }
 
+/// The running API.
+pub struct Serving(lanes::Lanes);
+
 /// Serves the API until the process ends.
-pub fn spawn(setup: Setup) -> io::Result<()> {
+pub fn spawn(setup: Setup) -> io::Result<Serving> {
     let lanes = lanes::Lanes::start(&setup)?;
-    let _inside = lanes.orders.runtime.enter();
-    setup.listener.set_nonblocking(true)?;
-    let listener = tokio::net::TcpListener::from_std(setup.listener)?;
-    tokio::spawn(server::serve(listener, setup.limits, routes::router(&lanes)));
-    Ok(())
+    let admin_limits = Limits { connections: limits::ADMIN_CONNECTIONS, ..Limits::default() };
+    let doors = [
+        (setup.listener, Addresses::new(setup.limits, &setup.proxies), routes::router(&lanes)),
+        (setup.admin_listener, Addresses::new(admin_limits, &[]), routes::admin_router(&lanes)),
+    ];
+    for (listener, addresses, router) in doors {
+        let (Some(listener), _inside) = (listener, lanes.orders.runtime.enter()) else { continue };
+        listener.set_nonblocking(true)?;
+        tokio::spawn(server::serve(
+            tokio::net::TcpListener::from_std(listener)?,
+            addresses,
+            router,
+        ));
+    }
+    Ok(Serving(lanes))
+}
+
+impl Serving {
+    /// Tells each WebSocket that the broker is stopping. It takes half a second at most.
+    pub fn say_goodbye(&self) {
+        let lanes::Lane { runtime, app } = &self.0.reads;
+        runtime.block_on(app.sockets.close_all());
+    }
 }

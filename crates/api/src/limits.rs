@@ -5,6 +5,10 @@ use std::time::Duration;
 
 pub const BODY_BYTES: usize = 256 << 10;
 pub const HEADER_BYTES: usize = 32 << 10;
+/// Connections to the operator's own port.
+pub const ADMIN_CONNECTIONS: u32 = 16;
+/// What a refusal for want of room tells its caller to wait.
+pub const RETRY_AFTER_SECONDS: &str = "1";
 pub const STREAM_REQUEST_BYTES: usize = 4 << 10;
 pub const SUBSCRIPTIONS_PER_SOCKET: usize = 256;
 /// How long a caller may take to send its headers or its body, or to take more of an answer.
@@ -26,6 +30,7 @@ pub struct Limits {
     /// Calls that walk through history. As many streams again may be catching up.
     pub history_calls_in_flight: u32,
     pub subscriptions: u32,
+    pub subscriptions_per_address: u32,
     /// Memory for large answers and stream backlogs that callers have yet to take.
     pub unsent_mib: u16,
 }
@@ -38,6 +43,7 @@ impl Default for Limits {
             calls_per_second: 500,
             history_calls_in_flight: 8,
             subscriptions: 4096,
+            subscriptions_per_address: 2048,
             unsent_mib: 256,
         }
     }

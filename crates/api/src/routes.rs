@@ -1,24 +1,17 @@
-//! Which call serves which path, and what is done for all of them.
+//! Which call serves which path.
 
 use crate::calls::{accounts, actions, candles, claims, fills, groups, markets, network, peer};
 use crate::lanes::{self, Lane, Lanes};
-use crate::{
-    addresses::Visitor, app::App, call::KnownParameters, error::Code, page, stream, versions,
-};
-use axum::extract::Request;
-use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::middleware::{self, Next};
+use crate::{app::App, call::KnownParameters, door, error::Code, page, stream};
+use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
-use axum::{Extension, Router};
-use std::{sync::Arc, time::Instant};
+use axum::{Extension, Router, middleware};
+use std::sync::Arc;
 
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-                      connect-src 'self'; base-uri 'none'; form-action 'none'; \
-                      frame-ancestors 'none'; require-trusted-types-for 'script'";
-
-/// Each path with its call, and the query parameters that the call takes.
-type Routes = Vec<(&'static str, MethodRouter<Arc<App>>, &'static [&'static str])>;
+/// A path with its call, and the query parameters that the call takes.
+type Route = (&'static str, MethodRouter<Arc<App>>, &'static [&'static str]);
+type Routes = Vec<Route>;
 
 const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "limit"];
 
@@ -27,11 +20,16 @@ fn order_calls() -> Routes {
         ("/v1/prepare", post(actions::prepare), &[]),
         ("/v1/requests", post(actions::submit), &["wait_ms", "early"]),
         ("/v1/openapi.yaml", get(network::openapi), &[]),
-        ("/v1/status", get(peer::status), &[]),
-        ("/health", get(peer::health), &[]),
-        ("/ready", get(peer::ready), &[]),
-        ("/metrics", get(peer::metrics), &[]),
     ]
+}
+
+fn probes() -> Routes {
+    vec![("/health", get(peer::health), &[]), ("/ready", get(peer::ready), &[])]
+}
+
+/// What only the operator should see.
+fn admin_calls() -> Routes {
+    vec![("/v1/status", get(peer::status), &[]), ("/metrics", get(peer::metrics), &[])]
 }
 
 fn read_calls() -> Routes {
@@ -67,23 +65,32 @@ fn history_calls() -> Routes {
     ]
 }
 
+fn serve(lane: &Lane, routes: impl IntoIterator<Item = Route>) -> Router {
+    let router = routes.into_iter().fold(Router::new(), |router, (path, methods, known)| {
+        router.route(path, methods.route_layer(Extension(KnownParameters(known))))
+    });
+    router.method_not_allowed_fallback(other_method).with_state(lane.app.clone())
+}
+
+fn enclose(router: Router) -> Router {
+    let unknown = async || Code::NotFound.because("there is no such call; see /v1/openapi.yaml");
+    router.fallback(unknown).layer(middleware::from_fn(door::around))
+}
+
 pub fn router(lanes: &Lanes) -> Router {
-    let serve = |lane: &Lane, routes: Routes| -> Router {
-        let router = routes.into_iter().fold(Router::new(), |router, (path, methods, known)| {
-            router.route(path, methods.route_layer(Extension(KnownParameters(known))))
-        });
-        router.method_not_allowed_fallback(other_method).with_state(lane.app.clone())
-    };
     let elsewhere = |lane: &Lane, routes| {
         serve(lane, routes)
             .layer(middleware::from_fn_with_state(lane.runtime.clone(), lanes::cross))
     };
     let files = page::routes().map(|(path, methods)| (path, methods, &[][..]));
-    serve(&lanes.orders, order_calls().into_iter().chain(files).collect())
+    let router = serve(&lanes.orders, order_calls().into_iter().chain(probes()).chain(files))
         .merge(elsewhere(&lanes.reads, read_calls()))
-        .merge(elsewhere(&lanes.history, history_calls()))
-        .fallback(async || Code::NotFound.because("there is no such call; see /v1/openapi.yaml"))
-        .layer(middleware::from_fn(around))
+        .merge(elsewhere(&lanes.history, history_calls()));
+    enclose(router)
+}
+
+pub fn admin_router(lanes: &Lanes) -> Router {
+    enclose(serve(&lanes.orders, admin_calls().into_iter().chain(probes())))
 }
 
 /// Answers a browser's preflight, and refuses any other method.
@@ -95,32 +102,9 @@ async fn other_method(method: Method) -> Response {
     (StatusCode::NO_CONTENT, allowed).into_response()
 }
 
-/// Charges each call and sets its headers. No call depends on a cookie or on who asks, so pages of
-/// any origin may make them.
-async fn around(
-    Extension(visitor): Extension<Arc<Visitor>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let mut response =
-        match visitor.charge(Instant::now()).and(versions::check(request.headers(), request.uri()))
-        {
-            Ok(()) => next.run(request).await,
-            Err(error) => error.into_response(),
-        };
-    for (name, value) in [
-        (header::CONTENT_SECURITY_POLICY, POLICY),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (header::CACHE_CONTROL, "no-store"),
-        (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
-    ] {
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
-    }
-    response
-}
-
 #[cfg(test)]
 mod tests {
+    use super::*;
     use crate::call::COMMON_PARAMETERS;
     use serde_json::Value;
     use std::collections::{BTreeMap, BTreeSet};
@@ -142,7 +126,8 @@ mod tests {
         };
         let paths = document["paths"].as_object().unwrap();
         let described = paths.iter().map(|(name, path)| (name.as_str(), own_parameters(path)));
-        let routes = [super::order_calls(), super::read_calls(), super::history_calls()].concat();
+        let routes =
+            [order_calls(), read_calls(), history_calls(), admin_calls(), probes()].concat();
         let served = routes.iter().map(|(path, _, known)| {
             (*path, known.iter().map(|name| name.to_string()).collect::<BTreeSet<_>>())
         });

@@ -1,7 +1,7 @@
 //! Accepts connections and speaks HTTP/1.1 on them, within the limits.
 
 use crate::addresses::{Addresses, Visitor};
-use crate::{Limits, error::Error, limits};
+use crate::{error::Error, limits};
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::io::{Read, Write};
@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tower_service::Service;
 
-pub async fn serve(listener: TcpListener, limits: Limits, router: Router) {
-    let addresses = Addresses::new(limits);
+pub async fn serve(listener: TcpListener, addresses: Arc<Addresses>, router: Router) {
     loop {
         match listener.accept().await {
             Ok((socket, from)) => match addresses.admit(from.ip(), Instant::now()) {
@@ -31,9 +30,12 @@ fn turn_away(socket: TcpStream, error: &Error) -> std::io::Result<()> {
     let (mut socket, body) = (socket.into_std()?, error.body());
     // Closing with unread bytes sends a reset, which could overtake the answer.
     let _ = socket.read(&mut [0; 4096]);
-    let head = "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\
-                content-type: application/json\r\ncontent-length";
-    socket.write_all(format!("{head}: {}\r\n\r\n{body}", body.len()).as_bytes())
+    let (length, wait) = (body.len(), limits::RETRY_AFTER_SECONDS);
+    let answer = format!(
+        "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: {wait}\r\n\
+         content-type: application/json\r\ncontent-length: {length}\r\n\r\n{body}"
+    );
+    socket.write_all(answer.as_bytes())
 }
 
 async fn converse(socket: TcpStream, visitor: Visitor, router: Router) {

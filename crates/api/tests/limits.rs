@@ -33,8 +33,18 @@ impl Server {
             Some(serde_json::json!({ "ready": false }))
         });
         let (genesis, opening_file) = (Genesis::new(file).unwrap().into(), opening.path().into());
-        let setup =
-            Setup { listener, genesis, opening_file, peer: PeerId(0), member, status, limits };
+        let (listener, admin_listener, proxies) = (Some(listener), None, Vec::new());
+        let setup = Setup {
+            listener,
+            admin_listener,
+            proxies,
+            genesis,
+            opening_file,
+            peer: PeerId(0),
+            member,
+            status,
+            limits,
+        };
         harbourline_api::spawn(setup).unwrap();
         Server { address, peer, statuses, _opening: opening }
     }
@@ -64,6 +74,7 @@ fn answer(mut socket: TcpStream) -> String {
 fn assert_refused(answer: &str, status: u16, code: &str) {
     let fits = answer.starts_with(&format!("HTTP/1.1 {status} "));
     assert!(fits && answer.contains(&format!(r#""code":"{code}""#)), "{answer}");
+    assert_eq!(answer.contains("\r\nretry-after: 1\r\n"), matches!(status, 429 | 503), "{answer}");
 }
 
 #[test]

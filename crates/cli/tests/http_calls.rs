@@ -1,6 +1,7 @@
 //! Every HTTP call, on a real local network.
 
 mod calling;
+mod door;
 
 use calling::{Api, account, column, items, once, order};
 use serde_json::{Value, json};
@@ -89,12 +90,10 @@ fn every_described_call_tells_the_story_of_a_trade() {
 
     assert_eq!(api.get("/v1/network")["id"], json!(api.genesis.id()));
     assert_eq!(api.get("/v1/demo-traders")["traders"][1]["account"], bob);
-    assert_eq!(api.get("/v1/status")["ready"], true);
-    assert!(text(&api.get("/metrics")).contains("\nharbourline_ready 1\n"));
     for path in ["/v1/genesis", "/v1/opening", "/v1/openapi.yaml", "/health", "/ready"] {
         api.get(path);
     }
-    assert_eq!(api.description.unused(), ["/v1/stream"]);
+    assert_eq!(api.description.unused(), ["/metrics", "/v1/status", "/v1/stream"]);
 }
 
 #[test]

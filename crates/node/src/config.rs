@@ -5,7 +5,7 @@ use harbourline_peer::Tuning;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use toml::Value;
 
@@ -21,8 +21,13 @@ pub struct Config {
     pub seat: Option<String>,
     /// By default, the port of the seat's published address.
     pub listen: Option<SocketAddr>,
-    /// Where the HTTP API, health and metrics are served, if anywhere.
+    /// Where the HTTP API is served, if anywhere.
     pub http: Option<SocketAddr>,
+    /// Where the peer's status and metrics are served, if anywhere.
+    pub http_admin: Option<SocketAddr>,
+    /// Other machines whose `X-Forwarded-For` is believed.
+    #[serde(default)]
+    pub http_proxies: Vec<IpAddr>,
     /// By default all history is kept.
     pub history_retention_mb: Option<u32>,
     /// A directory on other storage, to which older history is moved.
@@ -78,7 +83,13 @@ const NOTES: &[(&str, &str, &str)] = &[
     ("data_dir", "The log, checkpoints and history.", ""),
     ("seat", "Needed only by a member that replaced another.", "\"BTC/2\""),
     ("listen", "For peers and clients. Default: the published port.", "\"0.0.0.0:7400\""),
-    ("http", "The HTTP API, health and metrics. Default: not served.", "\"127.0.0.1:8400\""),
+    ("http", "The HTTP API and the web page. Default: not served.", "\"127.0.0.1:8400\""),
+    (
+        "http_admin",
+        "Metrics and status; keep it private. Default: not served.",
+        "\"127.0.0.1:9400\"",
+    ),
+    ("http_proxies", "The addresses of TLS proxies that run on other machines.", ""),
     ("history_retention_mb", "Certified history to keep. Default: all.", "500000"),
     (
         "history_archive",
@@ -118,6 +129,8 @@ impl Config {
             seat: None,
             listen: None,
             http: None,
+            http_admin: None,
+            http_proxies: Vec::new(),
             history_retention_mb: None,
             history_archive: None,
             history_local_mb: default_history_local_mb(),

@@ -14,7 +14,8 @@ const LEAST_SHARED: usize = 64;
 /// Lowers the config's limits on connections in proportion, if they do not fit `max_files`. Returns
 /// the limit on handshakes.
 pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<usize> {
-    let reserved = OWN + 2 * peers;
+    // The HTTP API may hold a session with each peer, to see which answer.
+    let reserved = OWN + (2 + usize::from(config.http.is_some())) * peers;
     ensure!(
         max_files >= reserved + LEAST_SHARED,
         "a peer of this network needs at least {} open files, and the limit is {max_files}",
@@ -48,7 +49,7 @@ mod tests {
             config.http = "127.0.0.1:1".parse().ok();
             let handshakes = share_out(&mut config, peers, max_files).unwrap();
             let limits = [handshakes, config.limits.sessions, config.http_limits.connections as _];
-            assert!(limits.iter().sum::<usize>() + 2 * peers + OWN <= max_files, "{limits:?}");
+            assert!(limits.iter().sum::<usize>() + 3 * peers + OWN <= max_files, "{limits:?}");
             assert!(limits.iter().all(|limit| *limit >= 16), "{limits:?}");
             assert!(max_files < 65_536 || limits == [512, 4096, 2048]);
         }

@@ -2,6 +2,7 @@
 
 use crate::{Node, admin::Status};
 use anyhow::{Context, Result};
+use harbourline_api::Serving;
 use harbourline_types::{Member, OPENING_FILE, PublicKey};
 use serde_json::{Value, json};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -20,22 +21,35 @@ fn flatten(status: Status) -> Value {
     all
 }
 
-pub fn serve(node: &Node, address: SocketAddr, key: PublicKey) -> Result<()> {
+fn bind(setting: &str, address: Option<SocketAddr>) -> Result<Option<TcpListener>> {
+    let Some(address) = address else { return Ok(None) };
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot serve HTTP on {address}"))?;
+    tracing::info!(setting, http = %listener.local_addr()?, "serving HTTP");
+    Ok(Some(listener))
+}
+
+/// `None` if the config names no address for it.
+pub fn serve(node: &Node, key: PublicKey) -> Result<Option<Serving>> {
+    let listener = bind("http", node.config.http)?;
+    let admin_listener = bind("http_admin", node.config.http_admin)?;
+    if listener.is_none() && admin_listener.is_none() {
+        return Ok(None);
+    }
     let mut local = node.listening;
     if local.ip().is_unspecified() {
         local.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let handle = node.handle.clone();
-    tracing::info!(http = %listener.local_addr()?, "serving HTTP");
-    Ok(harbourline_api::spawn(harbourline_api::Setup {
+    Ok(Some(harbourline_api::spawn(harbourline_api::Setup {
         listener,
+        admin_listener,
+        proxies: node.config.http_proxies.clone(),
         genesis: node.genesis.clone(),
         opening_file: node.config.genesis.with_file_name(OPENING_FILE),
         peer: node.id,
         member: Member { firm: String::new(), key, address: local.to_string() },
         status: Arc::new(move || handle.status().ok().map(flatten)),
         limits: node.config.http_limits,
-    })?)
+    })?))
 }

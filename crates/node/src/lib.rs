@@ -69,6 +69,7 @@ pub struct Node {
     pub listening: SocketAddr,
     pub handle: Handle,
     driver: Driver,
+    api: Option<harbourline_api::Serving>,
 }
 
 impl Node {
@@ -97,16 +98,14 @@ impl Node {
         admin::serve(&config.data_dir, handle.clone())?;
         let (seat, network) = (seat_name(&genesis, id), genesis.id());
         tracing::info!(seat, %network, %listening, "started");
-        let node = Node { config, genesis, id, listening, handle, driver };
-        if let Some(address) = node.config.http {
-            http::serve(&node, address, key)?;
-        }
-        Ok(node)
+        let node = Node { config, genesis, id, listening, handle, driver, api: None };
+        Ok(Node { api: http::serve(&node, key)?, ..node })
     }
 
     /// Serves until SIGTERM, SIGINT or [`Handle::stop`], then syncs the disk.
     pub fn run(self) -> Result<()> {
         let result = self.driver.run();
+        self.api.inspect(harbourline_api::Serving::say_goodbye);
         match &result {
             Ok(()) => tracing::info!("stopped"),
             Err(error) => tracing::error!(error = format!("{error:#}"), "stopped by a failure"),

@@ -1,11 +1,13 @@
 //! The WebSocket: one task for the socket, one for each subscription, and one for each topic.
 
+mod closing;
 mod notice;
 mod request;
 mod snapshot;
 mod subscription;
 mod topic;
 
+pub use closing::Sockets;
 pub use topic::Topics;
 
 use crate::call::{Call, malformed};
@@ -13,7 +15,7 @@ use crate::error::{Code, Error, Result};
 use crate::{addresses::Visitor, app::App, limits};
 use axum::Extension;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, Utf8Bytes, WebSocket, WebSocketUpgrade};
+use axum::extract::ws::{CloseFrame, Message, Utf8Bytes, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use bytes::Bytes;
 use request::{Op, StreamRequest};
@@ -54,11 +56,16 @@ pub async fn open(
 ) -> Result<Response> {
     let most = limits::STREAM_REQUEST_BYTES;
     let upgrade = upgrade.map_err(malformed)?.read_buffer_size(most).write_buffer_size(0);
-    Ok(upgrade.max_message_size(most).max_frame_size(most).on_upgrade(async |socket| {
+    Ok(upgrade.max_message_size(most).max_frame_size(most).on_upgrade(async |mut socket| {
         let (outbox, unsent) = mpsc::channel(UNSENT_MESSAGES);
         let subscriptions = HashMap::new();
-        let session = Session { app: call.app, visitor, outbox, subscriptions, serial: 0 };
-        session.converse(socket, unsent).await;
+        let open = call.app.sockets.count_one();
+        let mut session = Session { app: call.app, visitor, outbox, subscriptions, serial: 0 };
+        let reason = session.converse(&mut socket, unsent).await;
+        session.subscriptions.clear();
+        if let Some(reason) = reason {
+            closing::close(socket, reason, open).await;
+        }
     }))
 }
 
@@ -67,26 +74,32 @@ fn failure(id: Option<&str>, error: &Error) -> Message {
 }
 
 impl Session {
-    async fn converse(mut self, mut socket: WebSocket, mut unsent: mpsc::Receiver<Outgoing>) {
+    /// Gives the reason to close the socket with, unless it is already gone.
+    async fn converse(
+        &mut self,
+        socket: &mut WebSocket,
+        mut unsent: mpsc::Receiver<Outgoing>,
+    ) -> Option<CloseFrame> {
         let mut heard = Instant::now();
         let mut pings = tokio::time::interval_at(heard + PING_EVERY, PING_EVERY);
         loop {
             let message = tokio::select! {
                 incoming = socket.recv() => {
-                    let Some(Ok(incoming)) = incoming else { return };
                     heard = Instant::now();
-                    self.hear(incoming)
+                    match incoming? {
+                        Ok(incoming) => self.hear(incoming),
+                        Err(error) => return closing::for_fault(error),
+                    }
                 }
+                reason = self.app.sockets.stopping() => return Some(reason),
                 Some(outgoing) = unsent.recv() => self.pass_on(outgoing),
                 _ = pings.tick() => match heard.elapsed() < LONGEST_SILENCE {
                     true => Some(Message::Ping(Bytes::new())),
-                    false => return,
+                    false => return Some(closing::for_silence(LONGEST_SILENCE)),
                 },
             };
-            if let Some(message) = message
-                && socket.send(message).await.is_err()
-            {
-                return;
+            if let Some(message) = message {
+                socket.send(message).await.ok()?;
             }
         }
     }
@@ -134,6 +147,7 @@ impl Session {
         let place = place.ok_or_else(|| {
             Code::TooManySubscriptions.because("this socket or this broker has too many")
         })?;
+        let place = (place, self.visitor.subscribe()?);
         self.serial += 1;
         let (app, outbox, serial) = (self.app.clone(), self.outbox.clone(), self.serial);
         let subscription = Subscription { app, outbox, id: id.clone(), serial, wish };

@@ -23,6 +23,8 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 /// Traders 0 to 2 each start with 100 BTC, 10,000,000 EUR and 1,000 GOLD.
 pub struct Api {
     process: Child,
+    /// Peers that were started again.
+    restarted: Vec<Child>,
     pub dir: tempfile::TempDir,
     pub urls: Vec<String>,
     pub genesis: Arc<Genesis>,
@@ -33,7 +35,9 @@ pub struct Api {
 impl Drop for Api {
     /// The peers die with their parent.
     fn drop(&mut self) {
-        drop(self.process.kill().and_then(|()| self.process.wait()));
+        for process in self.restarted.iter_mut().chain([&mut self.process]) {
+            drop(process.kill().and_then(|()| process.wait()));
+        }
     }
 }
 
@@ -83,7 +87,15 @@ impl Api {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.timeout_global(Some(PATIENCE)).build().into();
         let urls = urls.lines().map(str::to_owned).collect();
-        Api { process, dir, urls, genesis, description: Description::load(), agent }
+        Api {
+            process,
+            restarted: vec![],
+            dir,
+            urls,
+            genesis,
+            description: Description::load(),
+            agent,
+        }
     }
 
     pub fn command(&self, arguments: &[&str]) -> Output {
@@ -101,6 +113,20 @@ impl Api {
         };
         let pid = children.split_whitespace().find(is_it).unwrap().parse().unwrap();
         kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+    }
+
+    /// Stops a peer, and starts it with a changed config.
+    pub fn restart(&mut self, peer: usize, change: impl FnOnce(&mut harbourline_node::Config)) {
+        let path = self.dir.path().join(format!("net/setup/{peer}.toml"));
+        let mut config = harbourline_node::Config::load(&path).unwrap();
+        change(&mut config);
+        config.save(&path).unwrap();
+        self.signal(peer, Signal::KILL);
+        once(|| self.try_call(peer, "/health", None).is_none().then_some(()));
+        let mut command = Command::new(PROGRAM);
+        command.args(["node", "--die-with-parent", "--config"]).arg(path).stderr(Stdio::null());
+        self.restarted.push(command.spawn().unwrap());
+        once(|| self.try_call(peer, "/ready", None).filter(|(status, _)| *status == 200));
     }
 
     /// The status and the body, or `None` if the broker cannot be reached. A body makes it a POST.
