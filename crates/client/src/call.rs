@@ -3,7 +3,8 @@
 use crate::{Answer, Fill, GoneProof, Proven, Reply};
 use bytes::Bytes;
 use harbourline_types::{
-    Account, ActionId, GroupId, Member, Millis, PeerId, PublicKey, Reason, SecretKey, Tag, Topic,
+    Account, ActionId, ClientId, Extra, GroupId, Member, Millis, PeerId, PublicKey, Reason,
+    SecretKey, Tag, Topic,
 };
 use std::sync::Arc;
 
@@ -78,9 +79,17 @@ pub struct Options {
     pub tag: u64,
     /// The asset of an action that names neither a market nor an order.
     pub group: Option<GroupId>,
-    /// With `admit_by`, fixes the action's id, so that a program that restarts can send it again
-    /// safely. Random if unset.
-    pub client_id: Option<u64>,
+    /// The trader's own name for the action. While an action with this name is open, and for a
+    /// minute after, another is not run, and its answer points to the first. So a program that
+    /// restarts can send it again safely.
+    pub client_id: Option<ClientId>,
+    /// Gives a replacement all of its size, whatever the old order has filled.
+    pub full_size: bool,
+    /// With `admit_by`, fixes the action's id. If unset it follows from `client_id` when `admit_by`
+    /// is set too, and is otherwise random.
+    pub number: Option<u64>,
+    /// From [`crate::Core::sequence`], for an action that was called for before it is submitted.
+    pub sequence: Option<u64>,
     /// In the group's time. [`Config::valid_for_ms`] from now if unset.
     pub admit_by: Option<Millis>,
     /// The tag of a read's or a match's id, chosen by someone who wants proof that the answer is
@@ -92,6 +101,14 @@ pub struct Options {
 }
 
 impl Options {
+    /// What the request must say of these choices.
+    pub fn extras(&self) -> impl Iterator<Item = Extra> + use<> {
+        self.client_id
+            .map(Extra::ClientId)
+            .into_iter()
+            .chain(self.full_size.then_some(Extra::FullSize))
+    }
+
     /// The default choices for an action on one asset.
     pub fn in_group(group: GroupId) -> Options {
         Options { group: Some(group), ..Options::default() }

@@ -111,7 +111,7 @@ fn a_certified_fill_past_the_limit_is_not_believed() {
 fn a_fixed_id_gets_the_first_answer_again_but_not_for_another_action() {
     let mut world = World::new(&[0], 10 * MS);
     let options =
-        Options { client_id: Some(5), admit_by: Some(START + 9000), ..Options::default() };
+        Options { client_id: Some(5.into()), admit_by: Some(START + 9000), ..Options::default() };
     let trader = world.trader.clone();
     let id = world.send(&trader, order(Gtc), options);
     assert_eq!(

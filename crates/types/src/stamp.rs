@@ -11,7 +11,7 @@ pub struct Stamp {
     pub time: Millis,
     /// Drawn at random by each client when it starts.
     pub session: u32,
-    /// Rises with each request of the session.
+    /// Never falls in a session, and rises with each of its cancel-alls and settings.
     pub sequence: u64,
 }
 

@@ -15,6 +15,7 @@ mod receive;
 mod resolve;
 mod retry;
 mod search;
+mod session;
 mod submit;
 
 pub use submit::admitting_group;
@@ -39,6 +40,7 @@ pub struct Core {
     roster: Roster,
     roster_has_news: bool,
     random: Random,
+    session: session::Session,
     now: Now,
     clocks: Vec<clock::GroupClock>,
     pool: pool::Pool,
@@ -64,6 +66,7 @@ impl Core {
             now: Now::default(),
             clocks: vec![Default::default(); genesis.assets.len()],
             pool: pool::Pool::new(&genesis, &config, random.number() as u16),
+            session: session::Session { id: random.number() as u32, sequence: 0 },
             jobs: Jobs::default(),
             unsigned: Default::default(),
             actions: HashMap::new(),

@@ -4,7 +4,7 @@ use super::{Client, Error};
 use crate::{Answer, Options, Outcome, SubmitError, Trader, admitting_group};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fee, GroupId, Limit, MarketId, Millis, Order, PublicKey,
-    SignedRequest, SweepLeg,
+    SignedRequest, Stamp, SweepLeg,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,6 +48,16 @@ impl Client {
         .await
     }
 
+    /// The stamp for a request to `group` that is made now and signed elsewhere.
+    pub async fn stamp(&self, group: GroupId) -> Result<Stamp, Error> {
+        self.learn_times([group].into()).await?;
+        self.call(move |hub| {
+            let now = hub.driver.now();
+            hub.driver.core().stamp(now, group)
+        })
+        .await
+    }
+
     async fn learn_times(&self, mut groups: BTreeSet<GroupId>) -> Result<(), Error> {
         let unknown = self.call(move |hub| {
             groups.retain(|group| !hub.driver.core().knows_time(*group));
@@ -68,12 +78,36 @@ impl Client {
         trader: &Trader,
         actions: Vec<(Action, Options)>,
     ) -> Result<Vec<Result<Sent, SubmitError>>, Error> {
-        let group = |(action, options): &(Action, Options)| {
-            admitting_group(&self.genesis, action, options.group)
-                .ok()
-                .filter(|_| options.admit_by.is_none())
-        };
-        self.learn_times(actions.iter().filter_map(group).collect()).await?;
+        self.dispatch(trader, self.line_up(actions).await?).await
+    }
+
+    /// Fixes each action's place among this client's calls, and then learns its group's time. So
+    /// a cancel-all that is called for later ends it, however long the learning takes.
+    async fn line_up(
+        &self,
+        mut actions: Vec<(Action, Options)>,
+    ) -> Result<Vec<(Action, Options)>, Error> {
+        let lined_up = self.call(move |hub| {
+            let (core, mut unknown) = (hub.driver.core(), BTreeSet::new());
+            for (action, options) in &mut actions {
+                options.sequence.get_or_insert_with(|| core.sequence(action));
+                let group = admitting_group(core.genesis(), action, options.group).ok();
+                unknown.extend(group.filter(|group| !core.knows_time(*group)));
+            }
+            (actions, unknown)
+        });
+        let (actions, unknown) = lined_up.await?;
+        if !unknown.is_empty() {
+            self.learn_times(unknown).await?;
+        }
+        Ok(actions)
+    }
+
+    async fn dispatch(
+        &self,
+        trader: &Trader,
+        actions: Vec<(Action, Options)>,
+    ) -> Result<Vec<Result<Sent, SubmitError>>, Error> {
         let (trader, client) = (trader.clone(), self.clone());
         self.call(move |hub| {
             let now = hub.driver.now();
@@ -131,8 +165,9 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
+        let actions = self.line_up(vec![(action, options)]).await?;
         let once = async || {
-            let sent = self.send(trader, vec![(action.clone(), options)]).await?.pop();
+            let sent = self.dispatch(trader, actions.clone()).await?.pop();
             sent.ok_or(Error::Closed)??.answer().await
         };
         let started = tokio::time::Instant::now();

@@ -130,7 +130,7 @@ impl Tombstones {
             })
         };
         let each = request.actions.iter().map(|(_, action)| action.doomed_by(&mut prove));
-        Some(each.collect::<Option<Vec<_>>>()?.concat())
+        Some(request.only_names_offers().then(|| each.collect::<Option<Vec<_>>>())??.concat())
     }
 }
 

@@ -226,7 +226,7 @@ fn take_twice(liar: Option<PeerId>) {
     warm(&mut net);
     let offer = rest(&mut net, 0, Side::Sell, 10, 1);
     let admit_by = Some(net.now().wall + 15_000);
-    let same = Options { client_id: Some(1), admit_by, ..Options::default() };
+    let same = Options { number: Some(1), admit_by, ..Options::default() };
     for _ in 0..2 {
         net.events.clear();
         let ended = outcome(&mut net, take(offer), same);

@@ -87,7 +87,7 @@ impl World<'_> {
         let options = Options {
             broker: Some(act.broker),
             tag: (self.forgotten + self.sent.len()) as u64,
-            client_id: Some(act.client_id),
+            number: Some(act.client_id),
             admit_by: (!act.own_clock).then_some(act.id.admit_by),
             ..Options::in_group(act.id.group)
         };

@@ -28,7 +28,7 @@ impl Translator<'_> {
     /// The line's signer, and the action with the choices that fix its id and first broker.
     pub fn translate(&self, line: &Timed) -> Option<(u32, Action, Options)> {
         let mut group = None;
-        let (client_id, action) = match line.op {
+        let (number, action) = match line.op {
             Op::Offer(offer) => (Some(offer.id), Action::Place(self.order(&offer, line.at_us))),
             Op::Cancel { id } => (None, Action::Cancel { order: self.id_of(id) }),
             Op::Take { id, offer, size, .. } => {
@@ -49,7 +49,7 @@ impl Translator<'_> {
         let trader = self.plan.signer(line)?;
         let broker = Some(PeerId(self.plan.setup.broker_of(trader) as u16));
         let admit_by = Some(self.admit_by(line.at_us));
-        Some((trader, action, Options { broker, group, client_id, admit_by, ..Options::default() }))
+        Some((trader, action, Options { broker, group, number, admit_by, ..Options::default() }))
     }
 
     /// The client's usual horizon, rounded up so that actions due together can share a signature.
