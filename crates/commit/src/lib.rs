@@ -4,10 +4,12 @@
 
 mod acceptor;
 mod appellant;
+mod countersigner;
 mod early;
 mod engine;
 mod event;
 mod fill;
+mod guard;
 mod inbox;
 pub mod limits;
 mod links;
@@ -22,6 +24,7 @@ mod shape;
 mod undecided;
 mod world;
 
+pub use countersigner::{Countersigner, Foreseen, Remembered, View};
 pub use engine::{Engine, State};
 pub use event::Event;
 pub use undecided::Undecided;

@@ -9,6 +9,8 @@ pub struct Undecided<'a> {
     pub pledged_at: Height,
     /// From this time on it is in doubt (P1).
     pub doubt_at: Millis,
+    /// Whether members may have countersigned its answer.
+    is_guarded: bool,
     pledges: &'a Pledges,
 }
 
@@ -20,14 +22,15 @@ impl<'a> Undecided<'a> {
             fill: pledges.fill,
             pledged_at: own.record()?.height,
             doubt_at: fill.opened_at.saturating_add(genesis.timings.appeal_after_ms),
+            is_guarded: fill.guard().is_some(),
             pledges,
         })
     }
 
     /// Whether it may have a certificate while this group has yet to hear of a grant. The panel
-    /// can give it one.
+    /// can give it one, and so can this group's own members (N2).
     pub fn may_commit_unheard(&self, now: Millis) -> bool {
-        self.doubt_at <= now
+        self.is_guarded || self.doubt_at <= now
     }
 
     /// The trades that `maker` has granted, if this group has heard.

@@ -4,7 +4,7 @@
 use super::arrival;
 use crate::accounts::AccountNo;
 use crate::bounds::MAX_WAITING_ACTIONS;
-use crate::state::{Arrival, Exchange, Source, UnfundedSweep, WaitingRequest};
+use crate::state::{Arrival, Exchange, Source, Subject, UnfundedSweep, WaitingRequest};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, Rule,
     SignedRequest,
@@ -83,7 +83,8 @@ impl Exchange {
     ) -> bool {
         let action = &signed.request.actions[position].1;
         if let Action::Place(order) = action
-            && order.replaces.is_some_and(|old| self.is_waiting(&party.owner, old))
+            && let Some(old) = order.replaces
+            && (self.is_waiting(&party.owner, old) || self.may_have_answer(old, arrival))
         {
             return false;
         }
@@ -104,6 +105,14 @@ impl Exchange {
     fn is_waiting(&self, owner: &Account, action: ActionId) -> bool {
         let requests = self.core.waits.requests.get(owner).into_iter().flatten();
         requests.flat_map(|request| &request.actions).any(|(id, _)| *id == action)
+    }
+
+    /// Whether an order that is still arriving here may have been told that some of it rests (N2).
+    fn may_have_answer(&mut self, order: ActionId, arrival: Arrival) -> bool {
+        let offer = self.slot_of(&order).map(|slot| &self.offers[slot]);
+        self.core.rules.has(Rule::Countersigning)
+            && offer.is_some_and(|offer| offer.activity().arriving.is_some())
+            && self.exposure([Subject::Order(order)]).awaited_by(arrival.height).is_some()
     }
 
     fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {

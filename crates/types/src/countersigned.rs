@@ -1,0 +1,69 @@
+//! Answers that three members of a fill's home sign ahead of its commit (N).
+
+use crate::{Digest, Extract, FillId, Header, Height, Millis, Record, codec};
+use serde::{Deserialize, Serialize};
+
+/// The seats that countersign. The last seat of a group rests (G7), and never does.
+pub const COUNTERSIGNERS: usize = 3;
+
+/// No commit has this height or a greater one. It leaves every height exact as a JSON number.
+const COUNTERSIGNED: Height = 1 << 52;
+
+/// The height of the records that are countersigned for a home's fill of this number.
+pub fn countersigned_height(sequence: u64) -> Height {
+    COUNTERSIGNED | sequence
+}
+
+/// The number of the fill whose countersigned records stand at `height`, if any do.
+pub fn countersigned_fill(height: Height) -> Option<u64> {
+    height.checked_sub(COUNTERSIGNED)
+}
+
+impl Header {
+    /// The header for `records` countersigned records under `root`. `time` is when the fill opened.
+    pub fn ahead_of_commit(
+        (fill, epoch, time): (FillId, u32, Millis),
+        records: u32,
+        root: Digest,
+    ) -> Header {
+        let height = countersigned_height(fill.sequence);
+        Header { group: fill.home, epoch, height, time, records, root, previous: Digest::ZERO }
+    }
+
+    /// The fill that it is about, if its records are in no commit but say what one is bound to.
+    pub fn countersigned(&self) -> Option<FillId> {
+        countersigned_fill(self.height).map(|sequence| FillId { home: self.group, sequence })
+    }
+}
+
+impl Extract {
+    /// Whether its records stand in their group's history, unlike countersigned ones.
+    pub fn is_committed(&self) -> bool {
+        self.header.header.countersigned().is_none()
+    }
+}
+
+/// What a countersigned answer has in common with the one that its commit gives: all but the places
+/// of its fills. `terms` is the digest of its one fill, if it has one.
+pub fn answer_digest(answer: &Record, terms: Option<Digest>) -> Digest {
+    Digest::of(&match answer {
+        Record::Completed(done) => {
+            let sizes = (done.fills.len(), done.filled, done.resting);
+            codec::encode(&(done.id, done.owner, done.receipt, sizes, terms))
+        }
+        other => codec::encode(other),
+    })
+}
+
+/// A member's word on its countersigning, which counts for the seat that orders it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SignerReport {
+    /// Names its record of what it has signed. One that has lost that record takes a new name (N4).
+    pub memory: u64,
+    /// Whether it will countersign the fills that open from now on (N1).
+    pub willing: bool,
+    /// Overdue fills that it has not countersigned, and never will (N3).
+    pub renounced: Vec<u64>,
+    /// The maker groups' steps on which it has countersigned others.
+    pub shown: Vec<Extract>,
+}
