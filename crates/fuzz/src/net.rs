@@ -4,7 +4,7 @@
 use harbourline_client::{self as client, Config, Core, Options, Outcome, Output, Reply, Trader};
 use harbourline_peer::{Peer, Setup, Tuning};
 use harbourline_store::MemoryDisk;
-use harbourline_types::io::{Effect, Event, Now, SessionId};
+use harbourline_types::io::{DiskOp, Effect, Event, Now, SessionId};
 use harbourline_types::{
     Action, ActionId, BrokerMessage, Bytes, ClientMessage, Genesis, Millis, Opening, PeerId, codec,
     fixture,
@@ -33,6 +33,8 @@ pub struct Net {
     pub disks: Vec<MemoryDisk>,
     /// Peers that do nothing, and lose what is sent to them.
     pub silent: BTreeSet<PeerId>,
+    /// Peers whose syncs never end.
+    pub stuck_disks: BTreeSet<PeerId>,
     /// Why peers have stopped themselves.
     pub halts: Vec<String>,
     pub client: Core,
@@ -57,6 +59,7 @@ impl Net {
             peers: Vec::new(),
             disks: genesis.peers().map(|_| MemoryDisk::default()).collect(),
             silent: BTreeSet::new(),
+            stuck_disks: BTreeSet::new(),
             halts: Vec::new(),
             client: Core::new(genesis.clone(), config, [7; 32]),
             events: Vec::new(),
@@ -198,6 +201,7 @@ impl Net {
                 }
                 self.tell(id, Event::SessionClosed(session));
             }
+            Effect::Disk(DiskOp::Sync(_)) if self.stuck_disks.contains(&id) => {}
             Effect::Disk(op) => {
                 let reply = self.disks[id.index()].apply(op);
                 reply.into_iter().for_each(|reply| self.tell(id, Event::Disk(reply)));

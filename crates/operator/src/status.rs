@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// Peers that are asked at once.
 const AT_ONCE: usize = 256;
+/// Lines for one peer, which may be lying.
+const MAX_PROBLEMS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,7 +52,10 @@ struct Row {
 struct Group {
     asset: String,
     epoch: u32,
+    rules: u64,
     ready: usize,
+    /// Members that count toward the quorum, ready or not.
+    working: usize,
     height: u64,
     /// The most that a member says it is behind.
     lag: u64,
@@ -60,6 +65,11 @@ struct Group {
     in_doubt: u64,
     /// Seats against which a member says that it holds signed evidence.
     liars: BTreeSet<u8>,
+    /// The most commits that a member lacks of the history that it should keep.
+    missing_commits: u64,
+    /// The least that a member has.
+    disk_free_bytes: Option<u64>,
+    disk_seconds_left: Option<u64>,
     peers: Vec<Row>,
 }
 
@@ -80,8 +90,12 @@ pub fn run(args: Args) -> Result<()> {
     let groups = survey(&mut network, timeout);
     network.remember();
     files::print(&if args.json { serde_json::to_string_pretty(&groups)? } else { table(&groups) })?;
-    let stopped: Vec<_> = groups.iter().filter(|g| g.ready < QUORUM).map(|g| &*g.asset).collect();
-    ensure!(stopped.is_empty(), "fewer than {QUORUM} members are ready in {}", stopped.join(", "));
+    let stopped: Vec<_> = groups.iter().filter(|g| g.working < QUORUM).map(|g| &*g.asset).collect();
+    ensure!(
+        stopped.is_empty(),
+        "fewer than {QUORUM} members are working in {}",
+        stopped.join(", ")
+    );
     Ok(())
 }
 
@@ -125,6 +139,11 @@ impl Group {
             asset: network.genesis.assets[group.index()].symbol.clone(),
             epoch: network.roster.epoch(group),
             ready: reports().filter(|status| status.ready).count(),
+            working: reports().filter(|status| status.working).count(),
+            rules: most(|status| status.versions.rules_in_force.into()),
+            missing_commits: most(|status| status.history.missing_commits),
+            disk_free_bytes: reports().filter_map(|status| Some(status.disk?.free_bytes)).min(),
+            disk_seconds_left: reports().filter_map(|status| status.disk?.seconds_left).min(),
             height: most(|status| status.height),
             lag: most(|status| status.lag),
             silent: reports().flat_map(|status| status.silent.clone()).chain(unheard).collect(),
@@ -136,40 +155,67 @@ impl Group {
     }
 }
 
-fn table(groups: &[Group]) -> String {
-    let seats = |seats: &BTreeSet<u8>| match Vec::from_iter(seats.iter().map(u8::to_string)) {
-        none if none.is_empty() => "-".to_owned(),
-        some => some.join(","),
-    };
-    let line = |[asset, epoch, ready, height, lag, silent, open, doubt, liars]: [&str; 9]| {
-        format!(
-            "{asset:<8} {epoch:>5} {ready:>5} {height:>10} {lag:>6} {silent:>7} {open:>10} {doubt:>8} {liars:>7}"
-        )
-    };
-    let mut lines = vec![line([
-        "asset",
-        "epoch",
-        "ready",
-        "height",
-        "lag",
-        "silent",
-        "open fills",
-        "in doubt",
-        "liars",
-    ])];
-    for g in groups {
-        let [epoch, height, lag, open, doubt] =
-            [g.epoch.into(), g.height, g.lag, g.open_fills, g.in_doubt].map(|n| n.to_string());
-        let (ready, silent, liars) =
-            (format!("{}/{SEATS}", g.ready), seats(&g.silent), seats(&g.liars));
-        lines.push(line([&g.asset, &epoch, &ready, &height, &lag, &silent, &open, &doubt, &liars]));
+const COLUMNS: [&str; 12] = [
+    "asset",
+    "epoch",
+    "rules",
+    "ready",
+    "height",
+    "lag",
+    "silent",
+    "open fills",
+    "in doubt",
+    "liars",
+    "history lacks",
+    "disk left",
+];
+
+impl Group {
+    fn cells(&self) -> [String; COLUMNS.len()] {
+        let seats = |seats: &BTreeSet<u8>| {
+            let names = seats.iter().map(|seat| format!("{}/{seat}", self.asset));
+            if seats.is_empty() { "-".to_owned() } else { Vec::from_iter(names).join(",") }
+        };
+        [
+            self.asset.clone(),
+            self.epoch.to_string(),
+            self.rules.to_string(),
+            format!("{}/{SEATS}", self.ready),
+            self.height.to_string(),
+            self.lag.to_string(),
+            seats(&self.silent),
+            self.open_fills.to_string(),
+            self.in_doubt.to_string(),
+            seats(&self.liars),
+            self.missing_commits.to_string(),
+            disk_left(self.disk_free_bytes, self.disk_seconds_left),
+        ]
     }
+}
+
+fn disk_left(bytes: Option<u64>, seconds: Option<u64>) -> String {
+    let time = match seconds.map(|seconds| seconds / 60) {
+        None => String::new(),
+        Some(minutes @ ..120) => format!(", {minutes} min"),
+        Some(minutes @ ..2880) => format!(", {} h", minutes / 60),
+        Some(minutes) => format!(", {} days", minutes / 1440),
+    };
+    bytes.map_or("-".into(), |bytes| format!("{:.1} GB{time}", bytes as f64 / 1e9))
+}
+
+fn table(groups: &[Group]) -> String {
+    let rows: Vec<_> =
+        [COLUMNS.map(String::from)].into_iter().chain(groups.iter().map(Group::cells)).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let line = |row: &[String; COLUMNS.len()]| {
+        let rest = (1..row.len()).map(|column| format!("  {:>1$}", row[column], width(column)));
+        format!("{:1$}{2}", row[0], width(0), String::from_iter(rest))
+    };
+    let mut lines: Vec<_> = rows.iter().map(line).collect();
     for Row { seat, member, status, error } in groups.iter().flat_map(|group| &group.peers) {
-        let catching_up = status.as_ref().filter(|status| !status.ready).map(|_| "catching up");
-        let problem = error.as_deref().or(catching_up);
-        lines.extend(
-            problem.map(|why| format!("{seat} ({}, {}): {why}", member.firm, member.address)),
-        );
+        let problems = error.iter().chain(status.iter().flat_map(|status| &status.problems));
+        let who = format!("{seat} ({}, {})", member.firm, member.address);
+        lines.extend(problems.take(MAX_PROBLEMS).map(|problem| format!("{who}: {problem}")));
     }
     files::plain_text(&lines)
 }

@@ -6,7 +6,7 @@ use crate::outbox::links::Priority;
 use crate::sampling::Sampler;
 use crate::tuning::Tuning;
 use crate::wire::PeerMessage;
-use harbourline_types::io::{Effect, Now};
+use harbourline_types::io::{DiskOp, Effect, Now};
 use harbourline_types::{Genesis, GroupId, PeerId, Seat};
 use serde::Serialize;
 use std::sync::Arc;
@@ -59,6 +59,10 @@ impl Context {
 
     pub fn send(&mut self, to: PeerId, priority: Priority, message: &PeerMessage) {
         self.outbox.links.send(self.now.monotonic, to, priority, message);
+    }
+
+    pub fn disk(&mut self, op: DiskOp) {
+        self.effects.push(Effect::Disk(op));
     }
 
     pub fn tell_group(&mut self, priority: Priority, message: &PeerMessage) {

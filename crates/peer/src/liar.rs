@@ -1,7 +1,7 @@
 //! A Byzantine broker and gateway, for test networks. It tampers with what an honest peer would
 //! have sent. The replica tells its own lies about ordering.
 
-use crate::wire::{PeerMessage, decode_frame};
+use crate::wire::{PeerMessage, RepairMessage, decode_frame};
 use harbourline_types::io::{Effect, Lie};
 use harbourline_types::{
     ActionId, BrokerMessage, Bytes, Digest, Extract, Input, Micros, PeerId, Query, Read, Record,
@@ -115,6 +115,12 @@ impl Liar {
                 self.forge(extract);
                 true
             }
+            PeerMessage::Repair(RepairMessage::Commits { commits, .. })
+                if self.lie == Lie::Forge =>
+            {
+                commits.last_mut().into_iter().for_each(flip_last_bit);
+                true
+            }
             _ => self.lie != Lie::Censor,
         }
     }
@@ -135,11 +141,7 @@ impl Liar {
     fn forge(&mut self, extract: &mut Extract) {
         self.told += 1;
         match extract.records.first_mut() {
-            Some((_, record)) if self.told.is_multiple_of(2) => {
-                let mut bytes = record.to_vec();
-                bytes.iter_mut().rev().take(1).for_each(|last| *last ^= 1);
-                *record = bytes.into();
-            }
+            Some((_, record)) if self.told.is_multiple_of(2) => flip_last_bit(record),
             _ => Arc::make_mut(&mut extract.header).header.time += 1,
         }
     }
@@ -151,4 +153,10 @@ impl Liar {
         let id = ActionId { admit_by: 0, group: to.group(), tag };
         PeerMessage::Input(Input::Read(Read { id, query: Query::Health }))
     }
+}
+
+fn flip_last_bit(original: &mut Bytes) {
+    let mut bytes = original.to_vec();
+    bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
+    *original = bytes.into();
 }

@@ -31,8 +31,9 @@ mod status;
 mod tuning;
 pub mod wire;
 
+pub use history::repair::HistoryStatus;
 pub use peer::{NotATestNetwork, OpenError, Peer, Setup};
-pub use status::{Stage, Status};
+pub use status::{Stage, Status, Versions};
 pub use tuning::{BatchTuning, DiskTuning, Limits, LinkTuning, Tuning};
 
 /// Its order of iteration differs between runs, so none may reach an effect.

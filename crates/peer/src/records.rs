@@ -18,6 +18,7 @@ impl Peer {
     pub(crate) fn certified(&mut self, Certified { commit, records, inputs }: Certified) {
         let (now, header) = (self.cx.now.monotonic, &commit.stored.header);
         self.learn_lineage(&header.lineage);
+        self.member.repair.pass.appended(header.header.height);
         self.commits.count(Cause::of_commit(&records));
         if !self.member.has_news(now) {
             return;

@@ -1,5 +1,6 @@
 //! What peers say to each other. A frame is any number of these messages, back to back.
 
+pub use crate::history::repair::RepairMessage;
 use harbourline_types::codec::{DecodeError, Frame};
 use harbourline_types::{
     ActionId, Extract, Fetch, GroupId, Handover, Input, Micros, PeerId, Reason, Topic,
@@ -62,6 +63,10 @@ pub enum PeerMessage {
         id: ActionId,
         proofs: Vec<Extract>,
     },
+    /// History that a member of the same group lacks (K5).
+    Repair(RepairMessage),
+    /// To the sender's own group: whether its disk is short of space (K6).
+    ShortOfSpace(bool),
     /// Answered at once with the receiver's wall clock (G5).
     AskTime,
     Time(harbourline_types::Millis),

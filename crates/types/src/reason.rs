@@ -80,4 +80,7 @@ pub enum Reason {
     AlreadyFilled,
     #[error("nobody can sign for the account to be paid")]
     UnusableAccount,
+    /// Only peers say this. It is in no record.
+    #[error("the group is short of disk space, and takes no new orders or transfers")]
+    DiskFull,
 }

@@ -72,7 +72,10 @@ pub enum Excuse {
 
 impl Excuse {
     pub fn is_overload(self) -> bool {
-        matches!(self, Excuse::Rejected(Reason::Overloaded | Reason::RateLimited))
+        matches!(
+            self,
+            Excuse::Rejected(Reason::Overloaded | Reason::RateLimited | Reason::DiskFull)
+        )
     }
 }
 

@@ -1,6 +1,7 @@
 //! Certified records of the past: the recent ones in memory, and searches of the rest.
 
 pub mod record_cache;
+pub mod repair;
 pub mod search;
 
 use harbourline_types::{Extract, Fetch, Micros, Select};

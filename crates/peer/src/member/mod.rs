@@ -1,18 +1,25 @@
 //! The member's role: it orders its group's inputs, runs the ledger, and serves what is certified.
 
 pub mod clock;
+mod disk_health;
 mod overload;
+mod problems;
 
 use crate::context::Context;
 use crate::history::record_cache::RecordCache;
-use crate::history::search::Searches;
+use crate::history::repair::{Checked, Repair};
+use crate::history::search::{Searched, Searches};
 use crate::outbox::Asker;
+use crate::outbox::links::Priority;
 use crate::priority::may_overtake;
 use crate::routing::Attendance;
 use crate::shared::Shared;
+use crate::wire::PeerMessage;
+use disk_health::{DiskHealth, starts_business};
 use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
-use harbourline_types::{Input, Micros, Reason, Request, SEATS, Seat, Verified};
+use harbourline_types::io::{DiskReply, JobResult};
+use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use overload::Overload;
 
 /// A queue shorter than this is no overload, however old: the group is waiting out a fault.
@@ -29,20 +36,89 @@ pub struct Member {
     pub replica: Replica<Exchange>,
     pub cache: RecordCache,
     pub searches: Searches,
+    pub repair: Repair,
+    pub disk: DiskHealth,
+    me: Seat,
     overload: Overload,
     /// When a turn last ended with this member caught up.
     caught_up_at: Option<Micros>,
 }
 
 impl Member {
-    pub fn new(replica: Replica<Exchange>) -> Member {
-        let (cache, searches, overload) = Default::default();
-        Member { replica, cache, searches, overload, caught_up_at: None }
+    pub fn new(me: Seat, replica: Replica<Exchange>) -> Member {
+        let (cache, searches, disk, overload) = Default::default();
+        Member {
+            replica,
+            cache,
+            searches,
+            repair: Repair::new(me),
+            disk,
+            me,
+            overload,
+            caught_up_at: None,
+        }
     }
 
     /// Whether this member is of use to clients and other groups.
     pub fn is_ready(&self, now: Micros) -> bool {
-        self.replica.is_caught_up() && !self.is_cut_off(now)
+        self.is_working(now) && !self.stands_aside(now)
+    }
+
+    /// Whether it counts toward its group's quorum.
+    pub fn is_working(&self, now: Micros) -> bool {
+        self.replica.is_caught_up() && !self.is_cut_off(now) && !self.disk.is_stuck(now)
+    }
+
+    /// A member whose disk is slow still answers pings, so it must say for itself that others should go
+    /// round it. It does so only while its group gets on without it, which holds for one member at most.
+    fn stands_aside(&self, now: Micros) -> bool {
+        self.disk.is_slow(now)
+            && self.replica.demoted() == Some(self.me)
+            && !Seat::ALL.into_iter().any(|seat| self.replica.is_silent(seat))
+    }
+
+    /// Whether the group takes only what ends orders and fills (K6).
+    fn must_save_space(&self) -> bool {
+        self.disk.must_save_space(|seat| self.replica.is_silent(seat))
+    }
+
+    pub fn handle_disk(&mut self, cx: &mut Context, reply: DiskReply) {
+        match self.repair.handle_disk(cx, reply) {
+            None => {}
+            Some(DiskReply::History { token, commits }) => {
+                self.searches.history_read(cx, token, commits)
+            }
+            Some(DiskReply::Space(space)) => {
+                self.disk.space = Some(space);
+                if self.disk.set_short(self.me, space.is_short) {
+                    cx.tell_group(Priority::Lazy, &PeerMessage::ShortOfSpace(space.is_short));
+                }
+            }
+            Some(reply) => {
+                if let DiskReply::Synced(_) = reply {
+                    self.disk.synced(cx.now.monotonic);
+                }
+                self.replica.handle_disk(reply, cx.now);
+            }
+        }
+    }
+
+    pub fn handle_job(&mut self, cx: &mut Context, result: JobResult) {
+        match result.downcast::<Searched>().map_err(|other| other.downcast::<Checked>()) {
+            Ok(searched) => self.searches.history_searched(cx, *searched),
+            Err(Ok(checked)) => self.repair.pass.checked(*checked, cx),
+            Err(Err(result)) => self.replica.handle_job(result, cx.now),
+        }
+    }
+
+    /// Each end of a new link to a `mate` takes the other to have space, until it says otherwise.
+    pub fn link_up(&mut self, cx: &mut Context, mate: PeerId) {
+        self.replica.handle_link_up(mate.seat(), cx.now);
+        self.repair.pass.link_up(mate.seat(), cx.now.monotonic);
+        self.disk.set_short(mate.seat(), false);
+        if self.disk.is_short(self.me) {
+            cx.send(mate, Priority::Lazy, &PeerMessage::ShortOfSpace(true));
+        }
     }
 
     fn is_cut_off(&self, now: Micros) -> bool {
@@ -113,6 +189,9 @@ impl Member {
         if !(self.is_ready(now) || is_stream && self.keeps_streams()) {
             return shared.turn_away(cx, from, &input, Reason::CatchingUp);
         }
+        if self.must_save_space() && starts_business(&input) {
+            return shared.turn_away(cx, from, &input, Reason::DiskFull);
+        }
         // A fill has waited its turn once, as an order, and holds others' funds until it ends.
         let passes = self.replica.backlog().inputs >= SHORT_QUEUE
             && (is_stream || (may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST));
@@ -145,13 +224,20 @@ impl Member {
     }
 
     pub fn end_turn(&mut self, cx: &mut Context) {
-        self.searches.run(cx, self.replica.is_caught_up());
+        self.repair.poll(cx, &self.replica);
+        self.searches.run(cx, self.replica.is_caught_up() && self.repair.pass.is_settled());
         if self.replica.is_caught_up() {
             self.caught_up_at = Some(cx.now.monotonic);
         }
     }
 
-    pub fn next_wake(&self) -> Option<Micros> {
-        self.replica.next_wake().into_iter().chain(self.searches.next_wake()).min()
+    pub fn next_wake(&self, now: Micros) -> Option<Micros> {
+        let wakes = [
+            self.replica.next_wake(),
+            self.searches.next_wake(),
+            self.repair.next_wake(),
+            self.disk.next_wake(now),
+        ];
+        wakes.into_iter().flatten().min()
     }
 }

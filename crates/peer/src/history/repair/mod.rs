@@ -1,0 +1,113 @@
+//! Members make up each other's gaps in history (K5).
+
+mod donor;
+mod page;
+mod pass;
+
+pub use page::Checked;
+pub use pass::HistoryStatus;
+
+use crate::context::Context;
+use crate::outbox::links::Priority;
+use crate::wire::PeerMessage;
+use donor::Donor;
+use harbourline_market::Exchange;
+use harbourline_replica::Replica;
+use harbourline_types::io::DiskReply;
+use harbourline_types::{Bytes, Height, Micros, PeerId, Seat};
+use pass::Pass;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RepairMessage {
+    /// Asks for commits from the top of `heights` down, or for the top one from byte `offset`.
+    Want {
+        token: u64,
+        heights: Range<Height>,
+        offset: u32,
+    },
+    Commits {
+        token: u64,
+        commits: Vec<Bytes>,
+    },
+    /// A piece of the top commit, which has `total` bytes.
+    Part {
+        token: u64,
+        total: u32,
+        bytes: Bytes,
+    },
+    /// The sender lacks the top commit. The highest that it has below that is just under `next_end`.
+    Lacks {
+        token: u64,
+        next_end: Height,
+    },
+}
+
+impl RepairMessage {
+    fn token(&self) -> u64 {
+        use RepairMessage::*;
+        let (Want { token, .. } | Commits { token, .. } | Part { token, .. } | Lacks { token, .. }) =
+            self;
+        *token
+    }
+}
+
+fn send(cx: &mut Context, to: Seat, message: RepairMessage) {
+    cx.send(PeerId::new(cx.group(), to), Priority::Lazy, &PeerMessage::Repair(message));
+}
+
+pub struct Repair {
+    /// What this member takes.
+    pub pass: Pass,
+    /// What it gives.
+    donor: Donor,
+}
+
+impl Repair {
+    pub fn new(me: Seat) -> Repair {
+        Repair { pass: Pass::new(me), donor: Donor::default() }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica<Exchange>,
+        from: Seat,
+        message: RepairMessage,
+    ) {
+        match message {
+            RepairMessage::Want { token, heights, offset } => {
+                self.donor.asked(from, token, heights, offset)
+            }
+            answer => self.pass.answered(from, answer, replica, cx),
+        }
+    }
+
+    /// Gives back a reply that is not about repair. A read's token is the seat that it is for.
+    pub fn handle_disk(&mut self, cx: &mut Context, reply: DiskReply) -> Option<DiskReply> {
+        match reply {
+            DiskReply::HistoryDown { token, commits, next_end } => {
+                match Seat::wrapping(token as usize) {
+                    me if me == cx.id.seat() => self.pass.anchored(commits, cx.now.monotonic),
+                    other => self.donor.read(other, commits, next_end, cx),
+                }
+            }
+            DiskReply::Mended { has_room } => self.pass.mended(has_room, cx),
+            DiskReply::Gaps(holdings) => self.pass.surveyed(holdings, cx),
+            DiskReply::HistoryLost => self.pass.lost(),
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// The replica's commits so far must have been given to the disk.
+    pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Exchange>) {
+        self.pass.poll(replica, cx);
+        self.donor.poll(replica.certified_height(), cx);
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.pass.next_wake().into_iter().chain(self.donor.next_wake()).min()
+    }
+}

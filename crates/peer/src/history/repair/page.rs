@@ -1,0 +1,99 @@
+//! Checks the commits that another member has sent for a gap (K5).
+
+use harbourline_types::codec::{self, Frame};
+use harbourline_types::{
+    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, StoredCommit, Verifier, merkle,
+};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Commits from the top of `heights` down, as they came.
+pub struct Page {
+    pub genesis: Arc<Genesis>,
+    pub group: GroupId,
+    /// The group's handovers so far.
+    pub lineage: Vec<Handover>,
+    pub heights: Range<Height>,
+    /// The digest of the top header. It is unknown only below history that no member has.
+    pub top: Option<Digest>,
+    pub commits: Vec<Bytes>,
+}
+
+/// A background job's result.
+pub enum Checked {
+    /// The lowest header, and the commits from there up.
+    Genuine(Header, Vec<Bytes>),
+    /// The top header's height and digest. Only keys that may have been retired speak for it, so a
+    /// second member must send the same.
+    Unanchored((Height, Digest)),
+    Forged,
+}
+
+impl Page {
+    pub fn check(self) -> Checked {
+        let Some((headers, commits)) = self.genuine() else { return Checked::Forged };
+        match (headers.first(), headers.last()) {
+            (Some(top), _) if self.top.is_none() && (top.epoch as usize) < self.lineage.len() => {
+                Checked::Unanchored((top.height, top.digest(self.genesis.id())))
+            }
+            (_, Some(lowest)) => Checked::Genuine(*lowest, commits),
+            _ => Checked::Forged,
+        }
+    }
+
+    /// The chain shows that the records are the group's. The signatures are checked too, since clients
+    /// will be given them.
+    fn genuine(&self) -> Option<(Vec<Header>, Vec<Bytes>)> {
+        let (mut signed, mut encoded) = (Vec::new(), Vec::new());
+        let (mut heights, mut expected) = (self.heights.clone(), self.top);
+        for bytes in &self.commits {
+            let commit: StoredCommit = Frame::new(bytes).only().ok()?;
+            let header = commit.header.header;
+            let follows = (header.group, header.height) == (self.group, heights.next_back()?)
+                && expected.is_none_or(|digest| digest == header.digest(self.genesis.id()))
+                && self.lineage.starts_with(&commit.header.lineage);
+            expected = Some(follows.then_some(header.previous)?);
+            encoded.push(codec::encode(&commit).into());
+            let root = merkle::Tree::new(&commit.records).root();
+            ((root, commit.records.len()) == (header.root, header.records as usize))
+                .then_some(())?;
+            signed.push(commit.header);
+        }
+        encoded.reverse();
+        let headers = signed.iter().map(|signed| signed.header).collect();
+        Verifier::new(self.genesis.clone()).all_valid(&signed).then_some((headers, encoded))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{Record, fixture};
+
+    #[test]
+    fn only_the_commits_that_the_anchor_leads_to_pass_with_their_records_and_signatures() {
+        let (genesis, group) = (fixture::small_network(2, 1, 1).0, GroupId(1));
+        let digest = |commit: &StoredCommit| commit.header.header.digest(genesis.id());
+        let certify = |height, time, previous| {
+            let records = vec![Record::Gone(Vec::new()); 2];
+            fixture::certify(&genesis, (group, height, time), previous, &records).stored
+        };
+        let first = certify(1, 5, Digest::ZERO);
+        let second = certify(2, 6, digest(&first));
+        let passes = |commits: &[&StoredCommit]| {
+            let commits = commits.iter().map(|commit| codec::encode(commit).into()).collect();
+            let (genesis, lineage, top) = (genesis.clone(), Vec::new(), Some(digest(&second)));
+            let page = Page { genesis, group, lineage, heights: 1..3, top, commits };
+            matches!(page.check(), Checked::Genuine(..))
+        };
+        assert!(passes(&[&second, &first]) && passes(&[&second]));
+        assert!(!passes(&[]) && !passes(&[&first]) && !passes(&[&second, &first, &first]));
+
+        let rival = certify(1, 4, Digest::ZERO);
+        assert!(!passes(&[&second, &rival]) && !passes(&[&certify(2, 6, digest(&rival)), &rival]));
+        let (mut short, mut unsigned) = (second.clone(), second.clone());
+        short.records.pop();
+        Arc::make_mut(&mut unsigned.header).signatures = first.header.signatures;
+        assert!(!passes(&[&short]) && !passes(&[&unsigned]));
+    }
+}

@@ -1,0 +1,366 @@
+//! Fills the gaps in this member's history from the other members (K5).
+//!
+//! It works down from the top of each gap, a page at a time. So every commit that it takes is the one
+//! that a commit of its own points back to, whoever holds the keys of that time.
+
+use super::donor::PAGE_BYTES;
+use super::page::{Checked, Page};
+use super::{RepairMessage, send};
+use crate::context::Context;
+use harbourline_market::Exchange;
+use harbourline_replica::Replica;
+use harbourline_types::io::{DiskOp, Effect, Holdings};
+use harbourline_types::{Bytes, Digest, Height, Micros, SEATS, Seat, StoredCommit, codec};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// How long a member has to answer. It doubles with each miss, twice at most.
+const TIMEOUT: Micros = 2_000_000;
+/// A member is left alone for this many times as long as it took, so a slow one is seldom waited for.
+const REST: u64 = 4;
+/// History that two members lack is given up once the third has missed this many answers.
+const MISSES: u32 = 2;
+/// How soon history that was given up is asked for again.
+const RETRY: Micros = 60_000_000;
+/// The largest commit that is taken in parts.
+const MAX_COMMIT: usize = 256 << 20;
+/// Gaps that a status lists.
+const SHOWN: usize = 16;
+
+/// What a member has of its group's history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The lowest height that it keeps.
+    pub first_height: Height,
+    /// Commits that it lacks, and that its retention has room for.
+    pub missing_commits: u64,
+    /// The first and last height of each of its newest gaps.
+    pub missing: Vec<(Height, Height)>,
+    /// Whether it is still looking. If not, no member that answers has what is missing.
+    pub repairing: bool,
+    /// Commits fetched, and files found damaged or gone, since the peer started.
+    pub repaired_commits: u64,
+    pub damaged_files: u64,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    /// The disk is looking for gaps: at the start of a pass, or at its end.
+    Surveying {
+        is_last: bool,
+    },
+    /// The disk is reading the commit above the gap.
+    Anchoring,
+    Choosing,
+    /// `parts` is what has come of a large commit.
+    Asking {
+        seat: Seat,
+        since: Micros,
+        deadline: Micros,
+        parts: Vec<u8>,
+    },
+    Checking(Seat),
+    Mending,
+}
+
+/// What this pass has learned of another member.
+#[derive(Clone, Copy, Default)]
+struct Source {
+    /// It has said that it lacks the heights from here up to where the pass then was.
+    lacks_from: Option<Height>,
+    /// The height and digest of a header that it sent where there was no anchor.
+    sent: Option<(Height, Digest)>,
+    misses: u32,
+    free_at: Micros,
+}
+
+pub struct Pass {
+    me: Seat,
+    step: Step,
+    /// The gaps that this pass has yet to fill. It works at the top of the last.
+    holdings: Holdings,
+    given_up: Vec<Range<Height>>,
+    /// A height and the digest of its header, if known: at the top of the gap, and when the pass began.
+    anchor: Option<(Height, Digest)>,
+    head: (Height, Digest),
+    sources: [Source; SEATS],
+    token: u64,
+    /// The last height that went to the disk.
+    appended: Height,
+    /// Whether there may be gaps that no pass has seen.
+    is_stale: bool,
+    is_settled: bool,
+    retry_at: Option<Micros>,
+    repaired_commits: u64,
+    damaged_files: u64,
+}
+
+impl Pass {
+    pub fn new(me: Seat) -> Pass {
+        Pass {
+            me,
+            step: Step::Idle,
+            holdings: Holdings::default(),
+            given_up: Vec::new(),
+            anchor: None,
+            head: (0, Digest::ZERO),
+            sources: Default::default(),
+            token: 0,
+            appended: 0,
+            is_stale: true,
+            is_settled: false,
+            retry_at: None,
+            repaired_commits: 0,
+            damaged_files: 0,
+        }
+    }
+
+    /// Whether this member has all the history that it has room for and can get.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled && !self.is_stale
+    }
+
+    pub fn status(&self) -> HistoryStatus {
+        let gaps = || self.given_up.iter().chain(self.holdings.gaps.iter().rev());
+        HistoryStatus {
+            first_height: self.holdings.first.unwrap_or(self.head.0 + 1),
+            missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
+            missing: gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
+            repairing: !self.is_settled(),
+            repaired_commits: self.repaired_commits,
+            damaged_files: self.damaged_files,
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        match &self.step {
+            Step::Asking { deadline, .. } => Some(*deadline),
+            Step::Choosing => self.best_source().map(|seat| self.sources[seat.index()].free_at),
+            _ => self.retry_at,
+        }
+    }
+
+    /// The commit at `height` has gone to the disk.
+    pub fn appended(&mut self, height: Height) {
+        self.is_stale |= std::mem::replace(&mut self.appended, height) + 1 != height;
+    }
+
+    pub fn lost(&mut self) {
+        (self.is_stale, self.damaged_files) = (true, self.damaged_files + 1);
+    }
+
+    /// A member that comes back may have what the others lack.
+    pub fn link_up(&mut self, seat: Seat, now: Micros) {
+        self.retry_at = self.retry_at.map(|at| at.min(now + TIMEOUT));
+        let source = &mut self.sources[seat.index()];
+        source.free_at = source.free_at.min(now + TIMEOUT);
+    }
+
+    /// A pass starts only while the member is caught up, since until then it may jump again.
+    pub fn poll(&mut self, replica: &Replica<Exchange>, cx: &mut Context) {
+        let height = replica.certified_height();
+        self.is_stale |= std::mem::replace(&mut self.appended, height) != height;
+        let is_due = self.retry_at.take_if(|at| *at <= cx.now.monotonic).is_some();
+        match self.step {
+            Step::Idle if (self.is_stale || is_due) && replica.is_caught_up() => {
+                self.is_settled &= !std::mem::take(&mut self.is_stale);
+                (self.head, self.retry_at) = ((height, replica.certified_digest()), None);
+                self.survey(false, cx);
+            }
+            Step::Idle if is_due => self.retry_at = Some(cx.now.monotonic + RETRY),
+            Step::Asking { seat, since, deadline, .. } if deadline <= cx.now.monotonic => {
+                self.sources[seat.index()].misses += 1;
+                self.done_with(seat, since, cx.now.monotonic);
+            }
+            _ => {}
+        }
+        while matches!(self.step, Step::Choosing) && self.choose(cx) {}
+    }
+
+    fn survey(&mut self, is_last: bool, cx: &mut Context) {
+        self.step = Step::Surveying { is_last };
+        cx.disk(DiskOp::FindGaps { end: self.head.0 + 1 });
+    }
+
+    pub fn surveyed(&mut self, holdings: Holdings, cx: &mut Context) {
+        let Step::Surveying { is_last } = self.step else { return };
+        (self.holdings, self.given_up) = (holdings, Vec::new());
+        if is_last || self.holdings.gaps.is_empty() {
+            let HistoryStatus { missing_commits, missing, .. } = self.status();
+            if missing_commits > 0 && !self.is_settled {
+                tracing::warn!(?missing, "no member that answers has some of the group's history");
+            }
+            (self.step, self.is_settled) = (Step::Idle, true);
+            self.retry_at = (missing_commits > 0).then_some(cx.now.monotonic + RETRY);
+        } else {
+            self.sources = Default::default();
+            self.start_gap(cx);
+        }
+    }
+
+    fn start_gap(&mut self, cx: &mut Context) {
+        let Some(gap) = self.holdings.gaps.last() else { return self.survey(true, cx) };
+        if gap.end > self.head.0 {
+            (self.anchor, self.step) = (Some(self.head), Step::Choosing);
+        } else {
+            let (token, heights) = (self.me.index() as u64, gap.end..gap.end + 1);
+            cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: 0 });
+            self.step = Step::Anchoring;
+        }
+    }
+
+    /// Takes the commit above the gap. If that is damaged too, the disk will say so.
+    pub fn anchored(&mut self, commits: Vec<Bytes>, now: Micros) {
+        let above = commits.first().and_then(|bytes| codec::decode::<StoredCommit>(bytes).ok());
+        match above.map(|commit| commit.header.header) {
+            Some(header) => {
+                self.anchor = Some((header.height.saturating_sub(1), header.previous));
+                self.step = Step::Choosing;
+            }
+            None => (self.step, self.retry_at) = (Step::Idle, Some(now + TIMEOUT)),
+        }
+    }
+
+    fn others(&self) -> impl Iterator<Item = (Seat, &Source)> {
+        Seat::ALL.into_iter().zip(&self.sources).filter(|(seat, _)| *seat != self.me)
+    }
+
+    /// Those that may have the top of the gap.
+    fn candidates(&self) -> impl Iterator<Item = (Seat, &Source)> {
+        let end = self.holdings.gaps.last().map_or(0, |gap| gap.end);
+        self.others().filter(move |(_, source)| source.lacks_from.is_none_or(|from| from >= end))
+    }
+
+    /// Of equals the spare comes first, since it has least to do.
+    fn best_source(&self) -> Option<Seat> {
+        let order = |(seat, source): &(Seat, &Source)| (source.free_at, std::cmp::Reverse(*seat));
+        self.candidates().min_by_key(order).map(|(seat, _)| seat)
+    }
+
+    /// Asks a member for the top of the gap, or gives that up. Returns whether it did either.
+    fn choose(&mut self, cx: &mut Context) -> bool {
+        let misses: Vec<_> = self.candidates().map(|(_, source)| source.misses).collect();
+        if matches!(misses[..], [] | [MISSES..=u32::MAX]) {
+            self.give_up_top(cx);
+            return true;
+        }
+        let free =
+            self.best_source().filter(|at| self.sources[at.index()].free_at <= cx.now.monotonic);
+        free.inspect(|seat| self.ask(*seat, cx.now.monotonic, Vec::new(), cx)).is_some()
+    }
+
+    /// Goes on from the highest commit that some member says it has.
+    fn give_up_top(&mut self, cx: &mut Context) {
+        let Some(Range { start, end }) = self.holdings.gaps.last().cloned() else { return };
+        let claims = self.others().filter_map(|(_, source)| source.lacks_from);
+        let from = claims.filter(|from| *from < end).fold(start, Height::max);
+        self.given_up.push(from..end);
+        self.lower_top(from, cx);
+    }
+
+    fn lower_top(&mut self, end: Height, cx: &mut Context) {
+        self.holdings.gaps.last_mut().into_iter().for_each(|gap| gap.end = end);
+        match self.holdings.gaps.pop_if(|gap| gap.is_empty()) {
+            Some(_) => self.start_gap(cx),
+            None => self.step = Step::Choosing,
+        }
+    }
+
+    fn ask(&mut self, seat: Seat, since: Micros, parts: Vec<u8>, cx: &mut Context) {
+        let heights = self.holdings.gaps.last().cloned().unwrap_or_default();
+        self.token += 1;
+        let offset = parts.len() as u32;
+        send(cx, seat, RepairMessage::Want { token: self.token, heights, offset });
+        let deadline = cx.now.monotonic + (TIMEOUT << self.sources[seat.index()].misses.min(2));
+        self.step = Step::Asking { seat, since, deadline, parts };
+    }
+
+    fn done_with(&mut self, seat: Seat, since: Micros, now: Micros) {
+        self.sources[seat.index()].free_at = now + REST * (now - since);
+        self.step = Step::Choosing;
+    }
+
+    pub fn answered(
+        &mut self,
+        from: Seat,
+        answer: RepairMessage,
+        replica: &Replica<Exchange>,
+        cx: &mut Context,
+    ) {
+        let Step::Asking { seat, since, parts, .. } = &mut self.step else { return };
+        let Some(gap) = self.holdings.gaps.last().cloned() else { return };
+        if (from, answer.token()) != (*seat, self.token) {
+            return;
+        }
+        let (since, mut parts) = (*since, std::mem::take(parts));
+        self.done_with(from, since, cx.now.monotonic);
+        let source = &mut self.sources[from.index()];
+        source.misses = 0;
+        let commits = match answer {
+            RepairMessage::Commits { commits, .. } => commits,
+            RepairMessage::Part { total, bytes, .. } if is_next_part(&parts, &bytes, total) => {
+                parts.extend_from_slice(&bytes);
+                if parts.len() < total as usize {
+                    return self.ask(from, since, parts, cx);
+                }
+                vec![parts.into()]
+            }
+            // One that lacks what it last said it had is not believed again.
+            RepairMessage::Lacks { next_end, .. } if source.lacks_from != Some(gap.end) => {
+                return source.lacks_from = Some(next_end.min(gap.end - 1));
+            }
+            _ => return source.lacks_from = Some(0),
+        };
+        let page = Page {
+            genesis: cx.genesis.clone(),
+            group: cx.group(),
+            lineage: replica.committee().lineage().to_vec(),
+            top: self.anchor.filter(|(height, _)| height + 1 == gap.end).map(|anchor| anchor.1),
+            heights: gap,
+            commits,
+        };
+        cx.effects.push(Effect::Job(Box::new(move || Box::new(page.check()))));
+        self.step = Step::Checking(from);
+    }
+
+    pub fn checked(&mut self, checked: Checked, cx: &mut Context) {
+        let Step::Checking(seat) = self.step else { return };
+        self.step = Step::Choosing;
+        match checked {
+            Checked::Genuine(lowest, commits) => {
+                self.repaired_commits += commits.len() as u64;
+                self.anchor = Some((lowest.height - 1, lowest.previous));
+                (self.step, self.is_settled) = (Step::Mending, false);
+                cx.disk(DiskOp::MendHistory { first: lowest.height, commits });
+            }
+            Checked::Unanchored(top)
+                if self.sources.iter().any(|other| other.sent == Some(top)) =>
+            {
+                self.anchor = Some(top);
+            }
+            Checked::Unanchored(top) => {
+                let source = &mut self.sources[seat.index()];
+                (source.sent, source.lacks_from) = (Some(top), Some(0));
+            }
+            Checked::Forged => {
+                tracing::warn!(%seat, "a member sent history that is not the group's");
+                self.sources[seat.index()].lacks_from = Some(0);
+            }
+        }
+    }
+
+    pub fn mended(&mut self, has_room: bool, cx: &mut Context) {
+        match self.anchor.filter(|_| has_room) {
+            Some((below, _)) => self.lower_top(below + 1, cx),
+            None => self.survey(true, cx),
+        }
+    }
+}
+
+/// Parts are full pages, so that a commit cannot be sent a byte at a time.
+fn is_next_part(held: &[u8], part: &[u8], total: u32) -> bool {
+    let left = (total as usize).saturating_sub(held.len());
+    total as usize <= MAX_COMMIT && part.len() == left.min(PAGE_BYTES as usize)
+}

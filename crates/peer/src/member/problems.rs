@@ -1,0 +1,67 @@
+//! Tells an operator what is wrong with a member, and what to do about it.
+
+use super::Member;
+use crate::context::Context;
+use harbourline_replica::{Phase, Status};
+use harbourline_types::Seat;
+
+impl Member {
+    pub fn problems(&self, cx: &Context, replica: &Status) -> Vec<String> {
+        let now = cx.now.monotonic;
+        let conditions = [
+            (self.disk.is_stuck(now), "its disk has stopped finishing writes; check or replace it"),
+            (
+                self.stands_aside(now),
+                "its disk is too slow for it to serve clients; check or replace it",
+            ),
+            (self.is_cut_off(now), "it cannot reach two other members; check them and its network"),
+            (
+                self.disk.is_short(self.me),
+                "its disk is short of space; add some, or set history_archive",
+            ),
+            (
+                self.must_save_space(),
+                "the group is short of disk space, so it refuses new orders and transfers",
+            ),
+        ];
+        let present =
+            conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
+        let history = self.history_problem().filter(|_| self.replica.is_caught_up());
+        phase_problem(cx, replica).into_iter().chain(present).chain(history).collect()
+    }
+
+    fn history_problem(&self) -> Option<String> {
+        let history = self.repair.pass.status();
+        let (count, gaps) = (history.missing_commits, history.missing.iter().rev());
+        let heights = Vec::from_iter(gaps.map(|(first, last)| format!("{first} to {last}")));
+        let lacks = format!("lacks {count} commits of history ({})", heights.join(", "));
+        match (count, history.repairing) {
+            (0, false) => None,
+            (0, true) => Some("it is looking for gaps in its history".into()),
+            (_, true) => {
+                Some(format!("it {lacks}, and is fetching them; wipe no other member yet"))
+            }
+            (_, false) => Some(format!("it {lacks}, and so does every member that answers")),
+        }
+    }
+}
+
+fn phase_problem(cx: &Context, replica: &Status) -> Option<String> {
+    let asset = cx.genesis.asset(cx.group()).map_or("?", |asset| &asset.symbol);
+    let name = |seat: &Seat| format!("{asset}/{seat}");
+    let awaited = Vec::from_iter(replica.awaited.iter().map(name)).join(" and ");
+    Some(match replica.phase {
+        Phase::Active => return None,
+        Phase::Replaying => "it is replaying its log".into(),
+        Phase::Transferring => "it is fetching a checkpoint from the others".into(),
+        Phase::Joining if awaited.is_empty() => "it is catching up".into(),
+        Phase::Joining if replica.has_lost_data && replica.awaited.len() == 1 => format!(
+            "it has lost data, and cannot sign until it hears from {awaited}; start that member, \
+             or, only if it is gone for good, stop this peer, delete `doubt` in its data directory \
+             and start it again"
+        ),
+        Phase::Joining => format!("it is waiting to hear from {awaited}"),
+        Phase::Lagging => format!("it is {} rounds behind, and catching up", replica.lag_rounds),
+        Phase::Unseated => "its key does not hold the seat".into(),
+    })
+}

@@ -1,0 +1,156 @@
+//! Members whose disks lose history, fill up or stop.
+
+use crate::*;
+use harbourline_peer::{Peer, Status};
+use harbourline_store::MemoryDisk;
+use harbourline_types::io::{DiskReply, Event, Lie, Space};
+use harbourline_types::{Bytes, StoredCommit, codec};
+
+const MEMBERS: [PeerId; 4] = [PeerId(0), PeerId(1), PeerId(2), PeerId(3)];
+
+fn frequent_checkpoints() -> Tuning {
+    let mut tuning = Tuning::default();
+    (tuning.ordering.checkpoint_bytes, tuning.ordering.checkpoint_ratio) = (8_000, 1);
+    tuning
+}
+
+/// A network whose logs no longer reach back to its first commits.
+fn with_a_past() -> Net {
+    let mut net = Net::new(3, &[BROKER], &frequent_checkpoints());
+    (0..150).for_each(|_| _ = rest(&mut net, 0, Side::Sell, 10, 1));
+    net.run(1_000);
+    net
+}
+
+fn status(net: &Net, peer: PeerId) -> Status {
+    net.peers[peer.index()].status()
+}
+
+fn wipe(net: &mut Net, peer: PeerId) {
+    net.disks[peer.index()] = MemoryDisk::default();
+    let setup = net.setup(peer, &frequent_checkpoints());
+    net.peers[peer.index()] = Peer::open(setup, Default::default(), net.now()).unwrap();
+    for other in MEMBERS.into_iter().filter(|other| *other != peer) {
+        net.tell(peer, Event::LinkUp(other));
+        net.tell(other, Event::LinkUp(peer));
+    }
+}
+
+fn lose(net: &mut Net, peer: PeerId, heights: std::ops::Range<u64>) {
+    net.disks[peer.index()].history.retain(|height, _| !heights.contains(height));
+    net.tell(peer, Event::Disk(DiskReply::HistoryLost));
+    net.run(1);
+}
+
+fn await_ready(net: &mut Net, peer: PeerId) {
+    assert!(net.run_until(30_000, |net| status(net, peer).ready), "{:?}", status(net, peer));
+}
+
+fn records(net: &Net, peer: PeerId) -> Vec<Vec<Bytes>> {
+    let history = net.disks[peer.index()].history.values();
+    history.map(|bytes| codec::decode::<StoredCommit>(bytes).unwrap().records).collect()
+}
+
+#[test]
+fn wiping_each_member_as_soon_as_the_last_is_ready_loses_no_history() {
+    let mut net = with_a_past();
+    let before = records(&net, MEMBERS[0]);
+    for peer in MEMBERS {
+        wipe(&mut net, peer);
+        await_ready(&mut net, peer);
+        let history = status(&net, peer).history;
+        assert!(history.repaired_commits > 0, "it jumped to a checkpoint");
+        assert_eq!((history.first_height, history.missing_commits), (1, 0));
+    }
+    assert!(MEMBERS.iter().all(|peer| records(&net, *peer).starts_with(&before)));
+}
+
+#[test]
+fn history_is_repaired_past_a_member_that_forges_it_or_withholds_it() {
+    for lie in [Lie::Forge, Lie::Censor, Lie::Delay, Lie::Replay] {
+        let mut net = with_a_past();
+        let before = records(&net, MEMBER);
+        net.peers[3].set_lie(Some(lie)).unwrap();
+        lose(&mut net, MEMBER, 5..90);
+        net.run(1);
+        let found = status(&net, MEMBER);
+        assert!(found.working && !found.ready && found.history.missing == [(5, 89)], "{found:?}");
+        assert!(found.problems[0].contains("lacks 85 commits of history (5 to 89)"));
+        await_ready(&mut net, MEMBER);
+        assert_eq!(records(&net, MEMBER), before, "{lie:?}");
+    }
+}
+
+#[test]
+fn history_that_no_member_gives_is_shown_and_is_fetched_once_its_holder_is_back() {
+    let mut net = with_a_past();
+    let before = records(&net, MEMBER);
+    net.silent.insert(MEMBERS[3]);
+    lose(&mut net, MEMBER, 10..60);
+    MEMBERS[..2].iter().for_each(|peer| lose(&mut net, *peer, 30..40));
+    await_ready(&mut net, MEMBER);
+    let found = status(&net, MEMBER);
+    assert_eq!((found.history.missing, found.history.repairing), (vec![(30, 39)], false));
+    assert!(found.problems[0].contains("so does every member that answers"));
+
+    net.silent.clear();
+    net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
+    assert!(net.run_until(5_000, |net| status(net, MEMBER).problems.is_empty()));
+    assert_eq!(records(&net, MEMBER), before);
+}
+
+#[test]
+fn a_commit_that_is_larger_than_a_page_is_repaired_in_parts() {
+    let mut tuning = Tuning::default();
+    tuning.ordering.block_bytes = 1 << 20;
+    let mut net = Net::new(3, &[BROKER], &tuning);
+    let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
+    (0..20_000).for_each(|_| _ = net.submit(0, sell.clone(), Options::default()));
+    net.run(2_000);
+    let (before, sizes) = (records(&net, MEMBER), net.disks[0].history.values().map(Bytes::len));
+    assert!(sizes.max().unwrap() > 1 << 19);
+    lose(&mut net, MEMBER, 1..u64::MAX);
+    await_ready(&mut net, MEMBER);
+    assert!(records(&net, MEMBER) == before);
+}
+
+#[test]
+fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
+    let mut net = network();
+    let set_short = |net: &mut Net, peer, is_short| {
+        let space = Space { free_bytes: 1, reserve_bytes: 2, is_short, seconds_left: None };
+        net.tell(peer, Event::Disk(DiskReply::Space(space)));
+        net.run(100);
+    };
+    set_short(&mut net, MEMBER, true);
+    let [first, _] = [11, 10].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
+
+    set_short(&mut net, MEMBERS[3], true);
+    let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
+    let refused = net.submit(0, sell, Options::default());
+    assert!(matches!(net.outcome(refused), Some((_, Outcome::Overloaded { .. }))));
+    assert!(status(&net, MEMBERS[0]).problems[0].contains("the group is short of disk space"));
+    act(&mut net, 0, Action::Cancel { order: first });
+    let buy = order(limit(0, Side::Buy, 11, 2), TimeInForce::Ioc);
+    let buy = net.submit(1, buy, Options::default());
+    let Some((_, Outcome::Answered(bought))) = net.outcome(buy) else { panic!("no answer") };
+    assert_eq!(bought.fills.len(), 1);
+
+    set_short(&mut net, MEMBERS[3], false);
+    rest(&mut net, 0, Side::Sell, 10, 1);
+}
+
+#[test]
+fn a_member_whose_disk_is_stuck_is_gone_round_and_is_not_ready() {
+    let mut net = network();
+    net.stuck_disks.insert(MEMBER);
+    let waits: Vec<_> = (0..60)
+        .map(|_| {
+            net.run(100);
+            act(&mut net, 0, order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc)).1
+        })
+        .collect();
+    assert!(waits[5..].iter().all(|wait| *wait < 60), "{waits:?}");
+    let found = status(&net, MEMBER);
+    assert!(!found.ready && !found.working && found.problems[0].contains("its disk has stopped"));
+}
