@@ -9,10 +9,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{
-    GroupId, Height, Input, Machine, Micros, Millis, Output, Record, Rules, Seat, codec,
+    Digest, GroupId, Height, Input, Machine, Micros, Millis, Output, Record, Rule, Rules, SEATS,
+    Seat, codec,
 };
 
 use crate::block::EpochRound;
+use crate::order::BlockRef;
+use crate::position::Position;
 
 /// Commits that may be with the other thread: in all, and those that have inputs.
 const MOST_COMMITS: usize = 6;
@@ -20,6 +23,7 @@ const MOST_WITH_INPUTS: usize = 2;
 
 /// The machine, and the height of the last commit that gave records.
 pub struct Ledger<M> {
+    group: GroupId,
     machine: M,
     height: Height,
 }
@@ -34,7 +38,6 @@ impl<M> std::ops::Deref for Ledger<M> {
 
 /// The ledger, which a job may be using, and the commits whose results are still to come.
 pub struct Execution<M> {
-    group: GroupId,
     ledger: Arc<Mutex<Ledger<M>>>,
     /// Each commit's round, and whether it has inputs.
     under_way: VecDeque<(EpochRound, bool)>,
@@ -44,12 +47,37 @@ pub struct Execution<M> {
 }
 
 /// One decided round's inputs.
+#[derive(Clone)]
 pub struct Commit {
     pub round: EpochRound,
+    /// Names the round and its committed blocks.
+    pub blocks: Digest,
     pub time: Millis,
     pub rules: Rules,
     pub decided_at: Micros,
     pub inputs: Vec<(Seat, Input)>,
+}
+
+impl Commit {
+    /// The round that `position` has just passed, in which these slots were `committed`.
+    pub fn new(
+        position: &Position,
+        committed: &[BlockRef],
+        inputs: Vec<(Seat, Input)>,
+        decided_at: Micros,
+    ) -> Commit {
+        let mut slots = [None; SEATS];
+        committed.iter().for_each(|id| slots[id.author] = Some(id.digest));
+        let (round, time, rules) = (position.at(), position.time.now(), position.rules());
+        Commit {
+            round,
+            blocks: Digest::of(&codec::encode(&(round, slots))),
+            time,
+            rules,
+            decided_at,
+            inputs,
+        }
+    }
 }
 
 /// What the machine made of a commit.
@@ -60,6 +88,13 @@ pub struct Applied {
     pub tree: Tree,
 }
 
+impl Applied {
+    pub fn new(records: Vec<Record>, commit: Commit) -> Applied {
+        let encoded = encode_all(&records);
+        Applied { commit, records, tree: Tree::new(&encoded), encoded }
+    }
+}
+
 fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
     ledger.lock().expect("a panic in the machine stops the peer")
 }
@@ -67,8 +102,8 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
 impl<M: Machine> Execution<M> {
     /// `machine` is the state at `height`.
     pub fn new(group: GroupId, machine: M, height: Height) -> Self {
-        let ledger = Arc::new(Mutex::new(Ledger { machine, height }));
-        Execution { group, ledger, under_way: VecDeque::new(), must_drain: false, last_ended: 0 }
+        let ledger = Arc::new(Mutex::new(Ledger::new(group, machine, height)));
+        Execution { ledger, under_way: VecDeque::new(), must_drain: false, last_ended: 0 }
     }
 
     /// Waits for a commit that is being applied.
@@ -88,11 +123,10 @@ impl<M: Machine> Execution<M> {
 
     /// The work of executing `commit`. It must run after all work given out before it.
     pub fn work(&self, commit: Commit) -> impl FnOnce() -> Applied + Send + use<M> {
-        let (group, ledger) = (self.group, self.ledger.clone());
+        let ledger = self.ledger.clone();
         move || {
-            let records = lock(&ledger).apply(group, &commit);
-            let encoded = encode_all(&records);
-            Applied { commit, records, tree: Tree::new(&encoded), encoded }
+            let records = lock(&ledger).apply(&commit);
+            Applied::new(records, commit)
         }
     }
 
@@ -115,19 +149,29 @@ impl<M: Machine> Execution<M> {
 }
 
 impl<M: Machine> Ledger<M> {
+    /// `machine` is the state at `height`.
+    pub fn new(group: GroupId, machine: M, height: Height) -> Self {
+        Ledger { group, machine, height }
+    }
+
     /// Whether the machine has anything to do for `commit`.
     pub fn needs(&self, commit: &Commit) -> bool {
         let is_due = |timer| timer <= commit.time;
         !commit.inputs.is_empty() || self.machine.next_timer().is_some_and(is_due)
     }
 
-    fn apply(&mut self, group: GroupId, commit: &Commit) -> Vec<Record> {
-        let mut output = Output::new(group, self.height + 1, commit.time).under(commit.rules);
+    pub fn apply(&mut self, commit: &Commit) -> Vec<Record> {
+        let mut output = Output::new(self.group, self.height + 1, commit.time).under(commit.rules);
         if self.needs(commit) {
             self.machine
                 .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
         }
-        self.height += u64::from(!output.records().is_empty());
+        if !output.records().is_empty() {
+            self.height += 1;
+            if commit.rules.has(Rule::NamedRounds) {
+                output.push(Record::Round(commit.blocks));
+            }
+        }
         output.into_records()
     }
 }

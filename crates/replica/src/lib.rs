@@ -24,6 +24,7 @@ mod position;
 mod queue;
 mod replica;
 mod round_trips;
+mod speculation;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -37,7 +38,7 @@ pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead};
 pub use evidence::{Accusation, Unproved};
 pub use flagged::Flagged;
-pub use message::Message;
+pub use message::{Message, Speculative};
 pub use order::{Round, Seats};
 pub use pacing::Pacing;
 pub use replica::Replica;

@@ -104,6 +104,9 @@ impl Liar {
 
     /// Bad header signatures, bad chunks, blocks with junk or forged inputs and blocks in others' names.
     fn forge(&self, mut body: Body) -> Body {
+        if let Body::News(News { speculative: Some(early), .. }) = &mut body {
+            early.signature = Signature([7; 64]);
+        }
         let (entries, endorsements) = match &mut body {
             Body::News(news) => (&mut news.entries, &mut news.endorsements),
             Body::Supply(supply) => (&mut supply.entries, &mut supply.endorsements),

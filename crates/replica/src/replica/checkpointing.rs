@@ -96,7 +96,12 @@ impl<M: Machine> Replica<M> {
             Ok(Finished::Restored(_, Err(error))) => {
                 self.halt(format!("a certified checkpoint is unreadable: {error}"))
             }
-            Err(other) => other.downcast().into_iter().for_each(|done| self.on_applied(*done)),
+            Err(other) => match other.downcast() {
+                Ok(done) => self.on_applied(*done),
+                Err(other) => {
+                    other.downcast().into_iter().for_each(|copy| self.on_copy_returned(*copy))
+                }
+            },
         }
     }
 
@@ -365,6 +370,7 @@ impl<M: Machine> Replica<M> {
             let known_epochs = self.position.lineage.len();
             self.execution = Execution::new(committee.group(), machine, position.height);
             (self.committee, self.position) = (committee, position.clone());
+            self.speculation.drop_copy();
             self.certifier.skip_to(position.height);
             let before = self.clear_dag();
             if self.position.lineage.len() == known_epochs {

@@ -356,9 +356,11 @@ fn k4_a_replay_that_departs_from_the_certified_ledger_halts() {
     assert_eq!(refusal(genesis(), &mut disk.clone()), None);
     // The replay trusts a block's inputs, so one that is altered changes the ledger.
     let first = codec::encode(&toy::input(3));
-    let entry = disk.segments.values_mut().flatten().find(|entry| entry.ends_with(&first)).unwrap();
+    let place = |entry: &[u8]| entry.windows(first.len()).position(|bytes| bytes == first);
+    let entry = disk.segments.values_mut().flatten().find(|entry| place(entry).is_some()).unwrap();
+    let at = place(entry).unwrap();
     let other = codec::encode(&toy::input(9_999));
-    *entry = [&entry[..entry.len() - first.len()], &other].concat().into();
+    *entry = [&entry[..at], &other, &entry[at + first.len()..]].concat().into();
     assert!(refusal(genesis(), disk).unwrap().contains("another ledger"));
 }
 

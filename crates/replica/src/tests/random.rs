@@ -135,6 +135,7 @@ fn run(seed: u64) -> World {
         !world.checker.equivocators.iter().any(|&seat| blameless(seat)),
         "a sound member signed twice"
     );
+    world.checker.check_guesses(blameless);
     for p in sound {
         assert!(
             !world

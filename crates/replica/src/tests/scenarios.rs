@@ -25,19 +25,19 @@ pub fn with_frequent_checkpoints() -> World {
 }
 
 #[test]
-fn an_input_costs_36_messages_and_then_the_group_is_silent() {
+fn an_input_costs_24_messages_and_then_the_group_is_silent() {
     let mut world = World::running(1, Conditions::all_working());
     world.submit(0, Urgency::Urgent);
     world.settle(&ALL, false);
     let before = world.messages;
     world.submit(2, Urgency::Urgent);
     world.run_for(60 * SECOND);
-    assert_eq!((world.checker.answered.len(), world.messages - before), (2, 36));
+    assert_eq!((world.checker.answered.len(), world.messages - before), (2, 24));
     assert!(ALL.iter().all(|&p| world.replica(p).next_wake().is_none()));
 }
 
 #[test]
-fn g7_the_spare_follows_without_signing_and_a_wave_costs_18_messages() {
+fn g7_the_spare_follows_without_signing_and_a_wave_costs_12_messages() {
     let mut world = healthy();
     world.load(&SOUND, 1_000, SECOND);
     let counters = |world: &World| [0, 3].map(|p| world.replica(p).status().counters.blocks_made);
@@ -50,7 +50,7 @@ fn g7_the_spare_follows_without_signing_and_a_wave_costs_18_messages() {
     let waves = (counters(&world)[0] - blocks[0]) / 2;
     assert_eq!(counters(&world)[1], blocks[1]);
     assert!(
-        world.messages - messages < waves * 18 + 100,
+        world.messages - messages < waves * 12 + 100,
         "{} in {waves}",
         world.messages - messages
     );
@@ -71,12 +71,50 @@ fn g7_the_spare_stands_in_for_a_paused_member_and_then_rests_again() {
 }
 
 #[test]
-fn g1_each_input_is_checked_by_one_member_besides_its_author() {
+fn g1_each_input_of_a_large_commit_is_checked_by_one_member_besides_its_author() {
     let mut world = healthy();
-    world.load(&SOUND, 2_000, SECOND);
+    let burst = |world: &mut World| {
+        (0..3_000).for_each(|n| _ = world.submit(n % 3, Urgency::Urgent));
+        world.run_for(100 * MS);
+        ALL.iter().map(|&p| world.replica(p).status().counters.inputs_checked).sum::<u64>()
+    };
+    let before = burst(&mut world);
+    assert_eq!(burst(&mut world) - before, 3_000);
     world.settle(&ALL, false);
-    let checked: u64 = ALL.iter().map(|&p| world.replica(p).status().counters.inputs_checked).sum();
-    assert_eq!(checked, world.submitted.len() as u64);
+}
+
+#[test]
+fn r5_a_busy_spread_group_certifies_within_three_delays_and_then_falls_silent() {
+    let mut world = World::running(1, Conditions { delay: 40 * MS, ..Conditions::default() });
+    world.load(&SOUND, 5, 2 * SECOND);
+    let first = world.submitted.len();
+    world.load(&SOUND, 5, 20 * SECOND);
+    world.settle(&ALL, false);
+    assert!(world.waits(first).last() < Some(&(125 * MS)), "{:?}", world.waits(first));
+    world.run_for(5 * SECOND);
+    assert!(ALL.iter().all(|&p| world.replica(p).next_wake().is_none()));
+}
+
+#[test]
+fn r5_a_liars_twins_spoil_a_guess_but_no_certificate() {
+    let (mut wrong, mut signed) = (0, 0);
+    for seed in 0..20 {
+        let mut world = World::running(seed, Conditions::default());
+        world.load(&SOUND, 1_000, 100 * MS);
+        world.set_lie(2, Some(harbourline_types::io::Lie::Equivocate));
+        world.load(&SOUND, 1_000, 300 * MS);
+        world.set_lie(2, None);
+        world.settle(&ALL, true);
+        wrong += world.replica(0).status().counters.wrong_guesses;
+        signed += world.checker.check_guesses(|seat| seat != Seat(2));
+        // The copy is made again.
+        world.load(&[0], 20, 40 * SECOND);
+        let early = |world: &World| world.replica(0).status().counters.headers_signed_early;
+        let before = early(&world);
+        world.load(&[0], 20, SECOND);
+        assert!(early(&world) > before + 10);
+    }
+    assert!(wrong > 0 && signed > 0, "{wrong} {signed}");
 }
 
 #[test]
