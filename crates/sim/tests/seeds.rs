@@ -13,6 +13,11 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     for path in [
         "answer Filled",
         "answer OfferGone",
+        "answer Refused Stopped",
+        "answer Refused Superseded",
+        "answer Duplicate",
+        "fills counted",
+        "own offer named",
         "claim Queued",
         "panel commits",
         "panel aborts",

@@ -92,7 +92,10 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
 fn leaves_no_trace(record: &Record) -> bool {
     matches!(
         record,
-        Record::Refused { .. } | Record::NothingToCancel { .. } | Record::Acknowledged { .. }
+        Record::Refused { .. }
+            | Record::Duplicate(_)
+            | Record::NothingToCancel { .. }
+            | Record::Acknowledged { .. }
     )
 }
 

@@ -2,9 +2,11 @@
 
 mod answers;
 mod bounds;
+mod effects;
 mod follow_ups;
 mod liveness;
 mod signatures;
+mod stops;
 mod witnesses;
 
 pub use answers::describe;
@@ -70,6 +72,8 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     if settled {
         answers::check(world, &records)?;
         follow_ups::check(world, &records)?;
+        stops::check(world, &records)?;
+        effects::check(world, &records)?;
         bounds::check(world, &report)?;
     }
     let mut counts = BTreeMap::from([("fills".to_owned(), report.fills)]);
@@ -89,6 +93,10 @@ fn rare_path(record: &Record) -> Option<String> {
         Record::Claimed(claimed) => Some(format!("claim {}", variant(&claimed.result))),
         Record::Closing { cause, .. } => Some(format!("close waits {}", variant(cause))),
         Record::Provisional { .. } => Some("provisional reading".to_owned()),
+        Record::Effects(effects) if effects.own_offers.is_empty() => {
+            Some("fills counted".to_owned())
+        }
+        Record::Effects(_) => Some("own offer named".to_owned()),
         Record::PairAborted { .. } => Some("pair aborted".to_owned()),
         Record::Sent(envelope) => match &envelope.message {
             Message::Fill(_, Step::GiveUp) => Some("step give up".to_owned()),

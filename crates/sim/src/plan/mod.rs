@@ -2,6 +2,7 @@
 //! and fault, so that over many seeds each kind meets each other without a crowd around them.
 
 mod faults;
+mod second_thoughts;
 mod spending;
 mod workload;
 
@@ -85,6 +86,9 @@ impl Plan {
         let traded = groups.min(rng.random_range(2..=4));
         let span = pick(rng, &[50, 300, 1_500, 6_000]) * MILLISECOND;
         workload::draw(&mut plan, rng, traded, SECOND..SECOND + span);
+        if plan.races.is_empty() && seed.is_multiple_of(2) {
+            second_thoughts::draw(&mut plan, &mut Rng::seed_from_u64(seed.reverse_bits()));
+        }
         // A race's result is exact only without faults.
         if plan.races.is_empty() || rng.random_bool(0.8) {
             faults::draw(&mut plan, rng, traded, only);
@@ -98,7 +102,11 @@ impl Plan {
         }
         let ends =
             plan.faults.iter().map(|(from, to, _)| if *to == Micros::MAX { from } else { to });
-        plan.healed_at = *ends.chain(plan.calls.iter().map(|(at, _)| at)).max().unwrap_or(&0) + 1;
+        let sent = plan.calls.iter().map(|(at, call)| match call {
+            Call::Act(act) => at + act.held_for,
+            _ => *at,
+        });
+        plan.healed_at = ends.copied().chain(sent).max().unwrap_or(0) + 1;
         plan
     }
 

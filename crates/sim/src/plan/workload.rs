@@ -4,11 +4,11 @@ use super::{CLIENTS, EPOCH, Fault, Plan, TRADERS, pick, some_of};
 use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_client::admitting_group;
 use harbourline_types::{
-    Action, ActionId, Fee, GroupId, Limit, MarketId, Micros, Order, PeerId, Request, SEATS, Side,
-    SweepLeg, TimeInForce, fixture::trader_key,
+    Action, ActionId, ClientId, Fee, GroupId, Limit, MarketId, Micros, Order, PeerId, Request,
+    SEATS, Side, SignedRequest, SweepLeg, TimeInForce, fixture::trader_key,
 };
 use rand::{Rng as _, seq::IndexedRandom, seq::SliceRandom};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// The trader whose offers are raced for. Nothing else touches its account.
 const HOST: u64 = 0;
@@ -18,7 +18,17 @@ const PRIZES: [(Side, u64); 2] = [(Side::Sell, 200), (Side::Buy, 20)];
 #[derive(Clone, Debug)]
 pub enum Call {
     Act(Act),
-    Match { market: MarketId, buy: ActionId, sell: ActionId },
+    /// An action that has been held up since it was called for and signed.
+    Held {
+        act: Act,
+        called: (Micros, u64),
+        signed: Arc<SignedRequest>,
+    },
+    Match {
+        market: MarketId,
+        buy: ActionId,
+        sell: ActionId,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -29,7 +39,10 @@ pub struct Act {
     pub owner: u64,
     /// A trading key's number.
     pub signer: Option<u64>,
-    pub client_id: u64,
+    pub number: u64,
+    pub client_id: Option<ClientId>,
+    /// How long after its signing it is sent.
+    pub held_for: Micros,
     /// Whether the client picks the admit-by time, and so the id, by its own idea of the time.
     pub own_clock: bool,
     pub action: Action,
@@ -388,9 +401,20 @@ impl Act {
                 Vec::new(),
             )
         };
-        let client_id = at * 1_000 + plan.calls.len() as u64;
-        let (id, broker) = (request.action_id(client_id), PeerId(0));
-        Act { id, client: 0, broker, owner, signer, client_id, own_clock: false, action }
+        let number = at * 1_000 + plan.calls.len() as u64;
+        let (id, broker) = (request.action_id(number), PeerId(0));
+        Act {
+            id,
+            client: 0,
+            broker,
+            owner,
+            signer,
+            number,
+            client_id: None,
+            held_for: 0,
+            own_clock: false,
+            action,
+        }
     }
 }
 

@@ -10,7 +10,8 @@ use harbourline_client::{
     Config, Core, Event, Options, Outcome, Output, Reply, SubmitError, Ticket, Trader,
 };
 use harbourline_types::{
-    ActionId, Genesis, GroupId, Micros, PeerId, Query, Reading, fixture::trader_key, io::Now,
+    ActionId, Genesis, GroupId, Micros, PeerId, Query, Reading, Request, fixture::trader_key,
+    io::Now,
 };
 use rand::{Rng as _, seq::IteratorRandom};
 use std::{collections::BTreeMap, sync::Arc};
@@ -28,6 +29,8 @@ pub struct Sent {
     pub id: ActionId,
     pub act: Act,
     pub at: Micros,
+    /// When it was called for, and a number that orders calls of one moment.
+    pub called: (Micros, u64),
     pub ended: Option<(Micros, Outcome)>,
 }
 
@@ -72,8 +75,14 @@ impl World<'_> {
     }
 
     pub(super) fn call(&mut self, call: Call) -> Result<()> {
-        let act = match call {
-            Call::Act(act) => act,
+        self.counter += 1;
+        let (act, called, signed) = match call {
+            Call::Act(act) if act.held_for > 0 => {
+                self.hold_up(act);
+                return Ok(());
+            }
+            Call::Act(act) => (act, (self.now, self.counter), None),
+            Call::Held { act, called, signed } => (act, called, Some(signed)),
             Call::Match { market, buy, sell } => {
                 let (core, now) = self.client(1);
                 core.match_offers(now, market, (buy, sell), Options::default())?;
@@ -87,16 +96,33 @@ impl World<'_> {
         let options = Options {
             broker: Some(act.broker),
             tag: (self.forgotten + self.sent.len()) as u64,
-            number: Some(act.client_id),
+            number: Some(act.number),
+            client_id: act.client_id,
             admit_by: (!act.own_clock).then_some(act.id.admit_by),
             ..Options::in_group(act.id.group)
         };
         let (core, now) = self.client(act.client);
-        match core.submit(now, &trader, act.action.clone(), options) {
+        let submitted = match signed {
+            Some(signed) => core.submit_signed(now, signed, options).map(|ids| ids[0]),
+            None => core.submit(now, &trader, act.action.clone(), options),
+        };
+        match submitted {
             Err(SubmitError::Duplicate) => {}
-            id => self.sent.push(Sent { id: id?, act, at: self.now, ended: None }),
+            id => self.sent.push(Sent { id: id?, act, at: self.now, called, ended: None }),
         }
         Ok(())
+    }
+
+    /// Signs an action now, and sends it later.
+    fn hold_up(&mut self, act: Act) {
+        let (key, called) = (trader_key(act.owner), (self.now, self.counter));
+        let (core, now) = self.client(act.client);
+        let stamp = Some(core.stamp(now, act.id.group));
+        let actions = vec![(act.number, act.action.clone())];
+        let request =
+            Request { stamp, ..Request::new(key.public(), act.id.group, act.id.admit_by, actions) };
+        let signed = Arc::new(request.sign(self.plan.network.genesis.id(), &key));
+        self.call_at(self.now + act.held_for, Call::Held { act, called, signed });
     }
 
     pub(super) fn poll_client(&mut self, index: usize) {

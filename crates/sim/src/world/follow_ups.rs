@@ -70,8 +70,8 @@ impl World<'_> {
         let amount = trades.iter().filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
         let action = Action::Transfer { to: trader_key(1).public(), amount };
         let act = Act::new(self.plan, self.now, (SPENDER, None), action, market.paying_group(gets));
-        let client_id = self.fresh();
-        let act = Act { client, broker: self.any_broker(), client_id, own_clock: true, ..act };
+        let number = self.fresh();
+        let act = Act { client, broker: self.any_broker(), number, own_clock: true, ..act };
         let sent = self.sent.len();
         if self.call(Call::Act(act)).is_ok() {
             self.follow_ups.spends.extend(self.sent.get(sent).map(|sent| sent.id));

@@ -1,0 +1,120 @@
+//! A refusal changes nothing, an answer tells all that its action did, and a retry runs once
+//! (O3, O9, O10).
+
+use crate::world::{Sent, World};
+use anyhow::{Result, ensure};
+use harbourline_client::{Answer, Outcome};
+use harbourline_types::{
+    Action, ActionId, CloseCause, Effects, FillStage, Lots, Millis, Order, Record, RecordRef,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+type Records = [(RecordRef, Millis, Record)];
+
+pub fn check(world: &World, records: &Records) -> Result<()> {
+    if world.plan.over_faulted.is_some() {
+        return Ok(());
+    }
+    let answered = world.sent.iter().filter_map(|sent| match &sent.ended.as_ref()?.1 {
+        Outcome::Answered(answer) => Some((sent, &**answer)),
+        _ => None,
+    });
+    let answered: Vec<_> = answered.collect();
+    check_replacements(world, &answered, records)?;
+    check_own_offers(world, &answered, records)?;
+    check_retries(&answered)
+}
+
+fn effects(answer: &Answer) -> Option<&Effects> {
+    match answer.evidence.get(*answer.record.references().last()?)? {
+        Record::Effects(effects) => Some(effects),
+        _ => None,
+    }
+}
+
+fn placed(sent: &Sent) -> Option<&Order> {
+    if let Action::Place(order) = &sent.act.action { Some(order) } else { None }
+}
+
+fn closed_by(cause: CloseCause, records: &Records) -> impl Iterator<Item = ActionId> {
+    records.iter().filter_map(move |(_, _, record)| match record {
+        Record::Closed(closed) if closed.cause == cause => Some(closed.order),
+        _ => None,
+    })
+}
+
+/// What each order has filled, as its own group settled it.
+fn filled(records: &Records) -> BTreeMap<ActionId, Lots> {
+    let mut filled = BTreeMap::new();
+    for (at, _, record) in records {
+        let Record::Filled(fill) = record else { continue };
+        for trade in fill.terms.trades.iter().filter(|_| fill.stage != FillStage::Certified) {
+            let ours = [trade.claimant.order, trade.offer.order]
+                .into_iter()
+                .filter(|id| id.group == at.group);
+            ours.for_each(|order| *filled.entry(order).or_default() += trade.lots);
+        }
+    }
+    filled
+}
+
+fn check_replacements(
+    world: &World,
+    answered: &[(&Sent, &Answer)],
+    records: &Records,
+) -> Result<()> {
+    let filled = filled(records);
+    let filled = |order: &ActionId| filled.get(order).copied().unwrap_or(0);
+    let replaced_by =
+        |new: &ActionId| placed(world.sent.iter().find(|sent| sent.id == *new)?)?.replaces;
+    for old in closed_by(CloseCause::Replaced, records) {
+        let tries: Vec<_> =
+            world.sent.iter().filter(|it| replaced_by(&it.id) == Some(old)).collect();
+        let is_refused = |sent: &&Sent| {
+            answered.iter().any(|(it, answer)| it.id == sent.id && answer.refusal().is_some())
+        };
+        ensure!(!tries.iter().all(is_refused), "{old} is closed by an order that was refused");
+    }
+    for (sent, answer) in answered.iter().filter(|(_, answer)| answer.refusal().is_none()) {
+        let Some(&Order { limit, replaces: Some(old), .. }) = placed(sent) else { continue };
+        let told =
+            effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.filled + it.reserved);
+        ensure!(filled(&old) <= told, "{}'s answer leaves out fills of {old}", sent.id);
+        let total: Lots =
+            std::iter::successors(Some(sent.id), replaced_by).map(|id| filled(&id)).sum();
+        ensure!(total <= limit.lots, "{} and the orders that it replaced fill {total}", sent.id);
+    }
+    Ok(())
+}
+
+/// An offer that gave way is named in an answer, unless its owner had another in the book to cross it.
+fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Records) -> Result<()> {
+    let named = answered.iter().filter_map(|(_, answer)| effects(answer));
+    let named: BTreeSet<_> = named.flat_map(|effects| &effects.own_offers).collect();
+    for id in closed_by(CloseCause::SelfTrade, records).filter(|id| !named.contains(id)) {
+        let Some(offer) = world.sent.iter().find(|sent| sent.id == id) else { continue };
+        let crosses = |(other, answer): &(&Sent, &Answer)| {
+            placed(offer).zip(placed(other)).is_some_and(|(Order { limit: ours, .. }, theirs)| {
+                (other.act.owner, theirs.limit.market) == (offer.act.owner, ours.market)
+                    && theirs.limit.side != ours.side
+                    && ours.side.accepts(ours.price, theirs.limit.price)
+                    && answer.resting() > 0
+            })
+        };
+        let is_excused = !world.plan.disturbed.is_empty() || answered.iter().any(crosses);
+        ensure!(is_excused, "no answer says that it cancelled {id}");
+    }
+    Ok(())
+}
+
+fn check_retries(answered: &[(&Sent, &Answer)]) -> Result<()> {
+    let mut ran = BTreeMap::new();
+    for (sent, answer) in answered {
+        let did_run = answer.refusal().is_none() && !matches!(answer.record, Record::Duplicate(_));
+        if let Some(name) = sent.act.client_id.filter(|_| did_run) {
+            let first = *ran.entry((sent.act.owner, name.to_string())).or_insert(sent.id);
+            ensure!(first == sent.id, "{first} and {} both ran as {name}", sent.id);
+        }
+    }
+    Ok(())
+}
