@@ -289,7 +289,7 @@ async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
     new = await client.edit_order(old.id, MARKET, "limit", "buy", price=110)
     held = await client.fetch_order(new.id)
     assert held == dataclasses.replace(new, as_of=held.as_of)
-    assert (held.amount, held.post_only, held.expires_at, held.fee) == (1, True, expiry, fee)
+    assert (held.amount, held.time_in_force, held.expires_at, held.fee) == (1, "PO", expiry, fee)
     assert (await client.fetch_order(old.id)).status == "canceled"
     await other.create_order(MARKET, "limit", "sell", 1, 110, time_in_force="FOK")
     ended = await client.fetch_order(new.id)

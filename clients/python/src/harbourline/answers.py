@@ -38,9 +38,18 @@ def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
         if id in said:
             with suppress(errors.Forged):
                 found[id] = _outcome(signed, action, id, evidence, said)
-        elif any(leg.offers and gone.issuperset(leg.offers) for leg in legs_of(action)):
+        elif may_end_early(request) and _names_only(action, gone):
             found[id] = errors.Refused(str(id), wire.Reason.OFFER_GONE)
     return found
+
+
+def may_end_early(request: Request) -> bool:
+    """Under a client id, it may be the action's own first use that took the offers (M5, O9)."""
+    return not any(isinstance(extra, wire.ClientId) for _, extra in request.extras)
+
+
+def _names_only(action: Action, gone: set[Id]) -> bool:
+    return any(leg.offers and gone.issuperset(leg.offers) for leg in legs_of(action))
 
 
 def first_uses(evidence: Evidence, ids: Collection[Id]) -> dict[Id, Id]:

@@ -15,15 +15,20 @@ from .views import order_book
 from .wire import Side
 
 MOST_LEVELS = 1000
-Snapshot = tuple[Book, Book, tuple[str, ...]]
+Snapshot = tuple[Book, Book, int, tuple[str, ...]]
 
 
 async def read_book(brokers: Brokers, market: Market, levels: int) -> Snapshot:
-    """The best bids and the best asks, and the undecided fills that they leave out."""
+    """The best bids and the best asks, their time, and the undecided fills that they leave out."""
 
     def use(read: Read) -> Snapshot:
         bids, asks = (DepthChain(brokers, market, side).book(levels, read) for side in Side)
-        return bids, asks, tuple(sorted(set().union(*read.in_doubt.values())))
+        return (
+            bids,
+            asks,
+            max(read.times.values()),
+            tuple(sorted(set().union(*read.in_doubt.values()))),
+        )
 
     return await brokers.read("/v1/depth", {"market": market.symbol, "limit": levels}, use)
 
@@ -32,7 +37,7 @@ class _Half:
     """The levels of half a book, as far down as its snapshot reached."""
 
     def __init__(self, side: Side, snapshot: Book, asked: int) -> None:
-        self.side, self._sequence = side, snapshot.sequence
+        self.side, self._sequence, self.changed_at = side, snapshot.sequence, 0
         self._sign = -1 if side is Side.BUY else 1
         self._levels = {self._sign * level.price: level for level in snapshot.levels}
         self._horizon = max(self._levels) if len(self._levels) == asked else None
@@ -58,7 +63,7 @@ class _Half:
                 async for link in links:
                     for level in link.value.levels:
                         self._set(level)
-                    self._sequence = link.sequence
+                    self._sequence, self.changed_at = link.sequence, link.timestamp
                     changed.set()
             await asyncio.sleep(FIRST_PAUSE)
         finally:
@@ -71,7 +76,10 @@ async def watch_book(
     """The book now, and after it changes. A slow reader gets the newest state."""
     asked = min(MOST_LEVELS, 4 * limit + 16)
     while True:
-        (buys, sells, in_doubt), changed = await read_book(brokers, market, asked), asyncio.Event()
+        (buys, sells, read_at, in_doubt), changed = (
+            await read_book(brokers, market, asked),
+            asyncio.Event(),
+        )
         halves = [_Half(side, book, asked) for side, book in zip(Side, (buys, sells), strict=True)]
         tasks = [asyncio.create_task(half.follow(brokers, market, changed)) for half in halves]
         try:
@@ -80,7 +88,8 @@ async def watch_book(
                 bids, asks = (half.best(limit) for half in halves)
                 if bids is None or asks is None:
                     break
-                yield order_book(market, bids, asks, in_doubt)
+                time = max(read_at, *(half.changed_at for half in halves))
+                yield order_book(market, bids, asks, time, in_doubt)
                 in_doubt = ()
                 await changed.wait()
             for task in tasks:

@@ -23,6 +23,7 @@ from .orders import read_orders
 from .postcard import encode
 from .reader import Reader
 from .results import (
+    TIME_IN_FORCE_NAMES,
     BrokerFee,
     Cancellation,
     Leg,
@@ -40,7 +41,7 @@ from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
 _MOST_LEGS = 64
-_TIME_IN_FORCE = dict(zip(("GTC", "IOC", "FOK", "PO"), wire.TimeInForce, strict=True))
+_TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 
 
 class Client(Reader):
@@ -106,7 +107,7 @@ class Client(Reader):
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = Fraction(old.amount) + Fraction(old.counted) if amount is None else amount
-        tif: TimeInForceName = "PO" if old.post_only else "GTC"
+        tif = old.time_in_force or "GTC"
         same = OrderRequest(symbol, side, size, old.price, tif, old.expires_at, id, old.fee)
         new = replace(same, price=old.price if price is None else price, **changes)
         return _raising((await self.create_orders([new]))[0])
@@ -173,10 +174,17 @@ class Client(Reader):
 
     async def grant_key(self, public: str, assets: Sequence[str] | None = None) -> None:
         """Lets another key place and cancel for this account. It cannot transfer."""
-        await self._set(self._assets(assets), wire.GrantKey(parse_key(public, "a public key")))
+        await self._set(self._assets(assets), wire.GrantKey(self._trading_key(public)))
 
-    async def revoke_key(self, public: str, assets: Sequence[str] | None = None) -> None:
-        await self._set(self._assets(assets), wire.RevokeKey(parse_key(public, "a public key")))
+    async def revoke_key(self, public: str, assets: Sequence[str] | None = None) -> bool:
+        """Says whether the key had been granted, in any of the assets."""
+        return await self._set(self._assets(assets), wire.RevokeKey(self._trading_key(public))) > 0
+
+    def _trading_key(self, public: str) -> bytes:
+        key = parse_key(public, "a public key")
+        if key == self._owner:
+            raise BadRequest("the account's own key cannot be granted or revoked")
+        return key
 
     async def take(
         self,

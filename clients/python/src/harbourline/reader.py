@@ -18,15 +18,17 @@ from .errors import BadRequest, Forged, NotKept
 from .keys import parse_key
 from .my_trades import MyTrades
 from .network import Asset, Market, Network
-from .orders import find_order, read_orders
+from .order_history import OrderHistory
+from .orders import read_orders
 from .paging import window
 from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
 from .steps import FillCertificate
-from .streams import follow
+from .streams import follow, merged
 from .wire import Id, Ref, Side
 
 _ORDERS_PAGE = 1000
 _CLAIMS_PAGE = 100
+_LAST_TRADE_WITHIN = 1000
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 
 
@@ -113,7 +115,21 @@ class Reader:
 
     async def fetch_order(self, id: str, symbol: str | None = None) -> Order:
         """An order as it is now. One that has ended is worked out from the account's history."""
-        return await find_order(self._brokers, self._owner, self._action_id(id))
+        order = self._action_id(id)
+        asset = self.network.assets[order.group]
+        if found := await read_orders(self._brokers, self._owner, asset, order):
+            return found[0]
+        return await OrderHistory(self._brokers, asset, self._owner).find(order)
+
+    async def fetch_orders(
+        self, symbol: str, since: int | None = None, limit: int = 100, *, ended: bool = False
+    ) -> list[Order]:
+        """The last `limit` orders placed, or the first from `since`, oldest first."""
+        market = self.network.market(symbol)
+        histories = (OrderHistory(self._brokers, a, self._owner) for a in self._assets_of(symbol))
+        sides = await asyncio.gather(*(h.latest(market, since, limit, ended) for h in histories))
+        orders = sorted(sides[0] + sides[1], key=lambda order: order.timestamp)
+        return orders[-limit:] if since is None else orders[:limit]
 
     async def fetch_fate(self, id: str) -> r.Fate:
         """What has become of an action. The ledger forgets one 20 s after it is over."""
@@ -211,6 +227,16 @@ class Reader:
             limit,
         )
 
+    async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
+        """`None` if there was none in the last thousand changes of the asks."""
+        market, seen = self.network.market(symbol), 0
+        async for link in DepthChain(self._brokers, market, Side.SELL).backward():
+            if link.value.trades:
+                return views.public_trades(market, link.value, link.timestamp)[-1]
+            if (seen := seen + 1) == _LAST_TRADE_WITHIN:
+                break
+        return None
+
     async def fetch_ohlcv(
         self, symbol: str, timeframe: str = "1m", since: int | None = None, limit: int = 100
     ) -> list[Candle]:
@@ -258,6 +284,12 @@ class Reader:
         async with aclosing(self.watch_account(asset, first.sequence)) as changes:
             async for change in changes:
                 yield change.balance
+
+    def watch_orders(self, symbol: str | None = None) -> AsyncGenerator[Order, None]:
+        """Each of the account's orders whenever it is placed, trades or ends, from now."""
+        market = None if symbol is None else self.network.market(symbol)
+        histories = (OrderHistory(self._brokers, a, self._owner) for a in self._assets_of(symbol))
+        return merged([history.watch(market) for history in histories])
 
     def watch_my_trades(
         self, symbol: str, after: int | str | None = None

@@ -5,6 +5,7 @@ from .wire import (
     U8,
     U16,
     U32,
+    Digest,
     Fee,
     Handover,
     Id,
@@ -486,6 +487,13 @@ class Stopped:
     by: Id | None
 
 
+@struct
+class Round:
+    """Names the blocks that the commit ordered."""
+
+    digest: Digest
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -515,6 +523,7 @@ Record = (
     | Duplicate
     | Effects
     | Stopped
+    | Round
 )
 
 

@@ -2,15 +2,18 @@
 
 from dataclasses import field
 from decimal import Decimal
-from typing import Literal, NamedTuple, TypedDict
+from typing import Literal, NamedTuple, TypedDict, get_args
 
 from .network import Amount
 from .records import Record
 from .steps import FillCertificate
-from .wire import Side, struct
+from .wire import Side, TimeInForce, struct
 
 SideName = Side | Literal["buy", "sell"]
 TimeInForceName = Literal["GTC", "IOC", "FOK", "PO"]
+TIME_IN_FORCE_NAMES: dict[TimeInForce, TimeInForceName] = dict(
+    zip(TimeInForce, get_args(TimeInForceName), strict=True)
+)
 
 
 @struct
@@ -97,6 +100,7 @@ class Order:
     """An order at the time `as_of`. It was placed at `timestamp`, and `trades` came on arrival.
 
     `remaining` is what has not filled. It rests in the book only if the status is `open`.
+    An order that is worked out from history has all its trades, and none of its options.
     `counted` is what the orders that it replaced took off its signed size.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it.
@@ -114,7 +118,7 @@ class Order:
     as_of: int
     trades: tuple[Trade, ...] = ()
     client_id: str | None = None
-    post_only: bool = False
+    time_in_force: TimeInForceName | None = None
     expires_at: int | None = None
     fee: BrokerFee | None = None
     counted: Decimal = Decimal(0)
@@ -168,6 +172,7 @@ class OrderBook:
     bids: list[tuple[Decimal, Decimal]]
     asks: list[tuple[Decimal, Decimal]]
     sequences: tuple[int, int]
+    timestamp: int
     in_doubt: tuple[str, ...] = ()
 
 

@@ -1,7 +1,7 @@
 """Follows a chain. A broker's socket makes it quick, and our own reads say what that owes."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from typing import Generic, NoReturn, TypeVar
 
@@ -92,3 +92,19 @@ class _Listener(Generic[T]):
             if self._received < owed and not self._reader_was_slow:
                 raise BrokerError(f"it has not sent update {self._received + 1}")
             await asyncio.sleep(_BETWEEN_READS - _TO_CATCH_UP)
+
+
+async def merged(streams: Sequence[AsyncGenerator[T, None]]) -> AsyncGenerator[T, None]:
+    """What each of these endless streams gives, as it comes. The first error ends them all."""
+    waits = {asyncio.ensure_future(anext(stream)): stream for stream in streams}
+    try:
+        while True:
+            for wait in (await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED))[0]:
+                item, stream = wait.result(), waits.pop(wait)
+                waits[asyncio.ensure_future(anext(stream))] = stream
+                yield item
+    finally:
+        for wait in waits:
+            wait.cancel()
+        await asyncio.gather(*waits, return_exceptions=True)
+        await asyncio.gather(*(stream.aclose() for stream in streams))

@@ -6,7 +6,15 @@ from collections.abc import Collection
 from contextlib import suppress
 
 from . import records as r
-from .answers import Outcome, actions_by_id, first_uses, missing_records, outcomes, subject
+from .answers import (
+    Outcome,
+    actions_by_id,
+    first_uses,
+    may_end_early,
+    missing_records,
+    outcomes,
+    subject,
+)
 from .brokers import Brokers
 from .chains import AccountChain
 from .clock import Instant
@@ -51,7 +59,7 @@ class Submission:
         body = {"request": request, "signature": signed.signature.hex()}
         # A broker that is out of time still returns the answers that it has.
         wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
-        query: Query = {"wait_ms": wait_ms, "early": "true"}
+        query: Query = {"wait_ms": wait_ms, "early": str(may_end_early(signed.request)).lower()}
         answer = await brokers.transport.call(url + "/v1/requests", query, body)
         evidence = await brokers.verify(answer)
         self._learn_time(evidence)

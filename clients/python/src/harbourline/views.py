@@ -7,7 +7,17 @@ from . import records as r
 from . import wire
 from .facts import Answer
 from .network import Asset, Market, Network
-from .results import Balance, BrokerFee, Candle, Order, OrderBook, PublicTrade, Replaced, Trade
+from .results import (
+    TIME_IN_FORCE_NAMES,
+    Balance,
+    BrokerFee,
+    Candle,
+    Order,
+    OrderBook,
+    PublicTrade,
+    Replaced,
+    Trade,
+)
 from .trades import own_trades, trade_ids
 from .wire import Id, Limit
 
@@ -55,7 +65,7 @@ def placed(
         order(network, answer.id, limit, filled, resting > 0, answer.timestamp),
         trades=tuple(answered_trades(network, answer, action.fee)),
         client_id=client_id,
-        post_only=isinstance(action, wire.Place) and action.tif is wire.TimeInForce.POST_ONLY,
+        time_in_force=TIME_IN_FORCE_NAMES[action.tif] if isinstance(action, wire.Place) else "IOC",
         expires_at=action.expires_at if isinstance(action, wire.Place) else None,
         fee=_broker_fee(action.fee),
         counted=size.show(answer.counted),
@@ -74,7 +84,7 @@ def open_order(
         order(network, held.id, held.limit, held.filled, True, time),
         timestamp=detail.placed_at,
         client_id=detail.client_id,
-        post_only=detail.post_only,
+        time_in_force="PO" if detail.post_only else "GTC",
         expires_at=held.expires_at,
         fee=_broker_fee(detail.fee),
         counted=network.markets[held.limit.market].size.show(detail.counted),
@@ -86,10 +96,12 @@ def _broker_fee(fee: wire.Fee | None) -> BrokerFee | None:
     return BrokerFee(fee.to.hex(), fee.ppm) if fee else None
 
 
-def order_book(market: Market, bids: r.Book, asks: r.Book, in_doubt: tuple[str, ...]) -> OrderBook:
+def order_book(
+    market: Market, bids: r.Book, asks: r.Book, time: int, in_doubt: tuple[str, ...]
+) -> OrderBook:
     price, size = market.price.show, market.size.show
     buys, sells = ([(price(x.price), size(x.lots)) for x in half.levels] for half in (bids, asks))
-    return OrderBook(market.symbol, buys, sells, (bids.sequence, asks.sequence), in_doubt)
+    return OrderBook(market.symbol, buys, sells, (bids.sequence, asks.sequence), time, in_doubt)
 
 
 def public_trades(market: Market, depth: r.Depth, timestamp: int) -> list[PublicTrade]:

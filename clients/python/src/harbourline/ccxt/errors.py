@@ -1,0 +1,51 @@
+"""This package's errors as CCXT's."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import ccxt
+
+from .. import errors
+from ..wire import Reason
+
+_REASONS = {
+    Reason.INSUFFICIENT_FUNDS: ccxt.InsufficientFunds,
+    Reason.IN_DOUBT: ccxt.InsufficientFunds,
+    Reason.NOT_AUTHORISED: ccxt.PermissionDenied,
+    Reason.WOULD_TAKE: ccxt.OrderImmediatelyFillable,
+    Reason.NOT_ENOUGH_OFFERED: ccxt.OrderNotFillable,
+    Reason.CONTENDED: ccxt.OrderNotFillable,
+    Reason.NOTHING_TO_REPLACE: ccxt.OrderNotFound,
+    Reason.GROUP_UNREACHABLE: ccxt.ExchangeNotAvailable,
+    Reason.FILL_ABORTED: ccxt.ExchangeNotAvailable,
+    Reason.OVERLOADED: ccxt.ExchangeNotAvailable,
+    Reason.SUPERSEDED: ccxt.OperationRejected,
+    Reason.UNUSABLE_ACCOUNT: ccxt.InvalidAddress,
+}
+# A CCXT program takes `RequestTimeout` to mean that an order may have been placed.
+_KINDS = {
+    errors.OutcomeUnknown: ccxt.RequestTimeout,
+    errors.BadRequest: ccxt.BadRequest,
+    errors.OrderNotFound: ccxt.OrderNotFound,
+    errors.DuplicateId: ccxt.DuplicateOrderId,
+    errors.NotKept: ccxt.ExchangeError,
+}
+
+
+def translated(error: errors.HarbourlineError) -> Exception:
+    kind = next((kind for ours, kind in _KINDS.items() if isinstance(error, ours)), None)
+    if isinstance(error, errors.Refused):
+        kind = _REASONS.get(error.reason, ccxt.InvalidOrder)
+    if isinstance(error, errors.CancelFailed):
+        failures = error.failures.values()
+        kind = type(translated(min(failures, key=lambda e: isinstance(e, errors.OrderNotFound))))
+    theirs: Exception = (kind or ccxt.ExchangeNotAvailable)(f"harbourline {error}")
+    return theirs
+
+
+@contextmanager
+def translating() -> Iterator[None]:
+    try:
+        yield
+    except errors.HarbourlineError as error:
+        raise translated(error) from error

@@ -1,0 +1,71 @@
+"""A stream in CCXT's manner: each `watch_*` call waits for what has come since the last."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from typing import Generic, TypeVar
+
+import ccxt
+
+T = TypeVar("T")
+# Past this the stream waits for its reader, so nothing is dropped.
+_MOST_UNREAD = 1000
+
+
+class _Batch(Generic[T]):
+    """What came between two calls, and the error that ended the stream after it, if any."""
+
+    def __init__(self) -> None:
+        self.items: list[T] = []
+        self.error: Exception | None = None
+        self.ready, self.taken = asyncio.Event(), asyncio.Event()
+
+
+class Feed(Generic[T]):
+    """After an error, the next call starts `source` again from the last item that it gave."""
+
+    def __init__(
+        self, source: Callable[[T | None], AsyncGenerator[T, None]], is_state: bool
+    ) -> None:
+        self._source, self._is_state = source, is_state
+        self._batch, self._last = _Batch[T](), list[T]()
+        self._pump: asyncio.Task[None] | None = None
+
+    async def next(self) -> list[T]:
+        """Callers that wait together get the same items. One that is cancelled loses none."""
+        batch = self._batch
+        if not (self._pump or batch.ready.is_set()):
+            self._pump = asyncio.create_task(self._run())
+        await batch.ready.wait()
+        if not batch.taken.is_set():
+            batch.taken.set()
+            self._batch = _Batch()
+            if batch.items and batch.error:
+                self._fail(batch.error)
+        if batch.error and not batch.items:
+            raise batch.error
+        return batch.items
+
+    async def close(self) -> None:
+        if pump := self._pump:
+            pump.cancel()
+            await asyncio.wait([pump])
+        self._fail(ccxt.ExchangeClosedByUser("harbourline was closed"))
+
+    def _fail(self, error: Exception) -> None:
+        self._batch.error, self._pump = error, None
+        self._batch.ready.set()
+
+    async def _run(self) -> None:
+        try:
+            async with aclosing(self._source(next(iter(self._last), None))) as items:
+                async for item in items:
+                    self._last, batch = [item], self._batch
+                    if self._is_state:
+                        batch.items.clear()
+                    batch.items.append(item)
+                    batch.ready.set()
+                    if len(batch.items) >= _MOST_UNREAD:
+                        await batch.taken.wait()
+        except Exception as error:
+            self._fail(error)

@@ -1,0 +1,114 @@
+"""Results as CCXT's unified structures. `info` has each one's exact values, as text."""
+
+from collections.abc import Mapping
+from dataclasses import fields, is_dataclass
+from decimal import Decimal
+from typing import Any
+
+from ..network import Asset, Market
+from ..results import Balance, Cancellation, Order, OrderBook, PublicTrade, Trade
+
+Json = dict[str, Any]
+
+
+def exact(value: Any) -> Any:
+    """A result in JSON's types. Trades and certificates are left out of what holds them."""
+    if is_dataclass(value):
+        names = (f.name for f in fields(value) if f.name not in ("trades", "certificate"))
+        return {name: exact(getattr(value, name)) for name in names}
+    if isinstance(value, tuple | list):
+        return [exact(each) for each in value]
+    if isinstance(value, Decimal):
+        return f"{value:f}"
+    return str(value) if isinstance(value, str) else value
+
+
+class Structures:
+    """CCXT's own helpers fill in each structure, with numbers of the exchange's `number` type."""
+
+    def __init__(self, exchange: Any, fee_ppm: int) -> None:
+        self._exchange, self._fee_rate = exchange, Decimal(fee_ppm) / 10**6
+
+    def number(self, value: Decimal | None) -> Any:
+        return self._exchange.parse_number(exact(value))
+
+    def _dated(self, timestamp: int | None, info: Any) -> Json:
+        return {"timestamp": timestamp, "datetime": self._exchange.iso8601(timestamp), "info": info}
+
+    def market(self, market: Market) -> Any:
+        base, quote, rate = market.base.symbol, market.quote.symbol, self.number(self._fee_rate)
+        steps = {"amount": market.size.step, "price": market.price.step, "cost": market.cost.step}
+        names = {"id": market.symbol, "symbol": market.symbol, "numericId": market.number}
+        kinds = dict.fromkeys(("margin", "swap", "future", "option", "contract"), False)
+        return self._exchange.safe_market_structure(
+            names
+            | kinds
+            | {"base": base, "quote": quote, "baseId": base, "quoteId": quote}
+            | {"type": "spot", "spot": True, "active": True}
+            | {"maker": rate, "taker": rate, "feeSide": "give"}
+            | {"precision": {name: self.number(steps[name]) for name in ("amount", "price")}}
+            | {"limits": {name: {"min": self.number(steps[name]), "max": None} for name in steps}}
+            | {"info": {name: exact(step) for name, step in steps.items()}}
+        )
+
+    def currency(self, asset: Asset) -> Any:
+        atom = self.number(asset.amount.step)
+        return self._exchange.safe_currency_structure(
+            {"id": asset.symbol, "code": asset.symbol, "name": asset.symbol, "type": "other"}
+            | {"numericId": asset.group, "precision": atom, "info": {"group": asset.group}}
+            | {"active": True, "deposit": False, "withdraw": False}
+        )
+
+    def balances(self, balances: Mapping[str, Balance]) -> Any:
+        info = {code: exact(balance) for code, balance in balances.items()}
+        parts = {c: {part: info[c][part] for part in ("free", "used", "total")} for c in info}
+        newest = max(balance.timestamp for balance in balances.values())
+        return self._exchange.safe_balance(parts | self._dated(newest, info))
+
+    def book(self, book: OrderBook) -> Json:
+        bids, asks = ([[*map(self.number, x)] for x in half] for half in (book.bids, book.asks))
+        levels = {"symbol": book.symbol, "bids": bids, "asks": asks, "nonce": sum(book.sequences)}
+        return levels | self._dated(book.timestamp, {"sequences": book.sequences})
+
+    def ticker(self, book: OrderBook, last: PublicTrade | None) -> Any:
+        ticker = {"symbol": book.symbol, "last": exact(last.price) if last else None}
+        for name, half in (("bid", book.bids), ("ask", book.asks)):
+            ticker[name], ticker[f"{name}Volume"] = exact(half[0]) if half else (None, None)
+        return self._exchange.safe_ticker(ticker | self._dated(book.timestamp, dict(ticker)))
+
+    def trade(self, trade: Trade | PublicTrade) -> Any:
+        info = exact(trade)
+        copied = {name: info.get(name) for name in ("id", "order", "symbol", "side", "price")}
+        sizes = {"amount": info["amount"], "cost": info.get("cost"), "type": None}
+        fee = {"cost": info["fee"], "currency": info["fee_asset"]} if "fee" in info else None
+        own = {"takerOrMaker": info.get("taker_or_maker"), "fee": fee}
+        return self._exchange.safe_trade(copied | sizes | own | self._dated(trade.timestamp, info))
+
+    def order(self, order: Order, type: str = "limit") -> Any:
+        info = exact(order)
+        copied = ("id", "symbol", "side", "price", "amount", "filled", "remaining", "status")
+        unified = self._exchange.safe_order(
+            {name: info[name] for name in copied}
+            | {"clientOrderId": order.client_id, "timeInForce": order.time_in_force, "type": type}
+            | {"trades": [self.trade(trade) for trade in order.trades]}
+            | {"lastUpdateTimestamp": order.as_of}
+            | self._dated(order.timestamp, info)
+        )
+        # CCXT would guess these from the limit, or from only some of the trades.
+        if sum(trade.amount for trade in order.trades) != order.filled:
+            unified |= {"cost": None, "average": None, "fee": None, "fees": []}
+        return unified
+
+    def cancellation(self, done: Cancellation, market: Market | None) -> Any:
+        order = {"id": done.id, "status": "canceled", "lastUpdateTimestamp": done.timestamp}
+        if market:
+            filled, left = map(market.size.show, (done.filled_lots, done.released_lots))
+            order |= {"symbol": market.symbol, "filled": exact(filled), "remaining": exact(left)}
+        return self._exchange.safe_order(order | {"info": exact(done)})
+
+    def rejection(self, error: Exception, is_certain: bool) -> Any:
+        """An order of a batch that failed. It has no status if it may yet run."""
+        info = {"error": type(error).__name__, "message": str(error)}
+        return self._exchange.safe_order(
+            {"status": "rejected" if is_certain else None, "info": info}
+        )

@@ -1,0 +1,100 @@
+"""A retry runs once, a stop ends every earlier order, and an answer tells all that it did."""
+
+import asyncio
+from decimal import Decimal as D
+
+import pytest
+from conftest import Dev, NewTrader
+
+import harbourline as hl
+from harbourline import wire
+
+MARKET = "BTC/EUR"
+
+
+def twin(dev: Dev, client: hl.Client) -> hl.Client:
+    """The same key in another program."""
+    return hl.Client(dev.network, dev.urls[::-1], client._sender._key)
+
+
+async def test_a_client_id_runs_once_and_gives_the_first_answer(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+    async with twin(dev, taker) as restarted:
+        bids = [
+            c.create_order(MARKET, "limit", "buy", "0.3", 1000, client_id="a")
+            for c in (taker, restarted) * 3
+        ]
+        first, *retries = await asyncio.gather(*bids)
+        assert retries == [first] * 5
+        assert first.filled == D("0.1")
+        assert (await restarted.fetch_open_order("a")).id == first.id
+        with pytest.raises(hl.DuplicateId, match=first.id):
+            await restarted.create_order(MARKET, "limit", "buy", "0.4", 1000, client_id="a")
+        paid = {
+            await c.transfer("GOLD", 1, maker.account, client_id="b") for c in (taker, restarted)
+        }
+    assert len(paid) == 1
+    assert (await taker.fetch_balance())["GOLD"].total == 9
+    assert len(await taker.fetch_open_orders()) == 1
+    for bad in ("", "x" * 65, 7):
+        with pytest.raises(hl.BadRequest):
+            await taker.create_order(MARKET, "limit", "buy", 1, 10, client_id=bad)
+
+
+async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+    takes = [
+        await taker.take(offer.id, MARKET, "buy", "0.1", 1000, client_id="t") for _ in range(20)
+    ]
+    assert takes == [takes[0]] * 20
+
+
+async def test_a_stop_ends_what_was_signed_before_it(dev: Dev, trader: NewTrader) -> None:
+    client = await trader()
+    bid = wire.Place(wire.Limit(0, wire.Side.BUY, 1, 1), wire.TimeInForce.GTC, None, None, None)
+    async with twin(dev, client) as other:
+        for stopper in (client, other):
+            held_up = await client.sign(1, [bid])
+            await asyncio.sleep(0.2 * (stopper is other))
+            await stopper.cancel_all_orders()
+            (outcome,) = await client.submit(held_up)
+            assert isinstance(outcome, hl.Refused)
+            assert outcome.reason == "stopped"
+            assert (await stopper.create_order(MARKET, "limit", "buy", 1, 10)).status == "open"
+    quoting = [client.create_order(MARKET, "limit", "buy", "0.001", 10) for _ in range(50)]
+    await asyncio.gather(*quoting, client.cancel_all_orders(), return_exceptions=True)
+    assert await client.fetch_open_orders() == []
+
+
+async def test_an_edit_counts_what_has_filled(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    old = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await taker.create_order(MARKET, "limit", "buy", "0.4", 1000)
+    new = await maker.edit_order(old.id, MARKET, "limit", "sell", 1, 1100)
+    assert (new.amount, new.counted, new.status) == (D("0.6"), D("0.4"), "open")
+    assert new.replaced == hl.Replaced(old.id, D("0.4"), D(0))
+    newer = await maker.edit_order(new.id, MARKET, "limit", "sell", price=1200)
+    assert (newer.amount, newer.counted) == (D("0.6"), D("0.4"))
+    with pytest.raises(hl.Refused, match="already_filled"):
+        await maker.edit_order(newer.id, MARKET, "limit", "sell", "0.4")
+    full = await maker.edit_order(newer.id, MARKET, "limit", "sell", 1, full_size=True)
+    assert (full.amount, full.counted) == (1, 0)
+
+
+async def test_an_order_names_the_own_offers_that_it_cancels(trader: NewTrader) -> None:
+    client = await trader()
+    ask = await client.create_order(MARKET, "limit", "sell", 1, 1000)
+    bid = await client.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    assert (bid.filled, bid.cancelled_own) == (0, (ask.id,))
+
+
+async def test_a_revoke_says_whether_the_key_had_been_granted(trader: NewTrader) -> None:
+    client, key = await trader(), hl.Key.generate().public
+    await client.grant_key(key, ["EUR"])
+    assert [await client.revoke_key(key) for _ in range(2)] == [True, False]
+    with pytest.raises(hl.BadRequest, match="own key"):
+        await client.revoke_key(client.account)
