@@ -69,6 +69,7 @@ paths:
         again, or read its fate.
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
+        - {name: countersigned, in: query, description: "Lets a taker be answered a commit sooner, where its group is spread over sites. The facts are the same, but the records are in no history, so their `at` cannot be looked up.", schema: {type: boolean, default: false}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Evidence"
       requestBody:

@@ -177,9 +177,8 @@ impl Gateway {
         self.connection()
     }
 
-    pub async fn submit(&self, signed: SignedRequest, always_order: bool) -> Result<Vec<Sent>> {
+    pub async fn submit(&self, signed: SignedRequest, options: Options) -> Result<Vec<Sent>> {
         let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        let options = Options { always_order, ..Options::default() };
         Ok(client.send_signed_with(Arc::new(signed), options).await?)
     }
 

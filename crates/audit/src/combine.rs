@@ -248,7 +248,21 @@ impl Whole<'_> {
         })
     }
 
+    /// N: the fill's commit gave the answer that was countersigned for it, or still may.
+    fn countersigned(&self, witness: &Witness, fill: FillId) -> Option<Violation> {
+        let home = self.groups.get(&fill.home)?;
+        let is_kept = match home.summary.evidence.answers.get(&fill.sequence) {
+            Some(answer) => *answer == shorten(&witness.digest) as u64,
+            None => self.live || home.open.contains(&fill),
+        };
+        let fault = fault!(AllOrNone, "fill {fill} did not end as its members countersigned");
+        (!is_kept).then(|| fault.in_commit(fill.home, home.summary.report.height))
+    }
+
     fn witness(&self, witness: &Witness) -> Option<Violation> {
+        if let Some(sequence) = harbourline_types::countersigned_fill(witness.height) {
+            return self.countersigned(witness, FillId { home: witness.group, sequence });
+        }
         let chain = &self.groups.get(&witness.group)?.summary.chain;
         let fault = match chain.get((witness.height as usize).wrapping_sub(1)) {
             Some(digest) if *digest == witness.digest => return None,

@@ -8,7 +8,7 @@ use harbourline_types::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// A header that a client verified. The final history must hold it.
+/// A header that a client verified, or a countersigned answer. The final history must hold it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Witness {
     pub group: GroupId,
@@ -48,6 +48,8 @@ pub(crate) struct Evidence {
     pub certificates: Vec<(RecordRef, Filled)>,
     /// The offers named by the claims of the fills that this group opened.
     pub named: Vec<(u64, Tag)>,
+    /// By the number of a fill that this group opened, part of the digest of the answer it led to.
+    pub answers: BTreeMap<u64, u64>,
     /// Above the sequence number of every fill that this group opened.
     pub next_fill: u64,
     /// The first fault that stands only if no other group is over-faulted (F7).

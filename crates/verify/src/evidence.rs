@@ -21,8 +21,17 @@ pub struct Proven {
 impl Proven {
     pub fn new(extract: Verified<Extract>, network: &NetworkId) -> Arc<Proven> {
         let extract = extract.into_inner();
-        let (digest, records) =
-            (extract.header.header.digest(network), extract.decoded().collect());
+        let records: Vec<_> = extract.decoded().collect();
+        let digest = match records.last().filter(|_| !extract.is_committed()) {
+            Some((_, answer)) => {
+                let terms = records.iter().find_map(|(_, record)| match record {
+                    Record::Filled(filled) => Some(filled.terms.digest(network)),
+                    _ => None,
+                });
+                harbourline_types::answer_digest(answer, terms)
+            }
+            None => extract.header.header.digest(network),
+        };
         Arc::new(Proven { extract, digest, records })
     }
 
@@ -34,7 +43,7 @@ impl Proven {
         &self.extract.header.header
     }
 
-    /// The header's digest.
+    /// What an auditor looks for in history: the header's digest, or a countersigned answer's.
     pub fn digest(&self) -> Digest {
         self.digest
     }

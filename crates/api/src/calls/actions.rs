@@ -10,7 +10,7 @@ use crate::{bundle::Bundle, draft::Draft};
 use axum::{body::Body, response::Response};
 use base64::prelude::*;
 use futures_util::future::join_all;
-use harbourline_client::{Answer, Error as Failure};
+use harbourline_client::{Answer, Error as Failure, Options};
 use harbourline_types::{
     ActionId, Fate, Query, Reading, Record, RecordRef, Signature, SignedRequest, codec,
 };
@@ -51,11 +51,13 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
 pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.unwrap_or(DEFAULT_WAIT_MS);
     let early = call.optional("early")?.unwrap_or(false);
+    let committed = !call.optional("countersigned")?.unwrap_or(false);
+    let options = Options { always_order: !early, committed, ..Options::default() };
     let Posted { request, signature } = json_body(body).await?;
     let bytes = BASE64_STANDARD.decode(request).map_err(|e| malformed(format!("request: {e}")))?;
     let signed = SignedRequest { request: codec::decode(&bytes).map_err(malformed)?, signature };
     let (app, deadline) = (&*call.app, Instant::now() + Duration::from_millis(wait));
-    let outcomes = app.gateway.submit(signed, !early).await?.into_iter().map(async |sent| {
+    let outcomes = app.gateway.submit(signed, options).await?.into_iter().map(async |sent| {
         let id = sent.id;
         (id, timeout_at(deadline, sent.answer()).await.unwrap_or(Err(Failure::Unresolved(id))))
     });

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod actions;
+mod answers;
 mod claims;
 mod client_ids;
 mod fills;
@@ -36,6 +37,7 @@ pub(crate) struct Replay {
     stops: stops::Stops,
     vacated: Option<replacing::Vacated>,
     fills: fills::Fills,
+    awaited: answers::Awaited,
     streams: streams::Streams,
     evidence: Evidence,
     report: GroupReport,
@@ -57,6 +59,7 @@ impl Replay {
             stops: Default::default(),
             vacated: None,
             fills: Default::default(),
+            awaited: Default::default(),
             streams: Default::default(),
             evidence: Evidence::default(),
             report: GroupReport {
@@ -77,6 +80,7 @@ impl Replay {
         for (index, record) in records.into_iter().enumerate() {
             self.at = place(&header, index);
             self.accounts.count(&record);
+            self.note_answer(&record);
             self.record(record).map_err(|fault| fault.at(self.at))?;
         }
         for id in self.orders.end_commit() {

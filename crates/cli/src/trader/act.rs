@@ -38,7 +38,8 @@ impl Acting {
         let group = if let About::Asset(group) = about { Some(group) } else { None };
         let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let options = Options { group, always_order: true, ..Options::default() };
+        let options =
+            Options { group, always_order: true, committed: file.is_some(), ..Options::default() };
         let result = client.act(&trader, action, options).await;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),

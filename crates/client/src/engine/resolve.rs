@@ -3,8 +3,10 @@
 use super::Core;
 use super::jobs::{Excuse, Purpose, Subject, Work};
 use super::receive::AtHand;
-use crate::{Answer, Event, Evidence, Outcome, Proven, Signed, fetches};
-use harbourline_types::{ActionId, Fate, PeerId, Record, RecordRef, SignedRequest};
+use crate::{Answer, Event, Evidence, Options, Outcome, Proven, Signed, fetches};
+use harbourline_types::{
+    ActionId, Fate, PeerId, Record, RecordRef, SignedRequest, countersigned_fill,
+};
 use std::sync::Arc;
 
 /// A record whose references are being fetched.
@@ -42,6 +44,7 @@ pub struct Pending {
     tag: u64,
     /// Its id was drawn here, so nobody has sent it before.
     pub is_new: bool,
+    wants_commit: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     stage: Stage,
     /// Fills of the order that came before its answer.
@@ -49,8 +52,16 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn new(tag: u64, is_new: bool) -> Pending {
-        Pending { tag, is_new, request: None, stage: Stage::Unsigned, early_fills: Vec::new() }
+    pub fn new(options: Options, is_new: bool) -> Pending {
+        let Options { tag, committed: wants_commit, .. } = options;
+        Pending {
+            tag,
+            is_new,
+            wants_commit,
+            request: None,
+            stage: Stage::Unsigned,
+            early_fills: Vec::new(),
+        }
     }
 
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
@@ -134,6 +145,11 @@ impl Core {
         }
     }
 
+    /// Has an action that is under way wait for its [`Options::committed`] answer.
+    pub(crate) fn await_commit(&mut self, id: &ActionId) {
+        self.actions.entry(*id).and_modify(|pending| pending.wants_commit = true);
+    }
+
     /// Whether `id` is under way, and may end as [`Outcome::OfferGone`].
     pub(crate) fn is_refusable(&self, id: &ActionId) -> bool {
         let job = self.actions.get(id).and_then(|pending| self.jobs.table.get(&pending.job()?));
@@ -167,6 +183,13 @@ impl Core {
     ) {
         let Some(pending) = self.actions.get(&id) else { return };
         if matches!(pending.stage, Stage::Gathering(_) | Stage::Unsigned) {
+            return;
+        }
+        // Countersigned records are in no history, so none that is missing could be fetched.
+        let is_whole = |it: Arc<Proven>| it.records().len() == it.header().records as usize;
+        if countersigned_fill(at.height).is_some()
+            && (pending.wants_commit || !at_hand.get(at).is_some_and(is_whole))
+        {
             return;
         }
         let mut was_claim = false;
