@@ -19,12 +19,17 @@ impl Exchange {
     fn take_input(&mut self, seat: Seat, input: &Input, ahead: &mut Ahead, out: &mut Output) {
         match input {
             Input::Request { request, broker } => self.admit(request, (seat, *broker), ahead, out),
+            Input::Stream(extract)
+                if !self.core.members.believes(&self.genesis, &extract.header) => {}
             Input::Stream(extract) => self.engine.receive(extract, out),
             Input::Read(read) if out.rules().has(Rule::OwnFills) => self.hold_read(read, out),
             Input::Read(read) => self.read(read, Vec::new(), out),
             Input::Match(hint) => self.take_hint(hint, out),
             Input::Approval(approval) => {
-                self.core.succession.approve(&self.genesis, self.group, approval);
+                self.core.members.approve((&self.genesis, self.group), (seat, approval), out);
+            }
+            Input::Membership(input) => {
+                self.core.members.take((&self.genesis, self.group), (seat, input), out);
             }
             Input::Revise => self.revise(out),
         }
@@ -141,7 +146,7 @@ impl Machine for Exchange {
         // Only now does each account's sequence number cover its amounts.
         balance_reads.into_iter().for_each(|read| self.read(read, Vec::new(), out));
         self.resume_reads(out);
-        self.core.succession.conclude(out);
+        self.core.members.conclude(out);
         self.memory.forget(
             self.core.now,
             self.genesis.timings.fate_retention_ms,
@@ -154,6 +159,7 @@ impl Machine for Exchange {
         let due = [
             behind.then_some(self.core.now),
             self.engine.next_timer(),
+            self.core.members.next_timer(),
             self.core.waits.wake_at,
             self.offers.next_expiry().map(|(time, _)| time),
             self.core.timers.first().map(|(time, _)| *time),

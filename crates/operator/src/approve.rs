@@ -1,109 +1,231 @@
-//! `harbourline member approve`: one member's consent to a replacement.
+//! `harbourline member approve`, `withdraw` and `approvals`: one operator's part in a replacement.
 
 use crate::descriptor::Descriptor;
-use crate::{check, remote};
+use crate::network::Network;
+use crate::{check, files, remote};
 use anstream::eprintln;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use harbourline_link::keyfile;
-use harbourline_node::{Config, load_genesis, parse_seat, seat_name};
-use harbourline_types::{Approval, ClientMessage, Committee, Genesis, PeerId, QUORUM, Replacement};
+use harbourline_node::{Config, parse_seat, seat_name};
+use harbourline_types::{
+    Candidate, Candidates, ClientMessage, Consent, Member, PeerId, QUORUM, Seat, SecretKey, limits,
+};
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const TIMEOUT: Duration = Duration::from_secs(5);
-/// How long to watch for the group to change.
-const WATCH: Duration = Duration::from_secs(2);
+/// How long a peer has to answer, and the group to act.
+const TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const GAP: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
-pub struct Args {
-    /// The new member's member.json
-    descriptor: PathBuf,
-    /// The seat that it takes, such as BTC/2
-    #[arg(long)]
-    seat: String,
+pub struct Own {
     /// The config file of your own running peer in that group
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
 
-pub fn run(args: Args) -> Result<String> {
-    let config = Config::load(&args.config)?;
-    let (genesis, key) = (load_genesis(&config.genesis)?, keyfile::load(&config.key)?);
-    let own = config.find_seat(&genesis, key.public())?;
-    let (seat, descriptor) =
-        (parse_seat(&genesis, &args.seat)?, Descriptor::load(&args.descriptor)?);
-    let (name, own_name) = (seat_name(&genesis, seat), seat_name(&genesis, own));
-    ensure!(seat.group() == own.group(), "{own_name} is not in the group of {name}");
-    let asset = &descriptor.asset;
-    ensure!(
-        genesis.find_asset(asset)?.0 == own.group(),
-        "the descriptor is for {asset}, not {name}"
-    );
+#[derive(clap::Args)]
+pub struct ForSeat {
+    /// The seat that changes hands, such as BTC/2
+    #[arg(long)]
+    seat: String,
+    #[command(flatten)]
+    own: Own,
+}
 
-    let mut address = config.listen_address(&genesis, key.public())?;
-    if address.ip().is_unspecified() {
-        address.set_ip(Ipv4Addr::LOCALHOST.into());
-    }
-    let peer =
-        OwnPeer { genesis: &genesis, id: own, address: address.to_string(), key: key.public() };
-    let (committee, member) = (peer.committee(Vec::new())?, descriptor.member());
-    let seated = |committee: &Committee| committee.members()[seat.seat().index()] == member;
-    let done = |epoch| format!("{} holds {name} from epoch {epoch}.", member.firm);
-    if seated(&committee) {
-        return Ok(done(committee.epoch()));
-    }
-    ensure!(committee.key(own.seat()) == Some(key.public()), "your key no longer holds {own_name}");
-    let (group, epoch) = (own.group(), committee.epoch() + 1);
-    let replacement = Replacement { group, epoch, seat: seat.seat(), member: member.clone() };
-    ensure!(
-        committee.admits(&replacement),
-        "that key has another seat, or the group has used all its epochs"
-    );
-    let mut after = committee.members().clone();
-    after[seat.seat().index()] = member.clone();
-    check::shared_seats(asset, &after).iter().for_each(|warning| eprintln!("warning: {warning}"));
+#[derive(clap::Args)]
+pub struct Args {
+    /// The new member's member.json
+    descriptor: PathBuf,
+    #[command(flatten)]
+    target: ForSeat,
+}
 
-    let signature = key.sign(&replacement.message(genesis.id()));
-    let approval = ClientMessage::Approve(Approval { replacement, by: own.seat(), signature });
-    let deadline = Instant::now() + WATCH;
-    while Instant::now() < deadline {
-        // A repeat has no second effect, and covers one that was lost.
-        if seated(&peer.committee(vec![approval.clone()])?) {
-            return Ok(done(epoch));
+pub fn approve(Args { descriptor, target }: Args) -> Result<String> {
+    let (mut own, descriptor) =
+        (OwnPeer::open(&target.own.config)?, Descriptor::load(&descriptor)?);
+    let (seat, member) = (own.fellow(&target.seat)?, descriptor.member());
+    let (name, asset) = (own.name(seat.seat()), &descriptor.asset);
+    let group = own.network.genesis.find_asset(asset)?.0;
+    ensure!(group == seat.group(), "the descriptor is for {asset}, not {name}");
+    let is_seated = |own: &OwnPeer| *own.network.member(seat) == member;
+    if !is_seated(&own) {
+        own.check_candidate(seat, &member)?;
+        let absence = own.probe(seat, &member).err();
+        own.consent(seat.seat(), Some(&member), absence.is_none())?;
+        let approvals = |own: &OwnPeer| own.candidate(seat.seat()).map(|c| c.approved_by.len());
+        own.wait_until(|own| is_seated(own) || approvals(own) < Some(QUORUM))?;
+        match approvals(&own).filter(|_| !is_seated(&own)) {
+            Some(QUORUM..) => bail!(no_quorum(&name, &member, absence)),
+            Some(count) => {
+                return Ok(format!(
+                    "Approved {} for {name}, which makes {count}. It takes effect once {QUORUM} members have approved.",
+                    member.firm
+                ));
+            }
+            None => ensure!(is_seated(&own), "another change has voided this approval of {name}"),
         }
-        std::thread::sleep(WATCH / 4);
     }
-    Ok(format!(
-        "Sent {own_name}'s approval of {} for {name}. It takes effect once {QUORUM} members have approved.",
-        member.firm
-    ))
+    Ok(format!("{} holds {name} from epoch {}.", member.firm, own.network.roster.epoch(group)))
 }
 
-struct OwnPeer<'a> {
-    genesis: &'a Genesis,
+fn no_quorum(name: &str, member: &Member, absence: Option<anyhow::Error>) -> String {
+    let why = absence.map(|error| format!(" The new peer at {}: {error:#}.", member.address));
+    format!(
+        "the group has not handed {name} over, since fewer than {QUORUM} of its members would then \
+         be running.{} The approvals stand. Start the missing peers and approve again, or use `member withdraw`",
+        why.unwrap_or_default()
+    )
+}
+
+pub fn withdraw(ForSeat { seat, own }: ForSeat) -> Result<String> {
+    let mut own = OwnPeer::open(&own.config)?;
+    let (seat, me) = (own.fellow(&seat)?, own.name(own.id.seat()));
+    let (name, holder) = (own.name(seat.seat()), own.network.member(seat).clone());
+    let before = own.candidate(seat.seat()).map(|candidate| candidate.member.firm.clone());
+    // Even with nothing to withdraw, this voids an approval that is still on its way.
+    own.consent(seat.seat(), None, false)?;
+    ensure!(*own.network.member(seat) == holder, "too late: {name} has changed hands");
+    Ok(match before {
+        Some(firm) => format!("Withdrew {me}'s approval of {firm} for {name}."),
+        None => format!("{me} has approved nobody for {name}."),
+    })
+}
+
+pub fn list(Own { config }: Own) -> Result<String> {
+    let own = OwnPeer::open(&config)?;
+    let line = |Candidate { seat, member, approved_by, is_chosen }: &Candidate| {
+        let by: Vec<_> = approved_by.iter().map(|by| own.name(*by)).collect();
+        let state = match (is_chosen, QUORUM.saturating_sub(by.len())) {
+            (true, _) => "being handed over".to_owned(),
+            (_, 0) => format!("waits until {QUORUM} of the next members are running"),
+            (_, more) => format!("needs {more} more"),
+        };
+        let (Member { firm, key, address }, by) = (member, by.join(", "));
+        format!("{}: {firm} at {address}, key {key}; approved by {by}; {state}", own.name(*seat))
+    };
+    let lines: Vec<_> = own.candidates.all.iter().map(line).collect();
+    Ok(if lines.is_empty() { "No approvals stand.".to_owned() } else { files::plain_text(&lines) })
+}
+
+/// The operator's peer, and what it last said.
+struct OwnPeer {
+    network: Network,
     id: PeerId,
+    key: SecretKey,
     address: String,
-    key: harbourline_types::PublicKey,
+    candidates: Candidates,
 }
 
-impl OwnPeer<'_> {
-    /// Sends `messages`, and returns the group's members as the peer knows them.
-    fn committee(&self, messages: Vec<ClientMessage>) -> Result<Committee> {
-        let report = remote::ask(self.genesis, &self.address, messages, TIMEOUT)
+impl OwnPeer {
+    fn open(config: &Path) -> Result<OwnPeer> {
+        let config = Config::load(config)?;
+        let (network, key) = (Network::load(&config)?, keyfile::load(&config.key)?);
+        let id = config.find_seat(&network.genesis, key.public())?;
+        let mut address = config.listen_address(&network.genesis, key.public())?;
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        let (address, candidates) = (address.to_string(), Candidates::default());
+        let mut own = OwnPeer { network, id, key, address, candidates };
+        let is_ready = own.ask(Vec::new())?;
+        ensure!(is_ready || !own.is_seated(), "your peer is catching up; try again later");
+        Ok(own)
+    }
+
+    /// Sends `messages`, and returns whether the peer is ready.
+    fn ask(&mut self, messages: Vec<ClientMessage>) -> Result<bool> {
+        let report = remote::ask(&self.network.genesis, &self.address, messages, TIMEOUT)
             .with_context(|| format!("asking your peer at {}", self.address))?;
-        ensure!(report.key == Some(self.key), "another peer than yours is at {}", self.address);
-        let group = self.id.group();
-        let lineage =
-            report.lineages.iter().find(|each| harbourline_types::group_of(each) == Some(group));
-        let mut verifier = harbourline_types::Verifier::new(self.genesis.clone().into());
-        let committee = verifier.committee(group, lineage.map_or(&[], Vec::as_slice));
-        let committee = Committee::clone(&*committee.context("its handovers do not verify")?);
-        let current = report.status.ready && report.status.epoch <= committee.epoch();
-        ensure!(
-            current || committee.key(self.id.seat()) != Some(self.key),
-            "your peer is catching up; try again later"
-        );
-        Ok(committee)
+        ensure!(report.key == Some(self.key.public()), "another peer is at {}", self.address);
+        self.network.learn(&report);
+        self.network.remember();
+        // The peer's ledger may be a step ahead of the handovers that it shows, or behind.
+        if report.status.epoch == self.network.roster.epoch(self.id.group()) {
+            self.candidates = report.status.candidates;
+        }
+        Ok(report.status.ready)
+    }
+
+    fn is_seated(&self) -> bool {
+        self.network.member(self.id).key == self.key.public()
+    }
+
+    fn name(&self, seat: Seat) -> String {
+        seat_name(&self.network.genesis, PeerId::new(self.id.group(), seat))
+    }
+
+    fn fellow(&self, name: &str) -> Result<PeerId> {
+        let (seat, own) = (parse_seat(&self.network.genesis, name)?, self.name(self.id.seat()));
+        ensure!(seat.group() == self.id.group(), "{own} is not in the group of {name}");
+        Ok(seat)
+    }
+
+    /// Whom this operator has approved for `seat`.
+    fn candidate(&self, seat: Seat) -> Option<&Candidate> {
+        let is_ours = |c: &&Candidate| c.seat == seat && c.approved_by.contains(&self.id.seat());
+        self.candidates.all.iter().find(is_ours)
+    }
+
+    fn check_candidate(&self, seat: PeerId, member: &Member) -> Result<()> {
+        let (genesis, group) = (&self.network.genesis, seat.group());
+        let holds =
+            |other: &PeerId| *other != seat && self.network.member(*other).key == member.key;
+        if let Some(other) = genesis.peers().find(holds) {
+            bail!("that key already holds {}", seat_name(genesis, other));
+        }
+        let epoch = self.network.roster.epoch(group) as usize;
+        ensure!(epoch < limits::MAX_EPOCHS, "the group has used all its epochs");
+        let mut after = Seat::ALL.map(|each| self.network.member(PeerId::new(group, each)).clone());
+        after[seat.seat().index()] = member.clone();
+        let warnings = check::shared_seats(&genesis.assets[group.index()].symbol, &after);
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        Ok(())
+    }
+
+    /// Whether `member`'s peer runs at its address, set up for `seat`.
+    fn probe(&self, seat: PeerId, member: &Member) -> Result<()> {
+        let status = Network::status_of(member, self.network.ask(&member.address, PROBE_TIMEOUT)?)?;
+        let named = seat_name(&self.network.genesis, PeerId(status.peer));
+        ensure!(status.peer == seat.0, "it is set up for {named}");
+        Ok(())
+    }
+
+    /// Returns once the group has ordered this word on `seat`, or the seat has changed hands.
+    fn consent(&mut self, seat: Seat, candidate: Option<&Member>, is_running: bool) -> Result<()> {
+        let (group, by, deadline) = (self.id.group(), self.id.seat(), Instant::now() + TIMEOUT);
+        let holder = |own: &OwnPeer| own.network.member(PeerId::new(group, seat)).clone();
+        let (first, before) = (self.candidates.sequences[by.index()], holder(self));
+        loop {
+            let last = self.candidates.sequences[by.index()];
+            let stands = last > first && self.candidate(seat).map(|c| &c.member) == candidate;
+            if stands || holder(self) != before {
+                return Ok(());
+            }
+            ensure!(self.is_seated(), "your key no longer holds {}", self.name(by));
+            ensure!(
+                Instant::now() < deadline,
+                "the group has not taken this in yet, and still may; see `member approvals`"
+            );
+            // A repeat has no second effect, and covers one that was lost.
+            let (sequence, candidate) = (last + 1, candidate.cloned());
+            let consent = Consent { group, by, sequence, seat, candidate, is_running };
+            let signed = consent.sign(self.network.genesis.id(), &self.key);
+            self.ask(vec![ClientMessage::Approve(signed)])?;
+            std::thread::sleep(GAP);
+            self.ask(Vec::new())?;
+        }
+    }
+
+    /// Returns when `done`, or when the group has had its time.
+    fn wait_until(&mut self, done: impl Fn(&OwnPeer) -> bool) -> Result<()> {
+        let deadline = Instant::now() + TIMEOUT;
+        while !done(self) && Instant::now() < deadline {
+            std::thread::sleep(GAP);
+            self.ask(Vec::new())?;
+        }
+        Ok(())
     }
 }

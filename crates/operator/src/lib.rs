@@ -37,6 +37,10 @@ pub enum MemberCommand {
     Config(member::ConfigArgs),
     /// Approve giving a seat in your group to a new member or key; three approvals decide
     Approve(approve::Args),
+    /// Take back your approval for a seat
+    Withdraw(approve::ForSeat),
+    /// List the approvals that stand in your group
+    Approvals(approve::Own),
 }
 
 /// The subcommands of `harbourline genesis`.
@@ -53,7 +57,9 @@ pub fn run(command: Command) -> Result<()> {
     let report = match command {
         Command::Member(MemberCommand::New(args)) => member::new(args),
         Command::Member(MemberCommand::Config(args)) => member::config(args),
-        Command::Member(MemberCommand::Approve(args)) => approve::run(args),
+        Command::Member(MemberCommand::Approve(args)) => approve::approve(args),
+        Command::Member(MemberCommand::Withdraw(args)) => approve::withdraw(args),
+        Command::Member(MemberCommand::Approvals(args)) => approve::list(args),
         Command::Genesis(GenesisCommand::Assemble(args)) => found::run(args),
         Command::Genesis(GenesisCommand::Check(args)) => check::run(args),
         Command::Status(args) => return status::run(args),

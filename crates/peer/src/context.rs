@@ -39,6 +39,8 @@ pub struct Counters {
     pub malformed: u64,
     /// Times that a peer was found to flood.
     pub peers_shunned: u64,
+    /// Times that it was shown handovers which contradict the known ones.
+    pub rival_lineages: u64,
     pub frames: u64,
     pub bytes: u64,
 }

@@ -5,7 +5,7 @@ use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::priority::may_take;
 use crate::wire::PeerMessage;
-use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, limits};
+use harbourline_types::{ActionId, Extract, Input, Membership, PeerId, Reason, limits};
 
 impl Peer {
     /// Takes an input, to be checked with the others of this turn.
@@ -36,6 +36,14 @@ impl Peer {
         let screened = shared.admission.screen(cx, &mut shared.routing.health, from, input);
         if let Some(reason) = screened.err().or(is_early.then_some(Reason::CatchingUp)) {
             shared.turn_away(cx, from, input, reason);
+            return false;
+        }
+        // The ledger checks only a few consents from each member, and junk must not use those up.
+        let committee = self.member.replica.committee();
+        if let Input::Membership(Membership::Consent(signed)) = input
+            && signed.consent.group == cx.group()
+            && !signed.is_by(cx.genesis.id(), committee)
+        {
             return false;
         }
         if let Input::Request { request, .. } = input {

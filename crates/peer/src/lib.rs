@@ -11,6 +11,7 @@ mod admission;
 mod broker;
 mod causes;
 mod context;
+mod duties;
 mod events;
 mod feeds;
 mod gateway;

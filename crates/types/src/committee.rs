@@ -1,7 +1,9 @@
 //! Who speaks for a group, and how that changes.
 
+mod membership;
 mod roster;
 
+pub use membership::*;
 pub use roster::*;
 
 use crate::{Domain, GroupId, NetworkId, PublicKey, QUORUM, SEATS, Seat, Signature, limits};

@@ -1,7 +1,8 @@
 //! What a group orders.
 
 use crate::{
-    ActionId, Extract, MarketId, PeerId, Read, Replacement, Seat, Signature, SignedRequest,
+    ActionId, Extract, MarketId, Membership, PeerId, Read, Replacement, Seat, Signature,
+    SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub enum Input {
     Approval(Approval),
     /// In a log of version 1, the mark from which the ledger follows C7 and M5.
     Revise,
+    Membership(Membership),
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,
@@ -35,7 +37,7 @@ pub struct Match {
     pub sell: ActionId,
 }
 
-/// One member's consent to a replacement. The third ends the epoch.
+/// One member's signature on the replacement that its group has chosen. The third ends the epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approval {
     pub replacement: Replacement,

@@ -1,8 +1,8 @@
 //! Reads that go through a group's order, so that their answers are certified and current (R3).
 
 use crate::{
-    Account, ActionId, Atoms, ClientId, Fee, FillId, Height, Limit, Lots, MarketId, Millis,
-    PublicKey, RecordRef, Ticks,
+    Account, ActionId, Atoms, ClientId, Digest, Fee, FillId, Handover, Height, Limit, Lots,
+    MarketId, Millis, PublicKey, RecordRef, Ticks,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,11 @@ pub enum Query {
     Holdings(Vec<Account>),
     /// An account's open orders, with all that it takes to place them again.
     Orders { owner: Account, which: Which },
+    /// The other groups' handovers that this group has pinned, but for the lineages with these
+    /// digests. It may list twice as many as there are groups.
+    Handovers(Vec<Digest>),
+    /// The digest of the header that this group's history has at a height.
+    Header(Height),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +65,10 @@ pub enum Reading {
     /// In the order asked.
     Holdings(Vec<Holding>),
     Orders(Vec<OrderDetail>),
+    /// Whole lineages. A large answer is cut short, so ask again unless it is empty.
+    Handovers(Vec<Vec<Handover>>),
+    /// `None` if no two members hold that part of history.
+    Header(Option<Digest>),
 }
 
 /// What a record says in answer to a read.

@@ -1,8 +1,8 @@
 //! What a client and its broker say to each other. A frame holds a list of these messages.
 
 use crate::{
-    Account, ActionId, Approval, Extract, GroupId, Handover, Height, MarketId, Match, Millis,
-    NetworkId, PeerId, Read, Reason, RecordRef, SignedRequest,
+    Account, ActionId, Extract, GroupId, Handover, Height, MarketId, Match, Millis, NetworkId,
+    PeerId, Read, Reason, RecordRef, SignedConsent, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ pub enum ClientMessage {
     Submit(Arc<SignedRequest>),
     Read(Read),
     Match(Match),
-    Approve(Approval),
+    Approve(SignedConsent),
     /// Answered by [`BrokerMessage::Fetched`] or [`BrokerMessage::Busy`] with the same token.
     Fetch {
         token: u64,

@@ -1,8 +1,8 @@
 //! The only way to a [`Verified`] value.
 
 use crate::{
-    Committee, Extract, Genesis, GroupId, Handover, Input, SignatureBatch, SignedHeader,
-    SignedRequest,
+    Committee, Extract, Genesis, GroupId, Handover, Input, Membership, SignatureBatch,
+    SignedHeader, SignedRequest, group_of,
 };
 use foldhash::fast::RandomState;
 use hashbrown::{HashMap, HashSet};
@@ -151,9 +151,15 @@ impl Verifiable for Input {
         match self {
             Input::Request { request, .. } => request.queue(checks),
             Input::Stream(extract) => extract.queue(checks),
-            // Reads and matches are unsigned. An approval's signer depends on the epoch, so the
-            // ledger checks it.
-            Input::Read(_) | Input::Match(_) | Input::Approval(_) | Input::Revise => true,
+            Input::Membership(Membership::Lineage(lineage)) => group_of(lineage)
+                .is_some_and(|group| checks.verifier.committee(group, lineage).is_some()),
+            // Reads and matches are unsigned. Who may approve or consent depends on the epoch, so
+            // the ledger checks that, a few times at most.
+            Input::Read(_)
+            | Input::Match(_)
+            | Input::Approval(_)
+            | Input::Membership(_)
+            | Input::Revise => true,
         }
     }
 }

@@ -56,8 +56,6 @@ pub enum Rule {
     OwnFills,
     /// Members' countersignatures may answer a taker.
     Countersigning,
-    /// Groups tell each other of handovers, and pin them.
-    PinnedHandovers,
     /// Approvals can be withdrawn, and a handover must leave a working quorum.
     SafeHandovers,
     /// A commit does a bounded amount of work.

@@ -24,6 +24,10 @@ pub enum Purpose {
     LateFill(u64),
     /// A search of this account's history.
     Search(Account),
+    /// The handovers that another group has pinned.
+    Survey,
+    /// The true header at this height.
+    Vouch(harbourline_types::Height),
 }
 
 pub enum Work {

@@ -1,7 +1,7 @@
 //! Learns from each answer how long answers take, and which brokers have failed.
 
 use super::Core;
-use super::jobs::{Attempt, Job, Subject, Work};
+use super::jobs::{Attempt, Job, Purpose, Subject, Work};
 use super::pace::SECOND;
 use super::retry::LONGEST_GAP;
 use harbourline_types::{Micros, PeerId};
@@ -33,6 +33,8 @@ impl Core {
             match job.work {
                 _ if asked != job.first_sent => {}
                 Work::Request { claimed, .. } => self.jobs.patience.observe(claimed, age, now),
+                // A survey goes to groups that the caller may never use, and a voucher waits for disks.
+                Work::Read(_, Purpose::Survey | Purpose::Vouch(_)) => {}
                 Work::Read(..) => self.jobs.patience.observe(false, age, now),
                 Work::Match(..) | Work::Fetch(..) => {}
             }

@@ -9,14 +9,16 @@ impl Core {
         &self.roster
     }
 
-    /// The roster, if it has grown since the last call. A driver should then store it.
+    /// The roster, if it has grown since the last call and other groups have had their say. A driver
+    /// should then store it.
     pub fn take_roster_news(&mut self) -> Option<&Roster> {
-        std::mem::take(&mut self.roster_has_news).then_some(&self.roster)
+        (!self.is_surveying() && std::mem::take(&mut self.roster_has_news)).then_some(&self.roster)
     }
 
     /// Starts from a roster that was stored, and has been verified.
     pub fn recall(&mut self, roster: &Roster) {
         roster.lineages().for_each(|lineage| self.adopt(lineage));
+        self.survey.settled = self.roster.clone();
     }
 
     /// Takes the first frame from a peer whose key is not known to hold a seat. Only handovers are

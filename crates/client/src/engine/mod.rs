@@ -17,14 +17,16 @@ mod retry;
 mod search;
 mod session;
 mod submit;
+mod survey;
+mod vouching;
 
 pub use submit::admitting_group;
 
 use crate::GoneOffers;
 use crate::{Config, Event, Options, Output, SubmitError, Ticket};
 use harbourline_types::{
-    ActionId, Approval, BrokerMessage, ClientMessage, Fetch, Genesis, GroupId, MarketId, Match,
-    Micros, Millis, PeerId, Query, Read, Roster, Tag, Verifier, io::Now,
+    ActionId, BrokerMessage, ClientMessage, Fetch, Genesis, GroupId, MarketId, Match, Micros,
+    Millis, PeerId, Query, Read, Roster, SignedConsent, Tag, Verifier, io::Now,
 };
 use hashbrown::HashMap;
 use jobs::{Jobs, Purpose, Work};
@@ -39,6 +41,8 @@ pub struct Core {
     verifier: Verifier,
     roster: Roster,
     roster_has_news: bool,
+    survey: survey::Survey,
+    vouching: vouching::Vouching,
     random: Random,
     session: session::Session,
     now: Now,
@@ -63,6 +67,8 @@ impl Core {
             verifier: Verifier::new(genesis.clone()),
             roster: Roster::default(),
             roster_has_news: false,
+            survey: Default::default(),
+            vouching: Default::default(),
             now: Now::default(),
             clocks: vec![Default::default(); genesis.assets.len()],
             pool: pool::Pool::new(&genesis, &config, random.number() as u16),
@@ -213,11 +219,11 @@ impl Core {
 
     /// Gives a member's consent to a replacement to every broker that is ready. It has no answer;
     /// the group's epoch shows the result.
-    pub fn approve(&mut self, approval: &Approval) {
+    pub fn approve(&mut self, consent: &SignedConsent) {
         let ready: Vec<_> =
             self.pool.iter().filter(|(_, b)| b.is_ready()).map(|(peer, _)| peer).collect();
         for peer in ready {
-            self.pool.send(peer, ClientMessage::Approve(approval.clone()));
+            self.pool.send(peer, ClientMessage::Approve(consent.clone()));
         }
     }
 
@@ -230,7 +236,11 @@ impl Core {
     /// broker. Call it after each batch of calls and frames, and at [`Core::next_wake`].
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.now = now;
+        self.tend_survey();
         self.read_inbox();
+        if self.vouching.has_news {
+            self.read_inbox();
+        }
         self.sign();
         self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
         self.retry();
@@ -242,6 +252,6 @@ impl Core {
     /// The monotonic time at which to poll, if nothing else happens first.
     pub fn next_wake(&self) -> Option<Micros> {
         let pool = self.pool.next_wake(self.now.monotonic, self.jobs.patience.of(Effort::Plain));
-        pool.into_iter().chain(self.jobs.next_wake()).min()
+        pool.into_iter().chain(self.jobs.next_wake()).chain(self.survey.next_wake()).min()
     }
 }

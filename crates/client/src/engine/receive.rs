@@ -5,7 +5,7 @@ use super::jobs::{Excuse, Purpose, Subject, Work};
 use crate::{Event, Proven, Reply, Ticket, Unserved, reply_to};
 use harbourline_types::{
     ActionId, BrokerMessage, Extract, GroupId, PeerId, Query, Reading, Reason, Record, RecordRef,
-    codec, io::Now,
+    Warrant, codec, io::Now,
 };
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -21,10 +21,10 @@ impl AtHand {
 }
 
 /// The verified extracts of one message.
-struct Delivery {
-    peer: PeerId,
-    token: Option<u64>,
-    extracts: Vec<Arc<Proven>>,
+pub struct Delivery {
+    pub peer: PeerId,
+    pub token: Option<u64>,
+    pub extracts: Vec<Arc<Proven>>,
 }
 
 impl Core {
@@ -71,7 +71,7 @@ impl Core {
     }
 
     /// Hanging up also keeps a forger from spoiling the next batch of signatures.
-    fn caught_lying(&mut self, peer: PeerId) {
+    pub(super) fn caught_lying(&mut self, peer: PeerId) {
         tracing::warn!(%peer, "a broker sent something that does not verify");
         self.pool.strike(peer, self.now.monotonic, self.now.monotonic);
         self.pool.hang_up(peer, self.now.monotonic);
@@ -94,13 +94,14 @@ impl Core {
                 | BrokerMessage::Status(_) => {}
             }
         }
-        let deliveries = self.verify(parcels);
+        let mut deliveries = self.verify(parcels);
+        self.drop_unwarranted(&mut deliveries);
+        self.await_vouching(&mut deliveries);
         let mut at_hand = AtHand::default();
         for proven in deliveries.iter().flat_map(|delivery| &delivery.extracts) {
             let signed = &proven.extract().header;
             self.clocks[signed.header.group.index()]
                 .reached(signed.header.time, self.now.monotonic);
-            self.learn_lineage(&signed.lineage);
             self.gone.learn(self.now.monotonic, proven);
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));
         }
@@ -129,7 +130,10 @@ impl Core {
     }
 
     /// Checks the whole turn in one batch, and message by message only if that fails.
-    fn verify(&mut self, parcels: Vec<(PeerId, Option<u64>, Vec<Extract>)>) -> Vec<Delivery> {
+    pub(super) fn verify(
+        &mut self,
+        parcels: Vec<(PeerId, Option<u64>, Vec<Extract>)>,
+    ) -> Vec<Delivery> {
         let shapes: Vec<_> =
             parcels.iter().map(|(peer, token, all)| (*peer, *token, all.len())).collect();
         let extracts = parcels.into_iter().flat_map(|(.., extracts)| extracts).collect();
@@ -145,6 +149,18 @@ impl Core {
             deliveries.push(Delivery { peer, token, extracts });
         }
         deliveries
+    }
+
+    /// Only present members can say what is so now (T2). Fetched history may yet be vouched for.
+    pub(super) fn drop_unwarranted(&mut self, deliveries: &mut [Delivery]) {
+        for proven in deliveries.iter().flat_map(|delivery| &delivery.extracts) {
+            self.learn_lineage(&proven.extract().header.lineage);
+        }
+        for delivery in deliveries.iter_mut().filter(|delivery| delivery.token.is_none()) {
+            delivery.extracts.retain(|proven| {
+                self.roster.warrant(&self.genesis, &proven.extract().header) == Warrant::Present
+            });
+        }
     }
 
     /// Acts on the records that answer something.
@@ -172,7 +188,7 @@ impl Core {
         }
     }
 
-    fn read_reading(
+    pub(super) fn read_reading(
         &mut self,
         peer: PeerId,
         id: ActionId,
@@ -190,7 +206,10 @@ impl Core {
             _ => return,
         };
         if let Some(job) = self.answered(number, peer, Subject::Action(id)) {
-            self.clocks[id.group.index()].answered(proven.header().time, job.first_sent);
+            // Its signers may yet prove to be retired.
+            if purpose != Purpose::Survey {
+                self.clocks[id.group.index()].answered(proven.header().time, job.first_sent);
+            }
             let reply = Reply::Reading(reading.clone(), proven.clone());
             self.deliver((number, id.group), purpose, reply, peer, &AtHand::default());
         }
@@ -233,7 +252,15 @@ impl Core {
                 self.back_fill(peer, late, proven, at_hand)
             }
             (Purpose::Search(owner), reply) => self.search_on((owner, group), reply),
-            (Purpose::Answer(_) | Purpose::LateFill(_), _) => {}
+            (Purpose::Survey, Reply::Reading(reading, _)) => self.take_testimony(group, &reading),
+            (Purpose::Vouch(height), Reply::Reading(reading, _)) => {
+                self.take_voucher((group, height), &reading);
+                self.vouching.has_news = true;
+            }
+            (
+                Purpose::Answer(_) | Purpose::LateFill(_) | Purpose::Survey | Purpose::Vouch(_),
+                _,
+            ) => {}
         }
     }
 
@@ -251,7 +278,7 @@ impl Core {
         }
     }
 
-    fn rejected(&mut self, peer: PeerId, ids: &[ActionId], reason: Reason) {
+    pub(super) fn rejected(&mut self, peer: PeerId, ids: &[ActionId], reason: Reason) {
         if reason == Reason::CatchingUp {
             self.welcomed(peer, false);
         }

@@ -18,7 +18,7 @@ pub use watch::*;
 
 use crate::chain::ChainError;
 use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
-use harbourline_types::{ActionId, Approval, Genesis, PeerId, Reason, Topic};
+use harbourline_types::{ActionId, Genesis, PeerId, Reason, SignedConsent, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
 use std::time::Duration;
@@ -177,10 +177,10 @@ impl Client {
     }
 
     /// Passes on a member's consent to a replacement. The group's epoch shows the result.
-    pub async fn approve(&self, approval: Approval) -> Result<(), Error> {
-        let group = approval.replacement.group;
+    pub async fn approve(&self, consent: SignedConsent) -> Result<(), Error> {
+        let group = consent.consent.group;
         self.health(group).await?;
-        self.call(move |hub| hub.driver.core().approve(&approval)).await?;
+        self.call(move |hub| hub.driver.core().approve(&consent)).await?;
         self.health(group).await.map(drop)
     }
 

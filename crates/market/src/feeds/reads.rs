@@ -31,6 +31,11 @@ impl Exchange {
             return;
         }
         let reading = match &read.query {
+            Query::Handovers(known) if known.len() > 2 * self.genesis.assets.len() => return,
+            Query::Handovers(known) => self.core.members.read_handovers(known),
+            Query::Header(height) => {
+                return self.core.members.inquiries.ask(read.id, *height, out.time());
+            }
             Query::Health => Reading::Health {
                 open_fills: self.engine.open_fills() as u64,
                 in_doubt: self.engine.in_doubt().into_iter().take(MAX_PAGE as usize).collect(),
@@ -99,6 +104,11 @@ impl Exchange {
     /// The same, with the account's tally (S4).
     pub fn holding(&self, account: &Account) -> Holding {
         self.accounts.holding(account)
+    }
+
+    /// This group's replacements under way, and the other groups' handovers.
+    pub fn members(&self) -> &crate::Members {
+        &self.core.members
     }
 
     /// The streams and fills of this group.

@@ -1,7 +1,6 @@
 //! The ledger's state. The rules that change it are in `orders`, `claims`, `settlement` and `feeds`.
 
 mod exposure;
-mod handover;
 mod hold;
 mod markets;
 mod memory;
@@ -24,8 +23,8 @@ use crate::accounts::usable::UsableKeys;
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Slot;
 use crate::book::offers::{Expiry, Offers};
+use crate::members::Members;
 use crate::tables::Mark;
-use handover::Succession;
 use harbourline_commit::Engine;
 use harbourline_types::{
     Account, ActionId, FillId, Genesis, GoneOffer, GroupId, Height, Market, MarketId, Millis,
@@ -79,7 +78,7 @@ pub(crate) struct Core {
     pub timers: BTreeSet<(Millis, Timer)>,
     /// When each broker's aborts will be paid off (C6).
     pub debts: BTreeMap<Source, Millis>,
-    pub succession: Succession,
+    pub members: Members,
     /// The rules of the last commit.
     #[serde(deserialize_with = "version::added_in_2")]
     pub rules: Rules,

@@ -9,6 +9,7 @@ mod closing;
 mod gone;
 mod harness;
 mod matching;
+mod members;
 mod odd;
 mod orders;
 mod random;

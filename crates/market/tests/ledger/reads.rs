@@ -67,30 +67,6 @@ fn open_orders_come_in_pages_by_id() {
 }
 
 #[test]
-fn the_third_true_approval_ends_the_epoch_once() {
-    let mut s = Script::new(2, 1);
-    let member = Member { firm: "new".into(), key: account(9), address: String::new() };
-    let replacement = Replacement { group: BASE, epoch: 1, seat: Seat(3), member };
-    let approve = |s: &mut Script, by, signer| {
-        let key = fixture::peer_key(PeerId::new(BASE, Seat(signer)));
-        let signature = key.sign(&replacement.message(s.genesis.id()));
-        let approval = Approval { replacement: replacement.clone(), by: Seat(by), signature };
-        s.send(BASE, Input::Approval(approval));
-        s.act(0, BASE, Action::Transfer { to: account(0), amount: 1 });
-        s.run_for(1_100);
-        s.records(BASE).filter(|record| matches!(record, Record::Handover(_))).count()
-    };
-    let counts =
-        [(2, 2), (0, 0), (1, 0), (9, 1), (1, 1), (3, 3)].map(|(by, key)| approve(&mut s, by, key));
-    assert_eq!(counts, [0, 0, 0, 0, 1, 1]);
-    let records = &s.groups[0].records;
-    let at = records.iter().position(|(_, record)| matches!(record, Record::Handover(_))).unwrap();
-    assert_eq!(records[at + 1].0.index, 0, "it is the last record of its commit");
-    let Record::Handover(handover) = &records[at].1 else { panic!() };
-    assert!(s.genesis.committee(BASE).unwrap().after(s.genesis.id(), handover).is_some());
-}
-
-#[test]
 fn a_snapshot_is_frozen_and_damage_to_it_never_panics() {
     let mut s = Script::new(2, 2);
     let offer = s.rest(0, sell(100, 5));

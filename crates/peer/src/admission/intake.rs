@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::outbox::Asker;
 use crate::routing::route_health::RouteHealth;
 use harbourline_types::{
-    ActionId, GroupId, Input, Micros, Query, Read, Reason, Verified, Verifier, limits,
+    ActionId, GroupId, Input, Membership, Micros, Query, Read, Reason, Verified, Verifier, limits,
 };
 use std::collections::BTreeSet;
 
@@ -25,7 +25,7 @@ pub fn ids(input: &Input) -> Vec<ActionId> {
         Input::Request { request, .. } => request.request.identified().map(|(id, _)| id).collect(),
         Input::Read(read) => vec![read.id],
         Input::Match(hint) => vec![hint.id],
-        Input::Stream(_) | Input::Approval(_) | Input::Revise => Vec::new(),
+        Input::Stream(_) | Input::Approval(_) | Input::Membership(_) | Input::Revise => Vec::new(),
     }
 }
 
@@ -36,8 +36,9 @@ pub fn destination(cx: &Context, input: &Input) -> Option<GroupId> {
         Input::Stream(_) => cx.group(),
         Input::Read(read) => read.id.group,
         Input::Match(hint) => hint.id.group,
-        Input::Approval(approval) => approval.replacement.group,
-        Input::Revise => return None,
+        Input::Membership(Membership::Consent(signed)) => signed.consent.group,
+        // These are a member's own word, which it orders for nobody else.
+        Input::Approval(_) | Input::Membership(_) | Input::Revise => return None,
     };
     cx.genesis.asset(group).map(|_| group)
 }
@@ -95,6 +96,11 @@ impl Admission {
                     ..
                 }),
             ) if accounts.len() > limits::MAX_PAGE as usize => Err(Reason::Malformed),
+            (_, Input::Read(Read { query: Query::Handovers(known), .. }))
+                if known.len() > 2 * cx.genesis.assets.len() =>
+            {
+                Err(Reason::Malformed)
+            }
             (Asker::Client(_), _) => Ok(()),
             // A peer speaks for its own group's brokers and streams only.
             (Asker::Peer(peer), Input::Request { broker, .. })

@@ -51,10 +51,11 @@ pub fn weight(input: &Input) -> u64 {
             Query::OpenOrders { limit, .. }
             | Query::Orders { which: Which::Page { limit, .. }, .. } => 4 + *limit as usize / 4,
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
+            Query::Handovers(_) | Query::Header(_) => 40,
             Query::Health | Query::Fate(_) | Query::Orders { .. } => 4,
         },
         Input::Match(_) => 4,
-        Input::Approval(_) | Input::Revise => 1000,
+        Input::Approval(_) | Input::Membership(_) | Input::Revise => 1000,
     };
     weight.max(1) as u64
 }

@@ -149,7 +149,8 @@ fn copies_of_a_traders_request_do_not_use_up_its_rate() {
 #[test]
 fn a_trusted_clients_burst_of_forgeries_stops_at_its_broker() {
     let mut net = network();
-    let stranger = net.connect(BROKER);
+    net.run(100);
+    let (stranger, before) = (net.connect(BROKER), counter(&net, BROKER, "brokered"));
     let sound: Vec<_> = (0..20).map(|n| ClientMessage::Submit(signed(&net, 3, n))).collect();
     net.say(BROKER, stranger, &sound);
     net.run(100);
@@ -157,7 +158,7 @@ fn a_trusted_clients_burst_of_forgeries_stops_at_its_broker() {
     Arc::make_mut(&mut forged).request.admit_by += 1;
     net.say(BROKER, stranger, &vec![ClientMessage::Submit(forged); 500]);
     net.run(100);
-    assert_eq!(counter(&net, BROKER, "brokered"), 20 + u64::from(net.client.knows_time(BASE)));
+    assert_eq!(counter(&net, BROKER, "brokered"), before + 20);
 }
 
 #[test]

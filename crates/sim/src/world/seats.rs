@@ -4,9 +4,7 @@ use super::{Task, World, links::Node};
 use crate::MILLISECOND;
 use anyhow::Result;
 use harbourline_store::MemoryDisk;
-use harbourline_types::{
-    Approval, Committee, Member, PeerId, Replacement, Seat, SecretKey, fixture::peer_key,
-};
+use harbourline_types::{Committee, Consent, Member, PeerId, Seat, SecretKey, fixture::peer_key};
 
 fn successor(peer: PeerId) -> SecretKey {
     peer_key(PeerId(u16::MAX - peer.0))
@@ -22,11 +20,12 @@ impl World<'_> {
         }
         let founder = genesis.assets[group.index()].members[seat.index()].clone();
         let member = Member { key: successor(peer).public(), ..founder };
-        let replacement = Replacement { group, epoch: 1, seat, member };
         for by in Seat::ALL.into_iter().filter(|by| *by != seat) {
-            let signature =
-                peer_key(PeerId::new(group, by)).sign(&replacement.message(genesis.id()));
-            self.client(0).0.approve(&Approval { replacement: replacement.clone(), by, signature });
+            let candidate = Some(member.clone());
+            let consent = Consent { group, by, sequence: 1, seat, candidate, is_running: false };
+            self.client(0)
+                .0
+                .approve(&consent.sign(genesis.id(), &peer_key(PeerId::new(group, by))));
         }
         self.schedule(self.now + 400 * MILLISECOND, Task::Approve(peer));
     }

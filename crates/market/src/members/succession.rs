@@ -1,11 +1,11 @@
-//! Counts the members' approvals of a replacement. The third ends the epoch.
+//! Counts the members' signatures on a replacement. The third ends the epoch.
 
 use harbourline_types::{
-    Approval, Committee, Genesis, GroupId, Handover, Output, Record, Signatures,
+    Approval, Committee, Genesis, GroupId, Handover, Output, Record, Replacement, Seat, Signatures,
 };
 use serde::{Deserialize, Serialize};
 
-/// Replacements that one member may have approved in one epoch. A further one drops its oldest.
+/// Replacements that one member may have approved in an epoch, under the first rules. A further one drops its oldest.
 const APPROVALS_PER_SEAT: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,24 +21,26 @@ pub struct Succession {
 }
 
 impl Succession {
-    fn committee(&mut self, genesis: &Genesis, group: GroupId) -> Option<&Committee> {
-        if self.committee.is_none() {
-            let mut lineage = self.lineage.iter();
-            self.committee = lineage.try_fold(genesis.committee(group)?, |committee, handover| {
-                committee.after(genesis.id(), handover)
-            });
-        }
-        self.committee.as_ref()
+    pub fn committee(&mut self, genesis: &Genesis, group: GroupId) -> &Committee {
+        self.committee.get_or_insert_with(|| {
+            let after = |committee: Committee, next| committee.after(genesis.id(), next);
+            let founding = genesis.committee(group);
+            let present = founding.and_then(|first| self.lineage.iter().try_fold(first, after));
+            present.expect("the ledger's own handovers verify")
+        })
+    }
+
+    pub fn has(&self, by: Seat, replacement: &Replacement) -> bool {
+        self.approvals.iter().any(|a| a.by == by && a.replacement == *replacement)
     }
 
     pub fn approve(&mut self, genesis: &Genesis, group: GroupId, approval: &Approval) {
         let Approval { replacement, by, signature } = approval;
-        let is_repeat = self.approvals.iter().any(|a| a.by == *by && a.replacement == *replacement);
-        if is_repeat || self.decided.is_some() {
+        if self.has(*by, replacement) || self.decided.is_some() {
             return;
         }
-        let committee = self.committee(genesis, group).filter(|c| c.admits(replacement));
-        let key = committee.and_then(|committee| committee.key(*by));
+        let committee = self.committee(genesis, group);
+        let key = committee.key(*by).filter(|_| committee.admits(replacement));
         if !key.is_some_and(|key| key.verify(&replacement.message(genesis.id()), signature)) {
             return;
         }
@@ -57,12 +59,12 @@ impl Succession {
     }
 
     /// Ends the commit with the handover that it decided, if any.
-    pub fn conclude(&mut self, out: &mut Output) {
-        if let Some(handover) = self.decided.take() {
-            out.push(Record::Handover(Box::new(handover.clone())));
-            self.lineage.push(handover);
-            self.approvals.clear();
-            self.committee = None;
-        }
+    pub fn conclude(&mut self, out: &mut Output) -> Option<&Replacement> {
+        let handover = self.decided.take()?;
+        out.push(Record::Handover(Box::new(handover.clone())));
+        self.lineage.push(handover);
+        self.approvals.clear();
+        self.committee = None;
+        self.lineage.last().map(|last| &last.replacement)
     }
 }

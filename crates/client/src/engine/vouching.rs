@@ -1,0 +1,107 @@
+//! Holds back fetched history that only retired keys have signed, until the present members have
+//! vouched for it (T4).
+
+use super::Core;
+use super::jobs::{Excuse, Purpose, Work};
+use super::receive::Delivery;
+use harbourline_types::{Digest, GroupId, Height, Query, Reading, Warrant};
+use hashbrown::{HashMap, HashSet};
+
+/// Headers that are remembered. Past this they are forgotten, and asked for again when needed.
+const REMEMBERED: usize = 1 << 16;
+
+type Place = (GroupId, Height);
+
+#[derive(Default)]
+pub struct Vouching {
+    parked: Vec<Delivery>,
+    /// Whether an answer has come since the parked deliveries were last judged.
+    pub has_news: bool,
+    asking: HashMap<Place, u64>,
+    headers: HashMap<Place, Digest>,
+    /// Heights that the members have just said they do not hold.
+    lacking: HashSet<Place>,
+}
+
+enum Verdict {
+    True,
+    False,
+    Unknown(Vec<Place>),
+}
+
+impl Core {
+    /// Adds the deliveries that may now be believed to `ready`, and takes from it those that may not.
+    pub(super) fn await_vouching(&mut self, ready: &mut Vec<Delivery>) {
+        let mut wanted = HashSet::new();
+        let fetched: Vec<_> = ready.extract_if(.., |delivery| delivery.token.is_some()).collect();
+        for delivery in std::mem::take(&mut self.vouching.parked).into_iter().chain(fetched) {
+            let (peer, token) = (delivery.peer, delivery.token.unwrap_or_default());
+            let is_wanted = matches!(self.jobs.table.get(&token), Some(job) if matches!(job.work, Work::Fetch(..)))
+                && self
+                    .vouching
+                    .parked
+                    .iter()
+                    .all(|other| (other.peer, other.token) != (peer, Some(token)));
+            match self.judge_history(&delivery) {
+                Verdict::True => ready.push(delivery),
+                Verdict::False => self.caught_lying(peer),
+                Verdict::Unknown(_) if !is_wanted => {}
+                Verdict::Unknown(places)
+                    if places.iter().any(|p| self.vouching.lacking.contains(p)) =>
+                {
+                    self.excused(token, peer, Excuse::NoSuchHistory);
+                }
+                Verdict::Unknown(places) => {
+                    places.iter().for_each(|place| self.ask_for_header(*place));
+                    wanted.extend(places);
+                    self.vouching.parked.push(delivery);
+                }
+            }
+        }
+        let Vouching { parked, asking, headers, lacking, has_news } = &mut self.vouching;
+        *has_news = false;
+        let unwanted = asking.extract_if(|place, _| !wanted.contains(place));
+        unwanted.for_each(|(_, job)| drop(self.jobs.remove(job)));
+        lacking.clear();
+        if parked.is_empty() && headers.len() > REMEMBERED {
+            headers.clear();
+        }
+    }
+
+    /// A header that the next one names needs nobody to vouch for it.
+    fn judge_history(&self, delivery: &Delivery) -> Verdict {
+        let mut unknown = Vec::new();
+        for (position, proven) in delivery.extracts.iter().enumerate() {
+            let (place, digest) =
+                ((proven.header().group, proven.header().height), proven.digest());
+            let next = delivery.extracts.get(position + 1).map(|next| next.header());
+            let is_named =
+                next.is_some_and(|next| (next.group, next.previous) == (place.0, digest));
+            match self.roster.warrant(&self.genesis, &proven.extract().header) {
+                Warrant::Rival => return Verdict::False,
+                Warrant::Retired if !is_named => match self.vouching.headers.get(&place) {
+                    Some(real) if *real != digest => return Verdict::False,
+                    Some(_) => {}
+                    None => unknown.push(place),
+                },
+                Warrant::Retired | Warrant::Present => {}
+            }
+        }
+        if unknown.is_empty() { Verdict::True } else { Verdict::Unknown(unknown) }
+    }
+
+    fn ask_for_header(&mut self, place @ (group, height): Place) {
+        if !self.vouching.asking.contains_key(&place) {
+            let ticket = self.ask(group, Query::Header(height), Purpose::Vouch(height), None);
+            self.vouching.asking.insert(place, ticket.0);
+        }
+    }
+
+    pub(super) fn take_voucher(&mut self, place: Place, reading: &Reading) {
+        self.vouching.asking.remove(&place);
+        match reading {
+            Reading::Header(Some(digest)) => drop(self.vouching.headers.insert(place, *digest)),
+            _ => drop(self.vouching.lacking.insert(place)),
+        }
+    }
+}

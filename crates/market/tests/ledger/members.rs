@@ -1,0 +1,238 @@
+//! Replacing a member, pinning other groups' handovers, and vouching for old headers.
+
+use harbourline_market::{Exchange, Origin};
+use harbourline_types::fixture::{self, Succession};
+use harbourline_types::*;
+
+const OURS: GroupId = GroupId(0);
+const OTHER: GroupId = GroupId(1);
+
+/// One ledger, whose inputs each name the member that ordered them.
+struct Ledger {
+    origin: Origin,
+    exchange: Exchange,
+    keys: [SecretKey; SEATS],
+    rules: Rules,
+    now: Millis,
+}
+
+fn newcomer(seat: u8, generation: u16) -> (SecretKey, Member) {
+    let key = fixture::successor_key(PeerId::new(OURS, Seat(seat)), generation);
+    let member = Member { firm: "new".into(), key: key.public(), address: String::new() };
+    (key, member)
+}
+
+impl Ledger {
+    fn new() -> Ledger {
+        let (genesis, opening) = fixture::small_network(2, 1, 1);
+        let origin = Origin { genesis, opening, group: OURS };
+        let keys = Seat::ALL.map(|seat| fixture::peer_key(PeerId::new(OURS, seat)));
+        Ledger { exchange: Exchange::new(&origin), origin, keys, rules: Rules::NEWEST, now: 1 }
+    }
+
+    /// Applies one commit, and goes on from a snapshot of the result.
+    fn commit(&mut self, inputs: &[(u8, Input)]) -> Vec<Record> {
+        self.now += 10;
+        let mut out = Output::new(OURS, 1, self.now).under(self.rules);
+        self.exchange.apply(inputs.iter().map(|(by, input)| (Seat(*by), input)), &mut out);
+        let chunks: Vec<_> = self.exchange.snapshot().collect();
+        self.exchange = Exchange::restore(&self.origin, &chunks).unwrap();
+        out.into_records()
+    }
+
+    fn say(&mut self, by: u8, word: Membership) -> Vec<Record> {
+        self.commit(&[(by, Input::Membership(word))])
+    }
+
+    /// Generation 0 withdraws.
+    fn consent(&mut self, by: u8, (seat, generation): (u8, u16), is_running: bool) -> Membership {
+        let sequence = self.exchange.members().candidates().sequences[usize::from(by)] + 1;
+        let candidate = (generation > 0).then(|| newcomer(seat, generation).1);
+        let consent = Consent {
+            group: OURS,
+            by: Seat(by),
+            sequence,
+            seat: Seat(seat),
+            candidate,
+            is_running,
+        };
+        let signed = consent.sign(self.origin.genesis.id(), &self.keys[usize::from(by)]);
+        let word = Membership::Consent(Box::new(signed));
+        self.say(0, word.clone());
+        word
+    }
+
+    fn approve(&mut self, by: &[u8], candidate: (u8, u16)) {
+        by.iter().for_each(|by| drop(self.consent(*by, candidate, false)));
+    }
+
+    fn approval(&self, (by, signer): (u8, u8), replacement: &Replacement) -> (u8, Input) {
+        let message = replacement.message(self.origin.genesis.id());
+        let signature = self.keys[usize::from(signer)].sign(&message);
+        let approval = Approval { replacement: replacement.clone(), by: Seat(by), signature };
+        (signer, Input::Approval(approval))
+    }
+
+    /// The running members do their duties. Returns the seat that has changed hands, if any.
+    fn run(&mut self, running: &[u8]) -> Option<u8> {
+        running.iter().for_each(|by| drop(self.say(*by, Membership::Present)));
+        let due = |by: &u8| {
+            Some(self.approval((*by, *by), self.exchange.members().to_approve(Seat(*by))?))
+        };
+        let approvals: Vec<_> = running.iter().filter_map(due).collect();
+        let Record::Handover(handover) = self.commit(&approvals).pop()? else { return None };
+        Some(handover.replacement.seat.0)
+    }
+
+    fn approvers(&self) -> Vec<(u8, Vec<u8>)> {
+        let row = |c: &Candidate| (c.seat.0, c.approved_by.iter().map(|by| by.0).collect());
+        self.exchange.members().candidates().all.iter().map(row).collect()
+    }
+
+    fn read(&mut self, query: Query) -> Vec<Reading> {
+        let id = ActionId { admit_by: self.now, group: OURS, tag: Tag([0; 16]) };
+        readings(self.commit(&[(0, Input::Read(Read { id, query }))]))
+    }
+}
+
+fn readings(records: Vec<Record>) -> Vec<Reading> {
+    let reading =
+        |record| if let Record::Reading { reading, .. } = record { Some(reading) } else { None };
+    records.into_iter().filter_map(reading).collect()
+}
+
+#[test]
+fn under_the_first_rules_the_third_true_approval_ends_the_epoch_once() {
+    let mut ledger = Ledger { rules: Rules::FIRST, ..Ledger::new() };
+    let replacement =
+        Replacement { group: OURS, epoch: 1, seat: Seat(3), member: newcomer(3, 1).1 };
+    let ends = [(2, 2), (0, 0), (1, 0), (9, 1), (1, 1), (3, 3)]
+        .map(|signers| ledger.commit(&[ledger.approval(signers, &replacement)]).pop());
+    let [None, None, None, None, Some(Record::Handover(handover)), None] = ends else {
+        panic!("{ends:?}")
+    };
+    let genesis = &ledger.origin.genesis;
+    assert!(genesis.committee(OURS).unwrap().after(genesis.id(), &handover).is_some());
+}
+
+#[test]
+fn only_the_chosen_replacement_ends_the_epoch_and_that_as_the_last_record() {
+    let mut ledger = Ledger::new();
+    let [chosen, other] = [1, 2].map(|generation| Replacement {
+        group: OURS,
+        epoch: 1,
+        seat: Seat(3),
+        member: newcomer(3, generation).1,
+    });
+    ledger.approve(&[0, 1, 2], (3, 1));
+    (0..3).for_each(|by| drop(ledger.say(by, Membership::Present)));
+    assert_eq!(ledger.commit(&[0, 1, 2].map(|by| ledger.approval((by, by), &other))), []);
+    let id = ActionId { admit_by: 0, group: OURS, tag: Tag([0; 16]) };
+    let read = (0, Input::Read(Read { id, query: Query::Health }));
+    let ends = [(2, 2), (0, 0), (1, 0), (9, 1), (1, 1), (3, 3)].map(|signers| {
+        let records = ledger.commit(&[ledger.approval(signers, &chosen), read.clone()]);
+        matches!(records.last(), Some(Record::Handover(_)))
+    });
+    assert_eq!(ends, [false, false, false, false, true, false]);
+}
+
+#[test]
+fn a_handover_waits_until_three_of_the_next_members_run() {
+    let mut ledger = Ledger::new();
+    ledger.approve(&[0, 1, 2], (2, 1));
+    assert_eq!(ledger.run(&[0, 1, 2]), None, "seat 3 is dead, and the newcomer is not running");
+    ledger.now += 60_000;
+    assert_eq!(ledger.run(&[0, 2, 3]), None, "seat 1 was there, but a minute ago");
+    ledger.consent(0, (2, 1), true);
+    ledger.now += 60_000;
+    assert_eq!(ledger.run(&[0, 1, 2]), None, "the newcomer was seen, but a minute ago");
+    ledger.consent(0, (2, 1), true);
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(2));
+}
+
+#[test]
+fn an_approval_that_was_changed_or_withdrawn_counts_no_more_even_if_it_is_sent_again() {
+    for generation in [0, 2] {
+        let mut ledger = Ledger::new();
+        let first = ledger.consent(0, (3, 1), true);
+        ledger.consent(0, (3, generation), true);
+        ledger.say(1, first);
+        ledger.approve(&[1, 2], (3, 1));
+        assert_eq!(ledger.run(&[0, 1, 2, 3]), None);
+        assert_eq!(ledger.approvers().last(), Some(&(3, vec![1, 2])));
+    }
+}
+
+#[test]
+fn of_two_replacements_at_once_each_keeps_the_approvals_of_those_who_stay() {
+    let mut ledger = Ledger::new();
+    ledger.approve(&[0, 1, 2], (2, 1));
+    ledger.approve(&[0, 1, 3], (3, 1));
+    ledger.approve(&[2, 3], (0, 1));
+    assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
+    assert_eq!(ledger.approvers(), [(0, vec![3]), (3, vec![0, 1, 3])]);
+    ledger.keys[2] = newcomer(2, 1).0;
+    assert_eq!(ledger.run(&[0, 1, 3]), None, "the first newcomer is not running yet");
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(3));
+}
+
+#[test]
+fn one_members_bad_consents_use_up_only_its_own_few_checks() {
+    let good = (Ledger::new().consent(1, (3, 1), false), Ledger::new().consent(2, (3, 1), false));
+    let Membership::Consent(mut bad) = good.0.clone() else { panic!() };
+    bad.consent.is_running = true;
+    let mut inputs = vec![(3, Input::Membership(Membership::Consent(bad))); 10_000];
+    inputs.extend([(3, Input::Membership(good.0)), (0, Input::Membership(good.1))]);
+    let mut ledger = Ledger::new();
+    ledger.commit(&inputs);
+    assert_eq!(ledger.approvers(), [(3, vec![2])]);
+}
+
+#[test]
+fn a_pinned_group_is_heard_neither_through_its_retired_keys_nor_through_a_longer_rival_chain() {
+    let mut ledger = Ledger::new();
+    let retired = Succession::new(&ledger.origin.genesis, OTHER);
+    let (mut real, mut rival) = (retired.clone(), retired.clone());
+    (0..2).for_each(|seat| real.replace(Seat(seat), 1));
+    (0..4).for_each(|seat| rival.replace(Seat(seat), 2));
+    for group in [&real, &rival] {
+        ledger.say(0, Membership::Lineage(group.lineage().to_vec()));
+    }
+    let pinned = vec![real.lineage().to_vec()];
+    assert_eq!(ledger.read(Query::Handovers(Vec::new())), [Reading::Handovers(pinned)]);
+    let known = vec![lineage_digest(real.lineage())];
+    assert_eq!(ledger.read(Query::Handovers(known)), [Reading::Handovers(Vec::new())]);
+
+    let is_acknowledged = [&retired, &rival, &real].map(|group| {
+        let message = Message::Top { market: MarketId(0), price: Some(1) };
+        let sent = Record::Sent(Envelope { to: OURS, sequence: 1, ack: 0, message });
+        let extract = group.certify((1, 1), Digest::ZERO, &[sent]).extract(&[0]);
+        let mut records = ledger.commit(&[(0, Input::Stream(extract))]);
+        ledger.now += 5_000;
+        records.extend(ledger.commit(&[]));
+        records.iter().any(|record| matches!(record, Record::Sent(Envelope { ack: 1, .. })))
+    });
+    assert_eq!(is_acknowledged, [false, false, true]);
+}
+
+#[test]
+fn a_header_is_vouched_for_only_by_two_members() {
+    let (real, false_) = (Some(Digest([1; 32])), Some(Digest([2; 32])));
+    let answer = |words: &[(u8, Option<Digest>)]| {
+        let mut ledger = Ledger::new();
+        assert_eq!(ledger.read(Query::Header(7)), []);
+        let vouch = |&(by, header): &(u8, _)| {
+            (by, Input::Membership(Membership::Vouch { height: 7, header }))
+        };
+        let mut records = ledger.commit(&words.iter().map(vouch).collect::<Vec<_>>());
+        ledger.now += 5_000;
+        records.extend(ledger.commit(&[]));
+        readings(records)
+    };
+    assert_eq!(
+        answer(&[(3, false_), (3, false_), (0, real), (2, None), (1, real)]),
+        [Reading::Header(real)]
+    );
+    assert_eq!(answer(&[(3, false_), (0, real), (1, None)]), [Reading::Header(None)]);
+    assert_eq!(answer(&[(3, false_), (0, None)]), []);
+}

@@ -1,0 +1,123 @@
+//! What a member orders unasked, because its ledger waits for it: handovers of other groups to pin,
+//! its answer to a roll call, its signature on a chosen replacement, and old headers (T1, T4, T5).
+
+use crate::peer::Peer;
+use harbourline_replica::Urgency;
+use harbourline_types::{
+    Approval, Extract, Fetch, Height, Input, Kinship, Membership, Micros, SecretKey, Select,
+    group_of,
+};
+use std::collections::btree_map::{BTreeMap, Entry};
+
+/// How soon a member says again what its ledger still waits for. It also waits no longer than this
+/// for a moment at which the ledger is not at work.
+const AGAIN: Micros = 1_000_000;
+/// Marks the token of a look into this member's own history. The rest is the height.
+pub const OWN_SEARCH: u64 = 1 << 63;
+
+pub struct Duties {
+    key: SecretKey,
+    /// The ledger's revision and this member's readiness when it last looked, and when that was.
+    seen: Option<(u64, bool)>,
+    looked_at: Micros,
+    again_at: Option<Micros>,
+    /// When each height was last looked up.
+    searched: BTreeMap<Height, Micros>,
+}
+
+impl Duties {
+    pub fn new(key: SecretKey) -> Duties {
+        Duties { key, seen: None, looked_at: 0, again_at: None, searched: BTreeMap::new() }
+    }
+
+    /// The next turn looks at the ledger, whether or not that has changed.
+    pub fn look_again(&mut self) {
+        self.seen = None;
+    }
+
+    pub fn next_wake(&self) -> Option<Micros> {
+        self.again_at
+    }
+}
+
+impl Peer {
+    pub(crate) fn do_duties(&mut self) {
+        let now = self.cx.now.monotonic;
+        let is_due = self.duties.again_at.is_some_and(|at| at <= now);
+        if self.member.replica.is_executing() && !is_due && now < self.duties.looked_at + AGAIN {
+            return;
+        }
+        self.duties.looked_at = now;
+        let is_active = self.member.replica.is_caught_up();
+        let seen = Some((self.member.replica.machine().members().revision(), is_active));
+        if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
+            return;
+        }
+        let pinned = self.member.replica.machine().members().pinned().clone();
+        pinned.lineages().for_each(|lineage| self.obey_lineage(lineage));
+        let has_more = is_active && (self.order_duties() | self.search_headers());
+        self.duties.again_at = has_more.then_some(now + AGAIN);
+    }
+
+    /// Returns whether there were any.
+    fn order_duties(&mut self) -> bool {
+        let (ledger, by) = (self.member.replica.machine(), self.cx.id.seat());
+        let members = ledger.members();
+        let unpinned = self.roster.lineages().filter(|lineage| {
+            group_of(lineage) != Some(self.cx.id.group())
+                && members.pinned().kinship(lineage) == Kinship::Later
+        });
+        let words = unpinned.map(|lineage| Membership::Lineage(lineage.to_vec()));
+        let words = words.chain(members.calls_roll().then_some(Membership::Present));
+        let approval = members.to_approve(by).map(|replacement| {
+            let signature = self.duties.key.sign(&replacement.message(self.cx.genesis.id()));
+            Input::Approval(Approval { replacement: replacement.clone(), by, signature })
+        });
+        let inputs: Vec<_> = words.map(Input::Membership).chain(approval).collect();
+        drop(ledger);
+        let any = !inputs.is_empty();
+        inputs.into_iter().for_each(|input| self.order_own(input));
+        any
+    }
+
+    /// An input that finds the queue full is ordered again while the ledger waits for it.
+    fn order_own(&mut self, input: Input) {
+        if let Ok(input) = self.member.replica.verifier().verify(input) {
+            _ = self.member.replica.submit(input, Urgency::Urgent, self.cx.now);
+        }
+    }
+
+    /// These searches take their turn among the fetches of other peers. Returns whether any is due.
+    fn search_headers(&mut self) -> bool {
+        let (now, group) = (self.cx.now.monotonic, self.cx.id.group());
+        let heights: Vec<_> =
+            self.member.replica.machine().members().to_vouch(self.cx.id.seat()).collect();
+        self.duties.searched.retain(|height, at| now < *at + AGAIN && heights.contains(height));
+        for &height in &heights {
+            if height > self.member.replica.certified_height() {
+                self.order_own(Input::Membership(Membership::Vouch { height, header: None }));
+            } else if let Entry::Vacant(unsearched) = self.duties.searched.entry(height) {
+                unsearched.insert(now);
+                let fetch = Fetch { group, height, select: Select::Records(vec![0]) };
+                let (me, token, member) = (self.cx.id, OWN_SEARCH | height, &mut self.member);
+                member.searches.serve(
+                    &mut self.cx,
+                    &mut self.shared.admission,
+                    &member.cache,
+                    me,
+                    token,
+                    fetch,
+                );
+            }
+        }
+        !heights.is_empty()
+    }
+
+    /// Vouches for what a search of this member's own history has found.
+    pub(crate) fn header_found(&mut self, token: u64, found: &[Extract]) {
+        let (height, first) = (token & !OWN_SEARCH, found.first());
+        let header = first.map(|extract| extract.header.header).filter(|h| h.height == height);
+        let header = header.map(|header| header.digest(self.cx.genesis.id()));
+        self.order_own(Input::Membership(Membership::Vouch { height, header }));
+    }
+}
