@@ -18,9 +18,23 @@ pub const MAX_PLACES: usize = 256;
 pub const MAX_WAITING: usize = 256;
 /// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
 pub const MAX_WAITING_ACTIONS: usize = 16_384;
-/// Reads that wait, a read of balances counting once for each account (S2). Past it, one that must
+/// One seat's reads that wait, a read of balances counting once for each account (S2). Past it, one that must
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;
+
+/// The work of one seat's requests in a commit: more than an honest block holds (B1).
+pub const REQUEST_WORK_PER_COMMIT: usize = 8192;
+/// The work of one seat's requests that may wait. Any more are dropped, as if never ordered.
+pub const MAX_BACKLOG: usize = 16 * REQUEST_WORK_PER_COMMIT;
+/// Offers that the claims of one commit visit: in all, and past each claim's first few (B2).
+pub const CLAIM_WORK_PER_COMMIT: usize = 16_384;
+pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 2048;
+/// Offers that a claim may use when long claims have had their share, and when its trader has.
+pub const LEAST_OFFERS: usize = 16;
+pub const SPENT_OFFERS: usize = 4;
+/// Entries in a commit's answers to one seat's short reads, and again to its long ones (B3).
+pub const READ_WORK_PER_COMMIT: usize = 4096;
+pub const LONG_READ: usize = 64;
 
 /// Orders that one commit closes by expiry, and again by cancel-all. The rest wait for the next.
 pub(crate) const CLOSES_PER_COMMIT: usize = 1024;

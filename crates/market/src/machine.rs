@@ -22,7 +22,7 @@ impl Exchange {
             Input::Stream(extract)
                 if !self.core.members.believes(&self.genesis, &extract.header) => {}
             Input::Stream(extract) => self.engine.receive(extract, out),
-            Input::Read(read) if out.rules().has(Rule::OwnFills) => self.hold_read(read, out),
+            Input::Read(read) if out.rules().has(Rule::OwnFills) => self.hold_read(seat, read, out),
             Input::Read(read) => self.read(read, Vec::new(), out),
             Input::Match(hint) => self.take_hint(hint, out),
             Input::Approval(approval) => {
@@ -105,11 +105,14 @@ impl Machine for Exchange {
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
-        let inputs: Vec<_> = inputs.collect();
-        let mut ahead = Ahead::new(self.group, inputs.iter().map(|(_, input)| *input));
-        out.reserve(RECORDS_PER_INPUT * inputs.len() + RECORDS_PER_ACTION * ahead.actions());
         self.core.now = out.time();
         self.adopt_rules(out);
+        let mut fresh: Vec<_> = inputs.collect();
+        let due = self.take_turns(&mut fresh);
+        let inputs: Vec<_> = due.iter().map(|(seat, input)| (*seat, input)).chain(fresh).collect();
+        let mut ahead = Ahead::new(self.group, inputs.iter().map(|(_, input)| *input));
+        out.reserve(RECORDS_PER_INPUT * inputs.len() + RECORDS_PER_ACTION * ahead.actions());
+        self.scratch.claim_work = Default::default();
         self.scratch.closes_left = CLOSES_PER_COMMIT;
         // These come before the inputs, since no input may use an order whose time has passed.
         if out.rules().has(Rule::Stops)
@@ -155,7 +158,7 @@ impl Machine for Exchange {
     }
 
     fn next_timer(&self) -> Option<Millis> {
-        let behind = !self.core.deferred.is_empty() || self.is_purging();
+        let behind = !self.core.deferred.is_empty() || self.is_purging() || self.has_backlog();
         let due = [
             behind.then_some(self.core.now),
             self.engine.next_timer(),

@@ -79,7 +79,8 @@ impl Exchange {
         let (fill, at) = (filled.terms.fill, Mark::next(out).record(self.group));
         self.unreserve(fill, with);
         self.untie(fill, with, false);
-        self.hold_mut(fill).brimming = filled.terms.trades.len() >= MAX_TRADES;
+        let hold = self.hold_mut(fill);
+        hold.brimming = filled.terms.trades.len() >= MAX_TRADES || hold.noted.more;
         let mut fees = BTreeMap::new();
         for trade in &filled.terms.trades {
             if let Some((payer, fee, amount)) = self.pay_for(trade) {

@@ -4,9 +4,7 @@ use crate::book::offer::{Offer, Slot};
 use crate::state::Exchange;
 use crate::state::Hold;
 use foldhash::HashMap;
-use harbourline_types::{
-    CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Trade, limits::MAX_TRADES,
-};
+use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Trade};
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
 pub const MAX_DEAD: usize = 512;
@@ -17,13 +15,23 @@ pub enum Decision {
     Grant,
     /// It is short only by size that other fills hold or queue for.
     Queue,
-    /// Too many dead offers lie before the live ones in this market.
+    /// The commit has no room for it, or too many dead offers lie before the live ones.
     Defer(MarketId),
     Refuse(Reason),
 }
 
+/// How many offers a claim may use, and what becomes of one that needs more (B2). One that takes
+/// what there is keeps what it has found.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    pub offers: usize,
+    pub past_it: Decision,
+}
+
 #[derive(Debug, Default)]
 pub struct Plan {
+    /// Whether it ended for want of reach.
+    pub is_cut: bool,
     pub trades: Vec<Trade>,
     /// The offers that the claim could use, best first in each leg, with the lots it can have now.
     pub offers: Vec<(Slot, Lots)>,
@@ -39,6 +47,7 @@ struct Planner<'a> {
     /// Each offer's position in the plan, where several legs could want it; none once evicted.
     seen: HashMap<Slot, Option<usize>>,
     dead: usize,
+    reach: Reach,
 }
 
 /// What one leg found: lots to be had now, and lots if all that is held came back.
@@ -50,9 +59,10 @@ struct Found {
 
 impl Exchange {
     pub(crate) fn plan(&self, fill: FillId, hold: &Hold) -> (Decision, Plan) {
+        let reach = self.reach(hold);
         let attempt = |with_held| {
             let (plan, seen) = Default::default();
-            let mut planner = Planner { exchange: self, fill, hold, plan, seen, dead: 0 };
+            let mut planner = Planner { exchange: self, fill, hold, plan, seen, dead: 0, reach };
             let decision = if hold.is_all_or_none() {
                 planner.all_or_none(with_held)
             } else {
@@ -60,6 +70,9 @@ impl Exchange {
             };
             (decision, planner.plan)
         };
+        if reach.offers == 0 {
+            return (reach.past_it, Plan::default());
+        }
         // Free size is usually enough, and then the claim need not walk past all that is reserved.
         let is_queued = hold.wait_until.is_some();
         match attempt(is_queued) {
@@ -97,6 +110,7 @@ impl<'a> Planner<'a> {
             let found =
                 if is_named { self.named(position, leg) } else { self.walk(position, leg, free) };
             match found {
+                Err(_) if self.plan.is_cut && !self.plan.trades.is_empty() => {}
                 Err(Decision::Defer(market)) => return Decision::Defer(market),
                 Err(stop) => otherwise = stop,
                 Ok(found) if is_named && found.at_best > 0 => otherwise = Decision::Queue,
@@ -153,8 +167,9 @@ impl<'a> Planner<'a> {
             if self.gives_way(leg, slot, offer)? {
                 continue;
             }
-            if self.plan.offers.len().max(self.plan.trades.len()) >= MAX_TRADES {
-                return Err(Decision::Refuse(Reason::TooManyOffers));
+            if self.plan.offers.len().max(self.plan.trades.len()) >= self.reach.offers {
+                self.plan.is_cut = true;
+                return Err(self.reach.past_it);
             }
             let entry = self.entry(slot);
             let planned = self.plan.offers[entry].1;

@@ -36,9 +36,14 @@ impl Exchange {
         }
     }
 
-    /// Serves the claims that dead offers held up, until one is held up again.
+    /// Serves the claims that were held up, until one is held up again. Markets take turns to be first.
     pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
-        for (market, mut claims) in std::mem::take(&mut self.core.deferred) {
+        let mut markets: Vec<_> = std::mem::take(&mut self.core.deferred).into_iter().collect();
+        if out.rules().has(Rule::CommitBudget) && !markets.is_empty() {
+            let first = out.height() as usize % markets.len();
+            markets.rotate_left(first);
+        }
+        for (market, mut claims) in markets {
             while claims.front().is_some_and(|fill| self.try_serve(*fill, true, out).is_none()) {
                 claims.pop_front();
                 self.follow_through(out);
@@ -50,11 +55,12 @@ impl Exchange {
         }
     }
 
-    /// Returns the market in which dead offers hold the claim up, if they do.
+    /// Returns the market in which the claim must wait for a later commit, if it must.
     fn try_serve(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Option<MarketId> {
         let hold = self.core.holds.get(&fill).filter(|hold| hold.owes_grant)?;
         let (mut decision, mut plan) = self.plan(fill, hold);
-        let is_queued = hold.wait_until.is_some();
+        let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
+        self.charge_claim(owner, plan.offers.len() + plan.evicted.len());
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             return None;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
@@ -118,6 +124,7 @@ impl Exchange {
             }
         }
         self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
+        self.send_note(fill, Note { more: plan.is_cut, ..Note::default() }, out);
         self.engine.grant(fill, plan.trades, out);
     }
 

@@ -1,14 +1,15 @@
 //! Rations sweeps that reserve offers and then fail (C6).
 //!
 //! Each failure adds to a debt that drains in real time. New sweeps are refused while the debt of
-//! their trader or their broker is over the limit. Takes, foks and sweeps with one maker group
+//! their trader is over the limit. The first rules also kept a debt for each broker, but no trader
+//! signs a broker's name, so a lying member could have any sweep refused. Takes, foks and sweeps with one maker group
 //! never reserve offers in vain, so they are not charged. What they tie in a queue is left to C7.
 
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use crate::state::Source;
 use crate::state::Taker;
-use harbourline_types::{Account, Millis, Reason};
+use harbourline_types::{Account, Millis, Reason, Rule};
 
 /// The debt past which sweeps are refused.
 const LIMIT_MS: Millis = 30_000;
@@ -18,9 +19,14 @@ const FAILURE_MS: Millis = 1_000;
 const BROKER_SHARE: Millis = 16;
 
 impl Exchange {
+    fn charges_brokers(&self) -> bool {
+        !self.core.rules.has(Rule::CommitBudget)
+    }
+
     pub(crate) fn check_budget(&self, owner: &Account, source: Source) -> Verdict {
         let trader = self.settings(owner).map(|settings| settings.debt_until);
-        let debt_until = trader.max(self.core.debts.get(&source).copied()).unwrap_or(0);
+        let broker = self.core.debts.get(&source).filter(|_| self.charges_brokers());
+        let debt_until = trader.max(broker.copied()).unwrap_or(0);
         if debt_until > self.core.now + LIMIT_MS { Err(Reason::AbortBudget) } else { Ok(()) }
     }
 
@@ -34,7 +40,7 @@ impl Exchange {
         let owed = trader.saturating_sub(now);
         *trader = now + owed + cost;
         // One trader's burst, admitted before any of it failed, must not shut out its neighbours.
-        if owed <= LIMIT_MS {
+        if owed <= LIMIT_MS && self.charges_brokers() {
             let broker = self.core.debts.entry(source).or_default();
             *broker = now.max(*broker) + cost / BROKER_SHARE;
         }

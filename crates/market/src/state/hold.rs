@@ -13,7 +13,7 @@ pub struct Hold {
     pub reserved: Vec<(Slot, Lots)>,
     /// Whether anything has been locked, so that an abort is worth a record.
     pub locked: bool,
-    /// Whether the last grant was as large as a fill may be, so that there may be more to take.
+    /// Whether the last grant was as large as it could be, so that there may be more to take.
     pub brimming: bool,
     /// Whether this group has yet to grant or refuse.
     pub owes_grant: bool,

@@ -10,6 +10,7 @@ pub(crate) mod snapshot;
 mod stops;
 mod taker;
 mod waits;
+mod work;
 
 pub(crate) use exposure::{Exposure, Exposures, Subject};
 pub(crate) use hold::Hold;
@@ -28,12 +29,13 @@ use crate::tables::Mark;
 use harbourline_commit::Engine;
 use harbourline_types::{
     Account, ActionId, FillId, Genesis, GoneOffer, GroupId, Height, Market, MarketId, Millis,
-    Opening, Rules, Side, version,
+    Opening, Rules, SEATS, Side, version,
 };
 use memory::Memory;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use work::{Backlog, ClaimWork};
 
 /// What a group's ledger starts from.
 #[derive(Clone)]
@@ -71,12 +73,13 @@ pub(crate) struct Core {
     /// For an order, the cancels that its end will leave with nothing to cancel.
     pub watchers: BTreeMap<ActionId, Vec<(ActionId, Account)>>,
     pub purges: BTreeMap<AccountNo, Vec<Purge>>,
-    /// Claims that wait for dead offers to be cleared from their market, in order of arrival.
+    /// Claims that wait for a commit with room for them, or for dead offers to be cleared from
+    /// their market, in order of arrival.
     pub deferred: BTreeMap<MarketId, VecDeque<FillId>>,
     pub crosses: BTreeMap<MarketId, Cross>,
     pub feeds: BTreeMap<MarketId, Feed>,
     pub timers: BTreeSet<(Millis, Timer)>,
-    /// When each broker's aborts will be paid off (C6).
+    /// When each broker's aborts will be paid off. Only the first rules keep this.
     pub debts: BTreeMap<Source, Millis>,
     pub members: Members,
     /// The rules of the last commit.
@@ -93,6 +96,8 @@ pub(crate) struct Core {
     /// When the group will have paid for the young fills that switches ended (O8).
     #[serde(deserialize_with = "version::added_in_2")]
     pub haste_debt: Millis,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub backlogs: [Backlog; SEATS],
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].
@@ -133,6 +138,7 @@ pub(crate) struct Scratch {
     pub exposures: Option<Exposures>,
     /// Markets whose other group has asked for our best price, and at which of its heights (S3).
     pub tops_wanted: BTreeMap<MarketId, Height>,
+    pub claim_work: ClaimWork,
 }
 
 impl Exchange {

@@ -2,7 +2,7 @@
 
 use super::Source;
 use harbourline_types::{
-    Account, ActionId, FillId, Height, MarketId, Millis, Open, Read, SignedRequest,
+    Account, ActionId, FillId, Height, MarketId, Millis, Open, Read, Seat, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub struct Waits {
     /// Each owner's in order of arrival.
     pub requests: BTreeMap<Account, Vec<WaitingRequest>>,
-    pub reads: Vec<(Arrival, Read)>,
+    pub reads: Vec<(Seat, Arrival, Read)>,
     pub sweeps: Vec<UnfundedSweep>,
     /// The size of the requests, in actions.
     pub held: usize,

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod admission;
+mod allowance;
 mod answers;
 mod claims;
 mod client_ids;

@@ -104,9 +104,11 @@ fn races(world: &World) -> Result<()> {
         let racers = world.sent.iter().filter(|sent| race.racers.contains(&sent.id));
         let answers: BTreeMap<_, _> =
             racers.clone().filter_map(|s| Some((s.id, (&s.act.action, answer(s)?)))).collect();
-        let funded =
-            |(_, answer): &&(&Action, &Answer)| answer.refusal() != Some(Reason::InsufficientFunds);
-        let due = race.winners.min(answers.values().filter(funded).count());
+        // A racer's own switch may fire, and then another racer must have its turn.
+        let is_in = |(_, answer): &&(&Action, &Answer)| {
+            !matches!(answer.refusal(), Some(Reason::InsufficientFunds | Reason::Stopped))
+        };
+        let due = race.winners.min(answers.values().filter(is_in).count());
         let won = answers.values().filter(|(_, answer)| !answer.fills.is_empty()).count();
         ensure!(won == due, "{won} racers filled, not {due}");
         // On a fast network, only a deadlock makes a racer sit out a claim's whole wait (C5).

@@ -95,13 +95,21 @@ fn check_ended(
 /// An order that its client called for after its own cancel-all is not refused on account of that.
 fn check_refusal(world: &World, sent: &Sent, records: &Records) -> Result<()> {
     let Some((_, Outcome::Answered(answer))) = &sent.ended else { return Ok(()) };
-    let was_escrowed =
-        || records.iter().any(|it| matches!(&it.2, Record::Escrowed(e) if e.id == sent.id));
-    if answer.refusal() != Some(Reason::Stopped) || was_escrowed() || !world.plan.faults.is_empty()
-    {
+    if answer.refusal() != Some(Reason::Stopped) {
         return Ok(());
     }
     let owner = trader_key(sent.act.owner).public();
+    let is_receipt = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == sent.id);
+    if let Some((_, escrowed_at, _)) = records.iter().find(|it| is_receipt(&it.2)) {
+        let is_stop = |(at, time, record): &(RecordRef, Millis, Record)| {
+            matches!(record, Record::Stopped { owner: stopped, .. } if *stopped == owner)
+                && (at.group != sent.id.group || time >= escrowed_at)
+        };
+        ensure!(records.iter().any(is_stop), "{} is refused, but met no stop", sent.id);
+        return Ok(());
+    } else if !world.plan.faults.is_empty() {
+        return Ok(());
+    }
     // A client's idea of the time trails by the way of a header, and an order may wait a little (S1).
     let lag = 50 * MILLISECOND + 8 * (world.plan.conditions.latency + world.plan.conditions.jitter);
     let first = world.sent.iter().filter(|copy| copy.id == sent.id).map(|it| it.called).min();

@@ -55,7 +55,7 @@ pub struct Group {
     pub rules: Rules,
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
     twin: Option<Exchange>,
-    inbox: Vec<Input>,
+    inbox: Vec<(Seat, Input)>,
     height: Height,
     pub history: Vec<StoredCommit>,
     pub records: Vec<(RecordRef, Record)>,
@@ -130,6 +130,11 @@ impl Net {
         self.transit.entry(arrival).or_default().push((to, input));
     }
 
+    /// Puts a block of `seat` first in the group's next commit. All other inputs are seat 0's.
+    pub fn order_block(&mut self, to: GroupId, seat: Seat, block: Vec<Input>) {
+        self.groups[to.index()].inbox.splice(..0, block.into_iter().map(|input| (seat, input)));
+    }
+
     pub fn run_for(&mut self, duration: Millis) {
         self.run_until(self.now + duration);
     }
@@ -138,7 +143,7 @@ impl Net {
         while self.now < end {
             self.now += 1;
             for (to, input) in self.transit.remove(&self.now).unwrap_or_default() {
-                self.groups[to.index()].inbox.push(input);
+                self.groups[to.index()].inbox.push((Seat(0), input));
             }
             for id in self.genesis.groups() {
                 let group = &self.groups[id.index()];
@@ -232,7 +237,7 @@ impl Group {
         let inputs = std::mem::take(&mut self.inbox);
         let run = |exchange: &mut Exchange| {
             let mut output = Output::new(self.origin.group, self.height + 1, now).under(self.rules);
-            exchange.apply(inputs.iter().map(|input| (Seat(0), input)), &mut output);
+            exchange.apply(inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
             output.into_records()
         };
         let began = processor_time();
@@ -242,7 +247,7 @@ impl Group {
             assert_eq!(run(twin), records, "a restored ledger gave other records");
             assert_eq!(twin.next_timer(), self.exchange.next_timer());
         }
-        for input in &inputs {
+        for (_, input) in &inputs {
             if let Input::Request { request, .. } = input {
                 self.actions += request.request.actions.len() as u64;
             }
