@@ -209,6 +209,11 @@ fn keys_transfers_and_mistakes() {
     dev.fails("dave", &format!("transfer BTC 1 {dave} --account {alice}"), "may not do this");
     dev.text("alice", &format!("key revoke {dave} --asset BTC"));
     dev.fails("dave", &sell, "may not do this");
+    assert_eq!(
+        dev.json("alice", &format!("key revoke {dave} --asset BTC"))["status"],
+        "not_granted"
+    );
+    dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
 
     let last = if dave.ends_with('0') { '1' } else { '0' };
     for (line, message) in [
@@ -332,4 +337,52 @@ fn an_interrupted_order_and_an_unwritable_result_still_give_their_ids() {
     let result: Value = serde_json::from_slice(&ended.stdout).unwrap();
     assert_eq!((ended.status.code(), &result["might_run"]), (Some(130), &json!(true)));
     assert!(String::from_utf8(ended.stderr).unwrap().contains(result["id"].as_str().unwrap()));
+}
+
+#[test]
+fn a_command_with_a_client_id_runs_once() {
+    let dev = Dev::start();
+    let deposit =
+        |amount| format!("deposit EUR {amount} {} --client-id wire-7", dev.account("bob"));
+    let tries = [(); 4].map(|()| dev.command("carol", &deposit(5)).stdout(Stdio::piped()).spawn());
+    for ended in tries.map(|child| child.unwrap().wait_with_output().unwrap()) {
+        assert!(ended.status.success() && ended.stdout.starts_with(b"transferred: 5.00 EUR"));
+    }
+    assert_eq!(dev.json("carol", &deposit(5))["repeat"], true);
+    dev.fails("carol", &deposit(6), "has this client id");
+    dev.has("bob", "EUR", "10000005.00", "0.00");
+
+    let [first, second] =
+        [(); 2].map(|()| dev.json("alice", "sell BTC/EUR 1 60000 --client-id ask"));
+    assert_eq!(
+        (&second["id"], &second["status"], &second["repeat"]),
+        (&first["id"], &json!("resting"), &json!(true))
+    );
+    dev.fails("alice", "sell BTC/EUR 2 60000 --client-id ask", "has this client id");
+    assert_eq!(dev.open_orders("alice"), 1);
+}
+
+#[test]
+fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
+    let dev = Dev::start();
+    let bid = dev.id("bob", "buy BTC/EUR 1 59000 --tif post-only --expires-in 1h");
+    let ask = dev.id("alice", "sell BTC/EUR 1 60000");
+    dev.text("alice", "sell BTC/EUR 0.4 59000 --tif ioc");
+    let before = dev.json("bob", "orders");
+    eventually(true, || dev.json("bob", "book BTC/EUR")[0]["price"] == "60000");
+    let edited = dev.json("bob", &format!("edit {bid} --price 59500"));
+    assert_eq!([&edited["resting"], &edited["replaced"]["filled"]], ["0.600", "0.400"]);
+    let bid = edited["id"].as_str().unwrap();
+    let bid = dev.id("bob", &format!("buy BTC/EUR 1 59600 --replaces {bid} --full-size"));
+    let after = dev.json("bob", "orders");
+    assert_eq!((&after[0]["expires"], &after[0]["size"]), (&before[0]["expires"], &json!("1.000")));
+    dev.fails("bob", &format!("edit {bid} --price 60000"), "refused");
+    dev.fails("bob", &format!("edit {ask} --price 60000"), "not one of this account's");
+
+    let own = dev.json("alice", "buy BTC/EUR 1 60000 --tif ioc --save own.json");
+    assert_eq!(own["own_offers_cancelled"], json!([ask]));
+    assert_eq!(
+        dev.json("alice", "verify own.json")["records"][0]["own_offers_cancelled"],
+        json!([ask])
+    );
 }

@@ -129,6 +129,20 @@ fn a_fixed_id_gets_the_first_answer_again_but_not_for_another_action() {
 }
 
 #[test]
+fn the_time_is_learnt_again_after_a_suspend_or_a_long_silence() {
+    let mut world = World::new(&[0], 5 * MS);
+    for (suspended_ms, idle_ms) in [(45_000, 0), (0, 31_000)] {
+        world.core.sync_clocks(world.now());
+        world.is_stirred = true;
+        world.run(100);
+        assert!(world.core.knows_time(world.now(), GroupId(1)));
+        world.skew += suspended_ms;
+        world.run(idle_ms);
+        assert!(!world.core.knows_time(world.now(), GroupId(1)));
+    }
+}
+
+#[test]
 fn admit_by_follows_the_group_and_not_the_wall_clock_or_the_broker() {
     for skew in [-600_000, 600_000] {
         let mut world = World::new(&[0], 10 * MS);

@@ -63,6 +63,8 @@ pub struct Answer {
     pub fills: Vec<Fill>,
     /// The `Admitted` record of its request, if `evidence` holds that.
     pub admitted: Option<RecordRef>,
+    /// Whether an earlier try under the same client id got this answer, so that nothing ran now.
+    pub is_repeat: bool,
     pub evidence: Evidence,
 }
 
@@ -84,7 +86,17 @@ impl Answer {
         let fills = listed.iter().map(|at| Fill::assemble(genesis, *at, &evidence));
         let fills: Vec<_> = fills.collect::<Option<_>>().ok_or(Misfit::MissingFill)?;
         let facts = Facts::of(genesis, &told((at, &record, time), &fills, &evidence), signed)?;
-        Ok(Answer { id, facts, at, time, fills, record, admitted: None, evidence })
+        Ok(Answer {
+            id,
+            facts,
+            at,
+            time,
+            fills,
+            record,
+            admitted: None,
+            is_repeat: false,
+            evidence,
+        })
     }
 
     fn told(&self) -> Told<'_> {

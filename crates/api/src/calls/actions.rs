@@ -59,7 +59,7 @@ pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let (app, deadline) = (&*call.app, Instant::now() + Duration::from_millis(wait));
     let outcomes = app.gateway.submit(signed, options).await?.into_iter().map(async |sent| {
         let id = sent.id;
-        (id, timeout_at(deadline, sent.answer()).await.unwrap_or(Err(Failure::Unresolved(id))))
+        (id, timeout_at(deadline, sent.own_answer()).await.unwrap_or(Err(Failure::Unresolved(id))))
     });
     let (mut answers, mut bundle) = (Vec::new(), Bundle::default());
     for (id, outcome) in join_all(outcomes).await {

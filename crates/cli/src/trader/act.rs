@@ -7,9 +7,9 @@ use super::show;
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Client, Error, Options};
+use harbourline_client::{Client, Edit, Error, Options};
 use harbourline_types::{
-    Account, Action, ActionId, Fee, Genesis, GroupId, Limit, Order, Side, SweepLeg, TimeInForce,
+    Account, Action, ActionId, ClientId, Fee, Genesis, Limit, Order, Side, SweepLeg, TimeInForce,
     limits,
 };
 use serde_json::json;
@@ -18,6 +18,10 @@ use std::time::Duration;
 /// What every single action needs.
 #[derive(Args)]
 struct Acting {
+    /// Your own name for this action, which makes it safe to run the command again: it then gives
+    /// the first answer. It holds while an order is open and for a minute after; for a transfer, a week
+    #[arg(long, value_name = "TEXT")]
+    client_id: Option<ClientId>,
     #[command(flatten)]
     save: Save,
     #[command(flatten)]
@@ -26,21 +30,17 @@ struct Acting {
     online: Online,
 }
 
-/// What an action's amounts are in.
-enum About {
-    Asset(GroupId),
-    Order,
-    MarketOf(ActionId),
-}
-
 impl Acting {
-    async fn act(&self, client: &Client, action: Action, about: About) -> Result<()> {
-        let group = if let About::Asset(group) = about { Some(group) } else { None };
+    async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
         let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let options =
-            Options { group, always_order: true, committed: file.is_some(), ..Options::default() };
-        let result = client.act(&trader, action, options).await;
+        let options = Options { client_id: self.client_id, always_order: true, ..options };
+        let result = match (&action, options.group, self.client_id) {
+            (&Action::Transfer { to, amount }, Some(asset), Some(client_id)) => {
+                client.transfer_once(&trader, (asset, to, amount), client_id).await
+            }
+            _ => client.act(&trader, action.clone(), options).await,
+        };
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),
@@ -49,11 +49,17 @@ impl Acting {
                 return Err(error.clone().into());
             }
         };
-        let market = match about {
-            About::Asset(_) | About::Order => None,
-            About::MarketOf(order) => client.market_of(order).await.ok().flatten(),
+        // The market only gives the sizes their unit, so the cancel has not waited for it.
+        let market = match action {
+            Action::Cancel { order } => client.market_of(order).await.ok().flatten(),
+            _ => None,
         };
-        self.online.print(show::answer(client.genesis(), &answer.facts, market))?;
+        let mut report = show::answer(client.genesis(), &answer.facts, market);
+        if answer.is_repeat {
+            let text = "this is the answer to an earlier try with this client id; nothing ran now";
+            report = report.with("repeat", Report::new(text, true.into()));
+        }
+        self.online.print(report)?;
         if file.is_some()
             && let Err(error) = client.add_request(&mut answer).await
         {
@@ -103,15 +109,19 @@ pub struct Place {
     size: String,
     /// The worst price to accept, in the quote asset for one of the base
     price: String,
-    /// Time in force
-    #[arg(long, value_enum, default_value = "gtc", ignore_case = true)]
-    tif: Tif,
+    /// Time in force [default: gtc]
+    #[arg(long, value_enum, ignore_case = true)]
+    tif: Option<Tif>,
     /// Release what remains after this long, such as 90s or 24h
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     expires_in: Option<Duration>,
-    /// Cancel this order first, in the same step
+    /// Cancel this order first, in the same step. What it has filled counts toward SIZE, and its
+    /// expiry and post-only carry over unless you give --expires-in or --tif
     #[arg(long, value_name = "ORDER")]
     replaces: Option<ActionId>,
+    /// With --replaces, offer all of SIZE, whatever the old order has filled
+    #[arg(long, requires = "replaces")]
+    full_size: bool,
     #[command(flatten)]
     fee: BrokerFee,
     #[command(flatten)]
@@ -122,19 +132,54 @@ impl Place {
     pub async fn run(self, side: Side) -> Result<()> {
         let (client, genesis) = self.acting.online.connect()?;
         let limit = genesis.parse_limit(&self.market, side, &self.size, &self.price)?;
-        let tif = match self.tif {
+        let tif = self.tif.map(|tif| match tif {
             Tif::Gtc => TimeInForce::Gtc,
             Tif::Ioc => TimeInForce::Ioc,
             Tif::Fok => TimeInForce::Fok,
             Tif::PostOnly => TimeInForce::PostOnly,
-        };
-        let mut order =
-            Order { replaces: self.replaces, fee: self.fee.fee(), ..Order::new(limit, tif) };
+        });
+        let mut order = Order::new(limit, TimeInForce::Gtc);
+        if let Some(old) = self.replaces
+            && let Some(open) = client.order_detail(self.acting.signer.account()?, old).await?
+        {
+            order = Order { limit, ..Edit::default().of(&open) };
+        }
+        (order.tif, order.replaces, order.fee) =
+            (tif.unwrap_or(order.tif), self.replaces, self.fee.fee());
         if let Some(lifetime) = self.expires_in {
             let now = client.time(genesis.markets[limit.market.index()].paying_group(side)).await?;
             order.expires_at = Some(now.saturating_add(lifetime.as_millis() as u64));
         }
-        self.acting.act(&client, Action::Place(order), About::Order).await
+        let options = Options { full_size: self.full_size, ..Options::default() };
+        self.acting.act(&client, Action::Place(order), options).await
+    }
+}
+
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+pub struct EditOrder {
+    /// The open order's id. The changed order gets a new one
+    order: ActionId,
+    /// The new price
+    #[arg(long, group = "change")]
+    price: Option<String>,
+    /// The new total size, which counts what has filled
+    #[arg(long, group = "change")]
+    size: Option<String>,
+    #[command(flatten)]
+    acting: Acting,
+}
+
+impl EditOrder {
+    pub async fn run(self) -> Result<()> {
+        let (client, genesis) = self.acting.online.connect()?;
+        let open = client.order_detail(self.acting.signer.account()?, self.order).await?;
+        let open = open.ok_or(Error::NotOpen(self.order))?;
+        let scales = genesis.scales(genesis.market(open.open.limit.market).ok_or(Error::Nonsense)?);
+        let price = self.price.map(|price| scales.price.parse(&price)).transpose()?;
+        let lots = self.size.map(|size| scales.size.parse(&size)).transpose()?;
+        let order = Edit { price, lots }.of(&open);
+        self.acting.act(&client, Action::Place(order), Options::default()).await
     }
 }
 
@@ -166,7 +211,7 @@ impl Take {
             genesis.scales(&genesis.markets[offered.market.index()]).size.parse(&self.size)?;
         let limit = Limit { side: offered.side.opposite(), lots, ..offered };
         let action = Action::Take { limit, offer: self.offer, fee: self.fee.fee() };
-        self.acting.act(&client, action, About::Order).await
+        self.acting.act(&client, action, Options::default()).await
     }
 }
 
@@ -206,7 +251,7 @@ impl Sweep {
             .iter()
             .map(|text| leg(&genesis, text).with_context(|| format!("leg {text:?}")));
         let action = Action::Sweep { legs: legs.collect::<Result<_>>()?, fee: self.fee.fee() };
-        self.acting.act(&client, action, About::Order).await
+        self.acting.act(&client, action, Options::default()).await
     }
 }
 
@@ -241,9 +286,7 @@ pub struct Cancel {
 impl Cancel {
     pub async fn run(self) -> Result<()> {
         let (client, _) = self.acting.online.connect()?;
-        // The market only gives the sizes their unit, so the cancel does not wait for it.
-        let (cancel, about) = (Action::Cancel { order: self.order }, About::MarketOf(self.order));
-        self.acting.act(&client, cancel, about).await
+        self.acting.act(&client, Action::Cancel { order: self.order }, Options::default()).await
     }
 }
 
@@ -304,7 +347,7 @@ impl Transfer {
         );
         ensure!(self.to.is_usable(), "nobody can sign for the account {}", self.to);
         let action = Action::Transfer { to: self.to, amount: asset.scale().parse(&self.amount)? };
-        self.acting.act(&client, action, About::Asset(group)).await
+        self.acting.act(&client, action, Options::in_group(group)).await
     }
 }
 

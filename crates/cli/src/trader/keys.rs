@@ -3,7 +3,7 @@
 use super::options::{Assets, Online, Signer};
 use super::report::Report;
 use super::show;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use harbourline_link::keyfile;
 use harbourline_types::PublicKey;
@@ -60,11 +60,14 @@ impl Key {
 impl TradingKey {
     async fn run(self, grant: bool) -> Result<()> {
         let ((client, genesis), trader) = (self.online.connect()?, self.signer.trader()?);
+        ensure!(self.trading_key != trader.account(), "an account's own key always signs for it");
         let groups = self.assets.groups(&genesis)?;
-        let (done, results) = match grant {
-            true => ("granted", client.grant_key(&trader, &groups, self.trading_key).await),
-            false => ("revoked", client.revoke_key(&trader, &groups, self.trading_key).await),
-        };
-        self.online.print_each(&genesis, results, |answers| show::done_in(&genesis, done, answers))
+        if grant {
+            let results = client.grant_key(&trader, &groups, self.trading_key).await;
+            let granted = |answers| show::done_in(&genesis, "granted", answers);
+            return self.online.print_each(&genesis, results, granted);
+        }
+        let results = client.revoke_key(&trader, &groups, self.trading_key).await;
+        self.online.print_each(&genesis, results, |answers| show::revoked(&genesis, answers))
     }
 }

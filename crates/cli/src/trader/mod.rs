@@ -24,6 +24,8 @@ pub enum Command {
     Buy(act::Place),
     /// Place an order to sell
     Sell(act::Place),
+    /// Change an open order's price or size, and keep the rest
+    Edit(act::EditOrder),
     /// Claim one named offer, at its price
     Take(act::Take),
     /// Fill several legs, all or none
@@ -83,6 +85,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Markets(args) => args.run(),
         Command::Buy(args) => args.run(Side::Buy).await,
         Command::Sell(args) => args.run(Side::Sell).await,
+        Command::Edit(args) => args.run().await,
         Command::Take(args) => args.run().await,
         Command::Sweep(args) => args.run().await,
         Command::Match(args) => args.run().await,

@@ -207,6 +207,7 @@ pub fn unanswered(error: &Error) -> Report {
         Error::Forgotten(id) => ("forgotten", Some(id), false),
         Error::Overloaded { id, .. } => ("overloaded", Some(id), true),
         Error::Conflict(id) => ("conflict", Some(id), true),
+        Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
         Error::Unresolved(id) => ("unresolved", Some(id), true),
         _ => ("not_sent", None, false),
     };
@@ -266,11 +267,21 @@ pub fn cancelled(answers: Vec<(GroupId, Answer)>) -> Report {
     Report::new(format!("orders cancelled: {closed}"), json!({ "cancelled": closed }))
 }
 
+/// Says where a revoked key had been granted.
+pub fn revoked(genesis: &Genesis, answers: Vec<(GroupId, Answer)>) -> Report {
+    let was_granted =
+        |(_, answer): &(_, Answer)| answer.facts.effect != Effect::Acknowledged { closed: 0 };
+    match answers.into_iter().partition::<Vec<_>, _>(was_granted) {
+        (granted, others) if granted.is_empty() => done_in(genesis, "not_granted", others),
+        (granted, _) => done_in(genesis, "revoked", granted),
+    }
+}
+
 pub fn done_in(genesis: &Genesis, done: &str, answers: Vec<(GroupId, Answer)>) -> Report {
     let symbols: Vec<_> =
         answers.iter().map(|(g, _)| genesis.assets[g.index()].symbol.as_str()).collect();
     Report::new(
-        format!("{done} in {}", symbols.join(", ")),
+        format!("{} in {}", done.replace('_', " "), symbols.join(", ")),
         json!({ "status": done, "assets": symbols }),
     )
 }

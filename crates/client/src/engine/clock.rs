@@ -3,14 +3,24 @@
 //! A header shows a time that the group has reached, so a broker can only make it look earlier
 //! than it is. An answer to a question of ours also shows a time that the group had not passed
 //! when we asked. The wall clock is used only until the first such answer.
+//!
+//! Between answers the time runs on by our monotonic clock. That stops while the machine is
+//! suspended, and a group that mends its time runs at half or double speed, so what was learnt
+//! goes stale.
 
 use harbourline_types::{Micros, Millis, io::Now};
+
+/// How long an answer vouches for the time.
+const FRESH_FOR_MS: u64 = 30_000;
+/// If our two clocks part by more than this, one of them has jumped or stood still.
+const MAX_SLIP_MS: u64 = 250;
 
 #[derive(Clone, Copy, Default)]
 pub struct GroupClock {
     /// The group's time less our monotonic clock, in milliseconds.
     offset: Option<i128>,
-    synced: bool,
+    /// When the group last answered.
+    synced: Option<Now>,
 }
 
 fn offset(time: Millis, at: Micros) -> i128 {
@@ -24,18 +34,21 @@ impl GroupClock {
     }
 
     /// The group said `time` in answer to a question that was first sent at `asked`.
-    pub fn answered(&mut self, time: Millis, asked: Micros) {
+    pub fn answered(&mut self, time: Millis, asked: Micros, now: Now) {
         self.offset = self.offset.min(Some(offset(time, asked)));
-        self.synced = true;
+        self.synced = Some(now);
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.synced
+    pub fn is_fresh(&self, now: Now) -> bool {
+        self.synced.is_some_and(|then| {
+            let age = now.monotonic.saturating_sub(then.monotonic) / 1000;
+            age <= FRESH_FOR_MS && now.wall.abs_diff(then.wall.saturating_add(age)) <= MAX_SLIP_MS
+        })
     }
 
     pub fn time(&self, now: Now) -> Millis {
         let learnt = self.offset.map_or(0, |offset| offset + i128::from(now.monotonic / 1000));
         let learnt = learnt.clamp(0, Millis::MAX.into()) as Millis;
-        if self.synced { learnt } else { learnt.max(now.wall) }
+        if self.synced.is_some() { learnt } else { learnt.max(now.wall) }
     }
 }

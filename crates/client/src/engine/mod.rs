@@ -92,14 +92,15 @@ impl Core {
         &self.genesis
     }
 
-    /// The best estimate of a group's time. It is the wall clock until [`Core::knows_time`].
+    /// The best estimate of a group's time. It is the wall clock until the group has answered.
     pub fn group_time(&self, now: Now, group: GroupId) -> Millis {
         self.clocks.get(group.index()).map_or(now.wall, |clock| clock.time(now))
     }
 
-    /// Whether the group has answered this client, and so told it the time.
-    pub fn knows_time(&self, group: GroupId) -> bool {
-        self.clocks.get(group.index()).is_some_and(clock::GroupClock::is_synced)
+    /// Whether the group has told this client the time lately, and no clock here has jumped since.
+    /// If not, any read of the group mends that.
+    pub fn knows_time(&self, now: Now, group: GroupId) -> bool {
+        self.clocks.get(group.index()).is_some_and(|clock| clock.is_fresh(now))
     }
 
     /// Asks every group for its time, so that later actions do not depend on the wall clock.

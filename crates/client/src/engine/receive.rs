@@ -208,7 +208,11 @@ impl Core {
         if let Some(job) = self.answered(number, peer, Subject::Action(id)) {
             // Its signers may yet prove to be retired.
             if purpose != Purpose::Survey {
-                self.clocks[id.group.index()].answered(proven.header().time, job.first_sent);
+                self.clocks[id.group.index()].answered(
+                    proven.header().time,
+                    job.first_sent,
+                    self.now,
+                );
             }
             let reply = Reply::Reading(reading.clone(), proven.clone());
             self.deliver((number, id.group), purpose, reply, peer, &AtHand::default());

@@ -198,7 +198,11 @@ impl Core {
             let job =
                 pending.job().filter(|_| pending.is_new).and_then(|n| self.jobs.table.get(&n));
             if let Some(job) = job.filter(|_| at.group == id.group) {
-                self.clocks[id.group.index()].answered(proven.header().time, job.first_sent);
+                self.clocks[id.group.index()].answered(
+                    proven.header().time,
+                    job.first_sent,
+                    self.now,
+                );
             }
         }
         self.advance(peer, id, Stage::Between, was_claim);

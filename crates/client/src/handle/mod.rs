@@ -39,6 +39,12 @@ pub enum Error {
     /// The certified refusal of a claim whose offers are gone. No balance changed.
     #[error("refused: {}", Reason::OfferGone)]
     OfferGone { id: ActionId, proof: GoneProof },
+    /// It did not run.
+    #[error("a different action, {first}, has this client id")]
+    ClientIdUsed { first: ActionId, answer: Box<Answer> },
+    /// Nothing was sent.
+    #[error("{0} is not one of this account's open orders")]
+    NotOpen(ActionId),
     #[error("{id} was not admitted in time, and now never can be{}", hinted(.hint))]
     NeverRan { id: ActionId, proof: Arc<Proven>, hint: Option<Reason> },
     #[error("{0} is too old for its group to know; it placed, filled and moved nothing")]

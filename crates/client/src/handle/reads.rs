@@ -5,8 +5,8 @@ use super::past::unless_pruned;
 use super::{Client, Error, PerGroup};
 use crate::{Answer, Certified, Core, HoldingRounds, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
-    Account, ActionId, Balance, Fate, GroupId, Holding, Level, MarketId, OpenOrder, Query, Reading,
-    Record, RecordRef, Side, io::Now, limits::MAX_PAGE,
+    Account, ActionId, Balance, Fate, GroupId, Holding, Level, MarketId, OpenOrder, OrderDetail,
+    Query, Reading, Record, RecordRef, Side, Which, io::Now, limits::MAX_PAGE,
 };
 use tokio::sync::oneshot;
 
@@ -190,7 +190,7 @@ impl Client {
         Ok(Standing { fate, answer })
     }
 
-    async fn fate_alone(&self, id: ActionId) -> Result<Certified<Fate>, Error> {
+    pub(super) async fn fate_alone(&self, id: ActionId) -> Result<Certified<Fate>, Error> {
         self.read_as((id.group, Query::Fate(id)), |reading| match reading {
             Reading::Fate(fate) => Some(fate),
             _ => None,
@@ -204,6 +204,20 @@ impl Client {
             Fate::Answered { open, .. } => Ok(open),
             _ => Ok(None),
         }
+    }
+
+    /// One of `owner`'s orders, if it is open, with all that it takes to place it again.
+    pub async fn order_detail(
+        &self,
+        owner: Account,
+        id: ActionId,
+    ) -> Result<Option<OrderDetail>, Error> {
+        let query = Query::Orders { owner, which: Which::Id(id) };
+        let found = self.read_as((id.group, query), |reading| match reading {
+            Reading::Orders(orders) => Some(orders.into_iter().find(|order| order.open.id == id)),
+            _ => None,
+        });
+        Ok(found.await?.value)
     }
 
     /// The market of an order that rests, or lately did.

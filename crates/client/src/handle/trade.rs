@@ -1,15 +1,18 @@
 //! The calls that a trader signs.
 
 use super::{Client, Error};
-use crate::{Answer, Options, Outcome, SubmitError, Trader, admitting_group};
+use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, admitting_group};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fee, GroupId, Limit, MarketId, Millis, Order, PublicKey,
-    SignedRequest, Stamp, SweepLeg,
+    Account, Action, ActionId, Atoms, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis, OpenOrder,
+    Order, OrderDetail, PublicKey, Record, SignedRequest, Stamp, SweepLeg, Ticks, TimeInForce,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
+
+/// The pause between two questions about an earlier try that is still pending.
+const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// An action that is under way. Dropping this does not stop it.
 pub struct Sent {
@@ -20,14 +23,27 @@ pub struct Sent {
 }
 
 impl Sent {
-    /// Waits for the verified answer. A refusal is an error that carries its certificate.
+    /// Waits for the verified answer. A refusal is an error that carries its certificate. A retry
+    /// under a client id gets the answer to the first try, which has that one's id.
     pub async fn answer(self) -> Result<Answer, Error> {
+        let client = self._client.clone();
+        let answer = self.own_answer().await?;
+        match (&answer.record, &answer.facts.effect) {
+            (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
+                client.first_answer(duplicate.first, duplicate.fate.clone()).await
+            }
+            (_, &Effect::Duplicate { first, .. }) => {
+                Err(Error::ClientIdUsed { first, answer: Box::new(answer) })
+            }
+            _ => Ok(answer),
+        }
+    }
+
+    /// The same, but a used client id gives the group's word on that, whatever the first try did.
+    pub async fn own_answer(self) -> Result<Answer, Error> {
         let id = self.id;
         match self.outcome.await.map_err(|_| Error::Unresolved(id))? {
-            Outcome::Answered(answer) => match answer.refusal() {
-                Some(reason) => Err(Error::Refused { reason, answer }),
-                None => Ok(*answer),
-            },
+            Outcome::Answered(answer) => unless_refused(*answer),
             Outcome::NeverRan { proof, hint } => Err(Error::NeverRan { id, proof, hint }),
             Outcome::Forgotten => Err(Error::Forgotten(id)),
             Outcome::Overloaded { disowned } => Err(Error::Overloaded { id, disowned }),
@@ -37,7 +53,69 @@ impl Sent {
     }
 }
 
+fn unless_refused(answer: Answer) -> Result<Answer, Error> {
+    match answer.refusal() {
+        Some(reason) => Err(Error::Refused { reason, answer: Box::new(answer) }),
+        None => Ok(answer),
+    }
+}
+
+/// What to change in an open order. The rest stays: its expiry, its fee and whether it may take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Edit {
+    pub price: Option<Ticks>,
+    /// The total size, which counts what has filled.
+    pub lots: Option<Lots>,
+}
+
+impl Edit {
+    /// The order that replaces `open`.
+    pub fn of(self, open: &OrderDetail) -> Order {
+        let OpenOrder { id, limit, expires_at, .. } = open.open;
+        let price = self.price.unwrap_or(limit.price);
+        let lots = self.lots.unwrap_or(limit.lots.saturating_add(open.counted));
+        let tif = if open.post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
+        Order {
+            limit: Limit { price, lots, ..limit },
+            tif,
+            expires_at,
+            replaces: Some(id),
+            fee: open.fee,
+        }
+    }
+}
+
 impl Client {
+    /// The answer to `first`, which an earlier try sent, once it has one.
+    pub(super) async fn first_answer(
+        &self,
+        first: ActionId,
+        mut fate: Fate,
+    ) -> Result<Answer, Error> {
+        let deadline = tokio::time::Instant::now() + self.action_timeout;
+        let found = async {
+            while matches!(fate, Fate::Pending { .. }) && tokio::time::Instant::now() < deadline {
+                tokio::time::sleep(POLL_GAP).await;
+                fate = self.fate_alone(first).await.ok()?.value;
+            }
+            let Fate::Answered { answer, .. } = fate else { return None };
+            self.answer_at(first, answer).await.ok()
+        };
+        let answer = found.await.ok_or(Error::Unresolved(first))?;
+        unless_refused(Answer { is_repeat: true, ..answer })
+    }
+
+    /// Changes an open order's price or size. It goes to the back of its price, under a new id.
+    pub async fn edit(
+        &self,
+        trader: &Trader,
+        order: ActionId,
+        edit: Edit,
+    ) -> Result<Answer, Error> {
+        let open = self.order_detail(trader.account(), order).await?;
+        self.place(trader, edit.of(&open.ok_or(Error::NotOpen(order))?)).await
+    }
+
     /// A group's time, from its certified headers. Use it for an order's `expires_at`.
     pub async fn time(&self, group: GroupId) -> Result<Millis, Error> {
         self.learn_times([group].into()).await?;
@@ -60,7 +138,8 @@ impl Client {
 
     async fn learn_times(&self, mut groups: BTreeSet<GroupId>) -> Result<(), Error> {
         let unknown = self.call(move |hub| {
-            groups.retain(|group| !hub.driver.core().knows_time(*group));
+            let now = hub.driver.now();
+            groups.retain(|group| !hub.driver.core().knows_time(now, *group));
             groups
         });
         let mut reads = JoinSet::new();
@@ -88,11 +167,12 @@ impl Client {
         mut actions: Vec<(Action, Options)>,
     ) -> Result<Vec<(Action, Options)>, Error> {
         let lined_up = self.call(move |hub| {
+            let now = hub.driver.now();
             let (core, mut unknown) = (hub.driver.core(), BTreeSet::new());
             for (action, options) in &mut actions {
                 options.sequence.get_or_insert_with(|| core.sequence(action));
                 let group = admitting_group(core.genesis(), action, options.group).ok();
-                unknown.extend(group.filter(|group| !core.knows_time(*group)));
+                unknown.extend(group.filter(|group| !core.knows_time(now, *group)));
             }
             (actions, unknown)
         });
