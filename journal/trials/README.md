@@ -1,0 +1,149 @@
+# Trials
+
+Throwaway code from before version 2, and what it measured. Each patch applies to `bc3b83e` by itself, and its switches are off
+by default. They leave out failure paths, limits and tests, and the first three share the ring's code. Learn from them, and
+build the winners properly. Time only full release builds: without whole-program optimisation a peer needs a quarter more CPU.
+
+| Patch | Trial | Switches, after `--tuning` unless in capitals |
+|---|---|---|
+| `speed` | Ring | `tempo.ring=1` |
+| | Cheap commits | `tempo.fan=1`, `sign_early=true`, `check_for_wave=true`, `hub_signs_at_once=true` |
+| | More waves | `tempo.quiet_credit=4`, `quiet_wave_percent=50`, `lazy_input_percent=120`, `fill_wait_percent=45` |
+| | Links | `links.delay_acks=true`, `held_reads=3`, `hurry_by_price=true`, `slow_by_price=true`, `press_takers=true`; `tempo.pressing_gap_percent=0`, `hub_check_percent=0` |
+| | Countersigning | `fills.countersign=true`, `sync=true` |
+| | Notices | Those, and `fills.notice=true`, `lazy=true` |
+| | Three sites on one machine | `HL_SITE_DELAY_US=40000` |
+| `syncs` | One sync for each commit. **Unsafe after a power cut.** | `ordering.sync_before="vote"` or `"signature"` |
+| `sweeps` | Sweeps as a star, and their load | `HARBOURLINE_SWEEPS=all`; `gen:...,sweep-rate=500` |
+| `fair` | Sealed orders, and liars that jump, stall and veto | The ignored test `fairness_table` in `sim`; the `review_` tests in `sim`, `replica` and `market`. They print figures, and assert nothing. |
+
+"Small machines" are 16 hosts on one large machine, each pinned to two cores of its own. `DEAR_US` is processor time added to each send.
+
+## The wait in one room
+
+Measured on the released main, at peak, on 40 two-core machines:
+
+| What | Figure |
+|---|---|
+| Frames between peers | 2.8 for each action; 41% of that number are ordering messages |
+| A machine | Sends about 2,600 packets a second, bare acknowledgements included. It is about 60% busy, and only half of that is in peers and clients. |
+| The 50 quiet groups | Order 20% of the inputs with 66% of the peers' CPU: 17.5 messages for a commit of 3.6 inputs |
+| A pass through a quiet group, p50 | 20 ms in the queue, 5 to commit, 1 to certify |
+| A pass through the hottest, p50 | 12 in the queue, 11 to commit, 4 to execute, 3 to certify |
+| Taker p99 with the beat adaptive, at most 10 ms, and at most 4 ms | 194, 377 and 563 ms; one run each, the last two with `--batch-ms 1` |
+| The same 240 peers at a twentieth of the load | 38 / 58 ms, and 11 frames for each action |
+
+So half of the wait is queueing for a batch. The guess was that batches are long because packets are dear. The trials
+could not run on those machines. On small machines with `DEAR_US=0`, which is 96 peers at 30% of the peak, they did not bear it out:
+
+| Trial | Taker's p50 / p99, in three alternating runs | Frames for each action |
+|---|---|---|
+| Released | 35 / 74, 34 / 60, 36 / 58 | 4.1 |
+| Links | 35 / 73, 33 / 61, 31 / 52 | 4.2 |
+| Links, cheap commits and more waves | 32 / 81, 30 / 68, 30 / 61 | 3.5 |
+| Those, with countersigning and notices | 37 / 89, 29 / 70, 28 / 60; cancels 1.7 times as slow | 3.6 |
+| One sync for each commit | 29 / 60, 28 / 51, 27 / 48 | 4.4 |
+| Released, with its data in memory: a bound, not a design | 25 / 54, 26 / 46, 24 / 45 | 4.7 |
+
+- No one thing sets the p99. Hosts are 42% busy, and letting them share all cores changes nothing. In a burst every
+  stage stretches about 1.7 times. The three commits with their queues are four fifths of the wait.
+- The profile is flat: the kernel 37% (sending 12, syncs 9), signatures 22%, allocating and copying 10%, the ledger 4%.
+- With `DEAR_US=150` a shorter beat loses, as on the 40 machines, and the ring alone gains nothing.
+- In quiet groups, fills' steps cause 46% of commits, takers' orders 18%, quotes and cancels 32%. Housekeeping already rides along.
+
+What each trial taught:
+
+- **Syncs.** A lone input waits for three in series: the opener's block, the others' blocks, and the votes. Syncing only the
+  votes let an honest member sign a round twice in 26 of 100 power cuts of a whole group. To be safe it needs a lease of rounds, and a
+  view change when two members lose theirs. Untried and simpler: sync the others' empty blocks ahead, while idle.
+- **Cheap commits.** If whoever opens a wave gathers it, and the others sign the header with their votes, a commit takes
+  9 messages and not 17.5. That is safe by G2, since three signatures hold two honest votes. It needs a second copy of the ledger or an undo, and two
+  signatures at one height stop being evidence. With spare cores and a fixed beat it took a quarter off the p99.
+- **Links.** Linux acknowledges every second small read that empties a socket. Peeking, and draining after the next write, took bare
+  acknowledgements from 0.55 to 0.07 for each action; at an MTU of 1,500 only from 0.93 to 0.66. Shorter rests alone lose.
+- Lost: a lane for fills' steps, opening a wave early for a burst, skipping the gateway, dropping pings, and a lower threshold for hubs.
+
+Do not give a quiet group's commits one fixed author. That is a leader, with jumping built in.
+
+## Fewer commits on a fill's path
+
+Measured with `speed.patch`, in quick builds. Taker's p99 in ms, three alternating runs, 96 peers on small machines:
+
+| | Switched off | Countersigning | With notices too |
+|---|---|---|---|
+| Three sites 80 ms apart | 567, 582, 586 | 446, 447, 444 | 296, 287, 290 |
+| One room | 185, 84, 92 | 174, 90, 102 | 140, 127, 114 |
+| CPU between sites | 1 | 1.14 | 1.26 |
+
+So both are for groups that are spread. Neither is model-checked yet.
+
+**Countersigning.** The maker's Granted reaches three members of the home. Each checks it against its ledger, syncs it,
+and signs what the third commit is bound to give. That answers the taker, and the commit follows.
+
+- A group may give up only after three members' ordered renunciations. One that has signed never renounces, and shows the
+  steps instead. Without this rule the simulator undid certified fills in 5 of 750 seeds.
+- A restarted member must read back what it signed, and wait for its own ordered mark. The trial does not read it back.
+- Shown steps must pass holes in a stream, but a late Refused must not.
+- The answer now comes before the home has settled, so a wait for one's own fills must cover the home's balance too.
+
+**Notices.** The home's member that receives an order tells the maker's group at once, so both legs lock together. Each
+group then countersigns the other's pledge. Two records alone are not enough: a partner that is cut off would freeze funds.
+
+- A lying member can reserve offers for nothing, which the trial does not limit. Ids from a seat's own range break the
+  single high-water mark, and a restored seat reuses them.
+- A notice passes the home's stream, so, by argument, a liar who has opened a sealed order can get ahead of it. The brief puts not
+  jumping first. Notices ship only in a form that keeps the table below, such as one sealed to both groups, which is untried.
+
+## No jumping
+
+Measured with `fair.patch`. The victim's fills of 200, in the simulator, on one seed; each column adds to the last:
+
+| The liar | Released | Rules 1 and 2 | Rule 3, and orders on two routes | Sealed, one route |
+|---|---|---|---|---|
+| Buys first, off the victim's route | 0 | 89 to 101 | 87 to 131 | 200 |
+| The same, on the route | 0 | 0 | 84 | 200 |
+| Cancels in the maker's group | 0 | 200 | 200 | 200 |
+| Also holds the claim for 8 ms | 0 | 0 | 200 | 200 with rule 3 and the delay |
+| Sends a cancel ahead from the paying group | 0 | 0 | 0 | 12; 200 with rule 3 and a 20 ms delay of cancels |
+
+1. A commit applies other groups' streams before requests.
+2. A round's blocks are ordered by a hash of the round and the keys that it opens. A hash of the blocks can be ground.
+3. A claim travels by two routes. On 24 real peers that cost 2% of the median wait and 20% more bytes.
+4. An ioc, fok, take or sweep is sealed until its place is fixed. That cost 3% more frames, and no wait that could be
+   measured. By extrapolation it is 6% of a core at 4,000 a second. Sealing gtc orders too cost 21 to 25% of the wait, so offer that as a choice.
+
+The seal deals no shares, since a bad dealer and one silent member could stall a group, and checking costs 117 µs an order.
+
+- A group has four X25519 keys in an epoch, and every member but j holds key j. A sealer agrees a secret with each, once.
+  The trial's keys are public stand-ins.
+- Part j is a PRF of secret j and a nonce. The hash of all four encrypts the padded, signed request. The sealer signs the
+  envelope, or a spoilt copy would get the real one opened.
+- A member takes its missing part when two others send the same, and logs it for replay. Garbage is dropped alike everywhere.
+- Parts go with a vote only if it links every slot holder's block and the sender holds no evidence of lying. Otherwise they
+  go at the commit. With parts on every vote, a late signer won half of the races.
+- Still open: buying blind on one's own route; one jump by signing twice, which leaves proof; a cancel after stalling a
+  commit; and a broker's sight of what it seals. One seed of 1,500 stalled for 261 ms, and was not traced.
+
+## Sweeps and races
+
+The collapse is traced. Every participant talks to every other on silent links, so nothing batches: extracts rise
+eightfold, and signature checks threefold. Quiet groups then pass the threshold for a hub, and double their commits. Stand-ins
+and appeals feed the overload. The abort budget charges a second for each lost race.
+
+`sweeps.patch` cures it at this scale: 96 peers on small machines, 30% of the peak and of its sweeps, three alternating runs.
+
+| | Released | Trial |
+|---|---|---|
+| Taker's p99 with no sweeps | 104, 92, 106 | 96, 93, 96 |
+| With sweeps | 303, 179, 168 | 252, 111, 106 |
+| Lone sweeps refused | 5 to 8% | None |
+| A lone sweep's p99 | 609, 301, 267 | 443, 196, 174 |
+
+The first run of each was on a starved machine. On six saturated cores the trial still doubled the takers' p99.
+
+- The home gathers the pledges, and may refuse alone until it has them. Only partners in a leg exchange signed pledges, and F7 stays.
+  The model checks pass with this. It takes a lone sweep from 179 stream messages to 66.
+- Rivals wait at the home, and losers are refused there, with no stream message. Bound that line, and let nobody starve in it.
+- The best-connected payer is the home. Make that a signed field: the trial changes action ids, and two simulator seeds failed.
+- A failed sweep pays only for the time that it kept another claim waiting. Honest sweeps at the top of a book may still trip that.
+- Next: define a hub by its fills, and record one Open for all recipients. Racers' claims, and their refusals, can travel as one.
