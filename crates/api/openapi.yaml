@@ -457,6 +457,58 @@ paths:
                   next: {type: integer, description: The height to ask for next.}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/handovers:
+    get:
+      operationId: handovers
+      summary: The other groups' handovers that one group has pinned.
+      description: Retired keys can still sign, so ask several groups before believing any. The handovers themselves are in the evidence. A large answer is cut short, so ask again, with what it gave added to `known`, until it is empty.
+      parameters:
+        - $ref: "#/components/parameters/Asset"
+        - {name: known, in: query, description: "The digests of lineages to leave out, parted by commas. At most twice as many as there are assets.", schema: {type: string}}
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: One lineage for each other group that has replaced a member.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lineages, evidence]
+                properties:
+                  lineages:
+                    type: array
+                    items:
+                      type: object
+                      required: [asset, epoch, digest]
+                      properties:
+                        asset: {type: string}
+                        epoch: {type: integer}
+                        digest: {type: string}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/header:
+    get:
+      operationId: header
+      summary: The digest of the header that a group's present members have at a height.
+      description: This shows whether a record whose signers have since been replaced is true history.
+      parameters:
+        - $ref: "#/components/parameters/Asset"
+        - {name: height, in: query, required: true, schema: {$ref: "#/components/schemas/Height"}}
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The digest, or null if no two members hold that height.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [digest, evidence]
+                properties:
+                  digest: {type: [string, "null"]}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/stream:
     get:
       operationId: stream

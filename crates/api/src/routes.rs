@@ -1,6 +1,8 @@
 //! Which call serves which path.
 
-use crate::calls::{accounts, actions, candles, claims, fills, groups, markets, network, peer};
+use crate::calls::{
+    accounts, actions, candles, claims, fills, groups, markets, members, network, peer,
+};
 use crate::lanes::{self, Lane, Lanes};
 use crate::{app::App, call::KnownParameters, door, error::Code, page, stream};
 use axum::http::{Method, StatusCode, header};
@@ -45,6 +47,8 @@ fn read_calls() -> Routes {
         ),
         ("/v1/depth", get(markets::depth), &["market", "limit", "bids_after", "asks_after"]),
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
+        ("/v1/handovers", get(members::handovers), &["asset", "known"]),
+        ("/v1/header", get(members::header), &["asset", "height"]),
         ("/v1/stream", get(stream::open), &[]),
     ]
 }

@@ -3,7 +3,9 @@
 use crate::{DiskHistory, Network, Report, Scope, audit, disk::load_genesis, remote::audit_url};
 use anstream::{eprintln, println};
 use anyhow::Context;
+use harbourline_link::roster_file;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// Check every promise from a network's genesis file and signed records.
 #[derive(Debug, clap::Args)]
@@ -36,7 +38,12 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<Report> {
     )?;
     let read = |path| std::fs::read(path).with_context(|| format!("cannot read {path:?}"));
     let ca = args.ca.as_ref().map(read).transpose()?;
-    let (network, report) = audit_url(url, ca.as_deref(), genesis)?;
+    let (genesis, roster_path) = (Arc::new(genesis), roster_file::beside(&args.genesis));
+    let mut roster = roster_file::load(&roster_path, &genesis)?;
+    let (network, report) = audit_url(url, ca.as_deref(), genesis, &mut roster)?;
+    if let Err(error) = roster_file::save(&roster_path, &network.genesis, &roster) {
+        eprintln!("warning: {error}");
+    }
     println!("network {:?}, id {}", network.genesis.name, network.genesis.id());
     Ok(report)
 }

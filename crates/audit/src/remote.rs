@@ -4,8 +4,8 @@ use crate::{Commits, History, Network, Report, Scope, Witness, audit};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::*;
 use harbourline_types::{
-    Extract, Genesis, GroupId, Header, Height, Opening, Record, StoredCommit, Tag, Verifier, codec,
-    limits::MAX_PAGE,
+    Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship, Opening, Query, Reading,
+    Record, Roster, StoredCommit, Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -43,6 +43,10 @@ fn persist<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<Option<T
         std::thread::sleep(Duration::from_millis(50 << tried));
     }
     attempt()
+}
+
+fn no_answer(symbol: &str) -> String {
+    format!("the broker has no current answer from {symbol}")
 }
 
 fn authorities(pem: &[u8]) -> Result<RootCerts> {
@@ -84,18 +88,66 @@ impl Broker {
         answer.evidence.iter().map(decode).collect()
     }
 
+    /// Adds the handovers that each group has pinned, since retired keys would not mention theirs.
+    fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster) -> Result<()> {
+        let mut verifier = Verifier::new(genesis.clone());
+        for (group, asset) in genesis.groups().zip(&genesis.assets) {
+            let mut known: Vec<_> = roster.lineages().map(lineage_digest).collect();
+            while known.len() <= 2 * genesis.assets.len() {
+                let lineages = self.pinned(&mut verifier, group, &known)?;
+                let lineages = lineages.with_context(|| no_answer(&asset.symbol))?;
+                for lineage in &lineages {
+                    let is_rival = roster.learn(&mut verifier, lineage) == Some(Kinship::Rival);
+                    ensure!(!is_rival, "{} has pinned rival handovers", asset.symbol);
+                }
+                known.extend(lineages.iter().map(|lineage| lineage_digest(lineage)));
+                if lineages.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn pinned(
+        &self,
+        verifier: &mut Verifier,
+        group: GroupId,
+        known: &[Digest],
+    ) -> Result<Option<Vec<Vec<Handover>>>> {
+        let (nonce, symbol) =
+            (Tag(rand::random()), &verifier.genesis().assets[group.index()].symbol);
+        let listed = known.iter().map(Digest::to_string).collect::<Vec<_>>().join(",");
+        let query = [("asset", &**symbol), ("known", &listed), ("nonce", &nonce.to_string())];
+        let extracts = self.extracts("/v1/handovers", &query).with_context(|| no_answer(symbol))?;
+        ensure!(verifier.all_valid(&extracts), "the broker sent a forgery");
+        Ok(extracts.iter().flat_map(Extract::decoded).find_map(|(at, record)| match record {
+            Record::Reading {
+                id,
+                query: Query::Handovers(asked),
+                reading: Reading::Handovers(all),
+            } if (at.group, id.tag, &*asked) == (group, nonce, known) => Some(all),
+            _ => None,
+        }))
+    }
+
     /// Each group's header for a read with a new nonce, so the broker cannot pass off an old state.
-    fn heads(&self, genesis: &Arc<Genesis>) -> Result<Vec<Header>> {
+    fn heads(&self, genesis: &Arc<Genesis>, roster: &Roster) -> Result<Vec<Header>> {
         let nonce = Tag(rand::random());
         let extracts = self.extracts("/v1/groups", &[("nonce", &nonce.to_string())])?;
         ensure!(Verifier::new(genesis.clone()).all_valid(&extracts), "the broker sent a forgery");
         let is_ours = |record| matches!(record, Record::Reading { id, .. } if id.tag == nonce);
         let fresh = extracts.iter().filter(|extract| extract.decoded().any(|(_, r)| is_ours(r)));
-        let fresh: Vec<Header> = fresh.map(|extract| extract.header.header).collect();
+        let fresh: Vec<_> = fresh.map(|extract| &extract.header).collect();
         let head = |group: GroupId| {
             let symbol = &genesis.assets[group.index()].symbol;
-            let found = fresh.iter().find(|header| header.group == group).copied();
-            found.with_context(|| format!("the broker has no current answer from {symbol}"))
+            let found = fresh.iter().find(|signed| signed.header.group == group);
+            let signed = found.with_context(|| no_answer(symbol))?;
+            ensure!(
+                roster.warrant(genesis, signed) == Warrant::Present,
+                "the broker's answer from {symbol} is not signed by its present members; try another broker"
+            );
+            Ok(signed.header)
         };
         genesis.groups().map(head).collect()
     }
@@ -147,13 +199,20 @@ impl History for RemoteHistory<'_> {
     }
 }
 
-/// Audits the network of `genesis`, from its founding to now, through the broker at `url`.
-pub fn audit_url(url: &str, ca: Option<&[u8]>, genesis: Genesis) -> Result<(Network, Report)> {
-    let (broker, genesis) = (Broker::new(url, ca)?, Arc::new(genesis));
+/// Audits the network of `genesis`, from its founding to now, through the broker at `url`. The
+/// handovers that it learns are added to `roster`.
+pub fn audit_url(
+    url: &str,
+    ca: Option<&[u8]>,
+    genesis: Arc<Genesis>,
+    roster: &mut Roster,
+) -> Result<(Network, Report)> {
+    let broker = Broker::new(url, ca)?;
     let served = Genesis::from_json(&String::from_utf8(broker.get("/v1/genesis", &[])?)?)?;
     ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
     let opening = Arc::new(Opening::from_bytes(&broker.get("/v1/opening", &[])?, &genesis)?);
-    let heads = broker.heads(&genesis)?;
+    broker.survey(&genesis, roster)?;
+    let heads = broker.heads(&genesis, roster)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
     let network = Network { genesis: genesis.clone(), opening };
     let history =

@@ -4,6 +4,7 @@ mod trader;
 
 use anstream::eprintln;
 use clap::{Parser, Subcommand};
+use harbourline_types::version;
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -11,7 +12,7 @@ static ALLOCATOR: harbourline_node::Allocator = harbourline_node::Allocator;
 
 /// A peer-to-peer exchange with no operator.
 #[derive(Parser)]
-#[command(name = "harbourline", version)]
+#[command(name = "harbourline", version = &*version::summary().leak())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -84,6 +84,12 @@ fn every_described_call_tells_the_story_of_a_trade() {
     let groups = api.get(&format!("/v1/groups?{NONCE}"))["groups"].take();
     assert_eq!(column(&groups, "resting_offers"), json!([2, 1, 0]));
     let commits = api.get("/v1/commits?asset=BTC&limit=1000")["commits"].take();
+    let header = |height: u32| api.get(&format!("/v1/header?asset=BTC&height={height}&{NONCE}"));
+    assert_eq!(
+        [&header(1)["digest"], &header(999_999)["digest"]],
+        [&commits[0]["digest"], &json!(null)]
+    );
+    assert_eq!(api.get(&format!("/v1/handovers?asset=BTC&{NONCE}"))["lineages"], json!([]));
     assert!(items(&commits).windows(2).all(|pair| pair[1]["previous"] == pair[0]["digest"]));
     assert!(items(&commits).iter().any(|c| items(&c["records"]).contains(&receipt["record"])));
     assert_eq!(api.get("/v1/commits?asset=BTC&height=999999")["next"], 999_999);

@@ -104,6 +104,9 @@ fn records() -> Vec<Record> {
     let trades = vec![Print { fill, record: at, taker_side: Side::Sell, price: 6000, lots: 4 }];
     let balance = Balance { free: 500, escrowed: 40, sequence: 3, height: 300 };
     let read = |query, reading| Record::Reading { id, query, reading };
+    let mut replaced = fixture::Succession::new(&fixture::small_network(2, 1, 1).0, GroupId(1));
+    replaced.replace(Seat(2), 1);
+    let lineage = replaced.lineage().to_vec();
     vec![
         Record::Escrowed(Escrowed {
             id,
@@ -210,6 +213,8 @@ fn records() -> Vec<Record> {
             },
             Reading::Orders(vec![detail]),
         ),
+        read(Query::Handovers(vec![lineage_digest(&lineage)]), Reading::Handovers(vec![lineage])),
+        read(Query::Header(299), Reading::Header(Some(Digest::ZERO))),
     ]
 }
 

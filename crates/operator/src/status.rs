@@ -203,6 +203,24 @@ fn disk_left(bytes: Option<u64>, seconds: Option<u64>) -> String {
     bytes.map_or("-".into(), |bytes| format!("{:.1} GB{time}", bytes as f64 / 1e9))
 }
 
+/// One line for each kind of program that the peers run.
+fn programs(groups: &[Group]) -> impl Iterator<Item = String> {
+    let mut seats = BTreeMap::<_, Vec<&str>>::new();
+    for row in groups.iter().flat_map(|group| &group.peers) {
+        if let Some(Status { versions, .. }) = &row.status {
+            seats
+                .entry((versions.wire, versions.disk, versions.rules))
+                .or_default()
+                .push(&row.seat);
+        }
+    }
+    let is_mixed = seats.len() > 1;
+    seats.into_iter().map(move |((wire, disk, rules), seats)| {
+        let who = if is_mixed { seats.join(", ") } else { "every peer that answered".to_owned() };
+        format!("wire {wire}, disk {disk}, rules {rules}: {who}")
+    })
+}
+
 fn table(groups: &[Group]) -> String {
     let rows: Vec<_> =
         [COLUMNS.map(String::from)].into_iter().chain(groups.iter().map(Group::cells)).collect();
@@ -212,6 +230,7 @@ fn table(groups: &[Group]) -> String {
         format!("{:1$}{2}", row[0], width(0), String::from_iter(rest))
     };
     let mut lines: Vec<_> = rows.iter().map(line).collect();
+    lines.extend(programs(groups));
     for Row { seat, member, status, error } in groups.iter().flat_map(|group| &group.peers) {
         let problems = error.iter().chain(status.iter().flat_map(|status| &status.problems));
         let who = format!("{seat} ({}, {})", member.firm, member.address);

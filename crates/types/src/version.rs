@@ -10,6 +10,16 @@ pub const WIRE: RangeInclusive<u16> = 2..=2;
 /// The layouts of a data directory that this build opens. It writes the last.
 pub const DISK: RangeInclusive<u16> = 1..=2;
 
+/// This build's release and versions, as `--version` shows them.
+pub fn summary() -> String {
+    let span = |range: RangeInclusive<u16>| match range.into_inner() {
+        (oldest, newest) if oldest == newest => newest.to_string(),
+        (oldest, newest) => format!("{oldest} to {newest}"),
+    };
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (wire {}, disk {}, rules {})", span(WIRE), span(DISK), Rules::NEWEST)
+}
+
 /// The version of the rules by which a group orders its inputs and applies them (V1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Rules(pub u8);

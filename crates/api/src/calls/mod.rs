@@ -7,6 +7,7 @@ pub mod claims;
 pub mod fills;
 pub mod groups;
 pub mod markets;
+pub mod members;
 pub mod network;
 pub mod peer;
 
