@@ -138,6 +138,24 @@ fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
     assert_quick_failover(40 * MILLISECOND, 4_000, 230);
 }
 
+#[test]
+fn a_member_with_a_slow_disk_costs_no_more_than_a_dead_one() {
+    const LASTING: Micros = 20 * SECOND;
+    for seats in [[0, 1, 2], [3, 3, 3]] {
+        let victim = |group| PeerId::new(GroupId(group), Seat(seats[usize::from(group % 3)]));
+        let victims = || (0..GROUPS).map(victim);
+        let slow = victims().map(|peer| Fault::SlowDisk(peer, 200 * MILLISECOND)).collect();
+        let dead = vec![Fault::Pause(victims().collect())];
+        let [slow, dead] = [slow, dead].map(|faults| {
+            let takers = drill(3 * MILLISECOND, faults, LASTING);
+            assert!(takers.iter().all(|taker| taker.filled));
+            [waits(takers.iter()), waits(sent_in(&takers, BEGINS + 2 * SECOND..BEGINS + LASTING))]
+        });
+        println!("seats {seats:?}: slow {slow:?}, dead {dead:?}");
+        assert!((0..2).all(|span| slow[span][1] <= dead[span][1] * 11 / 10));
+    }
+}
+
 /// Two groups that cannot reach each other end their fills through a panel, in five steps in a row.
 #[test]
 fn censors_do_not_slow_an_appeal() {

@@ -35,6 +35,7 @@ impl MemoryDisk {
                 self.unsynced = 0;
                 return Some(DiskReply::Synced(token));
             }
+            DiskOp::Probe => return Some(DiskReply::Probed),
             DiskOp::StartSegment(number) => {
                 assert!(self.segments.insert(number, Vec::new()).is_none(), "a segment is reused");
                 self.unsynced = 0;

@@ -200,7 +200,7 @@ pub struct Fault {
 
 /// The ways in which peers fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum FaultKind {
     /// The processes freeze, then wake.
     Pause,
@@ -214,6 +214,8 @@ pub enum FaultKind {
     Partition,
     /// These peers are Byzantine.
     Lie,
+    /// Each sync of their logs takes 200 ms longer.
+    SlowDisk,
 }
 
 /// The ways in which peers lie.

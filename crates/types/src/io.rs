@@ -80,6 +80,8 @@ pub enum DiskOp {
     Append(Bytes),
     /// Makes all entries so far durable; then [`DiskReply::Synced`].
     Sync(u64),
+    /// As a sync, but it writes even if nothing is new; then [`DiskReply::Probed`].
+    Probe,
     /// Later entries go to a new segment with this number, which is above all before.
     StartSegment(u64),
     /// Deletes the log's segments below this number.
@@ -119,13 +121,14 @@ pub enum DiskOp {
 impl DiskOp {
     pub fn is_for_log(&self) -> bool {
         use DiskOp::*;
-        matches!(self, Append(_) | Sync(_) | StartSegment(_) | Prune(_) | ReadLog { .. })
+        matches!(self, Append(_) | Sync(_) | Probe | StartSegment(_) | Prune(_) | ReadLog { .. })
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskReply {
     Synced(u64),
+    Probed,
     CheckpointSaved(u64),
     Log {
         token: u64,

@@ -1,10 +1,14 @@
 //! After healing, everything must come to rest.
 
-use crate::{MILLISECOND, SECOND, plan::Fault, world::World};
-use anyhow::{Result, bail};
+use crate::{
+    MILLISECOND, SECOND,
+    plan::Fault,
+    world::{Process, World},
+};
+use anyhow::{Result, bail, ensure};
 use harbourline_client::admitting_group;
 use harbourline_types::{
-    Action, GroupId, Height, MarketId, Micros, Query, Reading, SEATS, io::Lie, participants,
+    Action, GroupId, Height, MarketId, Micros, PeerId, Query, Reading, SEATS, io::Lie, participants,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,13 +28,54 @@ pub fn settle(world: &mut World) -> Result<()> {
     let mut heights = BTreeMap::new();
     wait(world, deadline, |world| unrest(world, deadline, &mut heights))?;
     wait(world, deadline, |world| Ok(laggard(world, &heights)))?;
+    wait(world, deadline, |world| Ok(history_gap(world)))?;
+    rebuild_groups(world)?;
     // Lets the last commits reach every disk.
-    wait(world, deadline, |world| {
+    wait(world, deadline.max(world.now + SECOND), |world| {
         let before = disk_heights(world);
         world.run_until(world.now + 100 * MILLISECOND)?;
         let busy = before != disk_heights(world) && world.plan.over_faulted.is_none();
         Ok(busy.then(|| "the groups never stop committing".to_owned()))
     })
+}
+
+/// Members that are up and have never lied.
+fn honest<'a>(world: &'a World, group: GroupId) -> impl Iterator<Item = &'a Process> {
+    let members = world.processes.iter().filter(move |process| process.id.group() == group);
+    members.filter(|process| process.peer.is_some() && !has_lied(world, process.id))
+}
+
+/// K5: an honest member that lacks a commit which another has, below its own last.
+fn history_gap(world: &World) -> Option<String> {
+    let mut groups = world.plan.network.genesis.groups().filter(|g| is_sound(world, &[*g]));
+    groups.find_map(|group| {
+        let held: BTreeSet<_> = honest(world, group).flat_map(|p| p.disk.history.keys()).collect();
+        honest(world, group).find_map(|Process { id, disk, .. }| {
+            let gap =
+                held.range::<Height, _>(..disk.height()).find(|at| !disk.history.contains_key(at));
+            gap.map(|height| format!("peer {id} lacks commit {height} of its history"))
+        })
+    })
+}
+
+/// An operator would not start on a group that has a fault. The audit then shows whether all is kept.
+fn rebuild_groups(world: &mut World) -> Result<()> {
+    for (_, _, fault) in &world.plan.faults {
+        let Fault::Rebuild(group) = *fault else { continue };
+        let members: Vec<_> = honest(world, group).map(|process| process.id).collect();
+        if members.len() < SEATS || !is_sound(world, &[group]) {
+            continue;
+        }
+        for id in members {
+            world.wipe(id)?;
+            let deadline = world.now + PATIENCE;
+            while !world.processes[id.index()].peer.as_ref().is_some_and(|p| p.status().ready) {
+                ensure!(world.now < deadline, "peer {id} is not ready after a wipe");
+                world.run_until(world.now + 2 * MILLISECOND)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn disk_heights(world: &World) -> Vec<Height> {
@@ -121,16 +166,17 @@ fn unrest(
     Ok(market.map(|(market, _)| format!("market {market} is crossed")))
 }
 
+fn has_lied(world: &World, peer: PeerId) -> bool {
+    world.plan.faults.iter().any(|(_, _, fault)| match fault {
+        Fault::Lie(liar, lie) => *liar == peer && *lie != Lie::StaleBook,
+        Fault::Twins(peers) => peers.contains(&peer),
+        _ => false,
+    })
+}
+
 /// A member that is up and has not lied, but lacks a height that its group has certified.
 fn laggard(world: &World, heights: &BTreeMap<GroupId, Height>) -> Option<String> {
-    let has_lied = |peer| {
-        world.plan.faults.iter().any(|(_, _, fault)| match fault {
-            Fault::Lie(liar, lie) => *liar == peer && *lie != Lie::StaleBook,
-            Fault::Twins(peers) => peers.contains(&peer),
-            _ => false,
-        })
-    };
-    world.processes.iter().filter(|process| !has_lied(process.id)).find_map(|process| {
+    world.processes.iter().filter(|process| !has_lied(world, process.id)).find_map(|process| {
         let (status, due) = (process.peer.as_ref()?.status(), *heights.get(&process.id.group())?);
         let behind = !status.ready || status.height < due;
         behind.then(|| format!("peer {} is at height {} of {due}", process.id, status.height))

@@ -11,6 +11,12 @@ pub enum Fault {
     Pause(Vec<PeerId>),
     /// The peers lose power, and start again at the end.
     Crash(Vec<PeerId>, DiskFate),
+    /// Each of the peer's syncs takes this much longer.
+    SlowDisk(PeerId, Micros),
+    /// The peer finds parts of its history damaged.
+    Rot(PeerId),
+    /// Once all is at rest, each member is wiped as soon as the one before is ready again.
+    Rebuild(GroupId),
     Cut(Cut),
     /// The peers' frames take up to this much longer.
     Slow(Vec<PeerId>, Micros),
@@ -93,6 +99,12 @@ pub enum Kind {
     Clock,
     /// A member is replaced.
     Replace,
+    /// One member's syncs are slow.
+    SlowDisk,
+    /// Any member's history rots.
+    Rot,
+    /// A group's members are wiped in turn.
+    Rebuild,
 }
 
 struct Saboteur<'a> {
@@ -108,7 +120,7 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, only: &[Kind]) {
     let seats = (0..plan.groups()).map(|_| pick(rng, &Seat::ALL)).collect();
     let all = [
         Member, Amnesia, Relapse, Liars, Twin, Group, Group, Split, Between, PowerCut, Loss, Clock,
-        Replace,
+        Replace, Rot, Rebuild,
     ];
     let kinds = if only.is_empty() { some_of(rng, &all, 0.25) } else { only.to_vec() };
     let mut saboteur = Saboteur { plan, rng, traded, seats };
@@ -206,6 +218,12 @@ impl Saboteur<'_> {
             }
             Kind::Replace if self.plan.replaces(self.suspect(group)) => return,
             Kind::Replace => Fault::Replace(self.faulty(group)),
+            Kind::SlowDisk => Fault::SlowDisk(
+                self.suspect(group),
+                pick(self.rng, &[40, 200, 6_000]) * MILLISECOND,
+            ),
+            Kind::Rot => Fault::Rot(pick(self.rng, &members(group))),
+            Kind::Rebuild => Fault::Rebuild(group),
             Kind::Clock => return self.clock(group, from, until),
         };
         self.plan.faults.push((from, until, fault));

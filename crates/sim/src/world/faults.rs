@@ -4,6 +4,7 @@ use super::{Process, Task, World, links::Node};
 use crate::plan::{Cut, DiskFate, Fault, Stage};
 use anyhow::Result;
 use harbourline_store::MemoryDisk;
+use harbourline_types::io::{DiskReply, Event};
 use harbourline_types::{GroupId, Micros, PeerId, SEATS};
 use rand::Rng as _;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,7 @@ impl<'a> World<'a> {
                 peers.iter().for_each(|peer| self.crash(index, *peer, *fate))
             }
             Fault::Lie(peer, _) => self.set_lie(peer.index())?,
+            Fault::Rot(peer) => self.rot(*peer),
             Fault::Replace(peer) => self.approve(*peer),
             Fault::Twins(peers) => self.start_twins(index, peers)?,
             _ => {}
@@ -105,6 +107,28 @@ impl<'a> World<'a> {
                 disk.crash(&mut self.rng);
             }
         }
+    }
+
+    /// Spoils some of the commits that two sound members also have.
+    fn rot(&mut self, peer: PeerId) {
+        let mut history = std::mem::take(&mut self.processes[peer.index()].disk.history);
+        let is_sound = |id: PeerId| id.group() == peer.group() && !self.plan.faulty.contains(&id);
+        let sound: Vec<_> = self.processes.iter().filter(|other| is_sound(other.id)).collect();
+        let (newest, share) = (history.keys().next_back().copied(), self.rng.random());
+        history.retain(|height, _| {
+            let copies = sound.iter().filter(|other| other.disk.history.contains_key(height));
+            Some(*height) == newest || copies.count() < 2 || !self.rng.random_bool(share)
+        });
+        self.processes[peer.index()].disk.history = history;
+        self.tell(peer.index(), Event::Disk(DiskReply::HistoryLost));
+    }
+
+    /// Starts a running peer again on an empty disk.
+    pub fn wipe(&mut self, peer: PeerId) -> Result<()> {
+        self.log(format_args!("wipes {peer}"));
+        self.kill(peer.index());
+        self.processes[peer.index()].disk = MemoryDisk::default();
+        self.start(peer.index()).map(|()| self.mend_links())
     }
 
     fn start_twins(&mut self, index: usize, peers: &[PeerId]) -> Result<()> {
@@ -194,6 +218,14 @@ impl<'a> World<'a> {
     pub(super) fn slowness(&self, node: Node) -> Micros {
         let extra = |fault: &Fault| match (fault, self.peer_of(node)) {
             (Fault::Slow(peers, extra), Some(peer)) if peers.contains(&peer) => *extra,
+            _ => 0,
+        };
+        self.active().map(extra).max().unwrap_or(0)
+    }
+
+    pub(super) fn sync_delay(&self, peer: PeerId) -> Micros {
+        let extra = |fault: &Fault| match fault {
+            Fault::SlowDisk(slow, extra) if *slow == peer => *extra,
             _ => 0,
         };
         self.active().map(extra).max().unwrap_or(0)

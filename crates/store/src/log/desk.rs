@@ -46,7 +46,11 @@ impl Desk {
         for op in lists.into_iter().inspect(|_| self.done += 1).flatten() {
             match op {
                 DiskOp::Append(entry) => log.append(entry)?,
-                DiskOp::Sync(token) => syncs.push(token),
+                DiskOp::Sync(token) => syncs.push(DiskReply::Synced(token)),
+                DiskOp::Probe => {
+                    log.dirty = true;
+                    syncs.push(DiskReply::Probed);
+                }
                 DiskOp::StartSegment(segment) => log.start_segment(segment)?,
                 DiskOp::Prune(below) => log.prune(below),
                 DiskOp::ReadLog { token, segment, from, bytes } => {
@@ -60,7 +64,7 @@ impl Desk {
             log.sync()?;
             std::thread::sleep(self.extra);
             self.sync_time = (self.sync_time * 7 + started.elapsed()) / 8;
-            syncs.into_iter().for_each(|token| reply(DiskReply::Synced(token)));
+            syncs.into_iter().for_each(&mut reply);
         }
         let find = |(token, segment, from, bytes)| {
             Ok(Reading { token, excerpt: log.find(segment, from)?, bytes })

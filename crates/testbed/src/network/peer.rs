@@ -19,6 +19,7 @@ use super::{GENESIS_FILE, Listeners, POLL, Settings, data_dir};
 
 /// How long a peer that has just started gets to open its admin socket.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOW_SYNC_MS: u32 = 200;
 const LOG_LINES_SHOWN: usize = 6;
 
 /// What is wrong with a peer. By default nothing is.
@@ -26,6 +27,7 @@ const LOG_LINES_SHOWN: usize = 6;
 pub struct Conditions {
     pub dead: bool,
     pub paused: bool,
+    pub slow_disk: bool,
     pub lie: Option<Lie>,
     /// In a partition, the peers on the other side. All clients are there too.
     pub cut_off_from: Option<BTreeSet<PeerId>>,
@@ -122,6 +124,9 @@ impl Peer {
         }
         if wanted.lie != self.imposed.lie {
             self.inject(Fault::Lie(wanted.lie))?;
+        }
+        if wanted.slow_disk != self.imposed.slow_disk {
+            self.inject(Fault::SlowSyncs { ms: if wanted.slow_disk { SLOW_SYNC_MS } else { 0 } })?;
         }
         if wanted.cut_off_from != self.imposed.cut_off_from {
             let others = || wanted.cut_off_from.iter().flatten().copied().collect();

@@ -117,6 +117,7 @@ fn conditions<'a>(
         match fault.kind {
             FaultKind::Pause => conditions.paused = true,
             FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => conditions.dead = true,
+            FaultKind::SlowDisk => conditions.slow_disk = true,
             FaultKind::Lie => conditions.lie = fault.how.map(lie),
             FaultKind::Partition => {
                 let others = (0..peers).filter(|other| !fault.peers.contains(other));
@@ -133,7 +134,8 @@ fn conditions<'a>(
 /// The spans of the trace, in microseconds, in which faults leave `group` without a quorum.
 pub fn outages(faults: &[(u64, Fault)], group: GroupId) -> Vec<Range<u64>> {
     let span = |(at_us, fault): &(u64, Fault)| *at_us..at_us + fault.for_ms * 1000;
-    let silencing = || faults.iter().filter(|(_, fault)| fault.kind != FaultKind::Lie);
+    let keeps_on = [FaultKind::Lie, FaultKind::SlowDisk];
+    let silencing = || faults.iter().filter(|(_, fault)| !keeps_on.contains(&fault.kind));
     let is_out = |at_us: u64| {
         let active = silencing().filter(|fault| span(fault).contains(&at_us));
         let silent = active

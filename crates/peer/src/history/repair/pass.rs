@@ -21,7 +21,7 @@ const REST: u64 = 4;
 /// History that two members lack is given up once the third has missed this many answers.
 const MISSES: u32 = 2;
 /// How soon history that was given up is asked for again.
-const RETRY: Micros = 60_000_000;
+const RETRY: Micros = 20_000_000;
 /// The largest commit that is taken in parts.
 const MAX_COMMIT: usize = 256 << 20;
 /// Gaps that a status lists.
