@@ -26,10 +26,6 @@ impl Inbox {
         self.epoch == epoch
     }
 
-    pub fn epoch(&self) -> u32 {
-        self.epoch
-    }
-
     /// Whether the message is next, and so counts as applied. A later one is kept if there is room.
     pub fn admit(&mut self, sequence: u64, origin: Origin<'_>, now: Millis) -> bool {
         let next = self.applied + 1;

@@ -58,11 +58,6 @@ impl Links {
         self.0.get(&to).map_or(0, |link| link.outbox.acked())
     }
 
-    /// The latest epoch that `from` has been seen in.
-    pub fn epoch(&self, from: GroupId) -> u32 {
-        self.0.get(&from).map_or(0, |link| link.inbox.epoch())
-    }
-
     pub fn hold_top(&mut self, to: GroupId, market: MarketId, price: Option<Ticks>) {
         self.with(to).tops.insert(market, price);
     }

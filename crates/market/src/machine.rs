@@ -32,6 +32,7 @@ impl Exchange {
                 self.core.members.take((&self.genesis, self.group), (seat, input), out);
             }
             Input::Revise => self.revise(out),
+            Input::Signer(report) => self.take_report(seat, report, out),
         }
     }
 
@@ -150,6 +151,9 @@ impl Machine for Exchange {
         balance_reads.into_iter().for_each(|read| self.read(read, Vec::new(), out));
         self.resume_reads(out);
         self.core.members.conclude(out);
+        if let Some(Record::Handover(handover)) = out.records().last() {
+            self.engine.unseat(handover.replacement.seat);
+        }
         self.memory.forget(
             self.core.now,
             self.genesis.timings.fate_retention_ms,

@@ -39,12 +39,31 @@ impl Peer {
         let source = Source::whole(commit);
         self.member.cache.insert(time, source.clone(), Keep::Briefly);
         self.shared.feeds.tombstones.keep(now, None, &source, (0..).zip(&records));
+        self.gateway.show_steps(
+            &mut self.cx,
+            &source,
+            &records,
+            self.member.countersigning.is_on(),
+        );
         self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
         let cache = std::mem::take(&mut self.member.cache);
         for (index, record) in (0..).zip(&records) {
             self.deliver(&cache, (&source, index, record), self.cx.id);
         }
         self.member.cache = cache;
+    }
+
+    /// Sends an answer that three members have signed ahead of its commit, with the maker's `steps`.
+    pub(crate) fn countersigned(
+        &mut self,
+        source: &Arc<Source>,
+        (index, answer): &(u32, Record),
+        steps: Arc<Source>,
+    ) {
+        let mut cache = RecordCache::default();
+        [source.clone(), steps].into_iter().for_each(|it| cache.insert(0, it, Keep::Briefly));
+        self.cx.counters.answered_ahead += 1;
+        self.deliver(&cache, (source, *index, answer), self.cx.id);
     }
 
     /// Handles the extracts that another peer has passed on in one frame.

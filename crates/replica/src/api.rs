@@ -125,6 +125,8 @@ pub enum Event {
     /// Ask [`crate::WITNESSES`] peers of other groups for their wall clocks, and give the answers to
     /// [`crate::Replica::handle_time`].
     AskTime,
+    /// The replay has found what [`crate::Replica::append_note`] wrote.
+    Note(bytes::Bytes),
     /// The peer must stop.
     Halt(String),
 }

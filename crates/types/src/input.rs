@@ -23,6 +23,8 @@ pub enum Input {
     /// In a log of version 1, the mark from which the ledger follows C7 and M5.
     Revise,
     Membership(Membership),
+    /// From the member that orders it, and from nobody else.
+    Signer(Arc<crate::SignerReport>),
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,

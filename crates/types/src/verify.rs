@@ -150,7 +150,10 @@ impl Verifiable for Input {
     fn queue(&self, checks: &mut Checks<'_>) -> bool {
         match self {
             Input::Request { request, .. } => request.queue(checks),
-            Input::Stream(extract) => extract.queue(checks),
+            Input::Stream(extract) => extract.is_committed() && extract.queue(checks),
+            Input::Signer(report) => {
+                report.shown.iter().all(|steps| steps.is_committed() && steps.queue(checks))
+            }
             Input::Membership(Membership::Lineage(lineage)) => group_of(lineage)
                 .is_some_and(|group| checks.verifier.committee(group, lineage).is_some()),
             // Reads and matches are unsigned. Who may approve or consent depends on the epoch, so

@@ -1,11 +1,11 @@
-//! The answer that a fill's outcome is bound to give, for members to countersign (N2). It changes
-//! nothing, and it must never differ from what `orders` later records.
+//! The ledger's part in countersigning (N). A forecast is the answer that a fill's outcome is bound
+//! to give, so it must never differ from what `orders` later records.
 
 use crate::state::{Exchange, Hold};
 use harbourline_commit::Foreseen;
 use harbourline_types::{
-    Completed, Envelope, FillKind, FillStage, Filled, Lots, Message, Note, Output, Party, Reason,
-    Record, RecordRef, Step, countersigned_height, limits::MAX_TRADES,
+    Completed, Envelope, Extract, FillKind, FillStage, Filled, Lots, Message, Note, Output, Party,
+    Reason, Record, RecordRef, Seat, SignerReport, Step, countersigned_height, limits::MAX_TRADES,
 };
 
 /// An arriving order that has had no fill, and that one fill holds all of.
@@ -16,6 +16,17 @@ struct Untouched {
 }
 
 impl Exchange {
+    /// Whether this ledger would take `steps` if a member showed them (N3, T2).
+    pub fn believes(&self, steps: &Extract) -> bool {
+        self.core.members.believes(&self.genesis, &steps.header)
+    }
+
+    pub(crate) fn take_report(&mut self, seat: Seat, report: &SignerReport, out: &mut Output) {
+        let shown = report.shown.iter().filter(|steps| self.believes(steps)).cloned().collect();
+        let report = SignerReport { shown, renounced: report.renounced.clone(), ..*report };
+        self.engine.report(seat, &report, out);
+    }
+
     /// The records that answer the fill's order, with the answer last. `None` if the order may go
     /// on to another fill, or its answer has more to tell than its trades.
     pub fn forecast(&self, foreseen: &Foreseen) -> Option<Vec<Record>> {

@@ -25,7 +25,11 @@ pub fn ids(input: &Input) -> Vec<ActionId> {
         Input::Request { request, .. } => request.request.identified().map(|(id, _)| id).collect(),
         Input::Read(read) => vec![read.id],
         Input::Match(hint) => vec![hint.id],
-        Input::Stream(_) | Input::Approval(_) | Input::Membership(_) | Input::Revise => Vec::new(),
+        Input::Stream(_)
+        | Input::Approval(_)
+        | Input::Membership(_)
+        | Input::Revise
+        | Input::Signer(_) => Vec::new(),
     }
 }
 
@@ -38,7 +42,9 @@ pub fn destination(cx: &Context, input: &Input) -> Option<GroupId> {
         Input::Match(hint) => hint.id.group,
         Input::Membership(Membership::Consent(signed)) => signed.consent.group,
         // These are a member's own word, which it orders for nobody else.
-        Input::Approval(_) | Input::Membership(_) | Input::Revise => return None,
+        Input::Approval(_) | Input::Membership(_) | Input::Revise | Input::Signer(_) => {
+            return None;
+        }
     };
     cx.genesis.asset(group).map(|_| group)
 }

@@ -55,7 +55,7 @@ pub fn weight(input: &Input) -> u64 {
             Query::Health | Query::Fate(_) | Query::Orders { .. } => 4,
         },
         Input::Match(_) => 4,
-        Input::Approval(_) | Input::Membership(_) | Input::Revise => 1000,
+        Input::Approval(_) | Input::Membership(_) | Input::Revise | Input::Signer(_) => 1000,
     };
     weight.max(1) as u64
 }

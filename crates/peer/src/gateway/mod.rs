@@ -1,6 +1,7 @@
 //! The gateway's role: it joins its group to a third of the others. It passes on its own group's
 //! brokers' inputs, and sends its group's streams.
 
+mod showing;
 mod stream_sender;
 
 use crate::context::Context;
@@ -12,12 +13,15 @@ use crate::routing::Routing;
 use crate::routing::pairing::usual_seat;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
-use harbourline_types::{ActionId, Extract, GroupId, Input, Message, PeerId, Record, Seat, codec};
+use harbourline_types::{
+    ActionId, Envelope, Extract, GroupId, Input, Message, PeerId, Record, Seat, codec,
+};
 use std::sync::Arc;
 use stream_sender::StreamSender;
 
 pub struct Gateway {
     pub streams: StreamSender,
+    pub showing: showing::Showing,
 }
 
 /// How much of `group`'s stream the signer of `extract` has applied.
@@ -28,9 +32,20 @@ fn acknowledged(extract: &Extract, group: GroupId) -> u64 {
     }
 }
 
+/// What a commit of the group `ours` says to others, each with its index.
+fn sent(ours: GroupId, records: &[Record]) -> impl Iterator<Item = (u32, &Envelope)> {
+    (0..).zip(records).filter_map(move |(index, record)| match record {
+        Record::Sent(envelope) if envelope.to != ours => Some((index, envelope)),
+        _ => None,
+    })
+}
+
 impl Gateway {
     pub fn new(cx: &Context) -> Gateway {
-        Gateway { streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us) }
+        Gateway {
+            showing: Default::default(),
+            streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
+        }
     }
 
     /// Connects to the counterparts that this peer is the gateway to, so that no order waits for
@@ -104,6 +119,22 @@ impl Gateway {
         }
     }
 
+    /// Shows a commit's answers to claims to the members that countersign them, and asks for the
+    /// same if this group `is_countersigning`.
+    pub fn show_steps(
+        &mut self,
+        cx: &mut Context,
+        source: &Source,
+        records: &[Record],
+        is_countersigning: bool,
+    ) {
+        let ours = cx.group();
+        self.showing.show(cx, source, sent(ours, records));
+        if is_countersigning {
+            self.showing.ask(cx, sent(ours, records));
+        }
+    }
+
     /// Sends what a commit of this group says to others.
     pub fn certified(
         &mut self,
@@ -112,11 +143,7 @@ impl Gateway {
         source: &Arc<Source>,
         records: &[Record],
     ) {
-        let (now, ours) = (cx.now.monotonic, cx.group());
-        let envelopes = (0..).zip(records).filter_map(|(index, record)| match record {
-            Record::Sent(envelope) if envelope.to != ours => Some((index, envelope)),
-            _ => None,
-        });
+        let (now, envelopes) = (cx.now.monotonic, sent(cx.group(), records));
         self.streams.certified(now, source, envelopes, &routing.health, &mut cx.outbox.links);
     }
 

@@ -1,6 +1,8 @@
 //! The member's role: it orders its group's inputs, runs the ledger, and serves what is certified.
 
+mod ballots;
 pub mod clock;
+pub mod countersigning;
 mod disk_health;
 mod overload;
 mod problems;
@@ -15,11 +17,12 @@ use crate::priority::may_overtake;
 use crate::routing::Attendance;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
+use countersigning::{Countersigning, SYNC_TOKENS};
 use disk_health::{DiskHealth, starts_business};
 use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskReply, JobResult};
-use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
+use harbourline_types::{Extract, Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use overload::Overload;
 
 /// A queue shorter than this is no overload, however old: the group is waiting out a fault.
@@ -35,6 +38,7 @@ const STALL: Micros = 1_000_000;
 pub struct Member {
     pub replica: Replica<Exchange>,
     pub cache: RecordCache,
+    pub countersigning: Countersigning,
     pub searches: Searches,
     pub repair: Repair,
     pub disk: DiskHealth,
@@ -45,10 +49,11 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(me: Seat, replica: Replica<Exchange>) -> Member {
+    pub fn new(me: Seat, replica: Replica<Exchange>, countersigning: Countersigning) -> Member {
         let (cache, searches, disk, overload) = Default::default();
         Member {
             replica,
+            countersigning,
             cache,
             searches,
             repair: Repair::new(me),
@@ -98,7 +103,12 @@ impl Member {
                 if let DiskReply::Synced(_) = reply {
                     self.disk.synced(cx.now.monotonic);
                 }
-                self.replica.handle_disk(reply, cx.now);
+                match reply {
+                    DiskReply::Synced(token @ SYNC_TOKENS..) => {
+                        self.countersigning.synced(cx, token)
+                    }
+                    reply => self.replica.handle_disk(reply, cx.now),
+                }
             }
         }
     }
@@ -192,6 +202,13 @@ impl Member {
         if self.must_save_space() && starts_business(&input) {
             return shared.turn_away(cx, from, &input, Reason::DiskFull);
         }
+        if let (Input::Stream(steps), Asker::Peer(peer)) = (&*input, from)
+            && peer.seat() == cx.id.seat()
+            && self.countersigning.is_on()
+            && let Ok(steps) = self.replica.verifier().verify(steps.clone())
+        {
+            self.countersigning.steps_arrived(steps);
+        }
         // A fill has waited its turn once, as an order, and holds others' funds until it ends.
         let passes = self.replica.backlog().inputs >= SHORT_QUEUE
             && (is_stream || (may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST));
@@ -209,6 +226,17 @@ impl Member {
         {
             shared.turn_away(cx, from, &input, Reason::Overloaded);
         }
+    }
+
+    /// Takes the steps that a counterpart shows, which their stream brings by another member.
+    /// Returns false if they are forged.
+    pub fn steps_shown(&mut self, cx: &Context, from: PeerId, steps: Extract) -> bool {
+        let is_its_own = from == PeerId::new(steps.header.header.group, cx.id.seat());
+        if !(is_its_own && steps.is_committed() && self.countersigning.is_on()) {
+            return true;
+        }
+        let checked = self.replica.verifier().verify(steps);
+        checked.map(|steps| self.countersigning.steps_arrived(steps)).is_ok()
     }
 
     /// Runs the replica, and says whether it has put queued inputs in a block.

@@ -41,14 +41,16 @@ impl Shared {
             }
             return;
         }
-        let waiting = self.waiting_for(cx, group, record, from, onward);
+        // The commit's own records follow a countersigned answer, and only they go to followers.
+        let is_ahead = source.header().countersigned().is_some();
+        let waiting = self.waiting_for(cx, (group, record), from, onward && !is_ahead);
         let priority = match record {
             Record::Escrowed(_) | Record::Closed(_) | Record::NothingToCancel { .. } => {
                 Priority::Lazy
             }
             _ => Priority::Pressing,
         };
-        let following = self.following(group, record);
+        let following = if is_ahead { Askers::new() } else { self.following(group, record) };
         let waiting = waiting.into_iter().map(|asker| (asker, priority));
         for (asker, priority) in waiting.chain(following.into_iter().map(|a| (a, Priority::Lazy))) {
             if (onward || matches!(asker, Asker::Client(_)))
@@ -63,10 +65,9 @@ impl Shared {
     fn waiting_for(
         &mut self,
         cx: &Context,
-        group: GroupId,
-        record: &Record,
+        (group, record): (GroupId, &Record),
         from: PeerId,
-        onward: bool,
+        may_be_last: bool,
     ) -> Askers {
         if let Record::Filled(filled) = record {
             let takers = filled.terms.trades.iter().map(|trade| &trade.taker().order);
@@ -80,7 +81,7 @@ impl Shared {
         let Some(id) = record.subject().filter(|id| id.group == group && record.is_answer()) else {
             return Askers::new();
         };
-        let askers = if more_may_follow(record) || !onward || from.seat() != cx.id.seat() {
+        let askers = if more_may_follow(record) || !may_be_last || from.seat() != cx.id.seat() {
             self.routing.watches.askers(&id).cloned()
         } else {
             self.routing.watches.remove(&id)

@@ -19,6 +19,23 @@ impl<M: Machine> Replica<M> {
         self.execution.ledger()
     }
 
+    /// Adds a note of the caller's own to the log. It is on disk no later than this member's next
+    /// block. A later run is sure to replay it only while it is in the newest segment.
+    pub fn append_note(&mut self, note: &[u8]) {
+        let append = self.log.append_note(note);
+        self.disk(append);
+    }
+
+    /// Makes the notes so far durable. The caller must keep the reply with this `token` to itself.
+    pub fn sync_notes(&mut self, token: u64) {
+        self.disk(harbourline_types::io::DiskOp::Sync(token));
+    }
+
+    /// Whether its disk may lack something that it signed (K2).
+    pub fn is_in_doubt(&self) -> bool {
+        self.in_doubt
+    }
+
     pub fn is_executing(&self) -> bool {
         self.execution.oldest().is_some()
     }

@@ -359,7 +359,7 @@ impl World {
                     }
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
-                Event::Reseat { .. } | Event::AskTime => {}
+                Event::Reseat { .. } | Event::Note(_) | Event::AskTime => {}
             }
         }
     }
