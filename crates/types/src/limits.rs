@@ -28,3 +28,13 @@ pub const MAX_MEMBER_TEXT: usize = 512;
 pub const MAX_PAGE: u32 = 1000;
 /// The largest fee, in millionths of the amount paid.
 pub const MAX_FEE_PPM: u32 = 50_000;
+
+/// Whether a commit of so many records and bytes is served whole. The first rules allowed larger ones.
+pub fn is_served_whole(records: usize, bytes: usize) -> bool {
+    records <= MAX_FRAME_FIELDS / 8 && bytes <= MAX_PEER_FRAME / 4 * 3
+}
+
+/// Whether so many records and bytes make up a part of a commit. Only its last part has less.
+pub fn is_full_part(records: usize, bytes: usize) -> bool {
+    records >= 1 << 16 || bytes >= 4 << 20
+}

@@ -43,7 +43,8 @@ pub struct Fetch {
 pub enum Select {
     /// These records of the commit, ascending.
     Records(Vec<u32>),
-    /// Whole commits from the height upward: as many as fit one answer, up to this number.
+    /// Whole commits from the height upward: as many as fit one answer, up to this number. Of a
+    /// commit that no frame could hold, the first part.
     Commits(u32),
     /// The records that concern the account, from the height back along its chain of
     /// [`crate::AccountChange`]s: as many commits as fit one answer, up to `commits`.
@@ -51,6 +52,8 @@ pub enum Select {
     /// The market's [`crate::Depth`] records, from the one at the index `newest` back along their
     /// chain: as many commits as fit one answer, up to `commits`.
     Deltas { market: MarketId, newest: u32, commits: u32 },
+    /// The next [part](crate::limits::is_full_part) of the commit, from the record at `first`.
+    Part { first: u32 },
 }
 
 impl Fetch {

@@ -1,7 +1,9 @@
 //! Checks that fetched history is what was asked for, with nothing left out.
 
 use crate::{Proven, chain::Delta};
-use harbourline_types::{Account, AccountChange, Fetch, Reading, Record, RecordRef, Select};
+use harbourline_types::{
+    Account, AccountChange, Fetch, Reading, Record, RecordRef, Select, limits,
+};
 use std::sync::Arc;
 
 /// The most of an account's commits to ask for at once. A member reads each from disk, and must
@@ -66,7 +68,13 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
             let whole = |p: &Arc<Proven>| p.extract().records.len() == p.header().records as usize;
             let run = (fetch.height..=u64::MAX).map_while(|height| at(height).filter(whole));
             let commits: Vec<_> = run.take(*most as usize).collect();
-            (!commits.is_empty()).then_some(Reply::Commits(commits))
+            match commits.is_empty() {
+                true => at(fetch.height).filter(|it| is_part(it, 0)).map(Reply::Records),
+                false => Some(Reply::Commits(commits)),
+            }
+        }
+        Select::Part { first } => {
+            at(fetch.height).filter(|it| is_part(it, *first)).map(Reply::Records)
         }
         Select::Account { account, commits } => {
             let commit = |height| AccountCommit::new(at(height)?, account);
@@ -85,4 +93,13 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
             (!page.is_empty()).then_some(Reply::Deltas(page))
         }
     }
+}
+
+/// Whether `proven` has every record of the part of its commit that starts at `first`.
+fn is_part(proven: &Proven, first: u32) -> bool {
+    let records = &proven.extract().records;
+    let bytes = records.iter().map(|(_, record)| record.len()).sum();
+    let is_last = records.last().is_some_and(|(last, _)| last + 1 == proven.header().records);
+    records.iter().zip(first..=u32::MAX).all(|((index, _), due)| *index == due)
+        && (is_last || limits::is_full_part(records.len(), bytes))
 }

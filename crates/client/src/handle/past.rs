@@ -5,8 +5,8 @@ use super::{Client, Error};
 use crate::{ACCOUNT_PAGE, Certified, fetches, request_in};
 use crate::{AccountCommit, Answer, Evidence, Fill, Options, Proven, Reply, Unserved};
 use harbourline_types::{
-    Account, ActionId, Claimed, Fetch, FillStage, Filled, GroupId, Height, Record, RecordRef,
-    Select, Verifier, limits::MAX_PAGE,
+    Account, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height, Record,
+    RecordRef, Select, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -143,8 +143,25 @@ impl Client {
         let fetch = Fetch { group, height: from, select: Select::Commits(most.max(1)) };
         match self.reply(self.start_fetch(fetch).await?).await? {
             Reply::Commits(commits) => Ok(commits),
+            Reply::Records(first) => Ok(vec![self.commit_in_parts(first.extract()).await?]),
             _ => Err(Error::Nonsense),
         }
+    }
+
+    /// The whole of a commit that no frame could hold, from its first part.
+    async fn commit_in_parts(&self, begun: &Extract) -> Result<Arc<Proven>, Error> {
+        let Header { group, height, records: count, .. } = begun.header.header;
+        let mut whole = Extract { proof: Vec::new(), ..begun.clone() };
+        while whole.records.len() < count as usize {
+            let select = Select::Part { first: whole.records.len() as u32 };
+            match self.reply(self.start_fetch(Fetch { group, height, select }).await?).await? {
+                Reply::Records(part) => whole.records.extend_from_slice(&part.extract().records),
+                _ => return Err(Error::Nonsense),
+            }
+        }
+        let verified =
+            Verifier::new(self.genesis.clone()).verify(whole).map_err(|_| Error::Nonsense)?;
+        Ok(Proven::new(verified, self.genesis.id()))
     }
 
     /// Up to `most` of an account's commits, back from `from` or else from the present.

@@ -251,6 +251,9 @@ impl Ledger {
             Select::Commits(most) => (height..height + u64::from(most))
                 .flat_map(|h| self.select((group, h), |_| true))
                 .collect(),
+            Select::Part { first } => {
+                self.select((group, height), |_| true).split_off(first as usize)
+            }
             Select::Account { account, commits } => {
                 let commit =
                     |height| self.select((group, height), |record| record.concerns(&account));

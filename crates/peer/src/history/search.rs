@@ -170,7 +170,11 @@ impl Search {
                 self.found.extend(decoded.next().and_then(|commit| pick(&commit.into(), indices)));
                 self.next = None;
             }
-            Select::Commits(_) => (self.found, self.next) = (decoded.map(whole).collect(), None),
+            Select::Commits(_) => (self.found, self.next) = (whole_or_begun(decoded), None),
+            Select::Part { first } => {
+                self.found.extend(decoded.next().and_then(|commit| part(commit, first)));
+                self.next = None;
+            }
             Select::Account { account, commits: wanted } => {
                 self.walk_back(wanted, commits, |commit, _| concerning(commit, &account));
             }
@@ -222,6 +226,31 @@ fn pick(commit: &CertifiedCommit, indices: &[u32]) -> Option<Extract> {
     let valid = (*indices.last()? as usize) < commit.stored.records.len()
         && indices.is_sorted_by(|a, b| a < b);
     valid.then(|| commit.extract(indices))
+}
+
+/// The commits before any that is too large, or else the first part of that one.
+fn whole_or_begun(commits: impl Iterator<Item = StoredCommit>) -> Vec<Extract> {
+    let fits = |StoredCommit { records, .. }: &StoredCommit| {
+        limits::is_served_whole(records.len(), records.iter().map(Bytes::len).sum())
+    };
+    let mut commits = commits.peekable();
+    let found: Vec<_> = std::iter::from_fn(|| commits.next_if(fits)).map(whole).collect();
+    match commits.next().filter(|_| found.is_empty()) {
+        Some(large) => Vec::from_iter(part(large, 0)),
+        None => found,
+    }
+}
+
+fn part(commit: StoredCommit, first: u32) -> Option<Extract> {
+    let (mut indices, mut bytes) = (Vec::new(), 0);
+    for (index, record) in (0..).zip(&commit.records).skip(first as usize) {
+        if limits::is_full_part(indices.len(), bytes) {
+            break;
+        }
+        indices.push(index);
+        bytes += record.len();
+    }
+    pick(&commit.into(), &indices)
 }
 
 fn whole(StoredCommit { header, records }: StoredCommit) -> Extract {

@@ -2,7 +2,10 @@
 
 use crate::*;
 use harbourline_client::Unserved;
-use harbourline_types::{BrokerMessage, ClientMessage, Fetch, Reason, Select, fixture::trader_key};
+use harbourline_types::{
+    BrokerMessage, Bytes, ClientMessage, Digest, Fetch, GoneOffer, Reason, Record, SEATS, Select,
+    codec, fixture, fixture::trader_key, limits,
+};
 
 fn commits(height: u64) -> Fetch {
     Fetch { group: BASE, height, select: Select::Commits(9) }
@@ -82,4 +85,26 @@ fn one_fetch_brings_a_run_of_deltas_and_only_from_a_delta() {
     let beside = harbourline_types::RecordRef { index: last.index + 1, ..last };
     let denied = fetch(&mut net, Fetch::deltas(market, beside, 64));
     assert_eq!(denied.err(), Some(Unserved::NoSuchHistory));
+}
+
+#[test]
+fn a_stored_commit_that_no_frame_could_hold_is_served_in_parts() {
+    let mut net = network();
+    rest(&mut net, 0, Side::Sell, 10, 1);
+    let gone =
+        GoneOffer { offer: ActionId::new(BASE, 0, &trader_key(0).public(), 0), named_until: 0 };
+    let records = vec![Record::Gone(vec![gone; 6_000]); 310];
+    let large = fixture::certify(&net.genesis, (BASE, 1, 0), Digest::ZERO, &records).stored;
+    let stored = Bytes::from(codec::encode(&large));
+    assert!(stored.len() > limits::MAX_PEER_FRAME);
+    net.disks[..SEATS].iter_mut().for_each(|disk| _ = disk.history.insert(1, stored.clone()));
+    let (mut next, mut served) = (commits(1), Vec::new());
+    while served.len() < records.len() {
+        let Ok(Reply::Records(part)) = fetch(&mut net, next.clone()) else { panic!("no part") };
+        assert!(codec::encode(part.extract()).len() < 5 << 20);
+        served.extend(part.extract().records.iter().map(|(_, record)| record.clone()));
+        next.select = Select::Part { first: served.len() as u32 };
+    }
+    assert!(served == large.records);
+    assert_eq!(fetch(&mut net, next).err(), Some(Unserved::NoSuchHistory));
 }
