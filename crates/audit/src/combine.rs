@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// What the audit may take for granted.
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
-    /// Groups known to be over-faulted. Nothing that depends on their word is checked.
+    /// Groups that are known to be over-faulted, or are not read. Nothing that depends on their word is checked.
     pub distrusted: Vec<GroupId>,
     /// The network was running while it was read, so one history may end before a record that
     /// another already knows of.

@@ -1,9 +1,13 @@
 //! `harbourline audit`.
 
-use crate::{DiskHistory, Network, Report, Scope, audit, disk::load_genesis, remote::audit_url};
+use crate::{
+    DiskHistory, GroupReport, Network, Report, Scope, Totals, audit, disk::load_genesis,
+    remote::audit_url,
+};
 use anstream::{eprintln, println};
 use anyhow::Context;
 use harbourline_link::roster_file;
+use harbourline_types::Genesis;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,17 +26,32 @@ pub struct Args {
     /// Trust only the certificate authorities in this PEM file [default: the system's].
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
     pub ca: Option<PathBuf>,
+    /// Read only these assets' groups, and print their totals. No other group need be running.
+    #[arg(long = "asset", value_name = "SYMBOL", value_delimiter = ',')]
+    pub assets: Vec<String>,
 }
 
 /// Audits the network under `dir`.
 pub fn audit_dir(dir: &Path) -> anyhow::Result<Report> {
-    let (network, history) = (Network::load(dir)?, DiskHistory::new(dir));
-    let mut report = audit(&network, &history, &[], &Scope::default());
-    history.report_damage(&mut report);
-    Ok(report)
+    Ok(audit_assets(dir, &[])?.1)
 }
 
-fn audit_live(url: &str, args: &Args) -> anyhow::Result<Report> {
+/// Covers the groups of `symbols`, or all if there are none.
+fn scope(genesis: &Genesis, symbols: &[String]) -> anyhow::Result<Scope> {
+    let named = symbols.iter().map(|symbol| Ok(genesis.find_asset(symbol)?.0));
+    let named = named.collect::<anyhow::Result<Vec<_>>>()?;
+    let others = genesis.groups().filter(|group| !named.is_empty() && !named.contains(group));
+    Ok(Scope { distrusted: others.collect(), live: false })
+}
+
+fn audit_assets(dir: &Path, symbols: &[String]) -> anyhow::Result<(Network, Report)> {
+    let (network, history) = (Network::load(dir)?, DiskHistory::new(dir));
+    let mut report = audit(&network, &history, &[], &scope(&network.genesis, symbols)?);
+    history.report_damage(&mut report);
+    Ok((network, report))
+}
+
+fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
     let genesis = load_genesis(&args.genesis).context(
         "a broker could serve any network, so give --genesis or set HARBOURLINE_GENESIS",
     )?;
@@ -40,19 +59,31 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<Report> {
     let ca = args.ca.as_ref().map(read).transpose()?;
     let (genesis, roster_path) = (Arc::new(genesis), roster_file::beside(&args.genesis));
     let mut roster = roster_file::load(&roster_path, &genesis)?;
-    let (network, report) = audit_url(url, ca.as_deref(), genesis, &mut roster)?;
+    let scope = scope(&genesis, &args.assets)?;
+    let (network, report) = audit_url(url, ca.as_deref(), genesis, &mut roster, scope)?;
     if let Err(error) = roster_file::save(&roster_path, &network.genesis, &roster) {
         eprintln!("warning: {error}");
     }
     println!("network {:?}, id {}", network.genesis.name, network.genesis.id());
-    Ok(report)
+    Ok((network, report))
+}
+
+fn print_totals(genesis: &Genesis, group: &GroupReport) {
+    let (asset, Totals { free, escrowed, holders }) =
+        (&genesis.assets[group.group.index()], group.totals);
+    let [supply, total, free, escrowed] = [asset.supply.into(), free + escrowed, free, escrowed]
+        .map(|atoms| asset.scale().format_wide(atoms));
+    println!(
+        "{}: {free} free + {escrowed} in escrow = {total} in {holders} accounts at commit {}; the supply is {supply}",
+        asset.symbol, group.height
+    );
 }
 
 /// Prints the findings, and fails if a promise is broken.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let report = match &args.from {
+    let (network, report) = match &args.from {
         Some(url) => audit_live(url, &args)?,
-        None => audit_dir(args.dir.as_ref().context("give a folder or --from")?)?,
+        None => audit_assets(args.dir.as_ref().context("give a folder or --from")?, &args.assets)?,
     };
     let commits: u64 = report.groups.iter().map(|group| group.height).sum();
     let records: u64 = report.groups.iter().map(|group| group.records).sum();
@@ -62,6 +93,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report.fills,
         report.open_fills
     );
+    if !args.assets.is_empty() {
+        report.groups.iter().for_each(|group| print_totals(&network.genesis, group));
+    }
     for peer in &report.damaged {
         eprintln!("warning: part of peer {peer}'s history is damaged");
     }

@@ -20,7 +20,7 @@ pub use chain::{Commits, History};
 pub use combine::{Scope, combine};
 pub use command::{Args, audit_dir, run};
 pub use disk::{DiskHistory, Network};
-pub use report::{GroupReport, Hold, Report};
+pub use report::{GroupReport, Hold, Report, Totals};
 pub use summary::{GroupSummary, Witness};
 pub use violation::{Promise, Violation};
 

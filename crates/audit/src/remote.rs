@@ -1,6 +1,7 @@
 //! A live network's history, through a broker's HTTP API. The broker is not trusted.
 
 use crate::{Commits, History, Network, Report, Scope, Witness, audit};
+use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::*;
 use harbourline_types::{
@@ -89,9 +90,23 @@ impl Broker {
     }
 
     /// Adds the handovers that each group has pinned, since retired keys would not mention theirs.
-    fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster) -> Result<()> {
+    fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster, scope: &Scope) -> Result<()> {
         let mut verifier = Verifier::new(genesis.clone());
+        let answering = if scope.distrusted.is_empty() {
+            Vec::new()
+        } else {
+            self.extracts("/v1/groups", &[])?
+        };
         for (group, asset) in genesis.groups().zip(&genesis.assets) {
+            if !scope.covers(group)
+                && answering.iter().all(|health| health.header.header.group != group)
+            {
+                eprintln!(
+                    "warning: {} does not answer, so it was not asked who the members are",
+                    asset.symbol
+                );
+                continue;
+            }
             let mut known: Vec<_> = roster.lineages().map(lineage_digest).collect();
             while known.len() <= 2 * genesis.assets.len() {
                 let lineages = self.pinned(&mut verifier, group, &known)?;
@@ -132,9 +147,14 @@ impl Broker {
     }
 
     /// Each group's header for a read with a new nonce, so the broker cannot pass off an old state.
-    fn heads(&self, genesis: &Arc<Genesis>, roster: &Roster) -> Result<Vec<Header>> {
+    fn heads(&self, genesis: &Arc<Genesis>, roster: &Roster, scope: &Scope) -> Result<Vec<Header>> {
         let nonce = Tag(rand::random());
-        let extracts = self.extracts("/v1/groups", &[("nonce", &nonce.to_string())])?;
+        let groups = || genesis.groups().filter(|group| scope.covers(*group));
+        let symbols: Vec<_> =
+            groups().map(|group| &*genesis.assets[group.index()].symbol).collect();
+        let query = [("nonce", &*nonce.to_string()), ("assets", &symbols.join(","))];
+        let extracts =
+            self.extracts("/v1/groups", &query[..if scope.distrusted.is_empty() { 1 } else { 2 }])?;
         ensure!(Verifier::new(genesis.clone()).all_valid(&extracts), "the broker sent a forgery");
         let is_ours = |record| matches!(record, Record::Reading { id, .. } if id.tag == nonce);
         let fresh = extracts.iter().filter(|extract| extract.decoded().any(|(_, r)| is_ours(r)));
@@ -149,7 +169,7 @@ impl Broker {
             );
             Ok(signed.header)
         };
-        genesis.groups().map(head).collect()
+        groups().map(head).collect()
     }
 }
 
@@ -188,7 +208,10 @@ impl RemoteHistory<'_> {
 
 impl History for RemoteHistory<'_> {
     fn copies(&self, group: GroupId) -> Vec<Commits<'_>> {
-        let (head, mut from) = (&self.heads[group.index()], 1);
+        let Some(head) = self.heads.iter().find(|head| head.group == group) else {
+            return Vec::new();
+        };
+        let mut from = 1;
         let pages = std::iter::from_fn(move || {
             let page = (from <= head.height).then(|| self.page(head, from))?;
             let page = page.map_err(|error| self.failure.get_or_init(|| error)).ok()?;
@@ -206,18 +229,19 @@ pub fn audit_url(
     ca: Option<&[u8]>,
     genesis: Arc<Genesis>,
     roster: &mut Roster,
+    scope: Scope,
 ) -> Result<(Network, Report)> {
     let broker = Broker::new(url, ca)?;
     let served = Genesis::from_json(&String::from_utf8(broker.get("/v1/genesis", &[])?)?)?;
     ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
     let opening = Arc::new(Opening::from_bytes(&broker.get("/v1/opening", &[])?, &genesis)?);
-    broker.survey(&genesis, roster)?;
-    let heads = broker.heads(&genesis, roster)?;
+    broker.survey(&genesis, roster, &scope)?;
+    let heads = broker.heads(&genesis, roster, &scope)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
     let network = Network { genesis: genesis.clone(), opening };
     let history =
         RemoteHistory { broker: &broker, genesis: &genesis, heads, failure: OnceLock::new() };
-    let report = audit(&network, &history, &witnesses, &Scope { live: true, ..Scope::default() });
+    let report = audit(&network, &history, &witnesses, &Scope { live: true, ..scope });
     match history.failure.into_inner() {
         Some(error) => Err(error),
         None => Ok((network, report)),

@@ -45,6 +45,16 @@ pub struct GroupReport {
     pub long_holds: Vec<Hold>,
     /// Free plus escrowed atoms of each account that has changed since genesis, by account.
     pub balances: Vec<(Account, Atoms)>,
+    pub totals: Totals,
+}
+
+/// An asset over all accounts, as the audit's own ledger has it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub free: u128,
+    pub escrowed: u128,
+    /// The accounts that hold any.
+    pub holders: u64,
 }
 
 /// How long a group held its locks for a fill, in its own time.

@@ -108,3 +108,19 @@ fn a_broker_behind_a_private_authority_is_audited_once_that_is_trusted() {
     assert!(audit(&api, &url, &[]).is_err());
     assert_eq!(audit(&api, &url, &["--ca", "ca.pem"]), Ok(()));
 }
+
+#[test]
+fn one_asset_is_audited_with_its_totals_while_another_group_is_down() {
+    let api = Api::start();
+    api.act(0, order("sell", "1", "60000", json!({})));
+    api.act(1, order("buy", "0.25", "60000", json!({})));
+    (8..12).for_each(|peer| api.signal(peer, rustix::process::Signal::STOP));
+    let line = format!("audit --from {} --genesis net/genesis.json --asset btc", api.urls[0]);
+    let output = api.command(&line.split(' ').collect::<Vec<_>>());
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success(), "{said}");
+    assert!(
+        said.contains("BTC: 299.25000000 free + 0.75000000 in escrow = 300.00000000 in 3 accounts"),
+        "{said}"
+    );
+}

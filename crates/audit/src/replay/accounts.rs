@@ -101,6 +101,16 @@ impl Accounts {
         }
     }
 
+    pub fn totals(&self) -> crate::Totals {
+        let held =
+            self.balances.values().filter(|balance| balance.free > 0 || balance.escrowed > 0);
+        held.fold(crate::Totals::default(), |sum, balance| crate::Totals {
+            free: sum.free + u128::from(balance.free),
+            escrowed: sum.escrowed + u128::from(balance.escrowed),
+            holders: sum.holders + 1,
+        })
+    }
+
     /// The totals of the accounts that have changed.
     pub fn changed(&self) -> Vec<(Account, Atoms)> {
         let changed = self.balances.iter().filter(|(_, balance)| balance.sequence > 0);

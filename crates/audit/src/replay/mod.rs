@@ -71,6 +71,7 @@ impl Replay {
                 longest_hold_ms: 0,
                 long_holds: Vec::new(),
                 balances: Vec::new(),
+                totals: Default::default(),
             },
         }
     }
@@ -160,6 +161,7 @@ impl Replay {
     pub fn finish(mut self, stop: Option<Stop>) -> GroupSummary {
         self.close_fills();
         self.report.balances = self.accounts.changed();
+        self.report.totals = self.accounts.totals();
         self.evidence.streams = self.streams.ends();
         let (gap, violation) = match stop {
             Some(Stop::Gap(height)) => (Some(height), None),
