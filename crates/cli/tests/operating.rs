@@ -1,5 +1,7 @@
 //! Follows docs/operating.md with the real binary: firms found a network, run it and change it.
 
+mod handing_over;
+
 use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::net::UdpSocket;

@@ -4,8 +4,8 @@ use crate::answer::effects;
 use crate::{Answer, Evidence, Facts, Fill, Misfit, Proven, Signed, Told, request_in};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use harbourline_types::{
-    CertificateError, Extract, FillCertificate, Genesis, NetworkId, Record, RecordRef, Terms,
-    Verifier, codec,
+    CertificateError, Extract, FillCertificate, Genesis, NetworkId, Record, RecordRef,
+    SignedHeader, Terms, Verifier, codec,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -72,7 +72,18 @@ pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evid
     Ok(evidence)
 }
 
+fn headers(texts: &[String]) -> impl Iterator<Item = Arc<SignedHeader>> {
+    texts.iter().filter_map(|text| from_text::<Extract>(text).ok()).map(|extract| extract.header)
+}
+
 impl SavedCertificate {
+    /// Every header that a file which verifies rests on. Their signers may since have been replaced.
+    pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
+        let fills = self.fills.iter().filter_map(|text| from_text::<FillCertificate>(text).ok());
+        let of_fills = fills.flat_map(|fill| fill.evidence).map(|extract| extract.header);
+        headers(&self.records).chain(of_fills).collect()
+    }
+
     /// It holds the signed request if the answer has [`Answer::admitted`].
     pub fn of(genesis: &Genesis, answer: &Answer) -> SavedCertificate {
         let records = answer.evidence.cut(&answer.places()).iter().map(to_text).collect();
@@ -163,6 +174,11 @@ pub struct ServedFill {
 }
 
 impl ServedFill {
+    /// As [`SavedCertificate::headers`].
+    pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
+        headers(&self.evidence).collect()
+    }
+
     pub fn from_json(text: &str) -> Result<ServedFill, SavedError> {
         from_json(text)
     }

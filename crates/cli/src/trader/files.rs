@@ -1,14 +1,15 @@
 //! The commands that write and check certificates and statements.
 
-use super::options::{Assets, Offline, Online, Signer, time};
+use super::options::{Assets, Online, Signer, time};
 use super::report::Report;
-use super::show;
+use super::{show, signers};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
-use harbourline_types::{Genesis, Millis};
+use harbourline_types::{Genesis, Millis, SignedHeader};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use tempfile::NamedTempFile;
 
 /// A file that appears whole or not at all, and never over another. It is made before anything is
@@ -94,27 +95,45 @@ impl Statement {
 pub struct Verify {
     /// A certificate that --save wrote, or a statement. The name of one that a spreadsheet saved must end in .csv
     file: PathBuf,
+    /// Go by the roster file alone. A file whose signers have been replaced then cannot be checked
+    #[arg(long)]
+    offline: bool,
     #[command(flatten)]
-    offline: Offline,
+    online: Online,
 }
 
 impl Verify {
-    pub fn run(self) -> Result<()> {
-        let (genesis, name) = (self.offline.genesis()?, self.file.display());
+    pub async fn run(self) -> Result<()> {
+        let (genesis, name) = (self.online.offline.genesis()?, self.file.display());
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
-        let is_csv = self.file.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("csv"));
-        let check = || -> Result<Report> {
-            if is_csv || statement::starts_as_written(&bytes) {
-                return Ok(show::statement(&genesis, &statement::verify(&genesis, &bytes)?));
-            }
-            let text = str::from_utf8(&bytes)?;
-            if let Ok(served) = ServedFill::from_json(text) {
-                let unchecked = vec!["the file's other fields, which only a broker vouches for"];
-                return Ok(show::proved(&genesis, &served.verify(&genesis)?, unchecked));
-            }
-            let proved = SavedCertificate::from_json(text)?.verify(&genesis)?;
-            Ok(show::proved(&genesis, &proved, Vec::new()))
+        let check = async {
+            let (report, headers) = self.read(&genesis, &bytes)?;
+            let signers = signers::check(&headers, &self.online, self.offline).await?;
+            anyhow::Ok(report.with("signers", signers))
         };
-        self.offline.print(check().with_context(|| format!("{name} does not verify"))?)
+        self.online.print(check.await.with_context(|| format!("{name} does not verify"))?)
+    }
+
+    /// What the file proves if its signers were members, and the headers that they signed.
+    fn read(
+        &self,
+        genesis: &Arc<Genesis>,
+        bytes: &[u8],
+    ) -> Result<(Report, Vec<Arc<SignedHeader>>)> {
+        let is_csv = self.file.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("csv"));
+        if is_csv || statement::starts_as_written(bytes) {
+            let statement = statement::verify(genesis, bytes)?;
+            return Ok((show::statement(genesis, &statement), statement.headers()));
+        }
+        let text = str::from_utf8(bytes)?;
+        if let Ok(served) = ServedFill::from_json(text) {
+            let unchecked = vec!["the file's other fields, which only a broker vouches for"];
+            return Ok((
+                show::proved(genesis, &served.verify(genesis)?, unchecked),
+                served.headers(),
+            ));
+        }
+        let saved = SavedCertificate::from_json(text)?;
+        Ok((show::proved(genesis, &saved.verify(genesis)?, Vec::new()), saved.headers()))
     }
 }

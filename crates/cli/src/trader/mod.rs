@@ -8,6 +8,7 @@ mod options;
 mod report;
 mod sent;
 mod show;
+mod signers;
 mod trades;
 
 use clap::Subcommand;
@@ -56,7 +57,7 @@ pub enum Command {
     Claims(look::Claims),
     /// Export an account's history as CSV, with its certificates
     Statement(files::Statement),
-    /// Check a saved certificate or a statement offline, against the genesis file
+    /// Check a saved certificate or a statement against the genesis file, and that its signers were members
     Verify(files::Verify),
 }
 
@@ -101,6 +102,6 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Fate(args) => args.run().await,
         Command::Claims(args) => args.run().await,
         Command::Statement(args) => args.run().await,
-        Command::Verify(args) => args.run(),
+        Command::Verify(args) => args.run().await,
     }
 }

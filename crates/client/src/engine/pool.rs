@@ -210,8 +210,16 @@ impl Pool {
             && (self.exhausted || promising.take(WANTED).count() < WANTED)
     }
 
-    /// Adds a broker from the network at large, dropping the least useful if there are too many.
-    fn roam(&mut self, now: Micros) {
+    /// Connects to `peer`, if the client may go beyond the brokers that the caller named.
+    pub fn visit(&mut self, peer: PeerId, now: Micros) {
+        if self.roam && self.get(peer).is_none() {
+            self.make_room(now);
+            self.add(peer, false);
+        }
+    }
+
+    /// Drops the least useful broker if there are too many, and says whether there were.
+    fn make_room(&mut self, now: Micros) -> bool {
         let extras = || self.iter().filter(|(_, broker)| !broker.chosen);
         let is_full = extras().count() >= MOST_EXTRA;
         let spare = extras().filter(|(peer, _)| is_full && Some(*peer) != self.current);
@@ -220,7 +228,12 @@ impl Pool {
             self.by_peer[peer.index()] = None;
             self.order.retain(|other| *other != peer);
         }
-        let groups = self.members.len() / SEATS;
+        is_full
+    }
+
+    /// Adds a broker from the network at large.
+    fn roam(&mut self, now: Micros) {
+        let (is_full, groups) = (self.make_room(now), self.members.len() / SEATS);
         let peer = loop {
             self.cursor += 1;
             let group = self.cursor % groups;

@@ -5,18 +5,20 @@
 
 use super::Core;
 use super::jobs::{Purpose, Work};
-use super::pace::SECOND;
+use super::pace::{MS, SECOND};
 use harbourline_types::{
     ActionId, BrokerMessage, Digest, GroupId, Handover, Kinship, Micros, PeerId, Query, Reading,
-    Reason, Record, Roster, lineage_digest,
+    Reason, Record, Roster, Seat, lineage_digest,
 };
 use std::collections::BTreeMap;
 
 /// Groups that are asked, and how many of them must answer.
 const ASKED: usize = 5;
 const NEEDED: usize = 3;
-/// How long they have, from when a broker is ready. A group that is out of reach costs this once.
-const PATIENCE: Micros = 2 * SECOND;
+/// The brokers may be the retired keys themselves. So while answers are lacking, the client dials
+/// a member of a silent group after each gap. Groups that are out of reach cost all the gaps.
+const VISITS: usize = 10;
+const VISIT_GAP: Micros = 200 * MS;
 /// A client at work asks again this often. After the longer time it believes nothing until it has.
 const REFRESH_AFTER: Micros = 60 * SECOND;
 const STALE_AFTER: Micros = 600 * SECOND;
@@ -39,13 +41,15 @@ struct Round {
     /// The job that asks each group that has yet to answer, and the lineages that it has shown.
     asking: BTreeMap<GroupId, (u64, Vec<Digest>)>,
     needed: usize,
-    deadline: Option<Micros>,
+    visits: usize,
+    /// Set while some broker is ready.
+    visit_at: Option<Micros>,
     holds_answers: bool,
 }
 
 impl Survey {
     pub fn next_wake(&self) -> Option<Micros> {
-        self.round.as_ref()?.deadline
+        self.round.as_ref()?.visit_at
     }
 }
 
@@ -72,8 +76,15 @@ impl Core {
         }
         let Some(round) = &mut self.survey.round else { return };
         let (now, has_broker) = (self.now.monotonic, self.pool.iter().any(|(_, b)| b.is_ready()));
-        round.deadline = has_broker.then(|| round.deadline.unwrap_or(now + PATIENCE));
-        if round.needed == 0 || round.deadline.is_some_and(|deadline| deadline <= now) {
+        round.visit_at = has_broker.then(|| round.visit_at.unwrap_or(now + VISIT_GAP));
+        if round.visit_at.is_some_and(|at| at <= now) {
+            let silent = round.asking.len().max(1);
+            if let Some(group) = round.asking.keys().nth(round.visits % silent) {
+                self.pool.visit(PeerId::new(*group, Seat::wrapping(round.visits / silent)), now);
+            }
+            (round.visits, round.visit_at) = (round.visits + 1, Some(now + VISIT_GAP));
+        }
+        if round.needed == 0 || round.visits == VISITS {
             round.asking.values().for_each(|(job, _)| drop(self.jobs.remove(*job)));
             (self.survey.round, self.survey.ended) = (None, Some((now, self.now.wall)));
             self.survey.settled = self.roster.clone();
@@ -132,8 +143,13 @@ impl Core {
         let (asking, needed) =
             (asking.collect(), NEEDED.min(asked.saturating_sub(1).max(2)).min(asked));
         self.survey.heard.clear();
-        self.survey.round =
-            Some(Round { asking, needed, deadline: None, holds_answers: age >= STALE_AFTER });
+        self.survey.round = Some(Round {
+            asking,
+            needed,
+            visits: 0,
+            visit_at: None,
+            holds_answers: age >= STALE_AFTER,
+        });
     }
 
     fn ask_witness(&mut self, group: GroupId, shown: &[Digest]) -> u64 {

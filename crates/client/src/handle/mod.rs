@@ -6,6 +6,7 @@ mod hub;
 mod past;
 mod reads;
 mod repair;
+mod signers;
 mod trade;
 mod watch;
 
@@ -64,8 +65,14 @@ pub enum Error {
     #[error(transparent)]
     Unserved(#[from] Unserved),
     /// A read went unanswered. If it came before an action, the action was not sent.
-    #[error("no broker brought a certified answer in time; is the network running?")]
+    #[error(
+        "no broker brought a certified answer in time; is the network running? If its members have \
+         moved, name a running peer (--peer) or get a newer roster file"
+    )]
     Timeout,
+    /// As `Timeout`, when the peers that were reached cannot be talked to.
+    #[error("no broker can be used. Of one that answered: {0}")]
+    Incompatible(harbourline_link::wire::Mismatch),
     #[error(
         "the group certified an answer that makes no sense; it has more than one faulty member"
     )]

@@ -68,7 +68,11 @@ impl Client {
         receiver: oneshot::Receiver<ReplyResult>,
     ) -> Result<Reply, Error> {
         let reply = tokio::time::timeout(self.read_timeout, receiver).await;
-        Ok(reply.map_err(|_| Error::Timeout)?.map_err(|_| Error::Closed)??)
+        let Ok(reply) = reply else {
+            let mismatch = self.call(|hub| hub.driver.mismatch()).await?;
+            return Err(mismatch.map_or(Error::Timeout, Error::Incompatible));
+        };
+        Ok(reply.map_err(|_| Error::Closed)??)
     }
 
     /// Makes one of [`Core`]'s calls that take a ticket, and waits for its reply.

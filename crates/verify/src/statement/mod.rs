@@ -11,9 +11,10 @@ mod verify;
 pub use verify::{StatementError, verify};
 
 use crate::{AccountCommit, Certified};
-use harbourline_types::{Account, Balance, Genesis, GroupId};
+use harbourline_types::{Account, Balance, Genesis, GroupId, SignedHeader};
 use rows::Layout;
 use std::io::Write;
+use std::sync::Arc;
 
 /// One asset's part of a statement.
 #[derive(Clone, Debug)]
@@ -41,6 +42,14 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Every header that it rests on. Their signers may since have been replaced.
+    pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
+        let proofs = self.assets.iter().flat_map(|asset| {
+            asset.commits.iter().map(|commit| &commit.proven).chain([&asset.closing.proof])
+        });
+        proofs.map(|proven| proven.extract().header.clone()).collect()
+    }
+
     pub fn write_csv(&self, genesis: &Genesis, out: impl Write) -> std::io::Result<()> {
         let mut writer = csv::Writer::from_writer(out);
         writer.write_record(rows::COLUMNS)?;

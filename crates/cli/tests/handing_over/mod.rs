@@ -1,0 +1,229 @@
+//! Members, keys and addresses change, and retired keys come back.
+
+use super::{Network, eventually, founders};
+use harbourline_node::Config;
+use serde_json::Value;
+use std::fs;
+use std::process::Command;
+
+impl Network {
+    fn descriptor(&self, name: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.path(name).join("member.json")).unwrap()).unwrap()
+    }
+
+    fn address(&self, name: &str) -> String {
+        self.descriptor(name)["address"].as_str().unwrap().to_owned()
+    }
+
+    /// The seat that a founder holds.
+    fn seat(&self, founder: &str) -> String {
+        let genesis = harbourline_node::load_genesis(&self.path("genesis.json")).unwrap();
+        let key = self.descriptor(founder)["key"].as_str().unwrap().parse().unwrap();
+        let peer = genesis.peers().find(|peer| genesis.member(*peer).unwrap().key == key);
+        harbourline_node::seat_name(&genesis, peer.unwrap())
+    }
+
+    /// Sets up `founder`'s successor on `host`, and returns its name.
+    fn successor(&self, founder: &str, host: u8) -> String {
+        let name = format!("{founder}-next");
+        self.new_member(&name, host);
+        self.ok(&format!(
+            "member config {name} --genesis genesis.json --seat {}",
+            self.seat(founder)
+        ));
+        name
+    }
+
+    fn approve(&self, founder: &str, by: &str) -> Result<String, String> {
+        let seat = self.seat(founder);
+        self.run(&format!(
+            "member approve {founder}-next/member.json --seat {seat} --config {by}/node.toml"
+        ))
+    }
+
+    fn running_in(&self, asset: &str) -> Vec<String> {
+        let names = self.running.iter().map(|peer| peer.0.clone());
+        names.filter(|name| name.starts_with(asset)).collect()
+    }
+
+    /// Replaces `founder` as the manual says. With its own `host` it must stop first.
+    fn replace(&mut self, founder: &str, host: u8, ready: [u64; 2]) {
+        let next = self.successor(founder, host);
+        let keeps_address = self.address(&next) == self.address(founder);
+        if keeps_address {
+            self.stop(founder, "TERM");
+        }
+        let approvers = self.running_in(&founder[..3]);
+        self.start(&next, "true");
+        eventually("the newcomer to start", || {
+            self.run(&format!("status --local --config {next}/node.toml")).ok()
+        });
+        let answers: Vec<_> =
+            approvers[..3].iter().map(|by| self.approve(founder, by).unwrap()).collect();
+        assert!(answers[2].contains("from epoch"), "{answers:?}");
+        if !keeps_address {
+            self.stop(founder, "TERM");
+        }
+        self.await_ready(ready);
+    }
+
+    fn restart(&mut self, names: &[String]) {
+        names.iter().for_each(|name| _ = self.stop(name, "KILL"));
+        names.iter().for_each(|name| self.start(name, "true"));
+    }
+
+    /// The option for a client that has the genesis file and has never seen the network.
+    fn newcomer(&self, name: &str) -> String {
+        fs::copy(self.path("genesis.json"), self.path(&format!("{name}.json"))).unwrap();
+        format!("--genesis {name}.json")
+    }
+
+    /// As [`Network::trade`], once groups that have just restarted have heard from each other.
+    fn trade_again(&self, genesis: &str) {
+        self.ok(&format!("sell BTC/EUR 0.01 60000 --key seller {genesis}"));
+        let buy = format!("buy BTC/EUR 0.01 60000 --tif fok --key buyer {genesis}");
+        self.ok_once_in_reach(&buy, std::time::Instant::now());
+    }
+}
+
+#[test]
+fn every_key_changes_and_whoever_was_away_finds_the_groups() {
+    let mut network = Network::found(17411);
+    network.start_all();
+    network.trade("before");
+    (1..).zip(founders()).take(4).for_each(|(host, name)| network.replace(&name, host, [4, 4]));
+    network.restart(&network.running_in("EUR"));
+    network.await_ready([4, 4]);
+    network.trade_again(&network.newcomer("first"));
+
+    (5..).zip(founders().skip(4)).for_each(|(host, name)| network.replace(&name, host, [4, 4]));
+    network.trade_again(&network.newcomer("second"));
+
+    // These peers are left with nothing but their own ledgers to go by.
+    fs::remove_file(network.path("genesis.roster.json")).unwrap();
+    network.restart(&network.running_in(""));
+    let groups = network.await_ready([4, 4]);
+    assert!((0..2).all(|group| groups[group]["epoch"] == 4));
+    network.trade_again(&network.newcomer("third"));
+    network.assert_bought("0.04000000");
+    network.ok("verify before");
+}
+
+#[test]
+fn every_address_changes_even_while_a_member_is_down() {
+    let mut network = Network::found(17412);
+    network.start_all();
+    network.trade("before");
+    network.stop("BTC-3", "KILL");
+    (11..).zip(founders()).take(3).for_each(|(host, name)| network.replace(&name, host, [3, 4]));
+    (15..).zip(founders().skip(4)).for_each(|(host, name)| network.replace(&name, host, [3, 4]));
+    fs::remove_file(network.path("genesis.roster.json")).unwrap();
+    network.start("BTC-3", "true");
+    network.await_ready([4, 4]);
+    network.replace("BTC-3", 14, [4, 4]);
+
+    let roster = network.path("genesis.roster.json");
+    fs::rename(&roster, network.path("given.roster.json")).unwrap();
+    network.restart(&network.running_in(""));
+    let lost = network.run("balances --key buyer --timeout 1s").unwrap_err();
+    assert!(lost.contains("--peer"), "{lost}");
+    let peer = network.address("EUR-2-next");
+    eventually("the peer to answer", || network.run(&format!("status --peer {peer}")).ok());
+    network.await_ready([4, 4]);
+    network.trade_again(&format!("{} --peer {peer}", network.newcomer("told")));
+    network.trade_again("--genesis told.json");
+    network.trade_again(&network.newcomer("given"));
+    network.assert_bought("0.04000000");
+}
+
+#[test]
+fn retired_keys_deceive_nobody_who_has_seen_a_later_epoch_or_can_reach_another_group() {
+    let mut network = Network::found(17413);
+    network.start_all();
+    network.trade("genuine");
+    let retired: Vec<_> = founders().take(4).collect();
+    for name in &retired {
+        network.stop(name, "TERM");
+        let [from, to] = [name.clone(), format!("old-{name}")].map(|dir| network.path(&dir));
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        network.start(name, "true");
+        network.await_ready([4, 4]);
+    }
+    (11..).zip(&retired).for_each(|(host, name)| network.replace(name, host, [4, 4]));
+    let buyer = network.ok("key show --key buyer");
+    let pay = |amount| format!("transfer BTC {amount} {} --key seller", buyer.trim());
+    network.ok(&pay("0.99"));
+
+    // The retired peers hear of no handover: they have no roster, and reach nobody else.
+    let current = network.running_in("");
+    current.iter().for_each(|name| _ = network.stop(name, "TERM"));
+    network.newcomer("old");
+    for name in &retired {
+        let path = network.path(&format!("old-{name}/node.toml"));
+        let mut config = Config::load(&path).unwrap();
+        config.genesis = network.path("old.json");
+        let nowhere = network.address(name).replace(":17413", ":17414");
+        config.addresses =
+            founders().skip(4).map(|eur| (network.address(&eur), nowhere.clone())).collect();
+        config.save(&path).unwrap();
+        network.start(&format!("old-{name}"), "true");
+    }
+    // Only someone with neither a later epoch nor another group can be deceived.
+    let victim = network.newcomer("victim");
+    eventually("the retired peers to answer", || {
+        network.run(&format!("balances --key seller --asset BTC {victim}")).ok()
+    });
+    network.ok(&format!("{} {victim} --save forged", pay("0.4")));
+
+    for command in ["balances --key seller --asset BTC", &pay("0.4")] {
+        let error = network.run(&format!("{command} --broker BTC/0 --timeout 4s")).unwrap_err();
+        assert!(error.contains("no broker brought a certified answer"), "{error}");
+    }
+    for file in ["forged", "genuine"] {
+        let error = network.run(&format!("verify {file} --offline")).unwrap_err();
+        assert!(error.contains("could not be checked") && !error.contains("verified"), "{error}");
+    }
+
+    current.iter().for_each(|name| network.start(name, "true"));
+    network.await_ready([4, 4]);
+    let fresh = network.newcomer("fresh");
+    let brokers = "--broker BTC/0,BTC/1,BTC/2,BTC/3";
+    let balances =
+        network.json(&format!("balances --key seller --asset BTC --json {brokers} {fresh}"));
+    assert_eq!(balances[0]["free"], "0.00000000");
+    for genesis in ["--genesis genesis.json", &network.newcomer("auditor")] {
+        let error = network.run(&format!("verify forged {genesis}")).unwrap_err();
+        assert!(error.contains("is not in the history of BTC"), "{error}");
+        network.ok(&format!("verify genuine {genesis}"));
+    }
+    network.ok("statement whole.csv --key seller");
+    network.ok("verify whole.csv");
+}
+
+#[test]
+fn a_handover_that_would_stop_the_group_waits_and_can_be_withdrawn() {
+    let mut network = Network::found(17415);
+    network.start_all();
+    network.stop("BTC-3", "KILL");
+    let (next, seat) = (network.successor("BTC-2", 12), network.seat("BTC-2"));
+    ["BTC-0", "BTC-1"].iter().for_each(|by| drop(network.approve("BTC-2", by).unwrap()));
+    let refusal = network.approve("BTC-2", "BTC-2").unwrap_err();
+    assert!(refusal.contains("fewer than 3 of its members would then be running"), "{refusal}");
+    network.trade("unharmed");
+
+    let list = "member approvals --config BTC-1/node.toml";
+    assert!(network.ok(list).contains("waits until 3 of the next members are running"));
+    let withdrawn = network.ok(&format!("member withdraw --seat {seat} --config BTC-1/node.toml"));
+    assert!(withdrawn.starts_with("Withdrew") && network.ok(list).contains("needs 1 more"));
+
+    // A second replacement, of the dead member, leaves the first one's approvals standing.
+    network.successor("BTC-3", 13);
+    network.start("BTC-3-next", "true");
+    (0..3).for_each(|by| drop(network.approve("BTC-3", &format!("BTC-{by}")).unwrap()));
+    assert_eq!(network.await_ready([4, 4])[0]["epoch"], 1);
+    network.start(&next, "true");
+    assert!(network.approve("BTC-2", "BTC-1").unwrap().contains("from epoch 2"));
+    network.await_ready([4, 4]);
+    assert_eq!(network.ok(list).trim(), "No approvals stand.");
+    network.trade("after");
+}

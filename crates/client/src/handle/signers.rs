@@ -1,0 +1,57 @@
+//! Whether a saved certificate's signers spoke for their group (T4).
+
+use super::{Client, Error};
+use crate::{Options, Reply};
+use harbourline_types::{GroupId, Header, Query, Reading, Roster};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const GAP: Duration = Duration::from_millis(5);
+/// Headers that are asked about at once.
+const AT_ONCE: usize = 64;
+
+impl Client {
+    /// The known handovers once other groups have been asked, and those that answered.
+    pub async fn survey(&self) -> Result<(Roster, Vec<GroupId>), Error> {
+        let deadline = Instant::now() + self.read_timeout;
+        loop {
+            let look = |hub: &mut super::Hub| {
+                let core = hub.driver.core();
+                (core.roster().clone(), core.witnesses().map(<[_]>::to_vec))
+            };
+            match self.call(look).await? {
+                (roster, Some(witnesses)) => return Ok((roster, witnesses)),
+                (roster, None) if Instant::now() >= deadline => return Ok((roster, Vec::new())),
+                _ => sleep(GAP).await,
+            }
+        }
+    }
+
+    /// Whether each header is the one that its group's present members have at its height. `None`
+    /// if they do not hold that part of history.
+    pub async fn in_history(&self, headers: &[Header]) -> Result<Vec<Option<bool>>, Error> {
+        let mut verdicts = Vec::new();
+        for some in headers.chunks(AT_ONCE) {
+            let mut asked = Vec::new();
+            for &Header { group, height, .. } in some {
+                let query = Query::Header(height);
+                asked.push(
+                    self.ask(move |core, now| core.read(now, group, query, Options::default()))
+                        .await?,
+                );
+            }
+            for (header, receiver) in some.iter().zip(asked) {
+                let Reply::Reading(Reading::Header(real), proof) = self.reply(receiver).await?
+                else {
+                    return Err(Error::Nonsense);
+                };
+                // Members that have left an epoch are past every height that it had.
+                let is_beyond =
+                    header.countersigned().is_none() && header.height >= proof.header().height;
+                let digest = header.digest(self.genesis.id());
+                verdicts.push(real.map(|real| real == digest).or(is_beyond.then_some(false)));
+            }
+        }
+        Ok(verdicts)
+    }
+}
