@@ -81,7 +81,7 @@ impl Countersigning {
     /// Countersigning pays where a commit is dear: in a group that is spread over distant sites (N1).
     pub fn set_distance(&mut self, cx: &Context, distance: Micros) {
         let far = cx.tuning.links.far_us;
-        self.is_willing = far == 0 && distance > if self.is_willing { far / 2 } else { far };
+        self.is_willing = distance > if self.is_willing { far / 2 } else { far };
     }
 
     pub fn is_on(&self) -> bool {
