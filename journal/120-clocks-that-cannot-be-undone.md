@@ -36,8 +36,9 @@ Only the last was built. A liar that links the early block and reads low can sti
 | Never leap, only run at double speed | A group that was switched off for a week would take a week to catch up, and a restart with wrong clocks looks just like that. |
 | Leap only if other groups' clocks agree (chosen) | The error never enters the ledger, so no old request can run again. |
 
-A member asks four peers of other groups, and only when it is about to leap, so it costs nothing in normal running. It takes the second
-highest answer: one liar cannot bear out a wrong clock, and one slow clock cannot hold back a right one.
+A member asks three members of each of two other groups, and only when it is about to leap, so it costs nothing in normal running. It takes the second
+highest answer: one liar cannot bear out a wrong clock, and one slow clock cannot hold back a right one. At first it asked the holders of its own seat in four groups.
+The simulator soon made three of those censors, and a new group waited 394 ms.
 
 What is left: a group that has already leapt, under the first release or while no other group could be reached at its start,
 comes back only at half speed.

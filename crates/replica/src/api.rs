@@ -122,7 +122,7 @@ pub enum Event {
         seat: Seat,
         member: Member,
     },
-    /// Ask [`crate::WITNESSES`] peers of other groups for their wall clocks, and give the answers to
+    /// Ask a few peers of other groups for their wall clocks, and give the answers to
     /// [`crate::Replica::handle_time`].
     AskTime,
     /// The replay has found what [`crate::Replica::append_note`] wrote.

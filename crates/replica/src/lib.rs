@@ -43,4 +43,3 @@ pub use order::{Round, Seats};
 pub use pacing::Pacing;
 pub use replica::Replica;
 pub use status::*;
-pub use wall_clock::WITNESSES;

@@ -17,9 +17,9 @@ const DOUBT: Micros = 30_000_000;
 /// otherwise be out of step with the others for as long.
 const LONGEST_SLEW: Lead = 600_000;
 
-/// Peers of other groups that are asked for the time.
-pub const WITNESSES: usize = 4;
-/// How long a member that has just started waits for them, and how often it asks then and later.
+/// With this many answers from other groups, a member that has just started waits for no more.
+const ENOUGH_WITNESSES: usize = 4;
+/// How long it waits for them, and how often it asks then and later.
 const FIRST_WAIT: Micros = 2_000_000;
 const ASK_AT_FIRST: Micros = 100_000;
 const ASK_LATER: Micros = 10_000_000;
@@ -98,7 +98,7 @@ impl WallClock {
             Start::Judged => return,
         };
         let is_near = self.believed <= lead(group_time, now.monotonic) + LONGEST_SLEW;
-        let all_spoke = self.witnesses.as_ref().is_some_and(|all| all.len() >= WITNESSES);
+        let all_spoke = self.witnesses.as_ref().is_some_and(|all| all.len() >= ENOUGH_WITNESSES);
         self.start = Start::Judged;
         if is_near || self.is_borne_out(self.believed) {
         } else if now.monotonic < until && !all_spoke {

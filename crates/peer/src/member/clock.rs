@@ -4,16 +4,14 @@ use super::Member;
 use crate::context::Context;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
-use harbourline_replica::WITNESSES;
-use harbourline_types::{GroupId, Millis, PeerId, SEATS, Seat};
+use harbourline_types::{GroupId, Millis, PeerId, QUORUM, Seat};
 
-/// The holders of `me`'s seat in the next groups, and in a small network those of further seats.
+/// Three members of each of the next two groups, so that one fault in each delays nothing.
 fn witnesses(me: PeerId, groups: usize) -> impl Iterator<Item = PeerId> {
-    let seat = move |step| {
-        let group = move |ahead| GroupId(((me.group().index() + ahead) % groups) as u16);
-        (1..groups).map(move |ahead| PeerId::new(group(ahead), Seat::wrapping(me.index() + step)))
-    };
-    (0..SEATS).flat_map(seat).take(WITNESSES)
+    (1..groups.min(3)).flat_map(move |ahead| {
+        let group = GroupId(((me.group().index() + ahead) % groups) as u16);
+        (0..QUORUM).map(move |step| PeerId::new(group, Seat::wrapping(me.index() + step)))
+    })
 }
 
 pub fn ask_time(cx: &mut Context) {
