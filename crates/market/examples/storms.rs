@@ -1,4 +1,4 @@
-//! Times the longest commit while 200,000 offers of one account, at one price, leave the book.
+//! Times the commits while a million offers of one account, at one price, leave the book.
 //!
 //!     cargo run --release -p harbourline-market --example storms
 
@@ -10,7 +10,7 @@ use harbourline_types::*;
 use harness::{Conditions, Net};
 use std::sync::Arc;
 
-const OFFERS: u64 = 200_000;
+const OFFERS: u64 = 1_000_000;
 const GROUP: GroupId = GroupId(0);
 
 /// Sends one full request a millisecond, and returns the actions' ids.
@@ -38,20 +38,25 @@ fn storm(name: &str, ttl: Option<Millis>, actions: impl FnOnce(Vec<ActionId>) ->
     assert_eq!(net.groups[0].exchange.counts().open_orders, OFFERS);
     net.groups[0].applied.clear();
     send(&mut net, actions(offers));
+    let is_listed = |net: &Net| net.groups[0].exchange.levels(limit.market) > 0;
+    while is_listed(&net) {
+        net.run_for(1);
+    }
+    let withdrawn: std::time::Duration = net.groups[0].applied.iter().sum();
     net.run_for(5_000);
     assert_eq!(net.groups[0].exchange.counts().open_orders, 0);
     let commits = &net.groups[0].applied;
     let (each, most) =
         (commits.iter().sum::<std::time::Duration>() / OFFERS as u32, commits.iter().max());
     println!(
-        "{name}: {each:.2?} an offer, {} commits of at most {:.2?}",
+        "{name}: {each:.2?} an offer, {} commits of at most {:.2?}; out of the book after {withdrawn:.0?}",
         commits.len(),
         most.unwrap()
     );
 }
 
 fn main() {
-    storm("expiry", Some(3_000), |_| Vec::new());
+    storm("expiry", Some(6_000), |_| Vec::new());
     storm("cancel-all", None, |_| vec![Action::CancelAll { market: None }]);
     storm("cancels in random order", None, |mut offers| {
         offers.sort_by_key(|offer| offer.tag);

@@ -1,12 +1,13 @@
 //! A claim's work is the offers that it visits. No trader may use up a commit, and claims still
 //! have their answers in the order in which they came (B2).
 
+use crate::accounts::AccountNo;
 use crate::bounds::{
     CLAIM_WORK_PER_COMMIT, LEAST_OFFERS, LONG_CLAIM_WORK_PER_COMMIT, SPENT_OFFERS,
 };
 use crate::claims::plan::{Decision, Reach};
-use crate::state::{Exchange, Hold};
-use harbourline_types::{Account, Reason, Rule, limits::MAX_TRADES};
+use crate::state::{Exchange, Hold, Timer};
+use harbourline_types::{Account, ActionId, MarketId, Output, Reason, Rule, limits::MAX_TRADES};
 
 impl Exchange {
     /// How many offers a claim may use now, and what becomes of it if it needs more.
@@ -35,5 +36,37 @@ impl Exchange {
         work.all += offers;
         work.long += offers.saturating_sub(LEAST_OFFERS);
         *work.by_owner.entry(owner).or_default() += offers;
+    }
+
+    fn line_of(&self, taker: &ActionId) -> (AccountNo, MarketId) {
+        let taker = &self.core.takers[taker];
+        (taker.owner, taker.open.legs[0].limit.market)
+    }
+
+    /// Opens an ioc's next fill once its trader's earlier ones have ended. Side by side they would
+    /// only share one allowance, in far more fills.
+    pub(crate) fn continue_in_turn(&mut self, order: ActionId, out: &mut Output) {
+        if out.rules().has(Rule::CommitBudget) {
+            let line = self.core.continuing.entry(self.line_of(&order)).or_default();
+            if line.front() != Some(&order) {
+                line.push_back(order);
+            }
+            if line.front() != Some(&order) {
+                return;
+            }
+        }
+        self.attempt(order, out);
+    }
+
+    /// Lets the next in line go on, if it was this taker's turn.
+    pub(crate) fn pass_turn(&mut self, order: &ActionId) {
+        let key = self.line_of(order);
+        let Some(line) = self.core.continuing.get_mut(&key) else { return };
+        if line.pop_front_if(|first| first == order).is_some() {
+            match line.front() {
+                Some(next) => _ = self.core.timers.insert((self.core.now, Timer::Retry(*next))),
+                None => _ = self.core.continuing.remove(&key),
+            }
+        }
     }
 }

@@ -37,7 +37,7 @@ impl Exchange {
                 open.min(*limit).min(MAX_PAGE) as usize
             }
             Query::Book { market, levels, .. } if self.serves(*market) => {
-                self.offers.book(*market).levels.len().min(MAX_PAGE.min(*levels) as usize) / 4
+                self.levels(*market).min(MAX_PAGE.min(*levels) as usize) / 4
             }
             // It looks at every open fill.
             Query::Health => self.engine.open_fills() / 16,

@@ -6,8 +6,8 @@ use crate::state::names::Name;
 use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::{
-    Account, Action, Balance, FillId, Holding, OrderDetail, Output, Query, Read, Reading, Record,
-    Request, TimeInForce, Which, limits::MAX_PAGE,
+    Account, Action, Balance, FillId, Holding, MarketId, OrderDetail, Output, Query, Read, Reading,
+    Record, Request, TimeInForce, Which, limits::MAX_PAGE,
 };
 use serde::Serialize;
 
@@ -109,6 +109,11 @@ impl Exchange {
     /// This group's replacements under way, and the other groups' handovers.
     pub fn members(&self) -> &crate::Members {
         &self.core.members
+    }
+
+    /// How many prices this group's half of a known market lists.
+    pub fn levels(&self, market: MarketId) -> usize {
+        self.offers.book(market).levels.len()
     }
 
     /// The streams and fills of this group.

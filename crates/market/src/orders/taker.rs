@@ -113,7 +113,7 @@ impl Exchange {
             self.finish(&order, Some(Reason::Stopped), out);
         } else if is_partial && brimming && taker.staked[0] > 0 {
             Arc::make_mut(&mut taker.open).legs[0].limit.lots = taker.staked[0];
-            self.attempt(order, out);
+            self.continue_in_turn(order, out);
         } else if !is_partial && died && in_time && !taker.answered {
             self.core.timers.insert((again, Timer::Retry(order)));
         } else {
@@ -123,6 +123,7 @@ impl Exchange {
 
     /// Answers a taker, if it has no answer yet, and frees the rest of its escrow.
     fn finish(&mut self, order: &ActionId, failure: Option<Reason>, out: &mut Output) {
+        self.pass_turn(order);
         let taker = &self.core.takers[order];
         let is_partial = taker.open.kind == FillKind::Partial;
         let is_ioc = is_partial && taker.open.legs[0].offers.is_empty();

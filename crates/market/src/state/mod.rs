@@ -98,6 +98,9 @@ pub(crate) struct Core {
     pub haste_debt: Millis,
     #[serde(deserialize_with = "version::added_in_2")]
     pub backlogs: [Backlog; SEATS],
+    /// A trader's iocs in a market that need further fills. Only the first claims (B2).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub continuing: BTreeMap<(AccountNo, MarketId), VecDeque<ActionId>>,
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].
@@ -115,7 +118,7 @@ pub(crate) enum Timer {
     Market(MarketId),
     /// A claim has queued for as long as it may (C3).
     WaitOver(FillId),
-    /// An order that died tries again (C5).
+    /// An order that died tries again (C5), or one that was cut short has its turn (B2).
     Retry(ActionId),
     /// A stopped order's fill has had its grace (O8).
     Stop,

@@ -53,6 +53,17 @@ fn long_claims_take_turns_and_hold_up_nobody() {
 }
 
 #[test]
+fn iocs_that_wait_their_turn_take_few_fills_and_end_with_a_cancel_all() {
+    let mut s = deep_book(2, 32_000);
+    let iocs: Vec<_> = (0..32).map(|_| s.place(1, buy(100, 1_000), Ioc)).collect();
+    assert!(matches!(s.answer(iocs[5]), Record::Completed(it) if it.fills.len() == 2));
+    let stop = timed(&mut s, |s| s.act(1, QUOTE, Action::CancelAll { market: None }));
+    assert!(stop.0 < 30 && s.holds(1, QUOTE).1 == 0, "{stop:?}");
+    assert!(s.outcome(iocs[31]).is_ok_and(|filled| filled < 1_000));
+    s.finish();
+}
+
+#[test]
 fn long_foks_of_many_traders_wait_in_order_and_all_fill() {
     let mut s = deep_book(18, 16_000);
     let foks: Vec<_> = (2..18).map(|trader| s.place(trader, buy(100, 1_000), Fok)).collect();
