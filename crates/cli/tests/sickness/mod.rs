@@ -1,0 +1,207 @@
+//! Follows docs/disks.md, and keeps peers running when their machines turn against them.
+
+use crate::*;
+use harbourline_node::Config;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+const BTC: [&str; 4] = ["BTC-0", "BTC-1", "BTC-2", "BTC-3"];
+
+impl Network {
+    fn configure(&self, name: &str, change: impl FnOnce(&mut Config)) {
+        let path = self.path(name).join("node.toml");
+        let mut config = Config::load(&path).unwrap();
+        change(&mut config);
+        config.save(&path).unwrap();
+    }
+
+    fn local(&self, name: &str) -> Option<Value> {
+        let status = self.run(&format!("status --local --config {name}/node.toml")).ok()?;
+        Some(serde_json::from_str(&status).unwrap())
+    }
+
+    fn await_peer(&self, name: &str, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+        eventually(what, || self.local(name).filter(|status| holds(&status["peer"])))
+    }
+
+    fn seat(&self, name: &str) -> String {
+        format!("BTC/{}", self.local(name).unwrap()["peer"]["peer"])
+    }
+
+    fn shell(&self, script: &str) {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&self.root).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    /// Starts the peers, and trades until BTC's logs no longer reach back to its first commits.
+    fn start_with_a_past(&mut self) -> usize {
+        for name in BTC {
+            self.configure(name, |config| {
+                let ordering = &mut config.tuning.ordering;
+                (ordering.checkpoint_bytes, ordering.checkpoint_ratio) = (8_000, 1);
+            });
+        }
+        self.start_all();
+        let saved = |network: &Network| {
+            let status = network.local("BTC-0").unwrap();
+            status["peer"]["counters"]["checkpoints_saved"].as_u64().unwrap()
+        };
+        let mut trades = 0;
+        while trades < 3 || saved(self) < 3 {
+            trades += 1;
+            self.trade(&format!("certificate-{trades}"));
+        }
+        trades
+    }
+
+    /// The seller's statement is whole, and one member's history alone passes the audit.
+    fn assert_nothing_lost(&mut self, btc_member: &str, trades: usize) {
+        let statement = self.json("statement all.csv --key seller --json");
+        assert!((0..2).all(|asset| statement["assets"][asset]["earlier_changes"] == "0"));
+        self.ok("verify all.csv");
+        fs::create_dir(self.path("peers")).unwrap();
+        let copies = [btc_member, "EUR-0", "EUR-1"];
+        for (name, id) in copies.map(|name| (name, self.local(name).unwrap()["peer"]["peer"].clone())) {
+            self.shell(&format!("ln -s ../{name}/data peers/{id}"));
+        }
+        copies.iter().for_each(|name| assert_eq!(self.stop(name, "TERM"), Some(0)));
+        let audit = self.ok("audit .");
+        assert!(audit.contains(&format!("{trades} fills, 0 open fills")), "{audit}");
+    }
+}
+
+#[test]
+fn wiping_each_member_as_soon_as_the_last_is_ready_loses_no_history() {
+    let mut network = Network::found(17451);
+    let trades = network.start_with_a_past();
+    for name in BTC {
+        network.stop(name, "KILL");
+        network.shell(&format!("rm -r {name}/data"));
+        network.start(name, "true");
+        let status = network.await_peer(name, "the member to be ready", |peer| peer["ready"] == true);
+        assert!(status["peer"]["history"]["repaired_commits"].as_u64() > Some(0), "{status}");
+    }
+    network.assert_nothing_lost("BTC-3", trades);
+}
+
+#[test]
+fn damaged_history_is_noticed_and_repaired_and_an_archive_serves_it() {
+    let mut network = Network::found(17452);
+    let trades = network.start_with_a_past();
+    BTC.iter().chain(&["EUR-0"]).for_each(|name| _ = network.stop(name, "TERM"));
+    network.shell(
+        "file() { ls $1/data/history/*.history; }
+         printf x | dd of=$(file BTC-0) bs=1 seek=100 conv=notrunc 2>/dev/null
+         dd if=/dev/zero of=$(file BTC-1) bs=1024 count=2 conv=notrunc 2>/dev/null
+         cp $(file EUR-0) $(file BTC-2)
+         mkdir archive",
+    );
+    let archive = network.path("archive");
+    network.configure("BTC-3", |c| (c.history_archive, c.history_local_mb) = (Some(archive), 0));
+    BTC.iter().chain(&["EUR-0"]).for_each(|name| network.start(name, "true"));
+    for name in &BTC[..3] {
+        network.await_peer(name, "the damage to be repaired", |peer| {
+            let history = &peer["history"];
+            history["damaged_files"] == 1 && history["missing_commits"] == 0 && peer["ready"] == true
+        });
+    }
+    let archived = || fs::read_dir(network.path("BTC-3/data/history/archive")).unwrap().count();
+    eventually("history to be archived", || (archived() == 1).then_some(()));
+
+    // Now only the archive has the old commits.
+    for name in &BTC[..3] {
+        network.stop(name, "TERM");
+        network.shell(&format!("rm {name}/data/history/*.history"));
+    }
+    BTC[..3].iter().for_each(|name| network.start(name, "true"));
+    network.await_ready([4, 4]);
+    network.assert_nothing_lost("BTC-3", trades);
+}
+
+#[test]
+fn status_names_why_a_restored_member_waits_and_the_remedy_works() {
+    let mut network = Network::found(17453);
+    network.start_all();
+    network.trade("before");
+    let absent = network.seat("BTC-1");
+    network.shell("cp -a BTC-0/data old 2>/dev/null || true");
+    ["BTC-0", "BTC-1"].iter().for_each(|name| _ = network.stop(name, "KILL"));
+    network.shell("rm -r BTC-0/data; mv old BTC-0/data");
+    network.start("BTC-0", "true");
+    let cause = format!("it has lost data, and cannot sign until it hears from {absent}; start");
+    let table = eventually("the cause", || network.run("status").err().filter(|t| t.contains(&cause)));
+    let row = table.lines().nth(1).unwrap();
+    assert!(row.contains(&absent) && table.contains("delete `doubt`"), "{table}");
+
+    network.stop("BTC-0", "TERM");
+    network.shell("rm BTC-0/data/doubt");
+    network.start("BTC-0", "true");
+    network.await_ready([3, 4]);
+    network.ok("sell BTC/EUR 0.01 60000 --key seller");
+}
+
+#[test]
+fn a_group_that_is_short_of_space_says_so_and_takes_only_cancels() {
+    let mut network = Network::found(17454);
+    network.start_all();
+    let offer = network.json("sell BTC/EUR 0.01 60000 --key seller --json")["id"].clone();
+    for name in &BTC[..2] {
+        network.stop(name, "TERM");
+        network.configure(name, |config| config.disk_reserve_mb = Some(u32::MAX));
+        network.start(name, "true");
+        network.await_peer(name, "the member to be ready", |peer| peer["ready"] == true);
+    }
+    let table = eventually("all members to know", || {
+        network.run("status").ok().filter(|t| t.matches("it refuses new orders").count() == 4)
+    });
+    assert!(table.contains(" GB") && table.matches("its disk is short").count() == 2, "{table}");
+    assert!(network.run("sell BTC/EUR 0.01 60000 --key seller").is_err());
+    network.ok(&format!("cancel {} --key seller", offer.as_str().unwrap()));
+    assert!(network.ok("balances --key seller --asset BTC").contains("1.00000000"));
+    assert!(fs::read_to_string(network.path("BTC-0/log")).unwrap().contains("short of space"));
+}
+
+#[test]
+fn a_peer_outlives_a_hang_up_and_log_output_that_is_closed_stuck_or_full() {
+    let mut network = Network::found(17455);
+    network.shell("mkfifo closed stuck");
+    network.start("BTC-0", "true < closed & exec 2> closed; wait");
+    let fill = "dd if=/dev/zero of=stuck bs=4096 oflag=nonblock 2>/dev/null";
+    network.start("BTC-1", &format!("exec 2<> stuck; {fill}"));
+    network.start("BTC-2", "exec 2> /dev/full");
+    founders().skip(3).for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    network.running.iter().for_each(|(_, peer)| network.shell(&format!("kill -HUP {}", peer.id())));
+    network.trade("certificate");
+    for name in ["BTC-0", "BTC-2"] {
+        assert!(network.local(name).unwrap()["counters"]["log_lines_dropped"].as_u64() > Some(0));
+    }
+    BTC.iter().for_each(|name| assert_eq!(network.stop(name, "TERM"), Some(0), "{name}"));
+}
+
+#[test]
+fn idle_web_sockets_cannot_take_the_files_that_the_disk_needs() {
+    let mut network = Network::found(17456);
+    let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    network.configure("BTC-0", |config| {
+        (config.http, config.http_limits.connections_per_address) = (Some(http), 2048);
+        (config.tuning.ordering.checkpoint_bytes, config.http_limits.calls_per_second) = (8_000, 9_999);
+    });
+    network.start("BTC-0", "ulimit -n 256");
+    founders().skip(1).for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    let upgrade = "GET /v1/stream HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+                   sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    let open = |_| {
+        let (mut socket, mut status) = (TcpStream::connect(http).ok()?, [0; 12]);
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.write_all(upgrade.as_bytes()).and_then(|()| socket.read_exact(&mut status)).ok()?;
+        status.ends_with(b"101").then_some(socket)
+    };
+    let sockets: Vec<_> = (0..300).filter_map(open).collect();
+    assert!((16..128).contains(&sockets.len()), "{}", sockets.len());
+    // The log's first file holds 32 syncs.
+    (0..12).for_each(|trade| network.trade(&format!("certificate-{trade}")));
+    network.await_ready([4, 4]);
+    assert_eq!(network.stop("BTC-0", "TERM"), Some(0));
+}
