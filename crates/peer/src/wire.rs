@@ -1,6 +1,7 @@
 //! What peers say to each other. A frame is any number of these messages, back to back.
 
 pub use crate::history::repair::RepairMessage;
+pub use crate::member::DiskReport;
 use harbourline_types::codec::{DecodeError, Frame};
 use harbourline_types::{
     ActionId, Extract, Fetch, GroupId, Handover, Input, Micros, PeerId, Reason, Topic,
@@ -65,8 +66,8 @@ pub enum PeerMessage {
     },
     /// History that a member of the same group lacks (K5).
     Repair(RepairMessage),
-    /// To the sender's own group: whether its disk is short of space (K6).
-    ShortOfSpace(bool),
+    /// To the sender's own group: how its disk is doing (K6).
+    Disk(DiskReport),
     /// Answered at once with the receiver's wall clock (G5).
     AskTime,
     Time(harbourline_types::Millis),

@@ -14,8 +14,10 @@ pub async fn health(call: Call) -> Result<&'static str> {
 }
 
 pub async fn ready(call: Call) -> Result<&'static str> {
-    let is_ready = call.app.status().await?["ready"] == true;
-    is_ready.then_some("ready\n").ok_or_else(|| Code::CatchingUp.because("the peer is catching up"))
+    let status = call.app.status().await?;
+    let why = status["problems"][0].as_str().unwrap_or("it is catching up");
+    let refusal = || Code::CatchingUp.because(format!("the peer is not ready: {why}"));
+    (status["ready"] == true).then_some("ready\n").ok_or_else(refusal)
 }
 
 pub async fn metrics(call: Call) -> Result<Response> {

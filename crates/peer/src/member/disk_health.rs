@@ -2,12 +2,23 @@
 
 use harbourline_types::io::Space;
 use harbourline_types::{Action, Input, Micros, SEATS, Seat};
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
 const SLOW: Micros = 30_000;
 /// A disk that has not ended a sync in this time cannot work.
 const STUCK: Micros = 5_000_000;
+/// A slow disk that has had no sync for this long is given one, to see whether it has recovered.
+const PROBE_AFTER: Micros = 500_000;
+
+/// What a member tells its group of its disk, whenever that changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub is_short: bool,
+    /// Whether its syncs take at least half as long as slow ones.
+    pub is_sluggish: bool,
+}
 
 #[derive(Default)]
 pub struct DiskHealth {
@@ -15,8 +26,10 @@ pub struct DiskHealth {
     asked: VecDeque<Micros>,
     /// A moving mean.
     sync_time: Micros,
+    synced_at: Micros,
     pub space: Option<Space>,
-    short: [bool; SEATS],
+    /// What each member last said of its disk.
+    pub reports: [DiskReport; SEATS],
 }
 
 impl DiskHealth {
@@ -26,6 +39,7 @@ impl DiskHealth {
 
     pub fn synced(&mut self, now: Micros) {
         if let Some(asked) = self.asked.pop_front() {
+            self.synced_at = now;
             self.sync_time = (3 * self.sync_time + (now - asked).min(8 * SLOW)) / 4;
         }
     }
@@ -34,12 +48,20 @@ impl DiskHealth {
         self.asked.front().map_or(0, |asked| now - asked)
     }
 
-    pub fn is_slow(&self, now: Micros) -> bool {
+    /// Whether this member's disk is slow, and most of the others' are not nearly so.
+    pub fn is_slow(&self, me: Seat, now: Micros) -> bool {
+        let is_alike = |seat: &Seat| *seat != me && self.reports[seat.index()].is_sluggish;
         self.sync_time.max(self.waited(now)) >= SLOW
+            && Seat::ALL.into_iter().filter(is_alike).count() < 2
     }
 
     pub fn is_stuck(&self, now: Micros) -> bool {
         self.waited(now) >= STUCK
+    }
+
+    /// When to probe the disk, if it is slow and idle.
+    pub fn probe_at(&self) -> Option<Micros> {
+        (self.asked.is_empty() && self.sync_time >= SLOW).then_some(self.synced_at + PROBE_AFTER)
     }
 
     pub fn next_wake(&self, now: Micros) -> Option<Micros> {
@@ -47,19 +69,23 @@ impl DiskHealth {
     }
 
     pub fn is_short(&self, seat: Seat) -> bool {
-        self.short[seat.index()]
+        self.reports[seat.index()].is_short
     }
 
-    /// Returns whether that is news.
-    pub fn set_short(&mut self, seat: Seat, is_short: bool) -> bool {
-        std::mem::replace(&mut self.short[seat.index()], is_short) != is_short
+    /// This member's report, if it is news.
+    pub fn news(&mut self, me: Seat) -> Option<DiskReport> {
+        let last = &mut self.reports[me.index()];
+        let is_sluggish = self.sync_time >= if last.is_sluggish { SLOW / 4 } else { SLOW / 2 };
+        let report = DiskReport { is_short: self.space.is_some_and(|s| s.is_short), is_sluggish };
+        (std::mem::replace(last, report) != report).then_some(report)
     }
 
     /// Whether the group would stop if its members that are short filled up. One member's word is
     /// not enough, or a liar could stop all trading.
     pub fn must_save_space(&self, is_down: impl Fn(Seat) -> bool) -> bool {
         let at_risk = |seat: &Seat| self.is_short(*seat) || is_down(*seat);
-        self.short.contains(&true) && Seat::ALL.into_iter().filter(at_risk).count() >= 2
+        self.reports.iter().any(|report| report.is_short)
+            && Seat::ALL.into_iter().filter(at_risk).count() >= 2
     }
 }
 
@@ -71,4 +97,23 @@ pub fn starts_business(input: &Input) -> bool {
     };
     matches!(input, Input::Request { request, .. }
         if request.request.actions.iter().any(|(_, action)| starts(action)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_slow_only_beside_quicker_ones() {
+        let (mut disk, me) = (DiskHealth::default(), Seat(0));
+        disk.sync_asked(0);
+        disk.synced(200_000);
+        let report = disk.news(me).unwrap();
+        assert!(report.is_sluggish && disk.news(me).is_none());
+        let slow_after = [1, 2].map(|other| {
+            disk.reports[other] = report;
+            disk.is_slow(me, 200_000)
+        });
+        assert_eq!(slow_after, [true, false]);
+    }
 }

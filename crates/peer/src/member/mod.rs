@@ -15,13 +15,15 @@ use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::priority::may_overtake;
 use crate::routing::Attendance;
+use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use countersigning::{Countersigning, SYNC_TOKENS};
+pub use disk_health::DiskReport;
 use disk_health::{DiskHealth, starts_business};
 use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
-use harbourline_types::io::{DiskReply, JobResult};
+use harbourline_types::io::{DiskOp, DiskReply, JobResult};
 use harbourline_types::{Extract, Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use overload::Overload;
 
@@ -76,10 +78,16 @@ impl Member {
 
     /// A member whose disk is slow still answers pings, so it must say for itself that others should go
     /// round it. It does so only while its group gets on without it, which holds for one member at most.
+    /// The spare is on no route.
     fn stands_aside(&self, now: Micros) -> bool {
-        self.disk.is_slow(now)
+        self.me.index() < ROUTES
+            && self.disk.is_slow(self.me, now)
             && self.replica.demoted() == Some(self.me)
             && !Seat::ALL.into_iter().any(|seat| self.replica.is_silent(seat))
+    }
+
+    fn probe_at(&self, now: Micros) -> Option<Micros> {
+        self.disk.probe_at().filter(|_| self.stands_aside(now))
     }
 
     /// Whether the group takes only what ends orders and fills (K6).
@@ -93,12 +101,8 @@ impl Member {
             Some(DiskReply::History { token, commits }) => {
                 self.searches.history_read(cx, token, commits)
             }
-            Some(DiskReply::Space(space)) => {
-                self.disk.space = Some(space);
-                if self.disk.set_short(self.me, space.is_short) {
-                    cx.tell_group(Priority::Lazy, &PeerMessage::ShortOfSpace(space.is_short));
-                }
-            }
+            Some(DiskReply::Space(space)) => self.disk.space = Some(space),
+            Some(DiskReply::Probed) => self.disk.synced(cx.now.monotonic),
             Some(reply) => {
                 if let DiskReply::Synced(_) = reply {
                     self.disk.synced(cx.now.monotonic);
@@ -121,13 +125,14 @@ impl Member {
         }
     }
 
-    /// Each end of a new link to a `mate` takes the other to have space, until it says otherwise.
+    /// Each end of a new link to a `mate` takes the other to have a sound disk, until it says otherwise.
     pub fn link_up(&mut self, cx: &mut Context, mate: PeerId) {
         self.replica.handle_link_up(mate.seat(), cx.now);
         self.repair.pass.link_up(mate.seat(), cx.now.monotonic);
-        self.disk.set_short(mate.seat(), false);
-        if self.disk.is_short(self.me) {
-            cx.send(mate, Priority::Lazy, &PeerMessage::ShortOfSpace(true));
+        self.disk.reports[mate.seat().index()] = DiskReport::default();
+        let report = self.disk.reports[self.me.index()];
+        if report != DiskReport::default() {
+            cx.send(mate, Priority::Lazy, &PeerMessage::Disk(report));
         }
     }
 
@@ -252,6 +257,13 @@ impl Member {
     }
 
     pub fn end_turn(&mut self, cx: &mut Context) {
+        if let Some(report) = self.disk.news(self.me) {
+            cx.tell_group(Priority::Lazy, &PeerMessage::Disk(report));
+        }
+        if self.probe_at(cx.now.monotonic).is_some_and(|at| at <= cx.now.monotonic) {
+            self.disk.sync_asked(cx.now.monotonic);
+            cx.disk(DiskOp::Probe);
+        }
         self.repair.poll(cx, &self.replica);
         self.searches.run(cx, self.replica.is_caught_up() && self.repair.pass.is_settled());
         if self.replica.is_caught_up() {
@@ -265,6 +277,7 @@ impl Member {
             self.searches.next_wake(),
             self.repair.next_wake(),
             self.disk.next_wake(now),
+            self.probe_at(now),
         ];
         wakes.into_iter().flatten().min()
     }

@@ -120,7 +120,7 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, only: &[Kind]) {
     let seats = (0..plan.groups()).map(|_| pick(rng, &Seat::ALL)).collect();
     let all = [
         Member, Amnesia, Relapse, Liars, Twin, Group, Group, Split, Between, PowerCut, Loss, Clock,
-        Replace, Rot, Rebuild,
+        Replace, SlowDisk, Rot, Rebuild,
     ];
     let kinds = if only.is_empty() { some_of(rng, &all, 0.25) } else { only.to_vec() };
     let mut saboteur = Saboteur { plan, rng, traded, seats };
