@@ -203,6 +203,7 @@ paths:
         - $ref: "#/components/parameters/Asset"
         - {name: height, in: query, description: The `next` of the page before., schema: {$ref: "#/components/schemas/Height"}}
         - {name: records, in: query, description: "False leaves the readable list empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
+        - {name: requests, in: query, description: "True adds to `evidence` the account's signed requests that these commits admitted. Nothing proves that none is left out.", schema: {type: boolean, default: false}}
         - {name: certificates, in: query, description: "False leaves the fills' certificates out of `evidence`, which is much faster. The chain is still proved.", schema: {type: boolean, default: true}}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Nonce"

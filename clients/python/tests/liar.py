@@ -24,10 +24,14 @@ class Liar:
         self.lie: Lie = lambda answer: answer
         self.ask: dict[str, str] = {}
         self.seen: list[Json] = []
+        self.lies_about_members = False
         # Handlers that take over the paths that end in their key.
         self.instead: dict[str, Handler] = {}
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
+        if request.path == "/v1/handovers" and not self.lies_about_members:
+            async with self.session.get(self.honest + request.path_qs) as response:
+                return web.Response(body=await response.read())
         for ending, handler in self.instead.items():
             if request.path.endswith(ending):
                 return await handler(request)

@@ -85,12 +85,15 @@ async def test_an_order_says_what_became_of_it(exchange: Any) -> None:
     await asyncio.sleep(0.01)
     assert (await maker.fetch_open_orders())[0]["timestamp"] == offer["timestamp"]
 
-    ioc = await taker.create_order(MARKET, "limit", "buy", 1, 1019, {"timeInForce": "IOC"})
+    ioc = await taker.create_order(
+        MARKET, "limit", "buy", 1, 1019, {"timeInForce": "IOC", "clientOrderId": "x"}
+    )
     for order in (ioc, await taker.fetch_order(ioc["id"])):
         checks.test_order(taker, {}, "fetchOrder", order, MARKET, taker.milliseconds())
         assert order.keys() <= types.Order.__annotations__.keys()
         assert [order[name] for name in ("price", "filled", "remaining")] == [1010, 0.29, 0.71]
         assert [order[name] for name in ("status", "cost", "average")] == ["canceled", 290, 1000]
+        assert (order["clientOrderId"], order["timeInForce"]) == ("x", "IOC")
         assert order["fee"] == {"currency": "EUR", "cost": 0.58}
     assert (await maker.fetch_order(offer["id"]))["status"] == "closed"
 
@@ -164,7 +167,8 @@ async def test_watches_miss_nothing_between_calls(exchange: Any, liar: Liar) -> 
         assert [trade["id"] for trade in mine] == [trade["id"] for trade in public]
         assert (await taker.watch_my_trades(MARKET, 0))[0]["side"] == "buy"
         assert (await maker.watch_balance())["BTC"]["used"] == 0
-        await maker.create_order(MARKET, "limit", "sell", 0.5, 1100)
+        await maker.create_order(MARKET, "limit", "sell", 0.5, 1100, {"clientOrderId": "y"})
+        assert [order["clientOrderId"] for order in await maker.watch_orders(MARKET)] == ["y"]
         assert (await maker.watch_balance())["BTC"]["used"] == 0.5
         book, again = await asyncio.gather(*(maker.watch_order_book(MARKET) for _ in range(2)))
         assert book["asks"] == again["asks"] == [[1100, 0.5]]

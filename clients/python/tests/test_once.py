@@ -1,13 +1,15 @@
 """A retry runs once, a stop ends every earlier order, and an answer tells all that it did."""
 
 import asyncio
+import subprocess
 from decimal import Decimal as D
 
 import pytest
-from conftest import Dev, NewTrader
+from conftest import BINARY, Dev, NewTrader
 
 import harbourline as hl
 from harbourline import wire
+from harbourline.transfers import earlier_transfer
 
 MARKET = "BTC/EUR"
 
@@ -42,6 +44,31 @@ async def test_a_client_id_runs_once_and_gives_the_first_answer(
     for bad in ("", "x" * 65, 7):
         with pytest.raises(hl.BadRequest):
             await taker.create_order(MARKET, "limit", "buy", 1, 10, client_id=bad)
+
+
+async def test_a_transfer_is_found_in_history_after_the_ledger_lets_its_id_go(
+    dev: Dev, trader: NewTrader
+) -> None:
+    client, to = await trader(), hl.Key.generate().public
+    # The number alone gives the id that a client id would, and the ledger holds no name for it.
+    key, now = client._sender._key, (await client.fetch_balance())["EUR"].timestamp
+    actions = ((wire.ClientId("wages").number, wire.Transfer(bytes.fromhex(to), 500)),)
+    request = wire.Request(bytes.fromhex(key.public), None, 1, now + 10_000, actions)
+    signature = key.sign(dev.network.message(hl.network.Domain.REQUEST, request))
+    (first,) = await client.submit(wire.SignedRequest(request, signature))
+    assert await client.transfer("EUR", 5, to, client_id="wages") == str(first.id)
+    with pytest.raises(hl.DuplicateId):
+        await client.transfer("EUR", 6, to, client_id="wages")
+    command = [BINARY, "transfer", "EUR", "7", to, "--client-id", "rent", "--genesis", dev.genesis]
+    await asyncio.to_thread(subprocess.run, [*command, "--key", dev.key("bob")], check=True)
+    async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("bob"))) as bob:
+        assert await earlier_transfer(
+            bob._brokers,
+            dev.network.asset("EUR"),
+            bob._owner,
+            bytes.fromhex(to),
+            wire.ClientId("rent"),
+        )
 
 
 async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: NewTrader) -> None:

@@ -15,12 +15,12 @@ use std::sync::Arc;
 type Route = (&'static str, MethodRouter<Arc<App>>, &'static [&'static str]);
 type Routes = Vec<Route>;
 
-const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "limit"];
+const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "requests", "limit"];
 
 fn order_calls() -> Routes {
     vec![
         ("/v1/prepare", post(actions::prepare), &[]),
-        ("/v1/requests", post(actions::submit), &["wait_ms", "early"]),
+        ("/v1/requests", post(actions::submit), &["wait_ms", "early", "countersigned"]),
         ("/v1/openapi.yaml", get(network::openapi), &[]),
     ]
 }

@@ -15,6 +15,7 @@ from .errors import (
     OrderNotFound,
     OutcomeUnknown,
     Refused,
+    RetiredSigners,
     Unavailable,
 )
 from .fills import certificate_file, verify_certificate
@@ -65,6 +66,7 @@ __all__ = [
     "Reader",
     "Refused",
     "Replaced",
+    "RetiredSigners",
     "Trade",
     "Unavailable",
     "certificate_file",

@@ -11,22 +11,22 @@ from .evidence import Evidence
 from .facts import Answer as Answer
 from .facts import Verdict, legs_of, misfits
 from .fills import certify
-from .wire import Action, Id, Ref, Request, SignedRequest
+from .wire import COUNTERSIGNED, Action, Id, Ref, Request, SignedRequest
 
 _ID_KEY = b"harbourline/1 action id........."
 
 Outcome = Answer | errors.HarbourlineError
 
 
-def actions_by_id(request: Request) -> dict[Id, Action]:
-    """The request's actions in order. Their ids are known before it is sent (O1)."""
+def action_id(request: Request, number: int) -> Id:
+    """An id is known before its request is sent (O1)."""
     name = blake3(request.owner + request.signer).digest() if request.signer else request.owner
+    tag = blake3(name + number.to_bytes(8, "little"), key=_ID_KEY).digest(16)
+    return Id(request.admit_by, request.group, tag)
 
-    def identify(number: int) -> Id:
-        tag = blake3(name + number.to_bytes(8, "little"), key=_ID_KEY).digest(16)
-        return Id(request.admit_by, request.group, tag)
 
-    return {identify(number): action for number, action in request.actions}
+def actions_by_id(request: Request) -> dict[Id, Action]:
+    return {action_id(request, number): action for number, action in request.actions}
 
 
 def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
@@ -88,7 +88,10 @@ def _said(evidence: Evidence) -> dict[Id, list[Ref]]:
     for at, record in evidence.records.items():
         if (id := subject(record)) and at.group == id.group:
             places.setdefault(id, []).append(at)
-    return places
+    # The commit repeats a countersigned answer, at a place in history.
+    return {
+        id: [at for at in all if at.height < COUNTERSIGNED] or all for id, all in places.items()
+    }
 
 
 def _outcome(

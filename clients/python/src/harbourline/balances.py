@@ -5,8 +5,9 @@ from dataclasses import replace
 
 from . import records as r
 from . import views
-from .brokers import Brokers, Read
+from .brokers import Brokers
 from .network import Asset
+from .reading import Read
 from .results import Balance
 
 _MOST_ROUNDS = 4

@@ -5,12 +5,14 @@ import heapq
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
-from .brokers import FIRST_PAUSE, Brokers, Read
+from .brokers import FIRST_PAUSE, Brokers
 from .chains import DepthChain
 from .network import Market
+from .reading import Read
 from .records import Book, Level
 from .results import OrderBook
 from .streams import listen
+from .tasks import running
 from .views import order_book
 from .wire import Side
 
@@ -81,8 +83,7 @@ async def watch_book(
             asyncio.Event(),
         )
         halves = [_Half(side, book, asked) for side, book in zip(Side, (buys, sells), strict=True)]
-        tasks = [asyncio.create_task(half.follow(brokers, market, changed)) for half in halves]
-        try:
+        async with running(half.follow(brokers, market, changed) for half in halves) as tasks:
             while not any(task.done() for task in tasks):
                 changed.clear()
                 bids, asks = (half.best(limit) for half in halves)
@@ -95,7 +96,3 @@ async def watch_book(
             for task in tasks:
                 if task.done():
                     task.result()
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)

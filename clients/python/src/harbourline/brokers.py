@@ -11,20 +11,22 @@ from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from typing import Any, Self, TypeVar
 from urllib.parse import urlsplit
 
-import aiohttp
-
 from . import records as r
 from .clock import GroupClocks, Instant
 from .errors import BadRequest, Forged, NotKept, Unavailable
 from .evidence import Evidence, Verifier
 from .network import Network
-from .transport import BrokerError, Query, Transport
+from .reading import Read
+from .roster import Roster
+from .survey import Survey
+from .tasks import in_turns
+from .transport import BROKER_FAULTS, BrokerError, Query, Transport
+from .vouching import Vouching
+from .wire import Extract, Header
 
 T = TypeVar("T")
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
-BROKER_FAULTS = (BrokerError, Forged, aiohttp.ClientError, OSError)
 _MOST_AT_ONCE = 4
-_LONGEST_TURN = 0.005
 _NOT_KEPT = ("not_found", "pruned")
 log = logging.getLogger("harbourline")
 
@@ -42,6 +44,9 @@ class Brokers:
             raise BadRequest("timeout and patience must be above zero")
         self.network, self.timeout, self.patience = network, timeout, patience
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
+        self._roster = Roster(self.verifier)
+        self._survey = Survey(network, self._roster, self.urls, self._ask_about_members)
+        self._vouching = Vouching(network, self._roster, self._true_digest)
 
     def apart(self) -> Self:
         """The same brokers, with a ranking that can change without changing this one."""
@@ -56,47 +61,81 @@ class Brokers:
         log.log(logging.WARNING if isinstance(why, Forged) else logging.INFO, "%s", fault)
         return fault
 
-    async def verify(self, answer: Mapping[str, Any], into: Evidence | None = None) -> Evidence:
-        """The answer's evidence. The JSON around it is never believed.
+    async def close(self) -> None:
+        await self._survey.close()
+        await self.transport.close()
 
-        Other tasks run meanwhile, so a long answer loses its race like a slow one.
-        """
-        evidence, started = into or Evidence(self.verifier), time.monotonic()
+    async def verify(self, answer: Mapping[str, Any], into: Evidence | None = None) -> Evidence:
+        """The answer's evidence. The JSON around it is never believed."""
+        extracts = await self._extracts(answer)
+        await self.confirm(extracts)
+        for extract in extracts:
+            self.clocks.reached(extract.header.group, extract.header.time)
+        return await self._evidence(extracts, into)
+
+    async def confirm(self, extracts: Sequence[Extract]) -> None:
+        """Raises unless each group's present members stand behind these signed headers."""
+        await self._survey.catch_up(extracts)
+        await self._vouching.check(extracts)
+
+    async def _extracts(self, answer: Mapping[str, Any]) -> list[Extract]:
         texts = answer.get("evidence")
         if not isinstance(texts, list):
             raise Forged("the answer has no evidence")
-        for text in texts:
-            extract = self.verifier.decode(_from_base64(text))
+        return [self.verifier.decode(_from_base64(text)) async for text in in_turns(texts)]
+
+    async def _evidence(self, extracts: Sequence[Extract], into: Evidence | None) -> Evidence:
+        evidence = into or Evidence(self.verifier)
+        async for extract in in_turns(extracts):
             evidence.add(extract)
-            self.clocks.reached(extract.header.group, extract.header.time)
-            if time.monotonic() - started > _LONGEST_TURN:
-                await asyncio.sleep(0)
-                started = time.monotonic()
         return evidence
 
     async def read(
-        self, path: str, query: Query, use: Callable[["Read"], T], body: object = None
+        self, path: str, query: Query, use: Callable[[Read], T], body: object = None
     ) -> T:
         """What `use` makes of the first answer for which it does not raise `Forged`."""
 
         async def attempt(url: str) -> T:
-            return use(await self.ask(url, path, query, body))
+            return use(await self.ask(url + path, query, body))
 
         return await self.race(attempt)
 
     async def ask(
-        self, url: str, path: str, query: Query, body: object = None, into: Evidence | None = None
-    ) -> "Read":
+        self, url: str, query: Query, body: object = None, into: Evidence | None = None
+    ) -> Read:
         """Puts a question to one broker, under a fresh nonce."""
         nonce, asked = os.urandom(16), Instant.now()
-        answer = await self.transport.call(url + path, {**query, "nonce": nonce.hex()}, body)
+        answer = await self.transport.call(url, {**query, "nonce": nonce.hex()}, body)
         return Read(await self.verify(answer, into), nonce, asked, self.clocks)
+
+    async def _ask_about_members(self, url: str, query: Query) -> Read:
+        """As `ask`, but the caller judges who signed."""
+        nonce = os.urandom(16)
+        answer = await self.transport.call(url, {**query, "nonce": nonce.hex()})
+        return Read(
+            await self._evidence(await self._extracts(answer), None), nonce, Instant.now(), None
+        )
+
+    async def _true_digest(self, header: Header) -> bytes | None:
+        group, height = header.group, header.height
+        query: Query = {"asset": self.network.assets[group].symbol, "height": height}
+
+        async def attempt(url: str) -> bytes | None:
+            read = await self._ask_about_members(url + "/v1/header", query)
+            digest = read.reading(group, r.HeaderQuery(height), r.HeaderReading).digest
+            await self._survey.catch_up([read.extracts[group]])
+            if self._roster.retired([read.extracts[group]]):
+                raise Forged("it is signed by keys that have been retired")
+            return digest
+
+        return None if header.is_countersigned else await self.race(attempt)
 
     async def race(self, attempt: Callable[[str], Awaitable[T]]) -> T:
         """Runs `attempt` at the best broker, and at the next whenever one fails or is slow."""
         running: dict[asyncio.Future[T], str] = {}
         fault, failures, denials = "none answered", 0, Counter[str]()
         deadline = time.monotonic() + self.timeout
+        self._survey.refresh()
         try:
             while (left := deadline - time.monotonic()) > 0:
                 if not any(task.done() for task in running):
@@ -136,33 +175,6 @@ class Brokers:
             oldest.cancel()
             self.demote(running.pop(oldest), TimeoutError())
         running[asyncio.ensure_future(attempt(url))] = url
-
-
-class Read:
-    """The evidence that came back for a question with a fresh nonce."""
-
-    def __init__(
-        self, evidence: Evidence, nonce: bytes, asked: Instant, clocks: GroupClocks
-    ) -> None:
-        self.evidence, self._nonce, self._asked, self._clocks = evidence, nonce, asked, clocks
-        self.times: dict[int, int] = {}
-        self.in_doubt: dict[int, tuple[str, ...]] = {}
-
-    def reading(self, group: int, query: r.Query, kind: type[T]) -> T:
-        """The group's answer to `query`, which it made after the question was asked (R3)."""
-        for at, record in self.evidence.records.items():
-            if at.group != group or not isinstance(record, r.Reading | r.Provisional):
-                continue
-            is_ours = (record.id.tag, record.id.group, record.query) == (self._nonce, group, query)
-            if is_ours and isinstance(record.reading, kind):
-                undecided = record.in_doubt if isinstance(record, r.Provisional) else ()
-                self.times[group], self.in_doubt[group] = (
-                    self.evidence.time(at),
-                    (*map(str, undecided),),
-                )
-                self._clocks.answered(group, self.times[group], self._asked)
-                return record.reading
-        raise Forged("the answer is stale, or is to another question")
 
 
 async def _first(tasks: Collection[asyncio.Future[T]], seconds: float) -> set[asyncio.Future[T]]:

@@ -3,18 +3,21 @@
 from functools import partial
 
 from . import records as r
-from .brokers import Brokers, Read
+from .brokers import Brokers
 from .chains import AccountChain
 from .errors import BadRequest, Unavailable
 from .fills import certify
+from .reading import Read
 from .steps import FillCertificate, Stage
-from .wire import Ref
+from .wire import COUNTERSIGNED, Ref
 
 # A pair of a sweep settles after its group has the certificate, unless it had to appeal.
 _LONGEST_GAP_MS = 600_000
 
 
 async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) -> FillCertificate:
+    if at.height >= COUNTERSIGNED:
+        raise BadRequest("that place is in no history; the order's own answer has the certificate")
     found = await brokers.read(f"/v1/records/{at}", {}, partial(_certificate_or_pair, at))
     if isinstance(found, FillCertificate):
         return found

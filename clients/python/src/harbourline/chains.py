@@ -6,17 +6,18 @@ from contextlib import suppress
 from typing import Generic, TypeVar
 
 from . import records as r
-from .brokers import Brokers, Read
+from .brokers import Brokers
 from .errors import Forged
 from .evidence import Evidence
 from .fills import certify
 from .network import Asset, Market
+from .reading import Read
 from .results import Change
 from .steps import Stage
 from .trades import settled_trades
 from .transport import Query
 from .views import balance
-from .wire import Ref, Side, struct
+from .wire import Ref, Side, SignedRequest, struct
 
 T = TypeVar("T")
 _FIRST_PAGE, _LARGEST_PAGE = 16, 256
@@ -95,9 +96,11 @@ class Chain(ABC, Generic[T]):
 
         return await brokers.read(*self._page_call(start, size), use)
 
-    async def backward(self, after: int = 0) -> AsyncGenerator[Link[T], None]:
+    async def backward(
+        self, after: int = 0, start: Position | None = None
+    ) -> AsyncGenerator[Link[T], None]:
         """Every link after `after`, newest first."""
-        async for page in self.pages(None, after):
+        async for page in self.pages(start, after):
             for link in page:
                 yield link
 
@@ -119,21 +122,28 @@ class Chain(ABC, Generic[T]):
 
 @struct
 class Commit:
-    """An account's change, and where each of its records stands."""
+    """An account's change, where each of its records stands, and any of its requests at hand."""
 
     change: Change
     places: tuple[Ref, ...]
+    admitted: tuple[r.PartlyAdmitted, ...]
 
 
 class AccountChain(Chain[Commit]):
     """An account's changes in one asset."""
 
     def __init__(
-        self, brokers: Brokers, asset: Asset, account: bytes, certificates: bool = False
+        self,
+        brokers: Brokers,
+        asset: Asset,
+        account: bytes,
+        certificates: bool = False,
+        requests: bool = False,
     ) -> None:
         topic = {"channel": "account", "account": account.hex(), "asset": asset.symbol}
         super().__init__(brokers, topic)
         self._asset, self._account, self._certificates = asset, account, certificates
+        self._requests = requests
 
     async def head(self) -> Position:
         query = {"accounts": self._account.hex(), "assets": self._asset.symbol}
@@ -158,22 +168,32 @@ class AccountChain(Chain[Commit]):
     def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
         query: dict[str, str | int] = {"asset": self._asset.symbol, "limit": size}
         query |= {"records": "false", "certificates": "true" if self._certificates else "false"}
+        if self._requests:
+            query["requests"] = "true"
         if start:
             query["height"] = start.place
         return f"/v1/accounts/{self._account.hex()}/history", query
 
     def links(self, evidence: Evidence) -> dict[int, Link[Commit]]:
         by_height: dict[int, list[Ref]] = {}
-        for at, record in evidence.records.items():
-            if at.group == self._asset.group and r.concerns(record, self._account):
+        admitted: dict[int, list[r.PartlyAdmitted]] = {}
+        for at, record in evidence.of(self._asset.group, object):
+            if r.concerns(record, self._account):
                 by_height.setdefault(at.height, []).append(at)
+            whole = r.PartlyAdmitted(record, ()) if isinstance(record, SignedRequest) else record
+            if isinstance(whole, r.PartlyAdmitted) and whole.request.request.owner == self._account:
+                admitted.setdefault(at.height, []).append(whole)
         return {
-            account.sequence: self._link(evidence, at, by_height.get(at.height, []))
+            account.sequence: self._link(
+                evidence, at, by_height.get(at.height, []), admitted.get(at.height, [])
+            )
             for at, account in evidence.of(self._asset.group, r.Account)
             if account.account == self._account
         }
 
-    def _link(self, evidence: Evidence, at: Ref, places: list[Ref]) -> Link[Commit]:
+    def _link(
+        self, evidence: Evidence, at: Ref, places: list[Ref], admitted: list[r.PartlyAdmitted]
+    ) -> Link[Commit]:
         account, timestamp = evidence.get(at, r.Account), evidence.time(at)
         if len(places) != account.records:
             raise Forged(f"records of the change {at} are left out")
@@ -187,7 +207,7 @@ class AccountChain(Chain[Commit]):
         trades = settled_trades(self.brokers.network, account, timestamp, records, proofs)
         change = Change(balance(self._asset, account, timestamp), trades, (*records.values(),))
         before = Position(account.sequence - 1, str(account.previous))
-        return Link(account.sequence, timestamp, before, Commit(change, (*places,)))
+        return Link(account.sequence, timestamp, before, Commit(change, (*places,), (*admitted,)))
 
 
 class DepthChain(Chain[r.Depth]):

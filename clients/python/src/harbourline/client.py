@@ -13,6 +13,7 @@ from .answers import Answer, Outcome
 from .errors import (
     BadRequest,
     CancelFailed,
+    DuplicateId,
     HarbourlineError,
     OrderNotFound,
     OutcomeUnknown,
@@ -20,7 +21,6 @@ from .errors import (
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
 from .orders import read_orders
-from .postcard import encode
 from .reader import Reader
 from .results import (
     TIME_IN_FORCE_NAMES,
@@ -37,6 +37,7 @@ from .results import (
 from .sending import Item, Sender
 from .submitting import Submission
 from .trades import MOST_FEE_PPM
+from .transfers import earlier_transfer
 from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
@@ -130,9 +131,7 @@ class Client(Reader):
 
     async def fetch_open_order(self, client_id: str, symbol: str | None = None) -> Order:
         """The open order to which this key gave `client_id`."""
-        (name,) = _extras(client_id)
-        encode(name)
-        which = r.Named(self._sender.signer, client_id)
+        which = r.Named(self._sender.signer, _named(client_id).text)
         reads = (read_orders(self._brokers, self._owner, a, which) for a in self._assets_of(symbol))
         found = [order for orders in await asyncio.gather(*reads) for order in orders]
         found = [
@@ -217,9 +216,20 @@ class Client(Reader):
     async def transfer(
         self, asset: str, amount: Amount, to: str, *, client_id: str | None = None
     ) -> str:
-        """Moves free balance to another account, and returns the transfer's id."""
+        """Moves free balance to another account, and returns the transfer's id.
+
+        Under one `client_id`, an account is paid once in the seven days that history keeps.
+        """
         held = self.network.asset(asset)
         transfer = wire.Transfer(parse_key(to), held.amount.count(amount))
+        if client_id is not None:
+            paid = await earlier_transfer(
+                self._brokers, held, self._owner, transfer.to, _named(client_id)
+            )
+            if paid and paid.amount != transfer.amount:
+                raise DuplicateId(str(paid.id))
+            if paid:
+                return str(paid.id)
         return str((await self._one(held.group, transfer, client_id)).id)
 
     async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
@@ -290,10 +300,14 @@ def _fee(fee: BrokerFee | None) -> wire.Fee | None:
     return wire.Fee(parse_key(fee.to), fee.ppm) if fee else None
 
 
+def _named(client_id: str) -> wire.ClientId:
+    if not isinstance(client_id, str) or not 1 <= len(client_id.encode(errors="replace")) <= 64:
+        raise BadRequest(f"client_id must be a string of 1 to 64 bytes, not {client_id!r:.80}")
+    return wire.ClientId(client_id)
+
+
 def _extras(client_id: str | None, full_size: bool = False) -> list[Extra]:
-    if not isinstance(client_id, str | None):
-        raise BadRequest(f"client_id must be a string, not {client_id!r:.80}")
-    named: list[Extra] = [] if client_id is None else [wire.ClientId(client_id)]
+    named: list[Extra] = [] if client_id is None else [_named(client_id)]
     return named + [wire.FullSize()] * full_size
 
 

@@ -5,7 +5,7 @@ from typing import NamedTuple, Self
 
 # A group whose clocks went back runs at half speed, so an older estimate could be far ahead.
 _GOOD_FOR_MS = 30_000
-_MOST_DRIFT_MS = 1000
+_MOST_DRIFT_MS = 250
 
 
 class Instant(NamedTuple):

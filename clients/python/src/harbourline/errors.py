@@ -21,6 +21,10 @@ class Forged(HarbourlineError):
     """Some bytes do not prove what they claim to."""
 
 
+class RetiredSigners(Forged):
+    """The signatures are valid, but their keys have been retired and could have signed since."""
+
+
 class Unavailable(HarbourlineError):
     """No broker gave a verified answer to a read in time. If an action needed it, none was sent."""
 

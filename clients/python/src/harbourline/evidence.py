@@ -112,7 +112,7 @@ class Verifier:
     def __init__(self, network: Network) -> None:
         self.network, self.is_out_of_date = network, False
         self.check_header = lru_cache(_CACHED_HEADERS)(self._check_new_header)
-        self._members = lru_cache(2 * len(network.assets))(self._follow_lineage)
+        self.members = lru_cache(2 * len(network.assets))(self._follow_lineage)
 
     def verify(self, extracts: Iterable[Extract]) -> Evidence:
         """Raises `Forged` unless every extract is valid, and all their records decode."""
@@ -140,9 +140,11 @@ class Verifier:
         if header.group >= len(self.network.assets) or header.epoch != len(lineage):
             raise Forged("a header names an unknown group or the wrong epoch")
         message = self.network.message(Domain.HEADER, header)
-        _check_quorum(self._members(header.group, lineage), message, signatures)
+        _check_quorum(self.members(header.group, lineage), message, signatures)
 
     def _follow_lineage(self, group: int, lineage: tuple[Handover, ...]) -> list[bytes]:
+        if group >= len(self.network.assets):
+            raise Forged("a handover names an unknown group")
         keys = [member.key for member in self.network.genesis.assets[group].members]
         for epoch, handover in enumerate(lineage, 1):
             change = handover.replacement

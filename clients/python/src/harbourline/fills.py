@@ -8,11 +8,12 @@ from contextlib import suppress
 
 from blake3 import blake3
 
-from .errors import Forged
+from .errors import Forged, RetiredSigners
 from .evidence import Evidence, Verifier
 from .network import Domain, Network
 from .postcard import encode
 from .records import Filled
+from .roster import Roster
 from .steps import (
     Accepted,
     Decided,
@@ -130,10 +131,22 @@ def certify(evidence: Evidence, at: Ref) -> FillCertificate:
     return FillCertificate(filled.terms, tuple({id(held): held for held, _ in said}.values()))
 
 
+def check_certificate(verifier: Verifier, certificate: FillCertificate) -> None:
+    """Checks that the signatures decide the terms, and not whether the signers have retired."""
+    _Case(
+        verifier.network, certificate.terms, _all_said(verifier.verify(certificate.evidence))
+    ).check()
+
+
 def verify_certificate(network: Network, certificate: FillCertificate) -> None:
-    """Checks a certificate offline. Raises `Forged` unless it proves its terms."""
-    said = _all_said(Verifier(network).verify(certificate.evidence))
-    _Case(network, certificate.terms, said).check()
+    """Checks a certificate offline, with the saved roster. Raises `Forged` unless it is proof."""
+    verifier = Verifier(network)
+    check_certificate(verifier, certificate)
+    roster = Roster(verifier)
+    for extract in certificate.evidence:
+        roster.learn(extract.lineage)
+    if roster.retired(certificate.evidence):
+        raise RetiredSigners("its signers have since been replaced; use confirm_certificate")
 
 
 def _all_said(evidence: Evidence) -> list[Said]:

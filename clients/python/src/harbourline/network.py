@@ -92,9 +92,11 @@ class Market:
 class Network:
     """The one thing that a client trusts. Compare `id` with the hash that the founders gave."""
 
-    def __init__(self, genesis: wire.Genesis) -> None:
+    def __init__(self, genesis: wire.Genesis, roster_file: Path | None = None) -> None:
         self.genesis = genesis
         self.id = blake3(encode(genesis)).hexdigest()
+        # Where the handovers that have been seen are kept.
+        self.roster_file = roster_file or (None if genesis.test_network else _users_roster(self.id))
         self.assets = [Asset(*numbered) for numbered in enumerate(genesis.assets)]
         self.markets = [Market(n, market, self.assets) for n, market in enumerate(genesis.markets)]
         self._assets = {asset.symbol.upper(): asset for asset in self.assets}
@@ -104,7 +106,10 @@ class Network:
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a genesis.json."""
         try:
-            return cls(_genesis(json.loads(Path(path).read_bytes())))
+            return cls(
+                _genesis(json.loads(Path(path).read_bytes())),
+                Path(path).absolute().with_suffix(".roster.json"),
+            )
         except (ValueError, LookupError, TypeError, ArithmeticError) as error:
             raise BadRequest(f"{path} is not a genesis file: {error!r}") from error
 
@@ -120,6 +125,12 @@ class Network:
 
     def digest(self, domain: Domain, value: object) -> bytes:
         return blake3(self.message(domain, value)).digest()
+
+
+def _users_roster(network: str) -> Path:
+    state = Path(os.environ.get("XDG_STATE_HOME", ""))
+    state = state if state.is_absolute() else Path.home() / ".local/state"
+    return state / "harbourline" / f"{network}.roster.json"
 
 
 def _find(what: str, name: str, known: Mapping[str, T]) -> T:

@@ -1,20 +1,22 @@
 """Works out the state of an account's orders from its history in the asset that they give."""
 
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator
 from contextlib import aclosing
 from dataclasses import dataclass, field, replace
 
 from . import records as r
 from . import views
-from .brokers import Brokers, Read
+from .answers import action_id
+from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
 from .errors import BadRequest, Forged, OrderNotFound
 from .network import Asset, Market
+from .reading import Read
 from .results import Order, Trade
 from .steps import Fill, Open
 from .streams import follow
-from .wire import Id, Limit, Ref
+from .wire import Action, ClientId, Id, Limit, Place, Ref, Take
 
 
 @dataclass
@@ -23,6 +25,7 @@ class _Life:
 
     receipt: tuple[Ref, r.Escrowed, int] | None = None
     limit: Limit | None = None
+    signed: tuple[Action, str | None] | None = None
     trades: list[Trade] = field(default_factory=list)
     is_over: bool = False
     changed_at: int = 0
@@ -31,7 +34,7 @@ class _Life:
 class OrderHistory:
     def __init__(self, brokers: Brokers, asset: Asset, owner: bytes) -> None:
         self._brokers, self._asset = brokers, asset
-        self._chain = AccountChain(brokers, asset, owner)
+        self._chain = AccountChain(brokers, asset, owner, requests=True)
         self._lives = defaultdict[Id, _Life](_Life)
 
     async def find(self, id: Id) -> Order:
@@ -64,13 +67,21 @@ class OrderHistory:
         earlier = self._placed(start, 0)
         async with aclosing(follow(self._chain, start.sequence)) as links:
             async for link in links:
-                for id in self._note(link, is_later=True):
+                for id in self._note(await self._with_requests(link), is_later=True):
                     await self._look_back_for(id, earlier)
                     order = await self._state(id)
                     if not order or order.status != "open":
                         del self._lives[id]
                     if order and (not market or order.symbol == market.symbol):
                         yield order
+
+    async def _with_requests(self, link: Link[Commit]) -> Link[Commit]:
+        """A stream's update has no requests, and only they show a new order's options."""
+        if not any(isinstance(record, r.Escrowed) for record in link.value.change.records):
+            return link
+        here = Position(link.sequence, str(link.value.places[0].height))
+        async with aclosing(self._chain.pages(here, link.sequence - 1)) as pages:
+            return (await anext(pages))[0]
 
     async def _look_back_for(self, id: Id, earlier: AsyncIterator[Id]) -> None:
         while not self._lives[id].receipt and (other := await anext(earlier, None)):
@@ -91,12 +102,14 @@ class OrderHistory:
     def _note(self, link: Link[Commit], is_later: bool) -> list[Id]:
         """Takes in a change from either end, and returns the orders that it touched."""
         touched = defaultdict[Id, list[Trade]](list)
+        signed = dict(_signed_actions(link.value.admitted))
         for at, record in zip(link.value.places, link.value.change.records, strict=True):
             for id, ends in _orders_in(record):
                 touched.setdefault(id, [])
                 self._lives[id].is_over |= ends
                 if isinstance(record, r.Escrowed):
                     self._lives[id].receipt = (at, record, link.timestamp)
+                    self._lives[id].signed = signed.get(id)
         for trade in link.value.change.trades:
             if trade.fee_asset == self._asset.symbol:
                 touched[Id.parse(trade.order)].append(trade)
@@ -112,12 +125,19 @@ class OrderHistory:
         if life.receipt is None or id.group != self._asset.group:
             return None
         at, receipt, placed_at = life.receipt
-        limit = life.limit = life.limit or receipt.offer or await self._claimed_limit(id, at)
+        action, client_id = life.signed or (None, None)
+        single = action if isinstance(action, Place | Take) else None
+        # An order that waited has its request in an earlier commit, and a replacement may shrink.
+        limit = life.limit or receipt.offer
+        if limit is None and (action is None or (isinstance(action, Place) and action.replaces)):
+            limit = await self._claimed_limit(id, at)
+        limit = life.limit = limit or (single.limit if single else None)
         if limit is None:
             return None
         filled = sum(network.markets[limit.market].size.count(t.amount) for t in life.trades)
         is_open = not life.is_over and filled < limit.lots
         order = views.order(network, id, limit, filled, is_open, placed_at)
+        order = views.with_options(order, single, client_id) if single else order
         return replace(order, as_of=life.changed_at, trades=tuple(life.trades))
 
     async def _claimed_limit(self, id: Id, receipt: Ref) -> Limit | None:
@@ -139,6 +159,17 @@ class OrderHistory:
 
         query = {"asset": self._asset.symbol, "height": str(receipt.height), "limit": "1"}
         return await self._brokers.read("/v1/commits", {**query, "records": "false"}, use)
+
+
+def _signed_actions(
+    admitted: Iterable[r.PartlyAdmitted],
+) -> Iterator[tuple[Id, tuple[Action, str | None]]]:
+    for each in admitted:
+        request = each.request.request
+        names = {at: extra.text for at, extra in request.extras if isinstance(extra, ClientId)}
+        for position, (number, action) in enumerate(request.actions):
+            if position not in each.skipped:
+                yield action_id(request, number), (action, names.get(position))
 
 
 def _orders_in(record: r.Record) -> Iterator[tuple[Id, bool]]:

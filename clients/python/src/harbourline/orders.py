@@ -2,8 +2,9 @@
 
 from . import records as r
 from . import views
-from .brokers import Brokers, Read
+from .brokers import Brokers
 from .network import Asset
+from .reading import Read
 from .results import Order
 from .wire import Id
 

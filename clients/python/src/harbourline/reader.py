@@ -11,16 +11,18 @@ from . import records as r
 from . import views
 from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
-from .brokers import Brokers, Read
+from .brokers import Brokers
 from .certificates import fetch_certificate
 from .chains import AccountChain, DepthChain
 from .errors import BadRequest, Forged, NotKept
+from .fills import check_certificate
 from .keys import parse_key
 from .my_trades import MyTrades
 from .network import Asset, Market, Network
 from .order_history import OrderHistory
 from .orders import read_orders
 from .paging import window
+from .reading import Read
 from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
 from .steps import FillCertificate
 from .streams import follow, merged
@@ -59,7 +61,7 @@ class Reader:
         await self.close()
 
     async def close(self) -> None:
-        await self._brokers.transport.close()
+        await self._brokers.close()
 
     @property
     def markets(self) -> dict[str, Market]:
@@ -183,6 +185,11 @@ class Reader:
     async def fetch_fill(self, place: str) -> FillCertificate:
         """The certificate of the fill at a trade's `place`."""
         return await fetch_certificate(self._brokers, Ref.parse(place), self._account)
+
+    async def confirm_certificate(self, certificate: FillCertificate) -> None:
+        """As `verify_certificate`, but asks who the members are now, and has them vouch for it."""
+        check_certificate(self._brokers.verifier, certificate)
+        await self._brokers.race(lambda _: self._brokers.confirm(certificate.evidence))
 
     async def fetch_history(
         self, asset: str, *, certificates: bool = False

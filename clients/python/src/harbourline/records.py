@@ -167,6 +167,16 @@ class OrdersQuery:
     which: Page | Id | Named
 
 
+@struct
+class HandoversQuery:
+    known: tuple[Digest, ...]
+
+
+@struct
+class HeaderQuery:
+    height: int
+
+
 Query = (
     HealthQuery
     | BalancesQuery
@@ -175,6 +185,8 @@ Query = (
     | BookQuery
     | HoldingsQuery
     | OrdersQuery
+    | HandoversQuery
+    | HeaderQuery
 )
 
 
@@ -248,7 +260,28 @@ class Orders:
     orders: tuple[OrderDetail, ...]
 
 
-Result = Health | Balances | FateReading | OpenOrders | Book | MatchReading | Holdings | Orders
+@struct
+class Handovers:
+    lineages: tuple[tuple[Handover, ...], ...]
+
+
+@struct
+class HeaderReading:
+    digest: Digest | None
+
+
+Result = (
+    Health
+    | Balances
+    | FateReading
+    | OpenOrders
+    | Book
+    | MatchReading
+    | Holdings
+    | Orders
+    | Handovers
+    | HeaderReading
+)
 
 
 @struct
@@ -527,7 +560,7 @@ Record = (
 )
 
 
-def concerns(record: Record, account: bytes) -> bool:
+def concerns(record: object, account: bytes) -> bool:
     """Whether the account's `Account` record counts this one."""
     match record:
         case Escrowed() | Completed() | Closed() | Closing() | Released():

@@ -100,7 +100,7 @@ class Order:
     """An order at the time `as_of`. It was placed at `timestamp`, and `trades` came on arrival.
 
     `remaining` is what has not filled. It rests in the book only if the status is `open`.
-    An order that is worked out from history has all its trades, and none of its options.
+    An order that is worked out from history has all its trades, but may lack its options.
     `counted` is what the orders that it replaced took off its signed size.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it.

@@ -78,14 +78,16 @@ class Sender:
         is_alone = len(actions) == 1 or not any(isinstance(a, wire.Sweep) for a in actions)
         if not (1 <= len(actions) <= _MOST_ACTIONS and is_alone):
             raise BadRequest(f"a request has 1 to {_MOST_ACTIONS} actions, or one sweep")
-        group = items[0][0]
+        group, numbers = items[0][0], [*map(_number, items)]
+        if len(set(numbers)) < len(numbers):
+            raise BadRequest("two transfers have the same client id")
         now = await self._group_time(group)
         request = wire.Request(
             self._owner,
             self.signer,
             group,
             now + min(_ADMIT_WITHIN_MS, network.genesis.timings.admit_window_ms // 2),
-            tuple((secrets.randbits(64), action) for action in actions),
+            tuple(zip(numbers, actions, strict=True)),
             wire.Stamp(now, self._session, sequence),
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
         )
@@ -98,6 +100,12 @@ class Sender:
         while (now := self._brokers.clocks.time(group)) is None:
             await read_balances(self._brokers, self._owner, [assets[group]])
         return now
+
+
+def _number(item: Item) -> int:
+    """A transfer's id shows its client id, so that history can be searched for it."""
+    names = [extra for extra in item[2:] if isinstance(extra, wire.ClientId)]
+    return names[0].number if names and isinstance(item[1], wire.Transfer) else secrets.randbits(64)
 
 
 def _sorted_extras(item: Item) -> list[Extra]:

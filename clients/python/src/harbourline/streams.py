@@ -5,10 +5,11 @@ from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from typing import Generic, NoReturn, TypeVar
 
-from .brokers import BROKER_FAULTS, FIRST_PAUSE, LONGEST_PAUSE
+from .brokers import FIRST_PAUSE, LONGEST_PAUSE
 from .chains import Chain, Link
 from .errors import BadRequest
-from .transport import BrokerError
+from .tasks import running
+from .transport import BROKER_FAULTS, BrokerError
 
 T = TypeVar("T")
 # So a broker is left once it is 2.5 s behind.
@@ -45,25 +46,21 @@ async def follow(chain: Chain[T], after: int | None) -> AsyncGenerator[Link[T], 
 async def listen(chain: Chain[T], after: int) -> AsyncGenerator[Link[T], None]:
     """The links that the best broker sends, until it fails or falls behind."""
     url, listener = chain.brokers.urls[0], _Listener(chain, after)
-    tasks = [asyncio.create_task(job) for job in (listener.receive(url), listener.keep_up())]
-    for task in tasks:
-        task.add_done_callback(lambda _: listener.news.set())
-    try:
-        while not (ended := [task for task in tasks if task.done()]) or listener.unread.qsize():
+    async with running([listener.receive(url), listener.keep_up()]) as tasks:
+        for task in tasks:
+            task.add_done_callback(lambda _: listener.news.set())
+        while not (ended := [task for task in tasks if task.done()]):
+            listener.news.clear()
             if listener.unread.empty():
-                listener.news.clear()
                 await listener.news.wait()
             else:
-                for task in tasks if ended else ():
-                    task.cancel()
                 yield listener.unread.get_nowait()
-        raise next(error for t in ended if not t.cancelled() and (error := t.exception()))
+    while not listener.unread.empty():
+        yield listener.unread.get_nowait()
+    try:
+        ended[0].result()
     except BROKER_FAULTS as fault:
         chain.brokers.demote(url, fault)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 class _Listener(Generic[T]):

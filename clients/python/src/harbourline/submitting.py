@@ -59,7 +59,11 @@ class Submission:
         body = {"request": request, "signature": signed.signature.hex()}
         # A broker that is out of time still returns the answers that it has.
         wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
-        query: Query = {"wait_ms": wait_ms, "early": str(may_end_early(signed.request)).lower()}
+        query: Query = {
+            "wait_ms": wait_ms,
+            "countersigned": "true",
+            "early": str(may_end_early(signed.request)).lower(),
+        }
         answer = await brokers.transport.call(url + "/v1/requests", query, body)
         evidence = await brokers.verify(answer)
         self._learn_time(evidence)
@@ -86,7 +90,7 @@ class Submission:
     async def _ask_fate(self, url: str, id: Id, evidence: Evidence) -> bool:
         """Whether the ledger has an outcome for the action, or has forgotten it."""
         ran = first_uses(evidence, [id]).get(id, id)
-        read = await self._brokers.ask(url, f"/v1/actions/{ran}", {}, into=evidence)
+        read = await self._brokers.ask(f"{url}/v1/actions/{ran}", {}, into=evidence)
         fate = read.reading(id.group, r.FateQuery(ran), r.FateReading).fate
         if isinstance(fate, r.Forgotten) and ran == id:
             self._forgotten.add(id)
@@ -119,7 +123,7 @@ class Submission:
 
     async def _fetch_answer(self, id: Id, at: Ref) -> None:
         async def attempt(url: str) -> None:
-            await self._take(url, (await self._brokers.ask(url, f"/v1/records/{at}", {})).evidence)
+            await self._take(url, (await self._brokers.ask(f"{url}/v1/records/{at}", {})).evidence)
             if id not in self._found:
                 raise BrokerError("it proved no outcome")
 

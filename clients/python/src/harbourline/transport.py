@@ -8,7 +8,7 @@ from typing import Any
 
 import aiohttp
 
-from .errors import BadRequest
+from .errors import BadRequest, Forged
 
 MOST_BYTES = 32 << 20
 # A JSON value of two bytes can take a hundred in memory.
@@ -24,6 +24,9 @@ class BrokerError(Exception):
     def __init__(self, error: Any) -> None:
         super().__init__(f"{error!r:.200}")
         self.code = error.get("code") if isinstance(error, dict) else None
+
+
+BROKER_FAULTS = (BrokerError, Forged, aiohttp.ClientError, OSError)
 
 
 def parse_answer(text: bytes | bytearray) -> dict[str, Any]:

@@ -53,6 +53,14 @@ def order(network: Network, id: Id, limit: Limit, filled: int, is_open: bool, ti
     return Order(str(id), market.symbol, limit.side, price, amount, done, left, status, time, time)
 
 
+def with_options(order: Order, action: wire.Place | wire.Take, client_id: str | None) -> Order:
+    order = replace(order, client_id=client_id, fee=_broker_fee(action.fee), time_in_force="IOC")
+    if isinstance(action, wire.Take):
+        return order
+    name = TIME_IN_FORCE_NAMES[action.tif]
+    return replace(order, time_in_force=name, expires_at=action.expires_at)
+
+
 def placed(
     network: Network, answer: Answer, action: wire.Place | wire.Take, client_id: str | None
 ) -> Order:
@@ -62,12 +70,12 @@ def placed(
     filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
     old = effects.replaced if effects else None
     return replace(
-        order(network, answer.id, limit, filled, resting > 0, answer.timestamp),
+        with_options(
+            order(network, answer.id, limit, filled, resting > 0, answer.timestamp),
+            action,
+            client_id,
+        ),
         trades=tuple(answered_trades(network, answer, action.fee)),
-        client_id=client_id,
-        time_in_force=TIME_IN_FORCE_NAMES[action.tif] if isinstance(action, wire.Place) else "IOC",
-        expires_at=action.expires_at if isinstance(action, wire.Place) else None,
-        fee=_broker_fee(action.fee),
         counted=size.show(answer.counted),
         replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
         if old

@@ -8,9 +8,12 @@ from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from typing import Annotated, Self, TypeVar, dataclass_transform
 
+from blake3 import blake3
+
 from .errors import BadRequest
 
 T = TypeVar("T")
+COUNTERSIGNED = 2**52
 U8 = Annotated[int, 8]
 U16 = Annotated[int, 16]
 U32 = Annotated[int, 32]
@@ -248,6 +251,13 @@ class ClientId:
 
     text: Name
 
+    @property
+    def number(self) -> int:
+        """An action's number that follows from it. A decimal number stands for itself."""
+        if re.fullmatch(r"0|[1-9][0-9]{0,19}", self.text) and int(self.text) < 2**64:
+            return int(self.text)
+        return int.from_bytes(blake3(self.text.encode()).digest(8), "little")
+
 
 @struct
 class FullSize:
@@ -300,6 +310,11 @@ class Header:
     records: U32
     root: Digest
     previous: Digest
+
+    @property
+    def is_countersigned(self) -> bool:
+        """Whether members signed it ahead of their commit. It is then in no history."""
+        return self.height >= COUNTERSIGNED
 
 
 @struct

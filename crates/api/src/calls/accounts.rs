@@ -138,6 +138,7 @@ async fn page(
     }
     bundle.is_shallow = call.optional("certificates")? == Some(false);
     let is_readable = call.optional("records")?.unwrap_or(true);
+    let has_requests = call.optional("requests")?.unwrap_or(false);
     let _turn = app.history_turn().await?;
     let mut rows = Vec::new();
     if let Some(height) = next {
@@ -149,9 +150,22 @@ async fn page(
                 rows.extend(show(&app.render, &commit));
             }
             add_change(&commit, &mut bundle);
+            if has_requests {
+                add_requests(&commit, &mut bundle);
+            }
         }
     }
     call.proven(json!({ name: rows, "next": next }), bundle).await
+}
+
+fn add_requests(commit: &AccountCommit, bundle: &mut Bundle) {
+    for (at, record) in commit.proven.records() {
+        if let Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } = record
+            && signed.request.owner == commit.change.account
+        {
+            bundle.add(*at, &commit.proven);
+        }
+    }
 }
 
 /// The account's side of each trade that the commit settled, newest first.

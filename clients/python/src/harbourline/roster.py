@@ -1,0 +1,143 @@
+"""What is known of each group's handovers, and what a signed header is worth in that light."""
+
+import json
+import os
+import sys
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import asdict
+from enum import Enum, auto
+from pathlib import Path
+from typing import Any
+
+from blake3 import blake3
+
+from .errors import BadRequest, Forged
+from .evidence import Verifier
+from .network import Network
+from .postcard import encode
+from .wire import Extract, Handover, Header, Member, Replacement
+
+Lineage = tuple[Handover, ...]
+_PRESENT_SIGNERS = 2
+
+
+class Warrant(Enum):
+    """What a header with valid signatures is worth (T2)."""
+
+    # Two of its signers still hold their seats, so an honest member stands behind it.
+    PRESENT = auto()
+    # It may be true history, or made up since.
+    RETIRED = auto()
+    # Its signers were never the group's members.
+    RIVAL = auto()
+
+
+def lineage_digest(lineage: Lineage) -> bytes:
+    """Names a lineage, whichever three members approved each step."""
+    return blake3(encode([step.replacement for step in lineage], tuple[Replacement, ...])).digest()
+
+
+class Roster:
+    """Each group's lineage. It is only ever extended (T1), and shared on disk with the CLI."""
+
+    def __init__(self, verifier: Verifier) -> None:
+        self._verifier, self._network = verifier, verifier.network
+        self.lineages: dict[int, Lineage] = {}
+        self._load()
+
+    def is_news(self, lineage: Lineage) -> bool:
+        known = self.lineages.get(lineage[0].replacement.group, ()) if lineage else ()
+        return len(lineage) > len(known) and not _are_rivals(known, lineage)
+
+    def learn(self, lineage: Lineage) -> None:
+        """Adopts a lineage that extends the known one. Raises `Forged` if that does not verify."""
+        if self.is_news(lineage):
+            group = lineage[0].replacement.group
+            self._verifier.members(group, lineage)
+            self.lineages[group] = lineage
+
+    def warrant(self, extract: Extract) -> Warrant:
+        group, lineage = extract.header.group, extract.lineage
+        known = self.lineages.get(group, ())
+        if _are_rivals(known, lineage):
+            return Warrant.RIVAL
+        if len(lineage) >= len(known):
+            return Warrant.PRESENT
+        now, then = (self._verifier.members(group, steps) for steps in (known, lineage))
+        present = sum(now[seat] == then[seat] for seat, _ in extract.signatures)
+        return Warrant.PRESENT if present >= _PRESENT_SIGNERS else Warrant.RETIRED
+
+    def retired(self, extracts: Iterable[Extract]) -> set[Header]:
+        """The headers that only retired keys stand behind. Raises `Forged` for a rival's."""
+        warrants = [(extract.header, self.warrant(extract)) for extract in extracts]
+        if any(warrant is Warrant.RIVAL for _, warrant in warrants):
+            raise Forged("it is signed by keys that were never the group's members")
+        return {header for header, warrant in warrants if warrant is Warrant.RETIRED}
+
+    def save(self) -> None:
+        """Durably adds what it knows beyond the file. Many programs may do so at once."""
+        path = self._network.roster_file
+        if path is None or not self.lineages:
+            return
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with _locked(path.parent):
+            stored = Roster(self._verifier)
+            if news := [*filter(stored.is_news, self.lineages.values())]:
+                for lineage in news:
+                    stored.learn(lineage)
+                _replace(path, _to_json(self._network, stored.lineages))
+
+    def _load(self) -> None:
+        path = self._network.roster_file
+        if path is None or not path.exists():
+            return
+        try:
+            contents = json.loads(path.read_bytes())
+            for lineage in contents["lineages"] if contents["network"] == self._network.id else ():
+                self.learn(tuple(map(_handover, lineage)))
+        except (ValueError, LookupError, TypeError, Forged) as error:
+            raise BadRequest(f"{path} is not a roster that verifies: {error!r}") from error
+
+
+def _are_rivals(one: Lineage, other: Lineage) -> bool:
+    return any(a.replacement != b.replacement for a, b in zip(one, other, strict=False))
+
+
+def _handover(row: Any) -> Handover:
+    change, member = row["replacement"], row["replacement"]["member"]
+    change["member"] = Member(**member | {"key": bytes.fromhex(member["key"])})
+    one, two, three = ((seat, bytes.fromhex(signature)) for seat, signature in row["approvals"])
+    return Handover(Replacement(**change), (one, two, three))
+
+
+def _to_json(network: Network, lineages: dict[int, Lineage]) -> str:
+    rows = [[*map(asdict, lineages[group])] for group in sorted(lineages)]
+    return json.dumps({"network": network.id, "lineages": rows}, indent=2, default=bytes.hex)
+
+
+@contextmanager
+def _locked(directory: Path) -> Iterator[None]:
+    """Holds the directory's lock and then syncs it, where the system has such things."""
+    if sys.platform == "win32":
+        yield
+        return
+    import fcntl
+
+    handle = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(handle, fcntl.LOCK_EX)
+        yield
+        os.fsync(handle)
+    finally:
+        os.close(handle)
+
+
+def _replace(path: Path, text: str) -> None:
+    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as draft:
+        draft.write(text + "\n")
+        draft.flush()
+        os.fsync(draft.fileno())
+    os.chmod(draft.name, 0o644)
+    os.replace(draft.name, path)
