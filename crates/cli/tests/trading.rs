@@ -386,3 +386,65 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
         json!([ask])
     );
 }
+
+#[test]
+fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
+    let mut dev = Dev::start();
+    let offer = dev.id("alice", "sell BTC/EUR 1 60000");
+    let first = dev.id("bob", &format!("take {offer} 0.4"));
+    let second = dev.id("carol", "buy BTC/EUR 5 61000 --tif ioc");
+    let late = dev.id("bob", "buy BTC/EUR 1 60000 --tif ioc");
+    let bid = dev.id("bob", "buy GOLD/EUR 3 2000");
+    let sweep = dev.id("alice", "sweep sell_GOLD/EUR_1_1990");
+    let prove = |what: &str, file: &str| dev.json("nobody", &format!("prove {what} --save {file}"));
+    assert_eq!(prove(&format!("limit {bid}"), "open")["end"]["what"], "still open");
+    dev.text("bob", &format!("cancel {bid}"));
+    let column = calling::column;
+
+    let limit = prove(&format!("limit {second}"), "limit");
+    assert_eq!([&limit["limits"][0]["price"], &limit["trades"][0]["price"]], ["61000", "60000"]);
+    assert_eq!(prove(&format!("limit {sweep}"), "sweep")["trades"][0]["price"], "2000");
+    let claims = prove(&format!("claims {offer} --claimant {late}"), "claims");
+    assert_eq!(column(&claims["claims"], "place"), json!(["1", "2", null]));
+    assert_eq!(column(&claims["claims"], "claimant"), json!([first, second, late]));
+    assert_eq!(column(&claims["claims"], "traded"), json!(["0.400", "0.600", "0.000"]));
+    assert_eq!(dev.json("bob", &format!("claims {offer}"))[1]["result"], "reserved 0.600");
+    let cancel = prove(&format!("cancel {bid}"), "cancel");
+    assert_eq!(
+        [&cancel["trades"][0]["size"], &cancel["end"]["what"]],
+        ["1.00", "closed (cancelled)"]
+    );
+    dev.fails("bob", &format!("prove claims {second}"), "never rested");
+    dev.fails("bob", &format!("prove cancel {offer}"), "no record that the order was cancelled");
+
+    dev.process = None;
+    for (file, made) in [("limit", limit), ("claims", claims), ("cancel", cancel)] {
+        let mut checked = dev.json("nobody", &format!("verify {file} --offline"));
+        checked.as_object_mut().unwrap().remove("signers");
+        assert_eq!((&checked, &made["holds"]), (&made, &json!(true)));
+    }
+    dev.edit("limit", "other", |text| text.replace(&second, &first));
+    dev.fails("nobody", "verify other", "no record that the order ran");
+}
+
+#[test]
+fn a_proof_needs_no_help_from_any_one_member() {
+    let api = calling::Api::start();
+    let run = |line: &str| {
+        let line = format!("{line} --genesis net/genesis.json --json");
+        let output = api.command(&line.split(' ').collect::<Vec<_>>());
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let offer = run("sell BTC/EUR 1 60000 --key net/setup/alice.key");
+    run("buy BTC/EUR 1 60000 --key net/setup/bob.key");
+    for peer in 0..4 {
+        api.signal(peer, Signal::STOP);
+        let id = offer["id"].as_str().unwrap();
+        assert_eq!(
+            run(&format!("prove claims {id} --broker BTC/{peer} --timeout 1m"))["holds"],
+            true
+        );
+        api.signal(peer, Signal::CONT);
+    }
+}

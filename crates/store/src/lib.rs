@@ -9,6 +9,7 @@
 //! | `checkpoints/` | The last two states of the ledger. |
 //! | `evidence/` | Proof that members lied. |
 //! | `history/` | Every certified commit, compressed, and a link to the archive. |
+//! | `index/` | Which commits mention each order. It is made again if it is deleted. |
 //!
 //! [`Store`] carries out [`harbourline_types::io::DiskOp`]s. [`HistoryReader`] reads history
 //! without a running peer.
@@ -21,6 +22,7 @@ mod error;
 mod evidence;
 mod files;
 mod history;
+mod index;
 mod log;
 mod memory;
 mod store;
@@ -28,6 +30,7 @@ mod worker;
 
 pub use error::StoreError;
 pub use history::{Archive, History, HistoryReader, IsGenuine, Lookup};
+pub use index::Index;
 pub use memory::MemoryDisk;
 pub use store::{Options, Store};
 

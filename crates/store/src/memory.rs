@@ -1,7 +1,7 @@
 //! A disk in memory, which loses at a crash what was not synced.
 
 use harbourline_types::{
-    Bytes, Height,
+    Bytes, Height, for_each_mention_in,
     io::{DiskOp, DiskReply, Holdings, Recovered, SavedCheckpoint, up_to},
 };
 use rand::Rng;
@@ -78,6 +78,14 @@ impl MemoryDisk {
                 let found = (from..=Height::MAX)
                     .take(commits as usize)
                     .map_while(|at| self.history.get(&at));
+                return Some(DiskReply::History { token, commits: up_to(bytes, found.cloned()) });
+            }
+            DiskOp::ReadMentions { token, mention, from, bytes } => {
+                let found = self.history.range(from..).map(|(_, commit)| commit).filter(|commit| {
+                    let mut is_found = false;
+                    for_each_mention_in(commit, |other| is_found |= other == mention);
+                    is_found
+                });
                 return Some(DiskReply::History { token, commits: up_to(bytes, found.cloned()) });
             }
             DiskOp::ReadHistoryDown { token, heights, bytes } => {

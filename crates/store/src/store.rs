@@ -6,7 +6,7 @@ use crate::error::Result;
 use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
 use crate::log::{Desk, Log, Reading};
 use crate::worker::{Notify, QUEUE, Worker};
-use crate::{History, StoreError, directory, doubt, evidence, lock};
+use crate::{History, Index, StoreError, directory, doubt, evidence, lock};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{NetworkId, PeerId};
 use std::path::{Path, PathBuf};
@@ -194,13 +194,18 @@ fn run_log(
     lock(desk).close()
 }
 
-/// Starts the threads that write, read and scrub history. The first ends the others when it ends.
+/// Starts the threads that write, read, index and scrub history. The first ends the others when it ends.
 fn spawn_history(
     history: History,
     options: &Options,
     checkpoints: Worker<DiskOp>,
     notify: &Notify,
 ) -> Result<Worker<Option<DiskOp>>> {
+    let index = Index::open(&options.directory, history.lookup());
+    let index = Worker::spawn("history-index", notify, move |ops, notify| {
+        index.serve(ops, |reply| notify(Ok(reply)));
+        Ok(())
+    })?;
     let (mut lookup, history) = (history.lookup(), Arc::new(Mutex::new(history)));
     let reader = Worker::spawn("history-reader", notify, move |ops, notify| {
         ops.into_iter().for_each(|op| notify(Ok(look_up(&mut lookup, op))));
@@ -212,10 +217,10 @@ fn spawn_history(
         Scrubber::new(history.clone(), options.is_genuine.clone(), archive, on_loss);
     let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| scrubber.run())?;
     Worker::spawn("history", notify, move |ops, notify| {
-        let ended = run_history(&history, ops, &reader, &checkpoints, notify);
+        let ended = run_history(&history, ops, [&reader, &index, &checkpoints], notify);
         stop();
         scrubbing.finish();
-        [reader, checkpoints].into_iter().for_each(Worker::finish);
+        [reader, index, checkpoints].into_iter().for_each(Worker::finish);
         ended.and_then(|()| lock(&history).close())
     })
 }
@@ -225,8 +230,7 @@ fn spawn_history(
 fn run_history(
     history: &Mutex<History>,
     inbox: Receiver<Option<DiskOp>>,
-    reader: &Worker<DiskOp>,
-    checkpoints: &Worker<DiskOp>,
+    [reader, index, checkpoints]: [&Worker<DiskOp>; 3],
     notify: &Notify,
 ) -> Result<()> {
     let mut flushed = Instant::now();
@@ -248,6 +252,7 @@ fn run_history(
                 }
                 DiskOp::FindGaps { end } => notify(Ok(DiskReply::Gaps(history.holdings(end)?))),
                 DiskOp::ReadHistory { .. } | DiskOp::ReadHistoryDown { .. } => reader.send(op),
+                DiskOp::ReadMentions { .. } => index.send(op),
                 DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => {
                     history.sync().map(|()| checkpoints.send(op))?
                 }

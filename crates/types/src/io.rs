@@ -107,6 +107,9 @@ pub enum DiskOp {
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },
     /// The same from the top of `heights` down; then [`DiskReply::HistoryDown`].
     ReadHistoryDown { token: u64, heights: Range<Height>, bytes: u32 },
+    /// Reads the commits from the height `from` up that may have `mention`, stopping after the one
+    /// that passes `bytes` (K8); then [`DiskReply::History`].
+    ReadMentions { token: u64, mention: crate::Mention, from: Height, bytes: u32 },
     /// Keeps consecutive commits from `first`, which lie in a gap (K5); then [`DiskReply::Mended`].
     MendHistory { first: Height, commits: Vec<Bytes> },
     /// Makes what was mended durable, and looks for gaps below `end`; then [`DiskReply::Gaps`].

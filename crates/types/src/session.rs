@@ -52,6 +52,9 @@ pub enum Select {
     /// The market's [`crate::Depth`] records, from the one at the index `newest` back along their
     /// chain: as many commits as fit one answer, up to `commits`.
     Deltas { market: MarketId, newest: u32, commits: u32 },
+    /// The records with this mention, from the height upward: as many commits as fit one answer.
+    /// Nothing shows that none is left out, so the asker may say which member is to be asked first.
+    Mentions { mention: crate::Mention, seat: Option<crate::Seat> },
     /// The next [part](crate::limits::is_full_part) of the commit, from the record at `first`.
     Part { first: u32 },
 }

@@ -5,6 +5,7 @@ use harbourline_types::{
     RecordRef, Step, Verified, Verifier, participants,
 };
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// References go from an answer to its fills, and from a fill to its proof.
@@ -59,7 +60,7 @@ impl Proven {
     }
 
     /// An extract of only the records that `keep` picks; `None` if it picks none.
-    pub fn cut(&self, keep: impl Fn(RecordRef, &Record) -> bool) -> Option<Extract> {
+    pub fn cut(&self, mut keep: impl FnMut(RecordRef, &Record) -> bool) -> Option<Extract> {
         let kept = self.records.iter().filter(|(at, record)| keep(*at, record));
         let indices: Vec<u32> = kept.map(|(at, _)| at.index).collect();
         match indices.len() {
@@ -110,10 +111,8 @@ impl Evidence {
 
     /// Extracts of just the records in `wanted`, each once, to save or pass on.
     pub fn cut(&self, wanted: &[RecordRef]) -> Vec<Extract> {
-        let cut = |proven: &Arc<Proven>| {
-            let is_first = |at| self.holder(at).is_some_and(|first| Arc::ptr_eq(first, proven));
-            proven.cut(|at, _| wanted.contains(&at) && is_first(at))
-        };
+        let mut wanted = wanted.iter().collect::<BTreeSet<_>>();
+        let cut = |proven: &Arc<Proven>| proven.cut(|at, _| wanted.remove(&at));
         self.0.iter().filter_map(cut).collect()
     }
 

@@ -58,6 +58,11 @@ impl Signed {
         }
     }
 
+    /// Its limits, by leg. Only orders have any.
+    pub fn limits(&self) -> impl Iterator<Item = &Limit> {
+        demands(&self.action).into_iter().map(|demand| demand.limit)
+    }
+
     /// The actions that a record admits. One of the first release's may include some that were
     /// skipped, because an earlier record had admitted their ids.
     pub fn all_in(record: &Record) -> impl Iterator<Item = Signed> {
@@ -242,7 +247,7 @@ pub fn request_in(record: &Record) -> Option<&SignedRequest> {
     }
 }
 
-fn fee_of(action: &Action) -> Option<Fee> {
+pub(crate) fn fee_of(action: &Action) -> Option<Fee> {
     match action {
         Action::Place(order) => order.fee,
         Action::Take { fee, .. } | Action::Sweep { fee, .. } => *fee,

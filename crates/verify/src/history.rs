@@ -17,7 +17,7 @@ pub enum Reply {
     Reading(Reading, Arc<Proven>),
     /// An extract with every record asked for.
     Records(Arc<Proven>),
-    /// One or more whole commits, in order from the height asked for.
+    /// One or more commits, whole or with just what mentions something, in order from the height asked for.
     Commits(Vec<Arc<Proven>>),
     /// One or more of an account's commits, newest first and with no gap.
     Account(Vec<AccountCommit>),
@@ -84,6 +84,14 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
             let chain = std::iter::successors(commit(fetch.height), before);
             let page: Vec<_> = chain.take(*commits as usize).collect();
             (!page.is_empty()).then_some(Reply::Account(page))
+        }
+        Select::Mentions { mention, .. } => {
+            let has_it =
+                |p: &&Arc<Proven>| p.records().iter().any(|(_, r)| r.mentions(group, *mention));
+            let later = by_height.values().copied().filter(|p| p.header().height >= fetch.height);
+            let mut commits: Vec<_> = later.filter(has_it).cloned().collect();
+            commits.sort_by_key(|proven| proven.header().height);
+            (!commits.is_empty()).then_some(Reply::Commits(commits))
         }
         Select::Deltas { market, newest, .. } => {
             let delta = |place: RecordRef| Delta::new(*market, place, &at(place.height)?);

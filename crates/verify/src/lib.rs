@@ -9,6 +9,7 @@ mod facts;
 mod gone;
 mod history;
 mod holdings;
+pub mod proof;
 mod saved;
 pub mod statement;
 mod trade;

@@ -21,6 +21,8 @@ pub enum SavedError {
     Invalid(#[from] CertificateError),
     #[error("its records are genuine, but do not belong together: {0}")]
     Misfit(#[from] Misfit),
+    #[error("its records are genuine, but {0}")]
+    Unproven(#[from] crate::proof::ProofError),
 }
 
 /// The file's JSON. It holds nothing but what is signed, so no part of it can mislead.
@@ -72,7 +74,7 @@ pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evid
     Ok(evidence)
 }
 
-fn headers(texts: &[String]) -> impl Iterator<Item = Arc<SignedHeader>> {
+pub(crate) fn headers(texts: &[String]) -> impl Iterator<Item = Arc<SignedHeader>> {
     texts.iter().filter_map(|text| from_text::<Extract>(text).ok()).map(|extract| extract.header)
 }
 

@@ -54,6 +54,8 @@ pub fn identified_prints(
 pub struct OwnTrade {
     pub id: TradeId,
     pub order: ActionId,
+    /// The claimant's leg.
+    pub leg: u16,
     pub side: Side,
     pub price: Ticks,
     pub lots: Lots,
@@ -73,7 +75,7 @@ impl OwnTrade {
         (id, trade): (TradeId, &Trade),
         is_claimant: bool,
     ) -> Option<(Account, OwnTrade)> {
-        let Trade { price, lots, claimant, offer, .. } = *trade;
+        let Trade { leg, price, lots, claimant, offer, .. } = *trade;
         let (Party { order, owner }, counterparty, side) = match is_claimant {
             true => (claimant, offer, trade.side),
             false => (offer, claimant, trade.side.opposite()),
@@ -84,7 +86,19 @@ impl OwnTrade {
         let (is_taker, fee) = (is_claimant != trade.offer_is_taker, None);
         Some((
             owner,
-            OwnTrade { id, order, side, price, lots, is_taker, counterparty, paid, received, fee },
+            OwnTrade {
+                id,
+                order,
+                leg,
+                side,
+                price,
+                lots,
+                is_taker,
+                counterparty,
+                paid,
+                received,
+                fee,
+            },
         ))
     }
 

@@ -5,6 +5,7 @@ use super::report::Report;
 use super::{show, signers};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use harbourline_client::proof::SavedProof;
 use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
 use harbourline_types::{Genesis, Millis, SignedHeader};
 use std::io::Write;
@@ -26,6 +27,10 @@ impl NewFile {
         let draft = NamedTempFile::new_in(directory.unwrap_or(Path::new(".")));
         let draft = draft.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(NewFile { path: path.to_owned(), draft })
+    }
+
+    pub fn write(self, text: &str) -> Result<()> {
+        self.finish(|draft| draft.write_all(text.as_bytes()))
     }
 
     fn finish(
@@ -52,8 +57,7 @@ impl Save {
 
     pub fn write(file: Option<NewFile>, genesis: &Genesis, answer: &Answer) -> Result<()> {
         let Some(file) = file else { return Ok(()) };
-        let text = SavedCertificate::of(genesis, answer).to_json();
-        let saved = file.finish(|draft| draft.write_all(text.as_bytes()));
+        let saved = file.write(&SavedCertificate::of(genesis, answer).to_json());
         saved.with_context(|| {
             format!("{} was answered, but its certificate was not saved", answer.id)
         })
@@ -126,6 +130,9 @@ impl Verify {
             return Ok((show::statement(genesis, &statement), statement.headers()));
         }
         let text = str::from_utf8(bytes)?;
+        if let Ok(proof) = SavedProof::from_json(text) {
+            return Ok((super::prove::finding(genesis, &proof.verify(genesis)?), proof.headers()));
+        }
         if let Ok(served) = ServedFill::from_json(text) {
             let unchecked = vec!["the file's other fields, which only a broker vouches for"];
             return Ok((

@@ -3,10 +3,11 @@
 use super::files::Save;
 use super::options::{Assets, Offline, Online, Signer};
 use super::report::Report;
-use super::show;
+use super::{prove, show};
 use anyhow::Result;
 use clap::Args;
-use harbourline_types::{ActionId, ClaimResult, FillId, Level, Limit, Side};
+use harbourline_client::proof::{Claim, Dated, Detail, Kind, Question};
+use harbourline_types::{ActionId, Claimed, FillId, Level, Limit, Side};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -178,22 +179,29 @@ pub struct Claims {
 impl Claims {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
-        let Some(open) = client.open_order(self.offer).await? else {
-            anyhow::bail!("the offer {} is not open", self.offer);
-        };
-        let claims = client.claims(self.offer, open.last_claim, self.limit).await?;
         let mut names = show::Names::new(&genesis);
-        let rows = claims.iter().rev().map(|(_, claim)| {
-            let result = match claim.value.result {
-                ClaimResult::Queued => "queued".to_owned(),
-                ClaimResult::Reserved(lots) => {
-                    format!("reserved {}", names.size(Some(open.limit.market), lots))
-                }
-                ClaimResult::Refused(reason) => format!("refused: {reason}"),
-            };
-            let time = harbourline_client::time_text(claim.proof.header().time);
-            [claim.value.place.to_string(), time, claim.value.fill.to_string(), result]
-        });
+        // An open offer's claims are read from the newest back, which its first need not outlast.
+        let (market, claims) = match client.open_order(self.offer).await? {
+            Some(open) => {
+                let found = client.claims(self.offer, open.last_claim, self.limit).await?;
+                let claims = found.iter().rev().map(|(at, claim)| {
+                    let Claimed { place, fill, result, .. } = claim.value;
+                    let value =
+                        Claim { place: Some(place), fill, claimant: None, result, traded: 0 };
+                    Dated { at: *at, time: claim.proof.header().time, value }
+                });
+                (Some(open.limit.market), claims.collect())
+            }
+            None => {
+                let question = Question { kind: Kind::Claims, order: self.offer, claimant: None };
+                let finding = client.prove(question).await?.verify(&genesis)?;
+                let claims =
+                    if let Detail::Claims(all) = finding.detail { all } else { Vec::new() };
+                (finding.start.value.map(|offer| offer.market), claims)
+            }
+        };
+        let latest = &claims[claims.len().saturating_sub(self.limit)..];
+        let rows = latest.iter().map(|claim| prove::claim(&mut names, market, claim));
         self.online.print(Report::table(["place", "time", "fill", "result"], rows))
     }
 }

@@ -5,6 +5,7 @@ mod files;
 mod keys;
 mod look;
 mod options;
+mod prove;
 mod report;
 mod sent;
 mod show;
@@ -53,11 +54,14 @@ pub enum Command {
     Book(look::Book),
     /// Show what has become of an order or any other action
     Fate(look::Fate),
-    /// Show the claims on an open offer, in their certified order
+    /// Show the claims on an offer, in their certified order
     Claims(look::Claims),
+    /// Write a proof for a dispute, which anyone can check offline
+    #[command(subcommand)]
+    Prove(prove::Prove),
     /// Export an account's history as CSV, with its certificates
     Statement(files::Statement),
-    /// Check a saved certificate or a statement against the genesis file, and that its signers were members
+    /// Check a certificate, proof or statement against the genesis file, and that its signers were members
     Verify(files::Verify),
 }
 
@@ -101,6 +105,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Book(args) => args.run().await,
         Command::Fate(args) => args.run().await,
         Command::Claims(args) => args.run().await,
+        Command::Prove(args) => args.run().await,
         Command::Statement(args) => args.run().await,
         Command::Verify(args) => args.run().await,
     }

@@ -46,6 +46,10 @@ impl Report {
         self
     }
 
+    pub fn indented(self) -> Report {
+        Report { text: format!("  {}", self.text), ..self }
+    }
+
     pub fn list(parts: impl Iterator<Item = Report>) -> Report {
         let (lines, values): (Vec<_>, Vec<_>) = parts.map(|part| (part.text, part.json)).unzip();
         Report::new(lines.join("\n"), values.into())

@@ -286,7 +286,7 @@ pub fn done_in(genesis: &Genesis, done: &str, answers: Vec<(GroupId, Answer)>) -
     )
 }
 
-fn verified(genesis: &Genesis) -> Report {
+pub fn verified(genesis: &Genesis) -> Report {
     let text = format!("verified against the network {} ({})", genesis.name, genesis.id());
     Report::new(text, json!({ "verified": true, "network": genesis.id() }))
 }

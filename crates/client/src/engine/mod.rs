@@ -115,6 +115,11 @@ impl Core {
         }
     }
 
+    /// Whether it may turn to brokers other than those that it was given.
+    pub fn roams(&self) -> bool {
+        self.config.roam
+    }
+
     /// The brokers that are connected, ready and trusted.
     pub fn sound_brokers(&self) -> impl Iterator<Item = PeerId> {
         self.pool.iter().filter(|(_, broker)| broker.is_sound()).map(|(peer, _)| peer)

@@ -4,6 +4,7 @@ mod account;
 mod follower;
 mod hub;
 mod past;
+mod prove;
 mod reads;
 mod repair;
 mod signers;
@@ -64,6 +65,8 @@ pub enum Error {
     Unresolved(ActionId),
     #[error(transparent)]
     Unserved(#[from] Unserved),
+    #[error("{0}, in the history that its group keeps")]
+    Unproven(#[from] crate::proof::ProofError),
     /// A read went unanswered. If it came before an action, the action was not sent.
     #[error(
         "no broker brought a certified answer in time; is the network running? If its members have \

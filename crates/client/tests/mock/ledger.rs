@@ -260,6 +260,7 @@ impl Ledger {
                 let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
                 found.take(commits.min(3) as usize).flatten().collect()
             }
+            Select::Mentions { .. } => Vec::new(),
             Select::Deltas { commits, .. } => {
                 let commit =
                     |height| self.select((group, height), |r| matches!(r, Record::Depth(_)));

@@ -73,7 +73,11 @@ impl Fetches {
         if cx.genesis.asset(group).is_none() {
             return Self::answer(cx, session, client_token, Some(Vec::new()));
         }
-        let member = PeerId::new(group, shared.routing.seat(now, group));
+        let seat = match fetch.select {
+            Select::Mentions { seat: Some(seat), .. } => Seat::wrapping(seat.index()),
+            _ => shared.routing.seat(now, group),
+        };
+        let member = PeerId::new(group, seat);
         let asked =
             Asked { session, client_token, fetch, member, tries: 0, denials: 0, deadline: 0 };
         if !is_large(&asked.fetch) {
@@ -137,8 +141,11 @@ impl Fetches {
         let Some(mut asked) = self.asked.remove(&token) else { return };
         let Some(extracts) = found else { return self.ask_next(cx, asked) };
         let start = extracts.first().map(|first| first.place(0));
-        if start.is_some_and(|at| (at.group, at.height) == (asked.fetch.group, asked.fetch.height))
-            && verifier.all_valid(&extracts)
+        let Fetch { group, height, ref select } = asked.fetch;
+        let may_start_later = matches!(select, Select::Mentions { .. });
+        if start.is_some_and(|at| {
+            at.group == group && (at.height == height || may_start_later && at.height > height)
+        }) && verifier.all_valid(&extracts)
         {
             self.end_fetch(cx, asked, Some(extracts));
         } else {

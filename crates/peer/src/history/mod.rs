@@ -13,10 +13,7 @@ pub const WAIT: Micros = 1_000_000;
 pub fn fetch_cost(fetch: &Fetch) -> u64 {
     match &fetch.select {
         Select::Records(indices) => 40 + indices.len() as u64,
-        Select::Commits(_)
-        | Select::Part { .. }
-        | Select::Account { .. }
-        | Select::Deltas { .. } => 40,
+        _ => 40,
     }
 }
 

@@ -13,8 +13,8 @@ use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
-    Account, Bytes, CertifiedCommit, Depth, Extract, Fetch, Height, MarketId, Micros, PeerId,
-    Record, Select, StoredCommit, codec, limits,
+    Account, Bytes, CertifiedCommit, Depth, Extract, Fetch, Height, MarketId, Mention, Micros,
+    PeerId, Record, Select, StoredCommit, codec, limits,
 };
 
 /// An answer is closed once it passes this size.
@@ -134,12 +134,18 @@ impl Searches {
         let span = search.span.min(height).max(1);
         let (from, commits) = match search.select {
             Select::Commits(commits) => (height, commits.min(limits::MAX_PAGE)),
+            Select::Mentions { .. } => (height, 1),
             _ => (height - (span - 1), span as u32),
         };
         self.tokens += 1;
         let (token, bytes) = (self.tokens, ANSWER_BYTES);
+        cx.effects.push(Effect::Disk(match search.select {
+            Select::Mentions { mention, .. } => {
+                DiskOp::ReadMentions { token, mention, from, bytes }
+            }
+            _ => DiskOp::ReadHistory { token, from, commits, bytes },
+        }));
         self.reading.insert(token, search);
-        cx.effects.push(Effect::Disk(DiskOp::ReadHistory { token, from, commits, bytes }));
     }
 
     pub fn history_read(&mut self, cx: &mut Context, token: u64, commits: Vec<Bytes>) {
@@ -174,6 +180,16 @@ impl Search {
             Select::Part { first } => {
                 self.found.extend(decoded.next().and_then(|commit| part(commit, first)));
                 self.next = None;
+            }
+            Select::Mentions { mention, .. } => {
+                let mut last = 0;
+                for commit in decoded {
+                    last = commit.header.header.height;
+                    self.found.extend(mentioning(commit, mention));
+                }
+                let was_cut = commits.iter().map(Bytes::len).sum::<usize>() > ANSWER_BYTES as usize;
+                let has_room = bytes_of(&self.found) < ANSWER_BYTES as usize;
+                self.next = (was_cut && has_room && last > 0).then(|| last + 1);
             }
             Select::Account { account, commits: wanted } => {
                 self.walk_back(wanted, commits, |commit, _| concerning(commit, &account));
@@ -276,6 +292,15 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
         }
     }
     previous.map(|previous| (CertifiedCommit::from(commit).extract(&indices), previous))
+}
+
+fn mentioning(commit: StoredCommit, mention: Mention) -> Option<Extract> {
+    let group = commit.header.header.group;
+    let has_it =
+        |bytes: &Bytes| codec::decode(bytes).is_ok_and(|r: Record| r.mentions(group, mention));
+    let found = (0..).zip(&commit.records).filter(|(_, bytes)| has_it(bytes));
+    let indices: Vec<_> = found.map(|(index, _)| index).collect();
+    (!indices.is_empty()).then(|| CertifiedCommit::from(commit).extract(&indices))
 }
 
 /// The commit's deltas of `market`, which must include the record `named`, and the height of the

@@ -29,6 +29,8 @@ pub struct Corpus {
     pub cases: Vec<Case>,
     /// Every request in history, and every record about an action, each in its own extract.
     pub records: Vec<Extract>,
+    /// Every commit.
+    pub history: Vec<Extract>,
 }
 
 pub static CORPUS: LazyLock<Corpus> = LazyLock::new(Corpus::record);
@@ -80,23 +82,23 @@ impl Corpus {
         let (answers, genesis) = (story(&mut net), net.genesis.clone());
         let stored = net.disks.iter().step_by(SEATS).flat_map(|disk| disk.history.values());
         let commits = stored.map(|bytes| codec::decode::<StoredCommit>(bytes).unwrap());
-        let mut records = Vec::new();
+        let (mut records, mut history) = (Vec::new(), Vec::new());
         for commit in commits.map(CertifiedCommit::from) {
+            history.push(commit.extract(&Vec::from_iter(0..commit.stored.records.len() as u32)));
             let singles = (0..commit.stored.records.len() as u32).map(|n| commit.extract(&[n]));
             records.extend(singles.filter(|single| match only(single).1 {
                 Record::Admitted(_) | Record::Effects(_) => true,
                 other => other.subject().is_some(),
             }));
         }
-        let mut corpus = Corpus { genesis, cases: Vec::new(), records };
+        let mut corpus = Corpus { genesis, cases: Vec::new(), records, history };
         corpus.cases = answers.into_iter().map(|answered| corpus.complete(answered)).collect();
         corpus
     }
 
     fn complete(&self, (name, trader, mut answer): (&'static str, u64, Answer)) -> Case {
         for extract in &self.records {
-            let verified = Verifier::new(self.genesis.clone()).verify(extract.clone()).unwrap();
-            answer.admit(&self.genesis, &Proven::new(verified, self.genesis.id())).unwrap();
+            answer.admit(&self.genesis, &self.proven(extract)).unwrap();
         }
         let admitted = answer.admitted.unwrap_or_else(|| panic!("{name} has no request"));
         let Some(Record::Admitted(signed)) = answer.evidence.get(admitted) else { panic!() };
@@ -105,6 +107,11 @@ impl Corpus {
             fills: answer.fills.iter().map(|fill| fill.certificate()).collect(),
         };
         Case { name, trader, request: signed.request.clone(), answer, file }
+    }
+
+    pub fn proven(&self, extract: &Extract) -> Arc<Proven> {
+        let verified = Verifier::new(self.genesis.clone()).verify(extract.clone()).unwrap();
+        Proven::new(verified, self.genesis.id())
     }
 
     pub fn case(&self, name: &str) -> &Case {

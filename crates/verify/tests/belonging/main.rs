@@ -2,6 +2,7 @@
 //! `plant-omissions.sh` shows that these tests miss none of the checks. `SEED=N` picks another seed.
 
 mod corpus;
+mod disputes;
 
 use corpus::{CORPUS, Case, File, only};
 use harbourline_types::{Side::*, TimeInForce::*, *};

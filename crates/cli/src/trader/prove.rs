@@ -1,0 +1,164 @@
+//! `harbourline prove`, and what a proof looks like.
+
+use super::files::Save;
+use super::options::Online;
+use super::report::Report;
+use super::show::{self, Names};
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use harbourline_client::proof::{Claim, Dated, Detail, End, Finding, Kind, Question};
+use harbourline_client::time_text;
+use harbourline_types::{ActionId, ClaimResult, Genesis, Limit, MarketId};
+use serde_json::json;
+
+#[derive(Subcommand)]
+pub enum Prove {
+    /// That every fill of an order kept to the limit that its owner signed
+    Limit(About),
+    /// The order of the claims on an offer, open or long gone
+    Claims {
+        #[command(flatten)]
+        about: About,
+        /// Also show where this order's claim came, even if it came too late for a place
+        #[arg(long, value_name = "ORDER")]
+        claimant: Option<ActionId>,
+    },
+    /// Which fills of an order were granted before its cancel
+    Cancel(About),
+}
+
+#[derive(Args)]
+pub struct About {
+    /// The order's id
+    order: ActionId,
+    #[command(flatten)]
+    save: Save,
+    #[command(flatten)]
+    online: Online,
+}
+
+impl Prove {
+    pub async fn run(self) -> Result<()> {
+        let (kind, About { order, save, online }, claimant) = match self {
+            Prove::Limit(about) => (Kind::Limit, about, None),
+            Prove::Claims { about, claimant } => (Kind::Claims, about, claimant),
+            Prove::Cancel(about) => (Kind::Cancel, about, None),
+        };
+        let ((client, genesis), file) = (online.connect()?, save.prepare()?);
+        let proof = client.prove(Question { kind, order, claimant }).await;
+        let proof = proof.with_context(|| format!("cannot make the proof for {order}"))?;
+        let report = finding(&genesis, &proof.verify(&genesis)?);
+        file.map(|file| file.write(&proof.to_json())).transpose()?;
+        online.print(report)
+    }
+}
+
+fn limit(names: &mut Names, word: &str, limit: &Limit) -> Report {
+    let [market, side, size, price] = names.limit(limit);
+    let text = format!("{word} {side} {size} {market} at {price}");
+    Report::new(text, json!({ "market": market, "side": side, "size": size, "price": price }))
+}
+
+/// A line that starts with when something was recorded.
+fn event<T>(dated: &Dated<T>, what: impl ToString) -> Report {
+    let (time, record, what) = (time_text(dated.time), dated.at.to_string(), what.to_string());
+    let text = format!("{what} at {time} (record {record})");
+    Report::new(text, json!({ "what": what, "time": time, "record": record }))
+}
+
+/// The place, time, fill and result of a claim on an offer in `market`.
+pub fn claim(names: &mut Names, market: Option<MarketId>, claim: &Dated<Claim>) -> [String; 4] {
+    let result = match claim.value.result {
+        ClaimResult::Queued => "queued".to_owned(),
+        ClaimResult::Reserved(lots) => format!("reserved {}", names.size(market, lots)),
+        ClaimResult::Refused(reason) => format!("refused: {reason}"),
+    };
+    let place = claim.value.place.map(|place| place.to_string()).unwrap_or_default();
+    [place, time_text(claim.time), claim.value.fill.to_string(), result]
+}
+
+fn claims(names: &mut Names, market: Option<MarketId>, claims: &[Dated<Claim>]) -> Report {
+    let rows = claims.iter().map(|dated| {
+        let [place, time, fill, result] = claim(names, market, dated);
+        let claimant = dated.value.claimant.map(|order| order.to_string()).unwrap_or_default();
+        let traded = names.size(market, dated.value.traded);
+        [place, time, fill, result, traded, claimant, dated.at.to_string()]
+    });
+    Report::table(["place", "time", "fill", "result", "traded", "claimant", "record"], rows)
+}
+
+fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
+    let grants =
+        if let Detail::Cancel { grants, .. } = &finding.detail { &grants[..] } else { &[] };
+    let each = finding.trades.iter().enumerate().map(|(n, settled)| {
+        let trade = &settled.value;
+        let traded = Limit {
+            market: trade.id.market,
+            side: trade.side,
+            price: trade.price,
+            lots: trade.lots,
+        };
+        let mut report = limit(names, &format!("trade {}:", trade.id), &traded)
+            .with("id", Report::new("", trade.id.to_string().into()));
+        if let Some(atoms) = trade.fee.filter(|fee| *fee > 0) {
+            let (fee, symbol) = names
+                .amount(genesis.markets[traded.market.index()].paying_group(trade.side), atoms);
+            report = report.with("fee", Report::new(format!("  fee {fee} {symbol}"), fee.into()));
+        }
+        if let Some(grant) = grants.get(n) {
+            report = report.with("granted", event(grant, "granted").indented());
+        }
+        report.with("settled", event(settled, "settled").indented())
+    });
+    Report::list(each)
+}
+
+fn verdict(finding: &Finding) -> &'static str {
+    match (finding.question.kind, finding.holds) {
+        (Kind::Limit, true) => "every fill kept to the signed limit",
+        (Kind::Limit, false) => "PROMISE BROKEN: a fill did not keep to the signed limit",
+        (Kind::Claims, true) => "every claim was served in its turn",
+        (Kind::Claims, false) => "PROMISE BROKEN: a claim was served out of turn",
+        (Kind::Cancel, true) => "every fill was granted before the cancel, and none after",
+        (Kind::Cancel, false) => "PROMISE BROKEN: a fill was granted after the cancel",
+    }
+}
+
+pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
+    let (mut names, order) = (Names::new(genesis), finding.question.order.to_string());
+    let owner = format!("  of the account {}", finding.owner.checksummed());
+    let mut report = show::verified(genesis)
+        .with("proof", Report::new("", json!(finding.question.kind)))
+        .with("holds", Report::new(verdict(finding), finding.holds.into()))
+        .with("order", Report::new(format!("order {order}"), order.into()))
+        .with("account", Report::new(owner, json!(finding.owner)));
+    if let Detail::Limit(signed) = &finding.detail {
+        let key =
+            Report::new(format!("  signed by {}", signed.key.checksummed()), json!(signed.key));
+        let limits = signed.limits().map(|signed| limit(&mut names, "  for", signed));
+        report = report.with("signed_by", key).with("limits", Report::list(limits));
+    } else if let Some(offer) = &finding.start.value {
+        report = report.with("offer", limit(&mut names, "  for", offer));
+    }
+    if finding.end.value != End::Refused {
+        report = report.with("start", event(&finding.start, "escrowed"));
+    }
+    if let Detail::Claims(all) = &finding.detail {
+        report =
+            report.with("claims", claims(&mut names, finding.start.value.map(|o| o.market), all));
+    }
+    report = report.with("trades", trades(genesis, &mut names, finding));
+    if let Detail::Cancel { cancel, .. } = &finding.detail {
+        let what = cancel.value.map_or("a cancel found it over".to_owned(), |cause| {
+            format!("left the book ({cause})")
+        });
+        report = report.with("cancel", event(cancel, what));
+    }
+    let end = match &finding.end.value {
+        End::Open(_) => "still open".to_owned(),
+        End::Closed(cause) => format!("closed ({cause})"),
+        End::Done => "done".to_owned(),
+        End::Refused => "refused".to_owned(),
+    };
+    report.with("end", event(&finding.end, end))
+}

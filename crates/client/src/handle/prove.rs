@@ -1,0 +1,78 @@
+//! Gathers the records that settle a dispute about an order (K8).
+
+use super::past::unless_pruned;
+use super::{Client, Error};
+use crate::proof::{Finding, ProofError, Question, SavedProof, attempts};
+use crate::{Evidence, Options, Reply};
+use harbourline_types::{Fate, Fetch, GroupId, Mention, PeerId, Seat, Select};
+
+/// The records found so far, and who is asked for more.
+struct Inquiry<'a> {
+    client: &'a Client,
+    evidence: Evidence,
+    /// The seat to ask first, or whichever the broker likes.
+    seat: Option<Seat>,
+}
+
+impl Inquiry<'_> {
+    /// Adds `group`'s records with `mention`, a page at a time, until there are `enough`.
+    async fn gather(
+        &mut self,
+        (group, mention): (GroupId, Mention),
+        enough: impl Fn(&Evidence) -> bool,
+    ) -> Result<(), Error> {
+        let (mut height, seat) = (1, self.seat);
+        while !enough(&self.evidence) {
+            let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
+            let page = self.client.request(move |core, now| {
+                let broker = seat.filter(|_| core.roams()).map(|seat| PeerId::new(group, seat));
+                core.fetch(now, fetch, Options { broker, ..Options::default() })
+            });
+            let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { break };
+            height = page.last().map_or(height, |last| last.header().height).saturating_add(1);
+            page.into_iter().for_each(|proven| self.evidence.add(proven));
+        }
+        Ok(())
+    }
+
+    async fn pursue(&mut self, question: Question) -> Result<SavedProof, Error> {
+        let (genesis, order) = (self.client.genesis(), question.order);
+        let answer = |question, evidence: &_| Finding::of(genesis, question, evidence);
+        let alone = Question { claimant: None, ..question };
+        self.gather((order.group, Mention::Order(order)), |found| answer(alone, found).is_ok())
+            .await?;
+        let (finding, _) = answer(alone, &self.evidence)?;
+        if let Some((claimant, offer)) = question.claimant.zip(finding.start.value) {
+            self.gather((claimant.group, Mention::Order(claimant)), |_| false).await?;
+            for (_, fill) in attempts(&self.evidence, claimant, offer) {
+                self.gather((order.group, Mention::Fill(fill)), |_| false).await?;
+            }
+        }
+        Ok(SavedProof::of(genesis, question, &self.evidence)?)
+    }
+}
+
+impl Client {
+    /// Makes the proof that answers `question`. A member may leave records out, so each is asked in
+    /// turn until the proof is complete.
+    pub async fn prove(&self, question: Question) -> Result<SavedProof, Error> {
+        let fate = self.fate_alone(question.order).await?;
+        match fate.value {
+            Fate::NotYet | Fate::Never => return Err(ProofError::NoOrder.into()),
+            Fate::Pending { .. } => return Err(Error::Unresolved(question.order)),
+            Fate::Answered { .. } | Fate::Forgotten => {}
+        }
+        let mut inquiry = Inquiry { client: self, evidence: Evidence::default(), seat: None };
+        inquiry.evidence.add(fate.proof);
+        let mut result = inquiry.pursue(question).await;
+        // The first round only starts to dial the members, so its answers may all pass one broker.
+        for seat in [Seat::ALL; 2].concat() {
+            if let Ok(_) | Err(Error::Unproven(ProofError::NoOffer)) = result {
+                break;
+            }
+            inquiry.seat = Some(seat);
+            result = inquiry.pursue(question).await;
+        }
+        result
+    }
+}

@@ -1,0 +1,143 @@
+//! Finds the commits that mention an order or a fill (K8).
+//!
+//! It indexes whatever history is held and not yet covered, so new, repaired and old history are
+//! one case. It is only a cache: what is lost or deleted is made again, and a failure stops nothing.
+
+mod run;
+
+use crate::error::Result;
+use crate::files;
+use crate::history::Lookup;
+use bytes::Bytes;
+use harbourline_types::io::{DiskOp, DiskReply, Holdings, up_to};
+use harbourline_types::{Height, Mention};
+use run::{ClosedRun, EXTENSION, OpenRun};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+const DIRECTORY: &str = "index";
+/// How long new commits gather before they are indexed, unless a search needs them.
+const NAP: Duration = Duration::from_secs(2);
+/// The most indexing at a stretch. With more to do, the thread then rests twice as long.
+const STRETCH: Duration = Duration::from_millis(100);
+/// Commits are read in pieces of this size.
+const PIECE_BYTES: u32 = 1 << 20;
+
+pub struct Index {
+    directory: PathBuf,
+    lookup: Lookup,
+    /// By first height.
+    closed: Vec<ClosedRun>,
+    /// The newest commits, and older ones that are being caught up with.
+    open: [OpenRun; 2],
+}
+
+impl Index {
+    /// Opens the index in the data directory `data`.
+    pub fn open(data: &Path, lookup: Lookup) -> Index {
+        let directory = data.join(DIRECTORY);
+        let names = files::names(&directory, EXTENSION).unwrap_or_default().into_iter();
+        let closed = names.filter_map(|name| ClosedRun::named(name, &directory)).collect();
+        Index { directory, lookup, closed, open: [OpenRun::at(0), OpenRun::at(0)] }
+    }
+
+    /// Serves [`DiskOp::ReadMentions`], and indexes in between, until `ops` is closed.
+    pub(crate) fn serve(mut self, ops: Receiver<DiskOp>, reply: impl Fn(DiskReply)) {
+        let mut is_behind = false;
+        loop {
+            let op = match ops.recv_timeout(if is_behind { 2 * STRETCH } else { NAP }) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                op => op.ok(),
+            };
+            is_behind = self.catch_up();
+            if let Some(DiskOp::ReadMentions { token, mention, from, bytes }) = op {
+                reply(DiskReply::History { token, commits: self.read(mention, from, bytes) });
+            }
+        }
+    }
+
+    /// Indexes for a stretch. Returns whether there is more to do.
+    pub fn catch_up(&mut self) -> bool {
+        let started = Instant::now();
+        while started.elapsed() < STRETCH {
+            match self.step() {
+                Ok(true) => {}
+                Ok(false) => return false,
+                Err(error) => {
+                    tracing::warn!(%error, "could not write the index of history");
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    /// The commits from the height `from` up that may have `mention`, to the one that passes `bytes`.
+    pub fn read(&mut self, mention: Mention, from: Height, bytes: u32) -> Vec<Bytes> {
+        let mut heights: Vec<_> = self.open.iter().flat_map(|run| run.find(mention)).collect();
+        // A run that cannot be read is forgotten, and so made again.
+        self.closed.retain(|run| {
+            run.heights.end <= from || run.find(mention).map(|found| heights.extend(found)).is_ok()
+        });
+        heights.retain(|height| *height >= from);
+        heights.sort_unstable();
+        heights.dedup();
+        up_to(bytes, heights.into_iter().flat_map(|height| self.lookup.read(height, 1, 0)))
+    }
+
+    /// The stretches of `held` that no run covers, ascending.
+    fn uncovered(&self, held: &[Range<Height>]) -> Vec<Range<Height>> {
+        let closed = self.closed.iter().map(|run| run.heights.clone());
+        let mut covered: Vec<_> =
+            closed.chain(self.open.iter().map(|run| run.heights.clone())).collect();
+        covered.retain(|heights| !heights.is_empty());
+        covered.sort_by_key(|heights| heights.start);
+        held.iter()
+            .flat_map(|part| Holdings::new(covered.iter().cloned(), part.clone()).gaps)
+            .collect()
+    }
+
+    /// Indexes a piece of the newest stretch that can be read. Returns whether there was one.
+    fn step(&mut self) -> Result<bool> {
+        let held = self.lookup.held();
+        self.forget_below(held.first().map_or(0, |first| first.start));
+        let top = held.last().map_or(0, |last| last.end);
+        for gap in self.uncovered(&held).into_iter().rev() {
+            let most = (gap.end - gap.start).try_into().unwrap_or(u32::MAX);
+            let commits = self.lookup.read(gap.start, most, PIECE_BYTES);
+            if commits.is_empty() {
+                continue;
+            }
+            let which = usize::from(gap.end < top);
+            if self.open[which].heights.end != gap.start || self.open[which].is_full() {
+                self.close(which, gap.start)?;
+            }
+            commits.iter().for_each(|commit| self.open[which].push(commit));
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Writes an open run out, and starts another at `next`.
+    fn close(&mut self, which: usize, next: Height) -> Result<()> {
+        let run = std::mem::replace(&mut self.open[which], OpenRun::at(next));
+        if !run.heights.is_empty() {
+            let at = self.closed.partition_point(|other| other.heights.start < run.heights.start);
+            files::make_directory(&self.directory)?;
+            self.closed.insert(at, run.close(&self.directory)?);
+        }
+        Ok(())
+    }
+
+    /// Deletes the runs whose history has been deleted.
+    fn forget_below(&mut self, first: Height) {
+        for run in self.closed.extract_if(.., |run| run.heights.end <= first) {
+            std::fs::remove_file(run.path).ok();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

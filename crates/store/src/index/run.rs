@@ -1,0 +1,113 @@
+//! The index of a run of consecutive commits: gathered in memory, and then one sorted file.
+
+use crate::error::Result;
+use crate::files::{self, Name};
+use harbourline_types::{Height, Mention, for_each_mention_in};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+pub const EXTENSION: &str = "index";
+/// A run ends once it has this many entries, or covers this many bytes of commits. They bound its
+/// memory, and the work that a restart repeats.
+const MAX_ENTRIES: usize = 1 << 18;
+const MAX_BYTES: usize = 128 << 20;
+/// Fingerprints are spread evenly, so an entry is nearly always this close to where it is expected.
+const SPREAD: u64 = 1024;
+
+/// A fingerprint in the upper half, and in the lower a commit's distance from the run's first.
+type Entry = u64;
+const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
+
+/// The first entry that `mention` could have. A false match costs the reading of one commit.
+fn lowest_entry(mention: Mention) -> Entry {
+    let bits = match mention {
+        Mention::Order(id) => u128::from_le_bytes(id.tag.0) as u64 ^ id.admit_by,
+        Mention::Fill(fill) => u64::from(fill.home.0) << 48 ^ fill.sequence,
+    };
+    bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32 << 32
+}
+
+/// The height of `entry`, if it has the fingerprint of `lowest`.
+fn height(entry: Entry, lowest: Entry, first: Height) -> Option<Height> {
+    (entry >> 32 == lowest >> 32).then(|| first + (entry - lowest))
+}
+
+pub struct OpenRun {
+    pub heights: Range<Height>,
+    entries: Vec<Entry>,
+    bytes: usize,
+}
+
+impl OpenRun {
+    pub fn at(height: Height) -> OpenRun {
+        OpenRun { heights: height..height, entries: Vec::new(), bytes: 0 }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_ENTRIES || self.bytes >= MAX_BYTES
+    }
+
+    /// Adds the next commit.
+    pub fn push(&mut self, commit: &[u8]) {
+        let (distance, mut entries) = (self.heights.end - self.heights.start, Vec::new());
+        for_each_mention_in(commit, |mention| entries.push(lowest_entry(mention) + distance));
+        entries.sort_unstable();
+        entries.dedup();
+        self.entries.extend(entries);
+        (self.heights.end, self.bytes) = (self.heights.end + 1, self.bytes + commit.len());
+    }
+
+    /// Ascending.
+    pub fn find(&self, mention: Mention) -> Vec<Height> {
+        let lowest = lowest_entry(mention);
+        self.entries.iter().filter_map(|entry| height(*entry, lowest, self.heights.start)).collect()
+    }
+
+    pub fn close(mut self, directory: &Path) -> Result<ClosedRun> {
+        self.entries.sort_unstable();
+        let name = Name(self.heights.start, Some(self.heights.end - 1));
+        let bytes: Vec<u8> = self.entries.iter().flat_map(|entry| entry.to_le_bytes()).collect();
+        let path = name.path(directory, EXTENSION);
+        files::replace(&path, [Ok(bytes)])?;
+        Ok(ClosedRun { heights: self.heights, path })
+    }
+}
+
+pub struct ClosedRun {
+    pub heights: Range<Height>,
+    pub path: PathBuf,
+}
+
+impl ClosedRun {
+    pub fn named(name: Name, directory: &Path) -> Option<ClosedRun> {
+        let heights = name.0..name.1?.checked_add(1)?;
+        Some(ClosedRun { heights, path: name.path(directory, EXTENSION) })
+    }
+
+    /// Ascending.
+    pub fn find(&self, mention: Mention) -> io::Result<Vec<Height>> {
+        let (file, lowest) = (File::open(&self.path)?, lowest_entry(mention));
+        let count = file.metadata()?.len() / ENTRY_BYTES;
+        let entry = |at: u64| {
+            let mut bytes = [0; size_of::<Entry>()];
+            file.read_exact_at(&mut bytes, at * ENTRY_BYTES).map(|()| Entry::from_le_bytes(bytes))
+        };
+        let expected = ((u128::from(lowest) * u128::from(count)) >> 64) as u64;
+        let mut guesses = [expected.saturating_sub(SPREAD), expected + SPREAD].into_iter();
+        let (mut low, mut high) = (0, count);
+        while low < high {
+            let probe =
+                guesses.find(|guess| (low..high).contains(guess)).unwrap_or(low.midpoint(high));
+            (low, high) = if entry(probe)? < lowest { (probe + 1, high) } else { (low, probe) };
+        }
+        let mut heights = Vec::new();
+        for at in low..count {
+            let Some(found) = height(entry(at)?, lowest, self.heights.start) else { break };
+            heights.push(found);
+        }
+        Ok(heights)
+    }
+}

@@ -1,0 +1,51 @@
+use super::*;
+use crate::History;
+use harbourline_types::{fixture::*, *};
+
+/// Enough for two closed runs.
+const COMMITS: Height = 600;
+
+fn order(number: u64) -> ActionId {
+    ActionId::new(GroupId(0), 1, &PublicKey([1; 32]), number)
+}
+
+/// It mentions a thousand orders of its own, and order 0 if its height is a multiple of 100.
+fn commit(genesis: &Genesis, height: Height) -> Bytes {
+    let own = (0..1000).map(|n| 1000 * height + n).chain(height.is_multiple_of(100).then_some(0));
+    let (owner, reason) = (PublicKey([1; 32]), Reason::Expired);
+    let records: Vec<_> = own.map(|n| Record::Refused { id: order(n), owner, reason }).collect();
+    codec::encode(&certify(genesis, (GroupId(0), height, 0), Digest::ZERO, &records).stored).into()
+}
+
+fn heights(index: &mut Index, number: u64, from: Height) -> Vec<Height> {
+    while index.catch_up() {}
+    let commits = index.read(Mention::Order(order(number)), from, u32::MAX).into_iter();
+    commits
+        .map(|bytes| codec::decode::<StoredCommit>(&bytes).unwrap().header.header.height)
+        .collect()
+}
+
+#[test]
+fn new_repaired_and_reopened_history_is_found_and_a_lost_index_is_made_again() {
+    let (data, genesis) = (tempfile::tempdir().unwrap(), small_network(2, 1, 1).0);
+    let mut history = History::open(data.path(), None).unwrap();
+    let mut index = Index::open(data.path(), history.lookup());
+    for height in (1..150).chain(250..=COMMITS) {
+        history.append(height, commit(&genesis, height)).unwrap();
+    }
+    assert_eq!(heights(&mut index, 0, 1), [100, 300, 400, 500, 600]);
+    history.mend(150, (150..250).map(|height| commit(&genesis, height)).collect()).unwrap();
+    history.close().unwrap();
+    let all = [100, 200, 300, 400, 500, 600];
+    assert_eq!(heights(&mut index, 0, 1), all);
+
+    let mut index = Index::open(data.path(), history.lookup());
+    assert!(!index.closed.is_empty());
+    assert_eq!(heights(&mut index, 0, 301), all[3..]);
+    for height in (1..=COMMITS).step_by(7) {
+        assert!(heights(&mut index, 1001 * height, 1).contains(&height), "{height}");
+    }
+    std::fs::remove_dir_all(data.path().join(DIRECTORY)).unwrap();
+    heights(&mut index, 0, 1);
+    assert_eq!(heights(&mut index, 0, 1), all);
+}

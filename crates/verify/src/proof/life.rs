@@ -1,0 +1,180 @@
+//! An order's life, from the records of its own group, with none of its fills or claims left out.
+
+use super::ProofError::{self, Incomplete};
+use crate::{Evidence, OwnTrade, Signed, Told};
+use harbourline_types::{
+    Account, ActionId, Claimed, CloseCause, Envelope, Fate, FillId, Genesis, Limit, Lots, Message,
+    Millis, Open, OpenOrder, Query, Reading, Record, RecordRef, Step,
+};
+use std::collections::BTreeMap;
+
+/// Something that a group recorded, with its place and the group's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dated<T> {
+    pub at: RecordRef,
+    pub time: Millis,
+    pub value: T,
+}
+
+impl<T> Dated<T> {
+    pub(super) fn with<U>(&self, value: U) -> Dated<U> {
+        Dated { at: self.at, time: self.time, value }
+    }
+}
+
+/// What shows that an order has had no other fills.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum End {
+    /// It was still open.
+    Open(OpenOrder),
+    Closed(CloseCause),
+    /// All of it filled, or it was never to rest.
+    Done,
+    Refused,
+}
+
+/// The records of the order's group, in their order and each once.
+pub(super) type Records<'a> = Vec<Dated<&'a Record>>;
+
+pub(super) fn records_of(evidence: &Evidence, group: harbourline_types::GroupId) -> Records<'_> {
+    let extracts = evidence.extracts().iter().filter(|proven| proven.header().group == group);
+    let mut records: Records = (extracts.flat_map(|proven| {
+        let time = proven.header().time;
+        proven.records().iter().map(move |(at, value)| Dated { at: *at, time, value })
+    }))
+    .collect();
+    records.sort_by_key(|record| record.at);
+    records.dedup_by_key(|record| record.at);
+    records
+}
+
+/// The fill that `record` opens, if it has `order` as a claimant.
+pub(super) fn opened_for(record: &Record, order: ActionId) -> Option<(FillId, &Open)> {
+    let Record::Sent(Envelope { message: Message::Fill(fill, Step::Open(open)), .. }) = record
+    else {
+        return None;
+    };
+    open.legs.iter().any(|leg| leg.claimant.order == order).then_some((*fill, open))
+}
+
+pub(super) struct Life<'a> {
+    order: ActionId,
+    /// Up to the end, if that is a read.
+    pub records: Records<'a>,
+    /// Its refusal, or else its receipt.
+    pub first: Dated<&'a Record>,
+    pub owner: Account,
+    /// If it took a place in the book.
+    pub offer: Option<Limit>,
+    pub trades: Vec<Dated<OwnTrade>>,
+    pub end: Dated<End>,
+}
+
+impl<'a> Life<'a> {
+    pub fn of(
+        genesis: &Genesis,
+        order: ActionId,
+        evidence: &'a Evidence,
+    ) -> Result<Life<'a>, ProofError> {
+        let mut records = records_of(evidence, order.group);
+        let first = records.iter().rev().find_map(|record| match *record.value {
+            Record::Escrowed(ref receipt) if receipt.id == order => {
+                Some((*record, receipt.owner, receipt.offer))
+            }
+            Record::Refused { id, owner, .. } if id == order => Some((*record, owner, None)),
+            _ => None,
+        });
+        let (first, owner, offer) = first.ok_or(ProofError::NoOrder)?;
+        let still_open = records.iter().position(|record| open_in(record.value, order).is_some());
+        records.truncate(still_open.map_or(usize::MAX, |at| at + 1));
+        let trades = trades(genesis, (order, owner), &records);
+        let traded: u128 = trades.iter().map(|trade| u128::from(trade.value.lots)).sum();
+        let stated =
+            records.iter().find_map(|record| Some(record.with(end_in(record.value, order)?)));
+        let used_up =
+            trades.last().zip(offer).map(|(last, limit)| last.with((limit.lots, End::Done)));
+        let end = stated.or(used_up).filter(|end| u128::from(end.value.0) == traded);
+        let end = end.ok_or(Incomplete("a fill, or the order's end"))?;
+        Ok(Life { order, records, first, owner, offer, trades, end: end.with(end.value.1.clone()) })
+    }
+
+    /// The places of the records that make this life.
+    pub fn places(&self) -> impl Iterator<Item = RecordRef> {
+        self.trades.iter().map(|trade| trade.at).chain([self.first.at, self.end.at])
+    }
+
+    /// What the owner signed. Its signature is for the caller to check.
+    pub fn signed(&self) -> Result<Dated<Signed>, ProofError> {
+        let Dated { at, time, value: record } = self.first;
+        let told = Told { at, record, time, fills: Vec::new(), effects: None };
+        let admitted = |r: &Dated<&Record>| Some(r.with(Signed::admitted(r.at, r.value, &told)?));
+        let signed = self.records.iter().find_map(admitted);
+        signed
+            .filter(|signed| signed.value.owner == self.owner)
+            .ok_or(Incomplete("the signed request"))
+    }
+
+    /// The results of claims on it, from the first on and with no gap (C1).
+    pub fn claims(&self) -> Result<Vec<Dated<&'a Claimed>>, ProofError> {
+        let claims = self.records.iter().filter_map(|record| match record.value {
+            Record::Claimed(claimed) if claimed.offer == self.order => Some(record.with(claimed)),
+            _ => None,
+        });
+        let (claims, mut last) = (claims.collect::<Vec<_>>(), None);
+        let is_chain = claims.iter().all(|claim| last.replace(claim.at) == claim.value.previous);
+        let is_current = !matches!(&self.end.value, End::Open(open) if open.last_claim != last);
+        (is_chain && is_current).then_some(claims).ok_or(Incomplete("a claim"))
+    }
+
+    /// Where each trade's size was set aside for its fill: by a claim on this order, or by its own.
+    pub fn grants(&self, claims: &[Dated<&Claimed>]) -> Result<Vec<Dated<()>>, ProofError> {
+        let opens = self
+            .records
+            .iter()
+            .filter_map(|r| Some((opened_for(r.value, self.order)?.0, r.with(()))));
+        let is_grant = |claim: &&Dated<&Claimed>| {
+            matches!(claim.value.result, harbourline_types::ClaimResult::Reserved(_))
+        };
+        let grants = claims.iter().filter(is_grant).map(|claim| (claim.value.fill, claim.with(())));
+        // A message may be said again, so the earliest counts.
+        let by_fill: BTreeMap<_, _> = opens.chain(grants).rev().collect();
+        let found = self.trades.iter().map(|trade| by_fill.get(&trade.value.id.fill).copied());
+        found.collect::<Option<_>>().ok_or(Incomplete("the claim behind a fill"))
+    }
+}
+
+/// A wide sweep's trades are listed when they are certified, and again when they settle.
+fn trades(
+    genesis: &Genesis,
+    (order, owner): (ActionId, Account),
+    records: &Records,
+) -> Vec<Dated<OwnTrade>> {
+    let (mut trades, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
+    for record in records {
+        let Record::Filled(filled) = record.value else { continue };
+        let own = OwnTrade::all_of(genesis, &filled.terms, owner);
+        let new = own.filter(|trade| trade.order == order && seen.insert(trade.id));
+        trades.extend(new.map(|trade| record.with(trade)));
+    }
+    trades
+}
+
+fn open_in(record: &Record, order: ActionId) -> Option<&OpenOrder> {
+    let read = record.reading().filter(|read| *read.query == Query::Fate(order))?;
+    let Reading::Fate(Fate::Answered { open, .. }) = read.reading else { return None };
+    open.as_ref()
+}
+
+/// The end that `record` states, with the size that had filled by then.
+fn end_in(record: &Record, order: ActionId) -> Option<(Lots, End)> {
+    match record {
+        Record::Closed(closed) if closed.order == order => {
+            Some((closed.filled, End::Closed(closed.cause)))
+        }
+        Record::Completed(done) if done.id == order && done.resting == 0 => {
+            Some((done.filled, End::Done))
+        }
+        Record::Refused { id, .. } if *id == order => Some((0, End::Refused)),
+        other => open_in(other, order).map(|open| (open.filled, End::Open(open.clone()))),
+    }
+}

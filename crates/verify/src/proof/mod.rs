@@ -1,0 +1,318 @@
+//! Proofs for a dispute about one order: that it kept to its limit, the order of the claims on it,
+//! and which fills came before its cancel. A proof is a few records of history. The same function
+//! picks them and checks them, and it fails unless they are complete.
+
+mod life;
+
+pub use life::{Dated, End};
+
+use crate::saved::{SavedError, evidence, from_json, to_text};
+use crate::{Evidence, OwnTrade, Signed, request_in};
+use harbourline_types::{
+    Account, ActionId, ClaimResult, CloseCause, Envelope, FillId, Genesis, Limit, Lots, Message,
+    NetworkId, Reason, Record, RecordRef, Step, Verifier,
+};
+use life::{Life, opened_for, records_of};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// What a proof is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Limit,
+    Claims,
+    Cancel,
+}
+
+/// What is asked about an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Question {
+    pub kind: Kind,
+    pub order: ActionId,
+    /// With [`Kind::Claims`], another order whose claim is to be placed among those on the offer,
+    /// even if it came too late to get a place.
+    pub claimant: Option<ActionId>,
+}
+
+/// Why some records do not answer a question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("there is no record that the order ran")]
+    NoOrder,
+    #[error("the order never rested in the book, so nothing could claim it")]
+    NoOffer,
+    #[error("there is no record that the order was cancelled")]
+    NoCancel,
+    #[error("there is no record that the other order's claim reached this offer's book")]
+    NoClaim,
+    #[error("the records leave out {0}")]
+    Incomplete(&'static str),
+}
+
+/// What a proof shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    pub question: Question,
+    pub owner: Account,
+    /// Its refusal; or else its receipt, with its limit if it took a place in the book.
+    pub start: Dated<Option<Limit>>,
+    /// All of its trades up to `end`, when they settled. Only a proof of a limit shows fees.
+    pub trades: Vec<Dated<OwnTrade>>,
+    pub end: Dated<End>,
+    pub detail: Detail,
+    /// Whether the group kept the promise in question.
+    pub holds: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Detail {
+    Limit(Box<Signed>),
+    /// In the group's order. Claims that were refused after the last of them may be left out,
+    /// unless the offer is still open.
+    Claims(Vec<Dated<Claim>>),
+    Cancel {
+        /// When the order left the book, and why; or when a cancel found it gone.
+        cancel: Dated<Option<CloseCause>>,
+        /// For each trade, when its size was set aside.
+        grants: Vec<Dated<()>>,
+    },
+}
+
+/// One result of a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// `None` for a claim that never got a place on this offer.
+    pub place: Option<u32>,
+    pub fill: FillId,
+    /// The claiming order, if it traded or is the one asked about.
+    pub claimant: Option<ActionId>,
+    pub result: ClaimResult,
+    /// What it has settled of this offer.
+    pub traded: Lots,
+}
+
+impl Finding {
+    /// Answers `question` from `evidence`, and gives the places of the records that it took.
+    pub fn of(
+        genesis: &Genesis,
+        question: Question,
+        evidence: &Evidence,
+    ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
+        let mut life = Life::of(genesis, question.order, evidence)?;
+        let mut places: Vec<_> = life.places().collect();
+        let (detail, holds) = match question.kind {
+            Kind::Limit => limit(&mut life, &mut places)?,
+            Kind::Claims => claims(&life, (question, evidence), &mut places)?,
+            Kind::Cancel => cancel(&life, question.order, &mut places)?,
+        };
+        let Life { first, offer, owner, trades, end, .. } = life;
+        Ok((
+            Finding { question, owner, start: first.with(offer), trades, end, detail, holds },
+            places,
+        ))
+    }
+}
+
+type Verdict = Result<(Detail, bool), ProofError>;
+
+fn limit(life: &mut Life, places: &mut Vec<RecordRef>) -> Verdict {
+    let Dated { at, value: signed, .. } = life.signed()?;
+    places.push(at);
+    let fee = crate::facts::fee_of(&signed.action);
+    for Dated { value: trade, .. } in &mut life.trades {
+        trade.fee = Some(fee.map_or(0, |fee| fee.on(trade.paid)));
+    }
+    let (mut left, limits): (Vec<_>, Vec<&Limit>) =
+        signed.limits().map(|limit| (Some(limit.lots), limit)).unzip();
+    let kept = life.trades.iter().all(|Dated { value: trade, .. }| {
+        // In a match, a leg is one of the fill's claimants and says nothing of this order.
+        let leg = if limits.len() == 1 { 0 } else { usize::from(trade.leg) };
+        limits.get(leg).is_some_and(|limit| {
+            left[leg] = left[leg].and_then(|left| left.checked_sub(trade.lots));
+            (limit.market, limit.side) == (trade.id.market, trade.side)
+                && limit.side.accepts(limit.price, trade.price)
+                && left[leg].is_some()
+        })
+    });
+    Ok((Detail::Limit(signed.into()), kept))
+}
+
+fn claims(
+    life: &Life,
+    (question, evidence): (Question, &Evidence),
+    places: &mut Vec<RecordRef>,
+) -> Verdict {
+    let (offer, recorded) = (life.offer.ok_or(ProofError::NoOffer)?, life.claims()?);
+    places.extend(life.grants(&recorded)?.iter().map(|grant| grant.at));
+    let mut settled = std::collections::BTreeMap::<_, (_, Lots)>::new();
+    for Dated { value: trade, .. } in &life.trades {
+        settled.entry(trade.id.fill).or_insert((trade.counterparty.order, 0)).1 += trade.lots;
+    }
+    let mut claims: Vec<_> = (recorded.iter())
+        .map(|claim| {
+            let (place, fill, result) =
+                (Some(claim.value.place), claim.value.fill, claim.value.result);
+            let claimant = settled.get(&fill).map(|settled| settled.0);
+            let traded = match (result, settled.get_mut(&fill)) {
+                (ClaimResult::Reserved(lots), Some((_, left))) => {
+                    let traded = lots.min(*left);
+                    *left -= traded;
+                    traded
+                }
+                _ => 0,
+            };
+            claim.with(Claim { place, fill, claimant, result, traded })
+        })
+        .collect();
+    let holds = is_in_turn(&claims);
+    if let Some(claimant) = question.claimant {
+        place_claimant(life, (offer, claimant, evidence), &mut claims, places)?;
+    }
+    places.extend(claims.iter().map(|claim| claim.at));
+    Ok((Detail::Claims(claims), holds))
+}
+
+/// C1: places count up from 1, and no claim is served while one ahead of it waits.
+fn is_in_turn(claims: &[Dated<Claim>]) -> bool {
+    let (mut waiting, mut next) = (BTreeSet::new(), 1);
+    claims.iter().all(|Dated { value: Claim { place, result, .. }, .. }| {
+        let is_new = *place == Some(next);
+        next += u32::from(is_new);
+        let is_known = is_new || waiting.remove(place);
+        match result {
+            ClaimResult::Queued => is_known && waiting.insert(*place),
+            ClaimResult::Reserved(_) => {
+                is_known && waiting.first().is_none_or(|first| first > place)
+            }
+            ClaimResult::Refused(_) => is_known,
+        }
+    })
+}
+
+/// Marks the claims of `claimant`, and adds those that the offer's group answered with no place.
+fn place_claimant(
+    life: &Life,
+    (offer, claimant, evidence): (Limit, ActionId, &Evidence),
+    claims: &mut Vec<Dated<Claim>>,
+    places: &mut Vec<RecordRef>,
+) -> Result<(), ProofError> {
+    let answers = records_of(evidence, life.first.at.group);
+    for (at, fill) in attempts(evidence, claimant, offer) {
+        let mut own = claims.iter_mut().filter(|claim| claim.value.fill == fill).peekable();
+        let has_place = own.peek().is_some();
+        own.for_each(|claim| claim.value.claimant = Some(claimant));
+        let answer = answers.iter().find_map(|record| match record.value {
+            Record::Sent(Envelope { message: Message::Fill(id, step), .. }) if *id == fill => {
+                match step {
+                    Step::Refused(reason) => Some(record.with(*reason)),
+                    Step::Granted(_) => Some(record.with(Reason::NotEnoughOffered)),
+                    _ => None,
+                }
+            }
+            _ => None,
+        });
+        claims.extend(answer.filter(|_| !has_place).map(|answer| {
+            let result = ClaimResult::Refused(answer.value);
+            answer.with(Claim { place: None, fill, claimant: Some(claimant), result, traded: 0 })
+        }));
+        places.push(at);
+    }
+    claims.sort_by_key(|claim| claim.at);
+    let is_found = claims.iter().any(|claim| claim.value.claimant == Some(claimant));
+    is_found.then_some(()).ok_or(ProofError::NoClaim)
+}
+
+/// The fills in which `claimant` asked for the side of the book that `offer` is on, each with the
+/// place of its Open.
+pub fn attempts(evidence: &Evidence, claimant: ActionId, offer: Limit) -> Vec<(RecordRef, FillId)> {
+    let mut seen = BTreeSet::new();
+    let opens = records_of(evidence, claimant.group).into_iter().filter_map(|record| {
+        let (fill, open) = opened_for(record.value, claimant)?;
+        let meets =
+            |limit: Limit| (limit.market, limit.side.opposite()) == (offer.market, offer.side);
+        let is_own = fill.home == claimant.group && open.legs.iter().any(|leg| meets(leg.limit));
+        (is_own && seen.insert(fill)).then_some((record.at, fill))
+    });
+    opens.collect()
+}
+
+fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict {
+    let cancel = life.records.iter().find_map(|record| match *record.value {
+        Record::Closing { order: id, cause, .. } if id == order => Some(record.with(Some(cause))),
+        Record::Closed(ref closed) if closed.order == order => {
+            Some(record.with(Some(closed.cause)))
+        }
+        Record::NothingToCancel { order: id, owner, .. } if (id, owner) == (order, life.owner) => {
+            Some(record.with(None))
+        }
+        _ => None,
+    });
+    let (cancel, claims) = (cancel.ok_or(ProofError::NoCancel)?, life.claims()?);
+    let grants = life.grants(&claims)?;
+    places.extend(claims.iter().map(|claim| claim.at).chain(grants.iter().map(|grant| grant.at)));
+    places.push(cancel.at);
+    let holds = grants.iter().all(|grant| grant.at < cancel.at);
+    Ok((Detail::Cancel { cancel, grants }, holds))
+}
+
+/// A proof's file. All but the question is signed.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedProof {
+    network: NetworkId,
+    proof: Kind,
+    order: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    claimant: Option<String>,
+    /// Each an encoded [`harbourline_types::Extract`], in base64.
+    records: Vec<String>,
+}
+
+impl SavedProof {
+    /// The part of `evidence` that answers `question`.
+    pub fn of(
+        genesis: &Genesis,
+        question: Question,
+        evidence: &Evidence,
+    ) -> Result<SavedProof, ProofError> {
+        let (_, places) = Finding::of(genesis, question, evidence)?;
+        Ok(SavedProof {
+            network: *genesis.id(),
+            proof: question.kind,
+            order: question.order.to_string(),
+            claimant: question.claimant.map(|claimant| claimant.to_string()),
+            records: evidence.cut(&places).iter().map(to_text).collect(),
+        })
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("it holds only strings") + "\n"
+    }
+
+    pub fn from_json(text: &str) -> Result<SavedProof, SavedError> {
+        from_json(text)
+    }
+
+    /// As [`crate::SavedCertificate::headers`].
+    pub fn headers(&self) -> Vec<Arc<harbourline_types::SignedHeader>> {
+        crate::saved::headers(&self.records).collect()
+    }
+
+    /// Checks the file against `genesis` alone.
+    pub fn verify(&self, genesis: &Arc<Genesis>) -> Result<Finding, SavedError> {
+        if self.network != *genesis.id() {
+            return Err(SavedError::OtherNetwork(self.network));
+        }
+        let id = |text: &String| text.parse().map_err(SavedError::Malformed);
+        let (order, claimant) = (id(&self.order)?, self.claimant.as_ref().map(id).transpose()?);
+        let mut verifier = Verifier::new(genesis.clone());
+        let evidence = evidence(&mut verifier, &self.records)?;
+        let records = evidence.extracts().iter().flat_map(|proven| proven.records());
+        if !verifier.all_valid(records.filter_map(|(_, record)| request_in(record))) {
+            return Err(harbourline_types::CertificateError::Forged.into());
+        }
+        Ok(Finding::of(genesis, Question { kind: self.proof, order, claimant }, &evidence)?.0)
+    }
+}
