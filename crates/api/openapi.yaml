@@ -38,7 +38,7 @@ paths:
     post:
       operationId: prepare
       summary: Turns JSON actions into the bytes to sign. It changes nothing.
-      description: A broker could return other bytes than you asked for, so a careful client builds them itself.
+      description: A broker could return other bytes than you asked for. Unless it is your own, build them yourself, or with `harbourline prepare`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}
@@ -70,6 +70,7 @@ paths:
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
         - {name: countersigned, in: query, description: "Lets a taker be answered a commit sooner, where its group is spread over sites. The facts are the same, but the records are in no history, so their `at` cannot be looked up.", schema: {type: boolean, default: false}}
+        - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Evidence"
       requestBody:
@@ -137,11 +138,12 @@ paths:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Certified"]
-                required: [id, fate, record, fills]
+                required: [id, fate, record, fills, result]
                 properties:
                   id: {$ref: "#/components/schemas/ActionId"}
                   fate: {$ref: "#/components/schemas/Fate"}
-                  record: {oneOf: [$ref: "#/components/schemas/Record", type: "null"], description: The record that answered it.}
+                  record: {oneOf: [$ref: "#/components/schemas/Record", type: "null"], description: "The record that answered it, unless history no longer keeps that."}
+                  result: {oneOf: [$ref: "#/components/schemas/Result", type: "null"], description: "What that answer proves. Null while a fill's certificate cannot be had."}
                   fills: {type: array, items: {$ref: "#/components/schemas/Fill"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/balances:
@@ -385,6 +387,14 @@ paths:
                         signers: {type: array, items: {$ref: "#/components/schemas/Member"}}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fills/{at}/certificate:
+    get:
+      operationId: certificate
+      summary: The same fill's whole certificate, as a file for `harbourline verify`. All of it is signed.
+      parameters: [$ref: "#/components/parameters/At"]
+      responses:
+        "200": {description: A certificate file., content: {application/json: {schema: {type: object, required: [network, records, fills]}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/records/{at}:
     get:
       operationId: record
@@ -618,15 +628,17 @@ components:
       enum: [bad_signature, malformed, unknown_market, wrong_group, zero_amount, overflow, insufficient_funds,
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
-        rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt]
+        rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
+        unusable_account]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
     Time: {type: integer, minimum: 0, maximum: 9007199254740991, description: "Milliseconds since the Unix epoch, in a group's time."}
     Height: {type: integer, minimum: 1, maximum: 9007199254740991}
-    Account: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: An Ed25519 public key.}
+    Account: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: "An Ed25519 public key. In mixed case it carries a checksum, and a mistyped one is refused. Answers use lower case."}
     ActionId: {type: string, pattern: "^[0-9]{1,4}-[0-9]{1,19}-[0-9a-fA-F]{32}$", description: GROUP-ADMIT_BY-TAG. An order keeps it for life.}
     FillId: {type: string, description: HOME_GROUP-SEQUENCE.}
+    TradeId: {type: string, description: "FILL-MARKET-POSITION. Both parties and the public see the same id for a trade."}
     Place: {type: string, pattern: "^[0-9]{1,4}-[0-9]{1,19}-[0-9]{1,9}$", description: "Where a record stands: GROUP-HEIGHT-INDEX."}
     Side: {type: string, enum: [buy, sell]}
     Evidence: {type: array, items: {$ref: "#/components/schemas/Base64"}, description: "Encoded Extracts, in no order. One commit may appear in several. If a referenced record cannot be had in 2 s, as when its group is cut off, the answer lists its place in `missing`."}
@@ -681,13 +693,14 @@ components:
         owner: {$ref: "#/components/schemas/Account"}
         signer: {$ref: "#/components/schemas/Account", description: A trading key that signs in the owner's place.}
         asset: {type: string, description: "The group. Needed unless an action implies it, as a place, take, sweep or cancel does. A transfer always needs it."}
-        admit_by: {$ref: "#/components/schemas/Time", description: The default is 30 s past the broker's clock.}
+        admit_by: {$ref: "#/components/schemas/Time", description: The default is 30 s past the group's time.}
         actions: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Action"}}
     Action:
-      description: "`client_id` is random unless given. A field that the type does not list is refused."
+      description: A field that the type does not list is refused.
       type: object
       required: [type]
-      properties: {client_id: {$ref: "#/components/schemas/Whole"}}
+      properties:
+        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. While it is open and for a minute after, no other action of this owner, signer and group runs under that name."}
       oneOf:
         - title: place
           allOf: [$ref: "#/components/schemas/Limit"]
@@ -695,7 +708,8 @@ components:
             type: {const: place}
             tif: {type: string, enum: [gtc, ioc, fok, post_only], default: gtc}
             expires_at: {$ref: "#/components/schemas/Time"}
-            replaces: {$ref: "#/components/schemas/ActionId"}
+            replaces: {$ref: "#/components/schemas/ActionId", description: "What that order has filled counts toward `size`. Not with `fok`."}
+            full_size: {type: boolean, default: false, description: "With `replaces`: the new order has all of `size`, whatever the old one filled."}
             fee: {$ref: "#/components/schemas/Fee"}
         - title: cancel
           required: [order]
@@ -742,9 +756,12 @@ components:
       properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer, minimum: 0, maximum: 50000}}
     Answer:
       type: object
-      required: [id, status, record, fills]
+      required: [id, status, might_run, record, fills, result]
       properties:
-        id: {$ref: "#/components/schemas/ActionId"}
+        id: {$ref: "#/components/schemas/ActionId", description: "For a retry under a client id, the id of the action that ran."}
+        might_run: {type: boolean, description: "True if nothing proves whether it has run or will, as after `timeout`, `overloaded` or `conflict`."}
+        result: {oneOf: [$ref: "#/components/schemas/Result", type: "null"]}
+        duplicate: {$ref: "#/components/schemas/Record", description: "Present if this was a retry under a client id, which did not run. The other fields are then the first action's answer."}
         status:
           type: string
           enum: [answered, never_ran, offer_gone, unknown]
@@ -754,8 +771,42 @@ components:
             `offer_gone`: only with `early`. The evidence's `gone` records, of which `record` is the first, prove that the claim has filled nothing and never will.
             `unknown`: nothing is proved, and `error` says why. The action may have run, or may yet.
         record: {oneOf: [$ref: "#/components/schemas/Record", type: "null"]}
-        fills: {type: array, items: {$ref: "#/components/schemas/Fill"}, description: The fills that a `completed` record lists.}
+        fills: {type: array, items: {$ref: "#/components/schemas/Fill"}, description: "The fills that a `completed` record lists, unless `result.paged`."}
         error: {$ref: "#/components/schemas/Error"}
+    Result:
+      type: object
+      required: [status, time, client_id, trades, paged]
+      description: |
+        All that the answer proves, as of `time`, after checking it against the signed request.
+
+        | status | Further fields | Meaning |
+        |---|---|---|
+        | resting | An order's | Some of it is in the book. |
+        | filled | An order's | All of it traded. |
+        | cancelled | An order's | Part of it traded, and the rest is released. |
+        | unfilled | An order's | Nothing traded, and all is released. |
+        | traded | An order's | It traded and is over. Only in a fate whose request is no longer kept. |
+        | cancelled | order, filled_lots, released_lots | The answer to a cancel. |
+        | nothing_to_cancel | order | |
+        | refused | reason, message | It changed nothing. |
+        | transferred | to, asset, amount | |
+        | acknowledged | closed | The orders that a cancel-all closed. For a revocation, 0 if the key had not been granted. |
+        | duplicate | first, same | It did not run, since the action `first` has its client id. |
+
+        An order's fields are those from `market` on. A sweep over several markets has null for its sizes.
+      properties:
+        status: {type: string, enum: [resting, filled, cancelled, unfilled, traded, nothing_to_cancel, refused, transferred, acknowledged, duplicate]}
+        time: {$ref: "#/components/schemas/Time"}
+        client_id: {type: [string, "null"]}
+        trades: {type: array, items: {$ref: "#/components/schemas/OwnTrade"}}
+        paged: {type: boolean, description: "True if there were too many trades to list. `record.fills` has the place of each fill, for /v1/records."}
+        reason: {$ref: "#/components/schemas/Reason"}
+        market: {type: [string, "null"]}
+        filled: {type: [string, "null"]}
+        resting: {type: [string, "null"]}
+        released: {type: [string, "null"]}
+        replaced: {type: [object, "null"], required: [order, filled, reserved, counted], description: "The order that it replaced, if that had traded. `reserved` was in fills under way, and `counted` was taken off the new size."}
+        own_offers_cancelled: {type: array, items: {$ref: "#/components/schemas/ActionId"}}
     Fate:
       type: object
       required: [status]
@@ -814,9 +865,10 @@ components:
       properties: {order: {$ref: "#/components/schemas/ActionId"}, owner: {$ref: "#/components/schemas/Account"}}
     Trade:
       type: object
-      required: [leg, market, taker_side, price, size, cost, taker, maker]
+      required: [id, market, taker_side, price, size, cost, taker, maker]
       properties:
-        leg: {type: integer}
+        id: {$ref: "#/components/schemas/TradeId"}
+        leg: {type: integer, description: Absent in a Result.}
         market: {type: string}
         taker_side: {$ref: "#/components/schemas/Side"}
         price: {$ref: "#/components/schemas/Decimal"}
@@ -826,8 +878,12 @@ components:
         maker: {$ref: "#/components/schemas/Party"}
     OwnTrade:
       allOf: [$ref: "#/components/schemas/Trade"]
-      required: [fill, at, time, order, side, role]
+      required: [fill, order, side, role, pays, gets, fee]
+      description: "The owner's balances moved by `gets`, less `pays` and `fee`. `at` and `time` are absent in a Result."
       properties:
+        pays: {$ref: "#/components/schemas/Money"}
+        gets: {$ref: "#/components/schemas/Money"}
+        fee: {oneOf: [$ref: "#/components/schemas/Money", type: "null"], description: "In the asset of `pays`. Null among the fills of the other asset, whose records do not show it."}
         fill: {$ref: "#/components/schemas/FillId"}
         at: {$ref: "#/components/schemas/Place"}
         time: {$ref: "#/components/schemas/Time"}
@@ -863,8 +919,9 @@ components:
         levels: {type: array, items: {$ref: "#/components/schemas/Level"}}
     Print:
       type: object
-      required: [fill, at, time, taker_side, price, size]
+      required: [id, fill, at, time, taker_side, price, size]
       properties:
+        id: {$ref: "#/components/schemas/TradeId"}
         fill: {$ref: "#/components/schemas/FillId"}
         at: {$ref: "#/components/schemas/Place", description: "The `filled` record, for /v1/fills."}
         time: {$ref: "#/components/schemas/Time", description: When the group published it.}
@@ -911,7 +968,7 @@ components:
 
         | type | Fields | Meaning |
         |---|---|---|
-        | admitted | owner, signer, admit_by, actions (each an Action with `id`) | What the owner signed. |
+        | admitted | owner, signer, admit_by, actions (each an Action with `id`), and `skipped` if the actions at those positions did not run | What the owner signed. |
         | escrowed | id, owner, amount, offer (a Limit or null), claiming | The escrow receipt. It is the answer unless `claiming`. |
         | completed | id, owner, receipt, fills (places), filled_lots, resting_lots | An arriving order has taken all that it will. |
         | refused | id, owner, reason, message | The action is over and changed nothing. |
@@ -930,9 +987,14 @@ components:
         | fee_paid | fill, order, from, to, amount | |
         | account | account, sequence, previous, records, free, escrowed | An account's balance after a commit. |
         | depth | market, side, sequence, previous, levels, trades | The changes to half a book. |
-        | reading | id, query (its kind), and `action` and `fate` for a fate | The answer to a read. |
+        | reading | id, query (its kind), `action` and `fate` for a fate, and `in_doubt` if it leaves out undecided fills | The answer to a read. |
         | gone | offers, each with offer and named_until (a string) | Offers that this commit ended. |
         | handover | epoch, member | A seat changed hands. |
+        | duplicate | id, owner, first, same, fate (of the first) | The action did not run, since `first` has its client id. |
+        | effects | id, owner, replaced, own_offers | What an order did to its owner's other orders. It is the last of a `completed` record's `fills`. |
+        | stopped | owner, market (or null), by (a cancel-all, or null for the switch) | None of the owner's earlier orders takes on another fill. |
+        | rules | version | The ledger's rules from this commit on. |
+        | round | | Ties the commit to the blocks that it came from. |
       type: object
       required: [type, at, time]
       properties:

@@ -7,6 +7,7 @@ use harbourline_types::{Genesis, Millis, PeerId};
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
@@ -32,6 +33,8 @@ pub struct App {
     pub sockets: stream::Sockets,
     pub demo_traders: OnceCell<Vec<u64>>,
     pub subscriptions: Arc<Semaphore>,
+    /// The thread for work that would hold other callers up.
+    pub slow_lane: Handle,
     history_calls: Semaphore,
     unsent_kib: Arc<Semaphore>,
     ask_status: AskStatus,
@@ -52,7 +55,7 @@ pub fn wall_clock() -> Millis {
 }
 
 impl App {
-    pub fn new(setup: &Setup, unsent_kib: Arc<Semaphore>) -> Arc<App> {
+    pub fn new(setup: &Setup, unsent_kib: Arc<Semaphore>, slow_lane: Handle) -> Arc<App> {
         let Setup { genesis, opening_file, peer, member, status, limits, .. } = setup;
         let gateway = |brokers| Gateway::new(genesis.clone(), brokers, (*peer, member.clone()));
         Arc::new(App {
@@ -66,6 +69,7 @@ impl App {
             subscriptions: Arc::new(Semaphore::new(limits.subscriptions as usize)),
             history_calls: Semaphore::new(limits.history_calls_in_flight as usize),
             unsent_kib,
+            slow_lane,
             ask_status: status.clone(),
             status: Arc::default(),
             genesis: genesis.clone(),

@@ -20,6 +20,8 @@ pub struct Bundle {
     records: BTreeMap<RecordRef, Arc<Proven>>,
     /// Whole commits, whose references are not followed.
     commits: Vec<Arc<Proven>>,
+    /// Records whose references the caller is to fetch.
+    alone: BTreeSet<RecordRef>,
     /// Leave out what the records reference.
     pub is_shallow: bool,
 }
@@ -41,6 +43,12 @@ impl Bundle {
         self.records.insert(at, proven.clone());
     }
 
+    /// Adds the record `at` without what it references.
+    pub fn add_alone(&mut self, at: RecordRef, proven: &Arc<Proven>) {
+        self.add(at, proven);
+        self.alone.insert(at);
+    }
+
     /// Adds the record `at` and what it references, from `evidence`.
     pub fn add_from(&mut self, at: RecordRef, evidence: &Evidence) {
         if let Some(proven) = evidence.holder(at).filter(|_| !self.records.contains_key(&at)) {
@@ -48,6 +56,12 @@ impl Bundle {
             let references = proven.get(at).map_or(&[][..], Record::references);
             references.iter().for_each(|reference| self.add_from(*reference, evidence));
         }
+    }
+
+    pub fn evidence(&self) -> Evidence {
+        let mut evidence = Evidence::default();
+        self.records.values().for_each(|proven| evidence.add(proven.clone()));
+        evidence
     }
 
     /// The record `at` and the extract that holds it.
@@ -72,17 +86,25 @@ impl Bundle {
         result
     }
 
-    fn missing(&self) -> Vec<RecordRef> {
-        let records = self.records.iter().filter_map(|(at, proven)| proven.get(*at));
-        let wanted: BTreeSet<_> = records.flat_map(Record::references).collect();
+    /// The absent records that `cite` gives for those here.
+    fn absent<'a>(
+        &'a self,
+        cite: impl Fn(&RecordRef, &'a Record) -> &'a [RecordRef],
+    ) -> Vec<RecordRef> {
+        let records =
+            self.records.iter().filter_map(|(at, proven)| Some(cite(at, proven.get(*at)?)));
+        let wanted: BTreeSet<_> = records.flatten().collect();
         wanted.into_iter().filter(|at| !self.records.contains_key(at)).copied().collect()
+    }
+
+    fn to_fetch(&self) -> Vec<RecordRef> {
+        self.absent(|at, record| if self.alone.contains(at) { &[] } else { record.references() })
     }
 
     /// Fetches all that the records reference.
     pub async fn complete(&mut self, gateway: &Gateway) -> Result<()> {
         for _ in 0..REFERENCE_DEPTH {
-            let missing = self.missing();
-            self.fetch(gateway, &missing).await?;
+            self.fetch(gateway, &self.to_fetch()).await?;
         }
         Ok(())
     }
@@ -94,11 +116,13 @@ impl Bundle {
         if !wanted {
             return;
         }
-        if !self.is_shallow && !self.missing().is_empty() {
-            let _ = tokio::time::timeout(limits::PAGE_TIME, self.complete(gateway)).await;
-            let missing: Vec<_> = self.missing().iter().map(RecordRef::to_string).collect();
+        if !self.is_shallow {
+            if !self.to_fetch().is_empty() {
+                let _ = tokio::time::timeout(limits::PAGE_TIME, self.complete(gateway)).await;
+            }
+            let missing = self.absent(|_, record| record.references());
             if !missing.is_empty() {
-                answer["missing"] = missing.into();
+                answer["missing"] = missing.iter().map(RecordRef::to_string).collect();
             }
         }
         let mut holders: Vec<_> = self.records.values().collect();

@@ -2,16 +2,20 @@
 
 use crate::call::{malformed, parse};
 use crate::error::{Code, Result};
+use crate::render::text;
+use base64::prelude::*;
 use harbourline_client::admitting_group;
 use harbourline_types::{
-    Account, Action, ActionId, Fee, Genesis, GroupId, Millis, Order, PublicKey, Request, Side,
-    SweepLeg, TimeInForce, limits,
+    Account, Action, ActionId, ClientId, Extra, Fee, Genesis, GroupId, Millis, Order, PublicKey,
+    Request, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
+use serde_json::{Value, json};
 
 /// Long enough for a person to sign by hand.
 const VALID_FOR_MS: Millis = 30_000;
 
+/// The body of `/v1/prepare`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Draft {
@@ -24,7 +28,7 @@ pub struct Draft {
 
 #[derive(Deserialize)]
 struct Numbered {
-    client_id: Option<String>,
+    client_id: Option<ClientId>,
     #[serde(flatten)]
     action: DraftAction,
 }
@@ -41,6 +45,8 @@ enum DraftAction {
         tif: Option<TimeInForce>,
         expires_at: Option<Millis>,
         replaces: Option<String>,
+        #[serde(default)]
+        full_size: bool,
         fee: Option<DraftFee>,
     },
     Cancel {
@@ -120,10 +126,20 @@ impl DraftAction {
         )
     }
 
+    fn extra(&self) -> Result<Option<Extra>> {
+        match self {
+            Self::Place { full_size: true, replaces: None, .. } => {
+                Err(malformed("full_size needs replaces"))
+            }
+            Self::Place { full_size: true, .. } => Ok(Some(Extra::FullSize)),
+            _ => Ok(None),
+        }
+    }
+
     /// `group` is the request's, if it is known yet.
     fn build(&self, genesis: &Genesis, group: Option<GroupId>) -> Result<Action> {
         Ok(match self {
-            Self::Place { market, side, price, size, tif, expires_at, replaces, fee } => {
+            Self::Place { market, side, price, size, tif, expires_at, replaces, fee, .. } => {
                 Action::Place(Order {
                     limit: genesis.parse_limit(market, *side, size, price)?,
                     tif: tif.unwrap_or(TimeInForce::Gtc),
@@ -157,7 +173,11 @@ impl DraftAction {
 }
 
 impl Draft {
-    fn group(&self, genesis: &Genesis) -> Result<GroupId> {
+    /// The group that admits the request.
+    pub fn group(&self, genesis: &Genesis) -> Result<GroupId> {
+        if !(1..=limits::MAX_ACTIONS).contains(&self.actions.len()) {
+            return Err(malformed(format!("a request has 1 to {} actions", limits::MAX_ACTIONS)));
+        }
         if let Some(symbol) = &self.asset {
             return Ok(genesis.find_asset(symbol)?.0);
         }
@@ -168,31 +188,46 @@ impl Draft {
         Ok(admitting_group(genesis, &first.ok_or_else(needs_asset)?.build(genesis, None)?, None)?)
     }
 
-    pub fn build(&self, genesis: &Genesis, now: Millis) -> Result<Request> {
-        if !(1..=limits::MAX_ACTIONS).contains(&self.actions.len()) {
-            return Err(malformed(format!("a request has 1 to {} actions", limits::MAX_ACTIONS)));
-        }
+    /// The request and the bytes to sign, as `/v1/prepare` gives them.
+    pub fn prepare(&self, genesis: &Genesis, stamp: Stamp) -> Result<Value> {
+        let request = self.build(genesis, stamp)?;
+        Ok(json!({
+            "request": BASE64_STANDARD.encode(codec::encode(&request)),
+            "message": BASE64_STANDARD.encode(request.message(genesis.id())),
+            "ids": request.identified().map(|(id, _)| text(id)).collect::<Value>(),
+            "asset": genesis.assets[request.group.index()].symbol,
+            "admit_by": request.admit_by,
+        }))
+    }
+
+    fn build(&self, genesis: &Genesis, stamp: Stamp) -> Result<Request> {
         let group = self.group(genesis)?;
-        let mut actions: Vec<(u64, Action)> = Vec::new();
-        for Numbered { client_id, action } in &self.actions {
-            let action = action.build(genesis, Some(group))?;
+        let ahead = VALID_FOR_MS.min(genesis.timings.admit_window_ms / 2);
+        let admit_by = self.admit_by.unwrap_or(stamp.time.saturating_add(ahead));
+        let signer = self.signer.filter(|signer| *signer != self.owner);
+        let empty = Request::new(self.owner, group, admit_by, Vec::new());
+        let (mut request, mut named) =
+            (Request { signer, stamp: Some(stamp), ..empty }, Vec::new());
+        for Numbered { client_id, action: draft } in &self.actions {
+            let action = draft.build(genesis, Some(group))?;
             let admitting = admitting_group(genesis, &action, Some(group))?;
             if admitting != group {
                 let [this, other] = [admitting, group].map(|g| &genesis.assets[g.index()].symbol);
                 let message = format!("an action for {this} cannot be in a request for {other}");
                 return Err(Code::WrongGroup.because(message));
             }
-            let client_id = client_id.as_ref().map(|id| parse("client_id", id)).transpose()?;
-            let client_id = client_id.unwrap_or_else(rand::random);
-            if actions.iter().any(|(other, _)| *other == client_id) {
+            if client_id.is_some_and(|id| named.contains(&id)) {
                 return Err(malformed("two actions have the same client id"));
             }
-            actions.push((client_id, action));
+            named.extend(*client_id);
+            // A caller who fixes both the admit-by time and the client id has fixed the action's id.
+            let number = self.admit_by.and(*client_id).map_or_else(rand::random, |id| id.number());
+            request.push(
+                number,
+                action,
+                client_id.map(Extra::ClientId).into_iter().chain(draft.extra()?),
+            );
         }
-        let ahead = VALID_FOR_MS.min(genesis.timings.admit_window_ms / 2);
-        let admit_by = self.admit_by.unwrap_or(now + ahead);
-        let signer = self.signer.filter(|signer| *signer != self.owner);
-        let request = Request { signer, ..Request::new(self.owner, group, admit_by, actions) };
         let fits = request.within_limits();
         fits.then_some(request).ok_or_else(|| malformed("a sweep must be a request's only action"))
     }
@@ -208,7 +243,9 @@ mod tests {
         let (genesis, opening) = fixture::small_network(3, 1, 0);
         let draft = json!({ "owner": opening.accounts[0], "asset": asset, "actions": actions });
         let draft: Draft = serde_json::from_value(draft).map_err(|_| Code::Malformed)?;
-        draft.build(&genesis, 1000).map_err(|error| error.code)
+        draft
+            .build(&genesis, Stamp { time: 1000, session: 0, sequence: 0 })
+            .map_err(|error| error.code)
     }
 
     fn place(changes: Value) -> Value {
@@ -224,7 +261,8 @@ mod tests {
         let order =
             Order { limit, tif: TimeInForce::Gtc, expires_at: None, replaces: None, fee: None };
         assert_eq!((request.group, request.admit_by), (GroupId(1), 31_000));
-        assert_eq!(request.actions, [(7, Action::Place(order))]);
+        assert_eq!(request.actions[0].1, Action::Place(order));
+        assert_eq!(request.extras, [(0, Extra::ClientId(7.into()))]);
     }
 
     #[test]
@@ -240,6 +278,8 @@ mod tests {
             (Some("A2"), json!([buy]), Code::WrongGroup),
             (None, json!([buy, pay]), Code::Malformed),
             (None, json!([first, first]), Code::Malformed),
+            (None, json!([place(json!({ "client_id": "" }))]), Code::Malformed),
+            (None, json!([place(json!({ "full_size": true }))]), Code::Malformed),
             (None, json!([]), Code::Malformed),
         ] {
             assert_eq!(build(asset, actions.clone()), Err(code), "{actions}");

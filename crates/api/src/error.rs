@@ -34,7 +34,9 @@ pub enum Code {
     Upgrade,
 }
 
-#[derive(Clone, Debug, Serialize)]
+/// Why a call failed.
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{message}")]
 pub struct Error {
     pub code: Code,
     message: String,

@@ -3,11 +3,12 @@
 use crate::error::{Code, Error, Result};
 use harbourline_client::chain::{Delta, End, Link, Width, end_of};
 use harbourline_client::{
-    Client, Config, Follower, HistoryPage, Options, Proven, Reply, Sent, Vigilance,
+    Answer, Client, Config, Error as Failure, Fill, Follower, HistoryPage, Options, Proven, Reply,
+    Sent, Vigilance,
 };
 use harbourline_types::{
-    Account, ActionId, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis, PeerId, Query,
-    Reading, RecordRef, Select, SignedRequest, Tag, Topic,
+    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis,
+    PeerId, Query, Reading, RecordRef, Select, SignedRequest, Stamp, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -180,6 +181,31 @@ impl Gateway {
     pub async fn submit(&self, signed: SignedRequest, options: Options) -> Result<Vec<Sent>> {
         let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
         Ok(client.send_signed_with(Arc::new(signed), options).await?)
+    }
+
+    /// The stamp for a request to `group` that is made now.
+    pub async fn stamp(&self, group: GroupId) -> Result<Stamp> {
+        Ok(self.connection()?.client.stamp(group).await?)
+    }
+
+    /// How the action that `retry` repeats has ended; `None` if the peer cannot be asked.
+    pub async fn first_answer(
+        &self,
+        retry: &Duplicate,
+    ) -> Option<std::result::Result<Answer, Failure>> {
+        let client =
+            self.connection().ok()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
+        Some(client.first_answer(retry.first, retry.fate.clone()).await)
+    }
+
+    /// Has `answer` tell what its request asked, if that can be found.
+    pub async fn add_request(&self, answer: &mut Answer) -> Result<()> {
+        Ok(self.fetcher().await?.client.add_request(answer).await?)
+    }
+
+    /// The certificate of the fill that the record `at` lists all or part of.
+    pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>> {
+        Ok(self.fetcher().await?.client.fill(at).await?)
     }
 
     pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {

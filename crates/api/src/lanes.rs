@@ -41,17 +41,24 @@ fn thread(name: &str, niceness: i32) -> io::Result<Handle> {
 impl Lanes {
     pub fn start(setup: &Setup) -> io::Result<Lanes> {
         let unsent_kib = Arc::new(Semaphore::new(usize::from(setup.limits.unsent_mib) << 10));
-        let lane = |name, niceness| {
-            let app = App::new(setup, unsent_kib.clone());
-            thread(name, niceness).map(|runtime| Lane { runtime, app })
-        };
-        let (orders, reads) = (lane("http", 0)?, lane("http-reads", 5)?);
-        Ok(Lanes { orders, reads, history: lane("http-history", 10)? })
+        let slowest = thread("http-history", 10)?;
+        let lane =
+            |runtime| Lane { runtime, app: App::new(setup, unsent_kib.clone(), slowest.clone()) };
+        let (orders, reads) = (lane(thread("http", 0)?), lane(thread("http-reads", 5)?));
+        Ok(Lanes { orders, reads, history: lane(slowest.clone()) })
     }
 }
 
-/// Runs the rest of a call on another lane's thread, until it ends or its caller leaves.
+/// Runs a whole call on another lane's thread.
 pub async fn cross(State(runtime): State<Handle>, request: Request, next: Next) -> Response {
-    let answer = AbortOnDropHandle::new(runtime.spawn(next.run(request))).await;
+    finish_on(&runtime, next.run(request)).await
+}
+
+/// Runs the rest of a call on another lane's thread, until it ends or its caller leaves.
+pub async fn finish_on(
+    runtime: &Handle,
+    rest: impl Future<Output = Response> + Send + 'static,
+) -> Response {
+    let answer = AbortOnDropHandle::new(runtime.spawn(rest)).await;
     answer.unwrap_or_else(|error| Code::Unavailable.because(error).into_response())
 }

@@ -23,6 +23,8 @@ mod server;
 mod stream;
 mod versions;
 
+pub use draft::Draft;
+pub use error::Error;
 pub use limits::Limits;
 
 use addresses::Addresses;

@@ -16,6 +16,8 @@ pub const STALL: Duration = Duration::from_secs(10);
 /// How long a call that walks through history goes on before it ends its page.
 pub const PAGE_TIME: Duration = Duration::from_secs(2);
 
+/// Trades that the answers of one call list. Further ones are left to be fetched fill by fill.
+pub const TRADES_IN_ANSWERS: usize = 8192;
 /// A page ends once it shows this many encoded bytes of records. As JSON they are far larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 

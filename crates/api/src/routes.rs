@@ -20,7 +20,7 @@ const ACCOUNT_PAGE: &[&str] = &["asset", "height", "records", "certificates", "r
 fn order_calls() -> Routes {
     vec![
         ("/v1/prepare", post(actions::prepare), &[]),
-        ("/v1/requests", post(actions::submit), &["wait_ms", "early", "countersigned"]),
+        ("/v1/requests", post(actions::submit), &["wait_ms", "records", "early", "countersigned"]),
         ("/v1/openapi.yaml", get(network::openapi), &[]),
     ]
 }
@@ -64,6 +64,7 @@ fn history_calls() -> Routes {
         ("/v1/candles", get(candles::candles), &["market", "interval_ms", "from", "limit"]),
         ("/v1/offers/{id}/claims", get(claims::claims), &["height", "limit"]),
         ("/v1/fills/{at}", get(fills::certificate), &[]),
+        ("/v1/fills/{at}/certificate", get(fills::file), &[]),
         ("/v1/records/{at}", get(groups::record), &[]),
         ("/v1/commits", get(groups::commits), &["asset", "height", "limit", "records"]),
     ]

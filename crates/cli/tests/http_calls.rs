@@ -1,5 +1,6 @@
 //! Every HTTP call, on a real local network.
 
+mod answers;
 mod calling;
 mod door;
 
@@ -68,6 +69,8 @@ fn every_described_call_tells_the_story_of_a_trade() {
         assert_eq!(steps[..4], ["open", "granted", "ready", "ready"]);
         assert!(items(&fill["steps"]).iter().all(|step| items(&step["signers"]).len() == 3));
     }
+    let file = api.get(&format!("/v1/fills/{}/certificate", text(&trades[0]["at"])));
+    assert_eq!(items(&file["fills"]).len(), 1);
     let receipt = api.get(&format!("/v1/records/{}", text(&offers[0]["record"]["at"])));
     assert_eq!(receipt["record"], offers[0]["record"]);
 
@@ -206,7 +209,11 @@ fn bad_calls_get_stable_codes() {
         api.sign(0, json!({ "owner": who, "admit_by": admit_by, "actions": actions }))
     });
     assert_eq!(api.submit(0, &first)[0]["status"], "answered");
-    assert_eq!(api.submit(0, &second)[0]["error"]["code"], "conflict");
+    let conflict = api.submit(0, &second)[0].take();
+    assert_eq!(
+        [&conflict["error"]["code"], &conflict["might_run"]],
+        [&json!("conflict"), &json!(true)]
+    );
 }
 
 #[test]

@@ -1,20 +1,21 @@
 //! Balances, open orders and histories.
 
 use super::certified;
-use crate::bundle::Bundle;
 use crate::call::{Call, malformed, parse};
 use crate::chain::{Head, add_change, page_length};
 use crate::error::{Error, Result};
 use crate::gateway::Read;
 use crate::render::{Render, merge, text};
+use crate::{app::App, bundle::Bundle};
 use axum::response::Response;
 use futures_util::future::try_join_all;
 use harbourline_client::chain::Cursor;
-use harbourline_client::{AccountCommit, HoldingRounds};
+use harbourline_client::{AccountCommit, HoldingRounds, OwnTrade, identified};
 use harbourline_types::{
     Account, Feed, FillStage, GroupId, Holding, OrderDetail, Query, Reading, Record, Topic, Which,
 };
 use serde_json::{Value, json};
+use std::collections::HashMap;
 
 const MOST_ACCOUNTS: usize = 200;
 
@@ -113,7 +114,7 @@ fn detailed(render: &Render, order: &OrderDetail) -> Value {
 }
 
 pub async fn history(call: Call) -> Result<Response> {
-    page(call, "changes", |render, commit| vec![render.change(commit)]).await
+    page(call, "changes", |app, commit| vec![app.render.change(commit)]).await
 }
 
 pub async fn fills(call: Call) -> Result<Response> {
@@ -124,7 +125,7 @@ pub async fn fills(call: Call) -> Result<Response> {
 async fn page(
     call: Call,
     name: &str,
-    show: fn(&Render, &AccountCommit) -> Vec<Value>,
+    show: fn(&App, &AccountCommit) -> Vec<Value>,
 ) -> Result<Response> {
     let (group, account, limit) = (call.asset()?, call.required("account")?, call.limit()?);
     let (app, mut bundle, mut next) = (&*call.app, Bundle::default(), call.height()?);
@@ -147,7 +148,7 @@ async fn page(
         for commit in page.commits.into_iter().take(length) {
             next = Some(commit.change.previous).filter(|previous| *previous > 0);
             if is_readable {
-                rows.extend(show(&app.render, &commit));
+                rows.extend(show(app, &commit));
             }
             add_change(&commit, &mut bundle);
             if has_requests {
@@ -168,23 +169,25 @@ fn add_requests(commit: &AccountCommit, bundle: &mut Bundle) {
     }
 }
 
-/// The account's side of each trade that the commit settled, newest first.
-fn own_trades(render: &Render, commit: &AccountCommit) -> Vec<Value> {
+/// The account's side of each trade that the commit settled, newest first. Only the asset that paid
+/// for a trade records its fee.
+fn own_trades(app: &App, commit: &AccountCommit) -> Vec<Value> {
+    let (owner, time) = (commit.change.account, commit.proven.header().time);
+    let paid_here = commit.trades(&app.genesis).into_iter();
+    let fees: HashMap<_, _> = paid_here.map(|(_, own)| ((own.id, own.order), own.fee)).collect();
     let mut rows = Vec::new();
     for (at, record) in commit.records() {
-        let Record::Filled(filled) = record else { continue };
         // A certified fill moves nothing. Its trades come again when their pair settles (F7).
-        for trade in filled.terms.trades.iter().filter(|_| filled.stage != FillStage::Certified) {
-            let sides = [(&trade.claimant, trade.side), (&trade.offer, trade.side.opposite())];
-            for (party, side) in sides.iter().filter(|(p, _)| p.owner == commit.change.account) {
-                let own = json!({
-                    "fill": text(filled.terms.fill), "at": text(at),
-                    "time": commit.proven.header().time, "order": text(party.order), "side": side,
-                    "role": if *party == trade.taker() { "taker" } else { "maker" },
-                });
-                rows.push(merge(render.trade(trade), own));
-            }
+        let Record::Filled(filled) = record else { continue };
+        if filled.stage == FillStage::Certified {
+            continue;
         }
+        let legs: HashMap<_, _> = identified(&filled.terms).map(|(id, t)| (id, t.leg)).collect();
+        rows.extend(OwnTrade::all_of(&app.genesis, &filled.terms, owner).map(|own| {
+            let own = OwnTrade { fee: fees.get(&(own.id, own.order)).copied().flatten(), ..own };
+            let place = json!({ "at": text(at), "time": time, "leg": legs[&own.id] });
+            merge(app.render.own_trade(owner, &own), place)
+        }));
     }
     rows.reverse();
     rows

@@ -4,7 +4,7 @@ use crate::error::{Code, Error, Result};
 use crate::render::{self, merge, text};
 use crate::{app::App, bundle::Bundle, call::Call, limits};
 use axum::response::Response;
-use harbourline_client::Proven;
+use harbourline_client::{Proven, SavedCertificate};
 use harbourline_types::{FillId, GroupId, Height, Record, RecordRef, Trade};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -58,8 +58,7 @@ fn leg(app: &App, trades: &[Trade]) -> Option<Value> {
     let money = |side| {
         let costs = trades.iter().map(|trade| market.cost(side, trade.price, trade.lots));
         let atoms: u128 = costs.map(|cost| cost.map(u128::from)).sum::<Option<_>>()?;
-        let group = market.paying_group(side);
-        Some(json!({ "asset": render.symbol(group), "amount": render.amount(group, atoms) }))
+        Some(render.money(market.paying_group(side), atoms))
     };
     let lots: u128 = trades.iter().map(|trade| u128::from(trade.lots)).sum();
     Some(json!({
@@ -68,12 +67,24 @@ fn leg(app: &App, trades: &[Trade]) -> Option<Value> {
     }))
 }
 
+fn no_fill(at: RecordRef) -> Error {
+    Code::NotFound.because(format!("the record {at} is not a fill"))
+}
+
+/// The file that `harbourline verify` takes. It holds nothing but what is signed.
+pub async fn file(call: Call) -> Result<Response> {
+    let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
+    let _turn = app.history_turn().await?;
+    let fill = app.gateway.fill(at).await?.ok_or_else(|| no_fill(at))?;
+    call.plain(json!(SavedCertificate::of_fills(&app.genesis, &[fill])))
+}
+
 pub async fn certificate(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
     let _turn = app.history_turn().await?;
     let proven = app.gateway.records(&[at]).await?;
     let Some(Record::Filled(filled)) = proven.get(at) else {
-        return Err(Code::NotFound.because(format!("the record {at} is not a fill")));
+        return Err(no_fill(at));
     };
     let (fill, mut bundle, mut steps) = (filled.terms.fill, Bundle::default(), Steps::default());
     bundle.add(at, &proven);

@@ -77,8 +77,9 @@ pub async fn trades(call: Call) -> Result<Response> {
     let (limit, mut trades) = (call.limit()? as usize, Vec::new());
     let (next, bundle) = walk(&call, |delta| {
         let has_room = trades.len() < limit;
-        let prints = delta.depth.trades.iter().rev().filter(|_| has_room);
-        trades.extend(prints.map(|p| call.app.render.print(delta.depth.market, p, delta.time())));
+        if has_room {
+            trades.extend(call.app.render.prints(&delta.depth, delta.time()).into_iter().rev());
+        }
         has_room
     })
     .await?;

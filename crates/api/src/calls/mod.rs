@@ -9,6 +9,7 @@ pub mod groups;
 pub mod markets;
 pub mod members;
 pub mod network;
+mod outcomes;
 pub mod peer;
 
 use crate::{gateway::Read, render};

@@ -1,13 +1,15 @@
 //! Readable JSON for what groups certify. A value that names a market or asset which the network
 //! lacks is shown as null.
 
+mod facts;
 mod record;
 
 pub use record::step;
 
+use harbourline_client::{TradeId, identified_prints};
 use harbourline_types::{
-    Action, Atoms, Fate, Fee, Genesis, GroupId, Level, Limit, Lots, MarketId, MarketScales, Member,
-    Millis, OpenOrder, Party, Print, Scale, Seat, SignedHeader, Trade,
+    Action, Atoms, Depth, Fate, Fee, Genesis, GroupId, Level, Limit, Lots, MarketId, MarketScales,
+    Member, Millis, OpenOrder, Party, Print, Scale, Seat, SignedHeader, Trade,
 };
 use serde_json::{Value, json};
 use std::fmt::Display;
@@ -75,6 +77,10 @@ impl Render {
         Some(self.scales(market)?.price.format(ticks))
     }
 
+    pub fn money(&self, group: GroupId, atoms: impl Into<u128>) -> Value {
+        json!({ "asset": self.symbol(group), "amount": self.amount(group, atoms) })
+    }
+
     pub fn holdings(&self, group: GroupId, free: Atoms, escrowed: Atoms) -> Value {
         json!({ "free": self.amount(group, free), "escrowed": self.amount(group, escrowed) })
     }
@@ -92,18 +98,25 @@ impl Render {
         merge(place, self.priced(market, price, lots))
     }
 
-    pub fn print(&self, market: MarketId, print: &Print, time: Millis) -> Value {
-        let (fill, at) = (text(print.fill), text(print.record));
-        let facts = json!({ "fill": fill, "at": at, "time": time, "taker_side": print.taker_side });
-        merge(facts, self.priced(market, print.price, print.lots))
+    /// The trades of a delta, oldest first.
+    pub fn prints(&self, depth: &Depth, time: Millis) -> Vec<Value> {
+        let show = |(id, print): (TradeId, &Print)| {
+            let facts = json!({
+                "id": text(id), "fill": text(print.fill), "at": text(print.record), "time": time,
+                "taker_side": print.taker_side,
+            });
+            merge(facts, self.priced(depth.market, print.price, print.lots))
+        };
+        identified_prints(depth.market, &depth.trades).map(show).collect()
     }
 
-    pub fn trade(&self, trade: &Trade) -> Value {
+    pub fn trade(&self, (id, trade): (TradeId, &Trade)) -> Value {
         let cost = self.genesis.market(trade.market).and_then(|market| {
             let cost = market.cost(harbourline_types::Side::Buy, trade.price, trade.lots)?;
             self.amount(market.quote, cost)
         });
         let facts = json!({
+            "id": text(id),
             "leg": trade.leg,
             "market": self.market(trade.market),
             "taker_side": if trade.offer_is_taker { trade.side.opposite() } else { trade.side },

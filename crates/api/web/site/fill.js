@@ -42,7 +42,7 @@ function describe(fill) {
   });
   const held = el("span", "quiet", ` held its locks for ${fill.held_ms} ms. `);
   return [
-    el("div", "", el("strong", "", `Fill ${fill.fill}`), held, link("Certificate as JSON", `v1/fills/${fill.at}`)),
+    el("div", "", el("strong", "", `Fill ${fill.fill}`), held, link("Certificate as JSON", `v1/fills/${fill.at}/certificate`)),
     el("h3", "", "Legs"),
     table(["Order", "Trader", "Pays", "Gets", "Price", "Offers"], legs),
     el("h3", "", "Steps"),

@@ -42,8 +42,8 @@ export async function act(trader, action) {
   /** @type {Answer} */
   const answer = await call("requests", { wait_ms: WAIT_MS }, signed).then(
     ({ answers }) => answers[0],
-    (error) => ({ status: "unknown", record: null, fills: [], error }),
+    (error) => ({ might_run: true, result: null, fills: [], error }),
   );
-  if (answer.status !== "unknown" || answer.error?.code === "forgotten") unanswered.delete(asked);
+  if (!answer.might_run) unanswered.delete(asked);
   return answer;
 }

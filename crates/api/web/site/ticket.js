@@ -1,26 +1,38 @@
 // The order form of a test network.
 
 /** @import { Streams } from "./broker.js" */
-/** @import { Answer, Balance, DemoTrader, Market, OpenOrder } from "./types.js" */
+/** @import { Answer, Balance, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
 import { call, paced } from "./broker.js";
 import { byId, el, field, reason, row, staleMarker, table } from "./dom.js";
 import { act } from "./signing.js";
 
 const ORDERS_SHOWN = 6;
+const TRADES_NAMED = 6;
 /** An answer can come between the two presses of a double click, so the buttons stay off for this long. */
 const DOUBLE_CLICK_MS = 500;
 
+/** @type {Record<string, (result: Result) => string>} */
+const ENDINGS = {
+  filled: () => "",
+  resting: ({ resting, trades }) => (trades.length > 0 ? `The other ${resting} is in the book.` : "Escrowed, and resting in the book."),
+  unfilled: () => "Nothing was offered at that price.",
+  cancelled: ({ order, released }) => (order ? "Cancelled." : `The other ${released} did not fill, and is released.`),
+  refused: ({ message }) => `Refused: ${message}.`,
+  nothing_to_cancel: () => "The order was no longer open.",
+};
+
 /** @param {Answer} answer */
-function summary({ status, record, fills, error }) {
-  if (!record) return `It may still run: ${error?.message}. Press again to find out; it will not run twice.`;
-  if (status === "never_ran") return "The order was not admitted in time.";
-  if (record.type === "refused") return `Refused: ${record.message}.`;
-  if (record.type === "closed") return "Cancelled.";
-  if (record.type === "nothing_to_cancel") return "The order was no longer open.";
-  const rests = record.type === "escrowed" || record.resting_lots !== "0";
-  const trades = fills.flatMap((fill) => fill.trades).map(({ size, price }) => `${size} at ${price}`);
-  if (trades.length > 0) return `Filled ${trades.join(", ")}.${rests ? " The rest is in the book." : ""}`;
-  return rests ? "Escrowed, and resting in the book." : "Nothing was offered at that price.";
+function summary({ result, might_run, error }) {
+  if (might_run) return `It may still run: ${error?.message}. Press again to find out; it will not run twice.`;
+  if (!result) return "The order was not admitted in time.";
+  const isLong = result.paged || result.trades.length > TRADES_NAMED;
+  const trades = isLong ? result.filled : result.trades.map(({ size, price }) => `${size} at ${price}`).join(", ");
+  const own = result.own_offers_cancelled?.length;
+  return [
+    trades && `${result.status === "filled" ? "Filled" : "Traded"} ${trades}.`,
+    ENDINGS[result.status]?.(result) ?? result.status,
+    own && `It cancelled ${own} of your own offers.`,
+  ].filter(Boolean).join(" ");
 }
 
 /**
@@ -34,7 +46,7 @@ async function send(trader, action) {
   byId("result").replaceChildren("Signing and sending…");
   try {
     const answer = await act(trader, action);
-    byId("result").replaceChildren(el("span", answer.record?.type === "refused" ? "bad" : "", summary(answer)));
+    byId("result").replaceChildren(el("span", answer.result?.status === "refused" ? "bad" : "", summary(answer)));
     if (answer.fills[0]) location.hash = answer.fills[0].at;
   } catch (error) {
     byId("result").replaceChildren(el("span", "bad", reason(error)));

@@ -49,7 +49,7 @@ export function showTrades(streams, market, until) {
     if (message.type === "snapshot") {
       loadEarlier();
     } else if (message.trades?.length) {
-      const fresh = message.trades.filter(({ at }) => !trades.some((known) => known.at === at));
+      const fresh = message.trades.filter(({ id }) => !trades.some((known) => known.id === id));
       trades = [...fresh.toReversed(), ...trades].slice(0, TRADES_SHOWN);
       draw(trades);
     } else {

@@ -4,7 +4,7 @@ export type Side = "buy" | "sell";
 export interface Market { name: string; base: string; quote: string; size_step: string; price_step: string }
 export interface Network { id: string; name: string; test_network: boolean; broker: number; markets: Market[] }
 export interface Level { price: string; size: string }
-export interface Print extends Level { at: string; fill: string; time: number; taker_side: Side }
+export interface Print extends Level { id: string; at: string; fill: string; time: number; taker_side: Side }
 export interface Candle { start: number; open: string; high: string; low: string; close: string; volume: string }
 export interface Member { seat: number; firm: string; key: string }
 export interface Party { order: string; owner: string }
@@ -31,12 +31,19 @@ export type Group = { asset: string; answering: number[]; reachable: false } | {
   members: Member[];
 };
 
-export interface Answer {
-  status: "answered" | "never_ran" | "unknown";
-  record: { type: string; message?: string; resting_lots?: string } | null;
-  fills: Fill[];
-  error?: Failure;
+export interface Result {
+  status: string;
+  paged: boolean;
+  trades: Level[];
+  filled?: string;
+  resting?: string;
+  released?: string;
+  own_offers_cancelled?: string[];
+  order?: string;
+  message?: string;
 }
+
+export interface Answer { might_run: boolean; result: Result | null; fills: Fill[]; error?: Failure }
 
 export interface StreamMessage {
   type: "snapshot" | "resumed" | "update" | "heartbeat" | "unsubscribed" | "error";

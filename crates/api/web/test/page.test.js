@@ -1,9 +1,9 @@
 // Trades from the page, in a real browser, on `harbourline dev`.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -116,6 +116,12 @@ test("a newcomer trades, and sees the certificate", async (context) => {
   await shows(page, "#chart g", "to 60050");
   await page.screenshot({ path: "screenshots/traded.png", fullPage: true });
 
+  const [saved, genesis] = [join(dir, "certificate.json"), join(dir, "net/genesis.json")];
+  const href = await page.getByText("Certificate as JSON").evaluate((link) => link.href);
+  writeFileSync(saved, await (await fetch(href)).text());
+  const verified = execFileSync(process.env.HARBOURLINE, ["verify", saved, "--genesis", genesis], { encoding: "utf8" });
+  assert.match(verified, /0.200 BTC\/EUR at 60020[^]*0.100 BTC\/EUR at 60050/);
+
   await page.reload();
   await page.locator("#trades tr", { hasText: "59950" }).getByRole("link").click();
   await shows(page, "#fill", "5995.00 EUR");
@@ -124,6 +130,17 @@ test("a newcomer trades, and sees the certificate", async (context) => {
   await page.screenshot({ path: "screenshots/phone.png", fullPage: true });
   await page.selectOption("#market", { label: "GOLD/BTC" });
   await shows(page, "#trades", "No trades yet");
+});
+
+test("the answer to an order tells all that it did", async (context) => {
+  const page = await open(context);
+  await page.selectOption("#market", { label: "GOLD/EUR" });
+  await place(page, 0, "buy", "1", "2000");
+  await place(page, 1, "buy", "1", "2010");
+  await page.selectOption("#tif", "ioc");
+  await place(page, 1, "sell", "3", "2000");
+  await shows(page, "#result", /^Traded 1\S* at 2000\S*\. The other 2\S* did not fill, and is released. It cancelled 1 of your own/);
+  await shows(page, "#book", "No offers yet");
 });
 
 test("a double click acts once, however soon the answer comes", async (context) => {

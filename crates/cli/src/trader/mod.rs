@@ -5,6 +5,7 @@ mod files;
 mod keys;
 mod look;
 mod options;
+mod prepare;
 mod prove;
 mod report;
 mod sent;
@@ -44,6 +45,8 @@ pub enum Command {
     Deposit(act::Transfer),
     /// Return an amount to its issuer's reserve
     Withdraw(act::Withdraw),
+    /// Build the bytes to sign for the HTTP API, as /v1/prepare does, without trusting a broker
+    Prepare(prepare::Prepare),
     /// Show an account's certified balances
     Balances(look::Holdings),
     /// Show an account's open orders
@@ -99,6 +102,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Transfer(args) => args.run(false).await,
         Command::Deposit(args) => args.run(true).await,
         Command::Withdraw(args) => args.run().await,
+        Command::Prepare(args) => args.run().await,
         Command::Balances(args) => args.balances().await,
         Command::Orders(args) => args.orders().await,
         Command::Trades(args) => args.run().await,

@@ -17,7 +17,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_harbourline");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_harbourline");
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Traders 0 to 2 each start with 100 BTC, 10,000,000 EUR and 1,000 GOLD.

@@ -87,11 +87,7 @@ impl Edit {
 
 impl Client {
     /// The answer to `first`, which an earlier try sent, once it has one.
-    pub(super) async fn first_answer(
-        &self,
-        first: ActionId,
-        mut fate: Fate,
-    ) -> Result<Answer, Error> {
+    pub async fn first_answer(&self, first: ActionId, mut fate: Fate) -> Result<Answer, Error> {
         let deadline = tokio::time::Instant::now() + self.action_timeout;
         let found = async {
             while matches!(fate, Fate::Pending { .. }) && tokio::time::Instant::now() < deadline {

@@ -1,0 +1,72 @@
+//! What an answer proves, as JSON.
+
+use super::{Render, maybe, merge, text};
+use harbourline_client::{Effect, Facts, OrderFacts, OwnTrade};
+use harbourline_types::{Account, GroupId, Party};
+use serde_json::{Value, json};
+
+impl Render {
+    /// Unless `has_room`, its trades are left out.
+    pub fn facts(&self, facts: &Facts, has_room: bool) -> Value {
+        let listed = facts.trades.iter().filter(|_| has_room);
+        let common = json!({
+            "status": facts.status(), "time": facts.time, "paged": !has_room,
+            "client_id": maybe(facts.signed.as_ref().and_then(|signed| signed.client_id)),
+            "trades": listed.map(|trade| self.own_trade(facts.owner, trade)).collect::<Value>(),
+        });
+        let own = match facts.effect {
+            Effect::Order(order) => self.order(facts, &order),
+            Effect::Refused(reason) => json!({ "reason": reason, "message": text(reason) }),
+            Effect::Cancelled { order, filled, released } => json!({
+                "order": text(order), "filled_lots": text(filled), "released_lots": text(released),
+            }),
+            Effect::NothingToCancel { order } => json!({ "order": text(order) }),
+            Effect::Transferred { to, amount } => json!({
+                "to": to, "asset": self.symbol(facts.id.group),
+                "amount": self.amount(facts.id.group, amount),
+            }),
+            Effect::Acknowledged { closed } => json!({ "closed": closed }),
+            Effect::Duplicate { first, is_retry } => {
+                json!({ "first": text(first), "same": is_retry })
+            }
+        };
+        merge(common, own)
+    }
+
+    fn order(&self, facts: &Facts, order: &OrderFacts) -> Value {
+        let size = |lots| self.size(order.market?, lots);
+        let replaced = facts.replaced.map(|old| {
+            json!({
+                "order": text(old.order), "filled": size(old.filled),
+                "reserved": size(old.reserved), "counted": size(old.counted),
+            })
+        });
+        json!({
+            "market": order.market.and_then(|market| self.market(market)),
+            "filled": size(order.filled), "resting": size(order.resting),
+            "released": order.released.and_then(size), "replaced": replaced,
+            "own_offers_cancelled": facts.own_offers.iter().map(text).collect::<Value>(),
+        })
+    }
+
+    /// A trade as `owner` sees it.
+    pub fn own_trade(&self, owner: Account, trade: &OwnTrade) -> Value {
+        let OwnTrade { id, order, side, price, lots, is_taker, counterparty, .. } = *trade;
+        let Some(market) = self.genesis.market(id.market) else { return Value::Null };
+        let [pays, gets]: [GroupId; 2] =
+            [side, side.opposite()].map(|side| market.paying_group(side));
+        let own = Party { order, owner };
+        let [taker, maker] = if is_taker { [own, counterparty] } else { [counterparty, own] };
+        let cost = if pays == market.quote { trade.paid } else { trade.received };
+        let fields = json!({
+            "id": text(id), "fill": text(id.fill), "market": market.name, "order": text(order),
+            "side": side, "role": if is_taker { "taker" } else { "maker" },
+            "taker_side": if is_taker { side } else { side.opposite() },
+            "taker": super::party(&taker), "maker": super::party(&maker),
+            "cost": self.amount(market.quote, cost),
+            "pays": self.money(pays, trade.paid), "gets": self.money(gets, trade.received),
+            "fee": trade.fee.map(|fee| self.money(pays, fee)),
+        });
+        merge(fields, self.priced(id.market, price, lots))
+    }
+}

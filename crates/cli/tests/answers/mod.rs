@@ -1,0 +1,154 @@
+//! What answers over HTTP tell a trader, and what a retry does.
+
+use crate::calling::{Api, PROGRAM, account, column, items, once, order};
+use harbourline_types::fixture::trader_key;
+use serde_json::{Value, json};
+use std::process::Command;
+
+fn open_orders(api: &Api, trader: u64, asset: &str) -> Value {
+    api.get(&format!("/v1/accounts/{}/orders?asset={asset}", account(trader)))["orders"].take()
+}
+
+#[test]
+fn an_action_that_is_prepared_twice_under_one_client_id_runs_once() {
+    let api = Api::start();
+    let offer = order("sell", "2", "60000", json!({ "client_id": "quote 1" }));
+    let first = api.act(0, offer.clone());
+    let draft = json!({ "owner": account(0), "actions": [offer] });
+    let again = api.submit(7, &api.sign(0, draft))[0].take();
+    for field in ["id", "record", "result"] {
+        assert_eq!(again[field], first[field]);
+    }
+    assert_eq!(again["duplicate"]["same"], true);
+    let other = api.act(0, order("sell", "3", "60000", json!({ "client_id": "quote 1" })));
+    assert_eq!(
+        [&other["result"]["status"], &other["result"]["first"]],
+        [&json!("duplicate"), &first["id"]]
+    );
+
+    let buy = order("buy", "0.5", "60000", json!({ "client_id": "7", "tif": "ioc" }));
+    let copies = [(); 6].map(|()| api.sign(1, json!({ "owner": account(1), "actions": [buy] })));
+    let api = &api;
+    let answers: Vec<_> = std::thread::scope(|scope| {
+        let posts =
+            copies.iter().enumerate().map(|(n, copy)| scope.spawn(move || api.submit(2 * n, copy)));
+        posts.collect::<Vec<_>>().into_iter().map(|post| post.join().unwrap()[0].take()).collect()
+    });
+    assert_eq!(answers[0]["result"]["status"], "filled");
+    assert!(answers.iter().all(|answer| answer["result"] == answers[0]["result"]), "{answers:?}");
+    assert_eq!(column(&open_orders(api, 0, "BTC"), "filled"), json!(["0.500"]));
+}
+
+#[test]
+fn trades_have_ids_and_fees_that_add_up_to_the_balances() {
+    let api = Api::start();
+    let fee = json!({ "to": account(8), "ppm": 2000 });
+    let offers = [(); 3].map(|()| api.act(0, order("sell", "0.1", "60010", json!({ "fee": fee }))));
+    assert_eq!(offers[0]["result"]["status"], "resting");
+    let bought = api.act(1, order("buy", "1", "60100", json!({ "tif": "ioc", "fee": fee })));
+    let result = &bought["result"];
+    let sizes = ["status", "filled", "resting", "released"].map(|field| &result[field]);
+    assert_eq!(
+        (json!(sizes), &bought["might_run"]),
+        (json!(["cancelled", "0.300", "0.000", "0.700"]), &json!(false))
+    );
+    assert_eq!(result["trades"][2]["fee"], json!({ "asset": "EUR", "amount": "12.00" }));
+    let ids = column(&result["trades"], "id");
+    assert!(ids[0] != ids[1] && ids[1] != ids[2] && ids[0] != ids[2]);
+    assert_eq!(column(&bought["fills"][0]["trades"], "id"), ids);
+    assert_eq!(
+        api.get(&format!("/v1/actions/{}", bought["id"].as_str().unwrap()))["result"],
+        *result
+    );
+
+    let atoms = |amount: &Value| amount.as_str().unwrap().replace('.', "").parse::<i64>().unwrap();
+    let oldest_first =
+        |list: &Value| items(&column(list, "id")).iter().rev().cloned().collect::<Value>();
+    for (asset, opening) in [("BTC", 10_000_000_000), ("EUR", 1_000_000_000)] {
+        for owner in [0, 1].map(account) {
+            let free = api.get(&format!("/v1/balances?accounts={owner}&assets={asset}"))["balances"][0]["free"].take();
+            let fills =
+                api.get(&format!("/v1/accounts/{owner}/fills?asset={asset}"))["fills"].take();
+            let sum = |field| -> i64 {
+                let of_asset = items(&fills).iter().filter(|trade| trade[field]["asset"] == asset);
+                of_asset.map(|trade| atoms(&trade[field]["amount"])).sum()
+            };
+            assert_eq!(opening + sum("gets") - sum("pays") - sum("fee"), atoms(&free));
+            assert_eq!(oldest_first(&fills), ids);
+        }
+    }
+    let public = once(|| {
+        Some(api.get("/v1/trades?market=BTC/EUR")["trades"].take()).filter(|t| t[0].is_object())
+    });
+    assert_eq!(oldest_first(&public), ids);
+}
+
+#[test]
+fn an_answer_tells_what_an_order_replaced_and_cancelled_and_a_stop_holds() {
+    let api = Api::start();
+    let old = api.act(0, order("sell", "1", "60000", json!({})));
+    api.act(1, order("buy", "0.4", "60000", json!({})));
+    let new = api.act(0, order("sell", "1", "60100", json!({ "replaces": old["id"] })));
+    assert_eq!(
+        [&new["result"]["resting"], &new["result"]["replaced"]["counted"]],
+        ["0.600", "0.400"]
+    );
+    assert_eq!(new["fills"], json!([]));
+    let whole = api
+        .act(0, order("sell", "1", "60200", json!({ "replaces": new["id"], "full_size": true })));
+    assert_eq!(whole["result"]["resting"], "1.000");
+    let crossed = api.act(0, order("buy", "1", "60200", json!({ "tif": "ioc" })))["result"].take();
+    assert_eq!(
+        [&crossed["status"], &crossed["own_offers_cancelled"][0]],
+        [&json!("unfilled"), &whole["id"]]
+    );
+
+    let draft = |action| json!({ "owner": account(0), "asset": "BTC", "actions": [action] });
+    let held = api.sign(0, draft(order("sell", "1", "61000", json!({}))));
+    api.submit(4, &api.sign(0, draft(json!({ "type": "cancel_all" }))));
+    assert_eq!(api.submit(9, &held)[0]["result"]["reason"], "stopped");
+    assert_eq!(api.act(0, order("sell", "1", "61000", json!({})))["result"]["status"], "resting");
+}
+
+#[test]
+fn an_account_with_a_typo_is_refused_before_anything_is_signed() {
+    let api = Api::start();
+    let right = trader_key(1).public().checksummed().to_string();
+    let digit = right.find(|c: char| c.is_ascii_digit()).unwrap();
+    let mut wrong = right.clone();
+    wrong.replace_range(digit..=digit, if &right[digit..=digit] == "1" { "2" } else { "1" });
+    let pay = |to: &str| {
+        let actions = [json!({ "type": "transfer", "to": to, "amount": "1" })];
+        json!({ "owner": account(0), "asset": "BTC", "actions": actions })
+    };
+    let (status, refusal) = api.try_call(0, "/v1/prepare", Some(&pay(&wrong))).unwrap();
+    assert!(status == 400 && refusal.to_string().contains("checksum"), "{refusal}");
+    assert_eq!(api.try_call(0, &format!("/v1/balances?accounts={wrong}"), None).unwrap().0, 400);
+    assert_eq!(api.submit(0, &api.sign(0, pay(&right)))[0]["result"]["to"], account(1));
+}
+
+#[test]
+fn the_manuals_signing_example_takes_no_bytes_from_the_broker() {
+    let api = Api::start();
+    let manual = include_str!("../../../../docs/api.md");
+    let example = manual.split("```sh\n").nth(1).unwrap().split("```").next().unwrap();
+    assert!(example.matches("$URL").count() == 1 && example.contains("$URL/v1/requests"));
+    let key =
+        [&hex::decode("302e020100300506032b657004220420").unwrap()[..], &trader_key(2).seed()[..]];
+    let dir = api.dir.path().join("net");
+    std::fs::write(dir.join("key.der"), key.concat()).unwrap();
+    let script = format!(
+        "harbourline() {{ \"$PROGRAM\" \"$@\"; }}\nopenssl pkey -inform der -in key.der -out key.pem\n{example}"
+    );
+    let run = || {
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", &script]).current_dir(&dir).env("no_proxy", "*");
+        let output =
+            shell.envs([("PROGRAM", PROGRAM), ("URL", &api.urls[0]), ("OWNER", &account(2))]);
+        let output = output.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["answers"][0]["id"].take()
+    };
+    let ids = [run(), run()];
+    assert_eq!((column(&open_orders(&api, 2, "EUR"), "id"), &ids[0]), (json!([ids[0]]), &ids[1]));
+}
