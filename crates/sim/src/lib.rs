@@ -42,7 +42,10 @@ pub fn simulate(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> 
     }
     harbourline_types::remembering_signatures(|| {
         let mut world = world::World::new(&plan, verbose)?;
-        let ended = world.run_until(plan.healed_at).and_then(|()| check::settle(&mut world));
+        let ended = match only.contains(&Kind::Succession) {
+            true => world.tell_of_succession(),
+            false => world.run_until(plan.healed_at).and_then(|()| check::settle(&mut world)),
+        };
         if verbose {
             check::print_state(&world);
         }

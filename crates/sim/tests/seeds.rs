@@ -1,6 +1,6 @@
 //! A quick range of seeds.
 
-use harbourline_sim::{Seeds, simulate};
+use harbourline_sim::{Kind, Seeds, simulate};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -24,6 +24,14 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "fault Twins",
     ] {
         assert!(seen.contains(path), "no seed reached: {path}");
+    }
+}
+
+#[test]
+fn trust_in_a_group_outlives_all_its_keys() {
+    for seed in 0..12 {
+        let run = simulate(seed, &[Kind::Succession], false);
+        run.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 

@@ -71,7 +71,7 @@ pub struct Cut {
 }
 
 /// A family of faults.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Kind {
     /// One member is out for a while, or for good.
     Member,
@@ -105,6 +105,8 @@ pub enum Kind {
     Rot,
     /// A group's members are wiped in turn.
     Rebuild,
+    /// All of a group's members are replaced, and their keys come back. Drawn only when named, alone.
+    Succession,
 }
 
 struct Saboteur<'a> {
@@ -224,6 +226,7 @@ impl Saboteur<'_> {
             ),
             Kind::Rot => Fault::Rot(pick(self.rng, &members(group))),
             Kind::Rebuild => Fault::Rebuild(group),
+            Kind::Succession => return,
             Kind::Clock => return self.clock(group, from, until),
         };
         self.plan.faults.push((from, until, fault));

@@ -90,7 +90,10 @@ impl Plan {
             second_thoughts::draw(&mut plan, &mut Rng::seed_from_u64(seed.reverse_bits()));
         }
         // A race's result is exact only without faults.
-        if plan.races.is_empty() || rng.random_bool(0.8) {
+        if only.contains(&Kind::Succession) {
+            plan.disturbed.extend(plan.network.genesis.groups());
+            plan.races.clear();
+        } else if plan.races.is_empty() || rng.random_bool(0.8) {
             faults::draw(&mut plan, rng, traded, only);
         }
         if rng.random_ratio(1, 6) {

@@ -10,8 +10,8 @@ use harbourline_client::{
     Config, Core, Event, Options, Outcome, Output, Reply, SubmitError, Ticket, Trader,
 };
 use harbourline_types::{
-    ActionId, Genesis, GroupId, Micros, PeerId, Query, Reading, Request, fixture::trader_key,
-    io::Now,
+    ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Request, codec,
+    fixture::trader_key, io::Now,
 };
 use rand::{Rng as _, seq::IteratorRandom};
 use std::{collections::BTreeMap, sync::Arc};
@@ -38,6 +38,10 @@ impl Client {
     pub(super) fn new(genesis: &Arc<Genesis>, rng: &mut Rng) -> Client {
         let config =
             Config { brokers: genesis.peers().choose_multiple(rng, 2), ..Config::default() };
+        Client::with(genesis, config, rng)
+    }
+
+    pub(super) fn with(genesis: &Arc<Genesis>, config: Config, rng: &mut Rng) -> Client {
         let core = Core::new(genesis.clone(), config, rng.random());
         Client { core, poll_at: 0, readings: BTreeMap::new(), proofs: BTreeMap::new() }
     }
@@ -141,18 +145,31 @@ impl World<'_> {
                     let broker = Node::Process(peer.index());
                     if member.key == self.processes[peer.index()].key.public() {
                         self.dial(node, broker);
-                    } else {
+                    } else if !self.retired_take_call(index, peer) {
+                        self.greet_stranger(index, peer);
                         self.schedule(
                             self.now + crate::MILLISECOND,
                             Task::Disconnected(node, broker),
                         );
                     }
                 }
-                Output::Send { peer, frame } => self.send(node, Node::Process(peer.index()), frame),
+                Output::Send { peer, frame } => {
+                    self.retired_overhear(index, peer, &frame);
+                    self.send(node, Node::Process(peer.index()), frame);
+                }
                 Output::Close(peer) => self.hang_up(node, Node::Process(peer.index())),
                 Output::Event(event) => self.record(index, event),
             }
         }
+    }
+
+    /// A peer with another key than the client expects still shows it the handovers.
+    fn greet_stranger(&mut self, client: usize, peer: PeerId) {
+        let known = self.processes[peer.index()].committees.values();
+        let lineages: Vec<_> =
+            known.map(|each| BrokerMessage::Lineage(each.lineage().to_vec())).collect();
+        let (core, now) = self.client(client);
+        core.handle_stranger(now, &codec::encode(&lineages));
     }
 
     fn record(&mut self, client: usize, event: Event) {

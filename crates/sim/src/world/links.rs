@@ -33,6 +33,10 @@ impl Links {
         self.pipes.get(&(from, to)).is_some_and(|pipe| pipe.link == link)
     }
 
+    pub fn is_up(&self, from: Node, to: Node) -> bool {
+        self.pipes.contains_key(&(from, to))
+    }
+
     /// Who holds `node`'s link with this name.
     pub fn holder(&self, node: Node, link: u64) -> Option<Node> {
         let clients = self.pipes.range((node, Node::Client(0))..=(node, Node::Client(usize::MAX)));
@@ -54,8 +58,8 @@ impl World<'_> {
         }
         let done = self.now + self.delay(from, to) + self.delay(to, from);
         if !self.is_alive(to)
-            || !self.shake_hands(from, to)
             || (self.is_blocked(from, to) && self.is_blocked(to, from))
+            || !self.shake_hands(from, to)
         {
             if matches!(from, Node::Client(_)) || self.links.failed.insert((from, to)) {
                 let timeout = if self.is_alive(to) { SECOND } else { 0 };

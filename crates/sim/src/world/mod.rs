@@ -7,6 +7,7 @@ mod follow_ups;
 mod links;
 mod processes;
 mod seats;
+mod succession;
 
 pub use clients::{Client, Sent};
 pub use processes::Process;
@@ -88,6 +89,7 @@ pub struct World<'a> {
     links: Links,
     held: ambush::Held,
     faults: faults::Active,
+    retired: Option<succession::Retired>,
     verbose: bool,
 }
 
@@ -111,6 +113,7 @@ impl<'a> World<'a> {
             links: Links::default(),
             held: BTreeMap::new(),
             faults: faults::Active::default(),
+            retired: None,
             verbose,
         };
         world.schedule_faults();

@@ -4,30 +4,47 @@ use super::{Task, World, links::Node};
 use crate::MILLISECOND;
 use anyhow::Result;
 use harbourline_store::MemoryDisk;
-use harbourline_types::{Committee, Consent, Member, PeerId, Seat, SecretKey, fixture::peer_key};
+use harbourline_types::{
+    Candidates, Committee, Consent, Member, PeerId, Seat, SecretKey, fixture, io::Event,
+};
+use std::sync::Arc;
 
 fn successor(peer: PeerId) -> SecretKey {
-    peer_key(PeerId(u16::MAX - peer.0))
+    fixture::successor_key(peer, 1)
 }
 
 impl World<'_> {
     /// The other three members approve `peer`'s successor, again and again until the epoch ends.
     pub(super) fn approve(&mut self, peer: PeerId) {
-        let (group, seat, genesis) = (peer.group(), peer.seat(), &self.plan.network.genesis);
-        let mut members = self.processes.iter().filter(|process| process.id.group() == group);
-        if members.any(|process| process.reseated.contains_key(&peer)) {
+        if self.is_handed_over(peer) {
             return;
         }
+        let (group, seat, genesis) = (peer.group(), peer.seat(), &self.plan.network.genesis);
         let founder = genesis.assets[group.index()].members[seat.index()].clone();
         let member = Member { key: successor(peer).public(), ..founder };
         for by in Seat::ALL.into_iter().filter(|by| *by != seat) {
-            let candidate = Some(member.clone());
-            let consent = Consent { group, by, sequence: 1, seat, candidate, is_running: false };
-            self.client(0)
-                .0
-                .approve(&consent.sign(genesis.id(), &peer_key(PeerId::new(group, by))));
+            let process = &self.processes[PeerId::new(group, by).index()];
+            let Some(Candidates { sequences, all }) =
+                process.peer.as_ref().map(|own| own.status().candidates)
+            else {
+                continue;
+            };
+            if all.iter().any(|each| each.seat == seat && each.approved_by.contains(&by)) {
+                continue;
+            }
+            let (sequence, candidate) = (sequences[by.index()] + 1, Some(member.clone()));
+            let consent = Consent { group, by, sequence, seat, candidate, is_running: false };
+            let signed = consent.sign(genesis.id(), &process.key);
+            self.client(0).0.approve(&signed);
         }
         self.schedule(self.now + 400 * MILLISECOND, Task::Approve(peer));
+    }
+
+    /// Whether any member knows that `peer`'s successor holds the seat.
+    pub(super) fn is_handed_over(&self, peer: PeerId) -> bool {
+        let mut members =
+            self.processes.iter().filter(|process| process.id.group() == peer.group());
+        members.any(|process| process.expected(peer) == Some(successor(peer).public()))
     }
 
     /// The successor takes the place of `peer`'s process.
@@ -40,12 +57,8 @@ impl World<'_> {
     }
 
     /// `process` now expects these members' keys, and drops any link with another.
-    pub(super) fn reseat(&mut self, process: usize, committee: &Committee) {
-        for new in committee.lineage().iter().map(|handover| &handover.replacement) {
-            self.processes[process]
-                .reseated
-                .insert(PeerId::new(new.group, new.seat), new.member.key);
-        }
+    pub(super) fn reseat(&mut self, process: usize, committee: Arc<Committee>) {
+        self.processes[process].committees.insert(committee.group(), committee);
         for other in 0..self.processes.len() {
             if !self.recognises(process, other) {
                 self.reset(Node::Process(process), Node::Process(other));
@@ -54,15 +67,26 @@ impl World<'_> {
         self.mend_links();
     }
 
-    /// Whether each of two peers finds the key that it expects.
-    pub(super) fn shake_hands(&self, from: Node, to: Node) -> bool {
+    /// Whether each of two peers finds the key that it expects. If not, each is shown the other's
+    /// handovers of both groups, as in a greeting.
+    pub(super) fn shake_hands(&mut self, from: Node, to: Node) -> bool {
         let (Node::Process(from), Node::Process(to)) = (from, to) else { return true };
-        self.recognises(from, to) && self.recognises(to, from)
+        if self.recognises(from, to) && self.recognises(to, from) {
+            return true;
+        }
+        let groups = [from, to].map(|process| self.processes[process].id.group());
+        for (teller, hearer) in [(from, to), (to, from)] {
+            let known = groups.map(|group| self.processes[teller].committees.get(&group).cloned());
+            for committee in known.into_iter().flatten() {
+                self.tell(hearer, Event::Lineage(committee.lineage().to_vec()));
+            }
+        }
+        false
     }
 
     fn recognises(&self, process: usize, other: usize) -> bool {
         let other = &self.processes[other];
-        let founder = self.plan.network.genesis.member(other.id).map(|member| &member.key);
-        self.processes[process].reseated.get(&other.id).or(founder) == Some(&other.key.public())
+        let founder = self.plan.network.genesis.member(other.id).map(|member| member.key);
+        self.processes[process].expected(other.id).or(founder) == Some(other.key.public())
     }
 }
