@@ -2,6 +2,8 @@
 
 mod handing_over;
 
+mod sickness;
+
 use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::net::UdpSocket;

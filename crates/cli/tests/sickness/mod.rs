@@ -24,10 +24,6 @@ impl Network {
         eventually(what, || self.local(name).filter(|status| holds(&status["peer"])))
     }
 
-    fn seat(&self, name: &str) -> String {
-        format!("BTC/{}", self.local(name).unwrap()["peer"]["peer"])
-    }
-
     fn shell(&self, script: &str) {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&self.root).status();
         assert!(status.unwrap().success(), "{script}");
@@ -42,12 +38,14 @@ impl Network {
             });
         }
         self.start_all();
-        let saved = |network: &Network| {
-            let status = network.local("BTC-0").unwrap();
-            status["peer"]["counters"]["checkpoints_saved"].as_u64().unwrap()
+        // The last 128 rounds are also served from memory.
+        let has_a_past = |network: &Network| {
+            let counters = BTC.map(|name| network.local(name).unwrap()["peer"]["counters"].clone());
+            counters.iter().any(|of| of["blocks_made"].as_u64() > Some(200))
+                && counters.iter().all(|of| of["checkpoints_saved"].as_u64() > Some(2))
         };
         let mut trades = 0;
-        while trades < 3 || saved(self) < 3 {
+        while !has_a_past(self) {
             trades += 1;
             self.trade(&format!("certificate-{trades}"));
         }
@@ -61,7 +59,9 @@ impl Network {
         self.ok("verify all.csv");
         fs::create_dir(self.path("peers")).unwrap();
         let copies = [btc_member, "EUR-0", "EUR-1"];
-        for (name, id) in copies.map(|name| (name, self.local(name).unwrap()["peer"]["peer"].clone())) {
+        for (name, id) in
+            copies.map(|name| (name, self.local(name).unwrap()["peer"]["peer"].clone()))
+        {
             self.shell(&format!("ln -s ../{name}/data peers/{id}"));
         }
         copies.iter().for_each(|name| assert_eq!(self.stop(name, "TERM"), Some(0)));
@@ -78,7 +78,8 @@ fn wiping_each_member_as_soon_as_the_last_is_ready_loses_no_history() {
         network.stop(name, "KILL");
         network.shell(&format!("rm -r {name}/data"));
         network.start(name, "true");
-        let status = network.await_peer(name, "the member to be ready", |peer| peer["ready"] == true);
+        let status =
+            network.await_peer(name, "the member to be ready", |peer| peer["ready"] == true);
         assert!(status["peer"]["history"]["repaired_commits"].as_u64() > Some(0), "{status}");
     }
     network.assert_nothing_lost("BTC-3", trades);
@@ -102,7 +103,9 @@ fn damaged_history_is_noticed_and_repaired_and_an_archive_serves_it() {
     for name in &BTC[..3] {
         network.await_peer(name, "the damage to be repaired", |peer| {
             let history = &peer["history"];
-            history["damaged_files"] == 1 && history["missing_commits"] == 0 && peer["ready"] == true
+            history["damaged_files"] == 1
+                && history["missing_commits"] == 0
+                && peer["ready"] == true
         });
     }
     let archived = || fs::read_dir(network.path("BTC-3/data/history/archive")).unwrap().count();
@@ -123,13 +126,14 @@ fn status_names_why_a_restored_member_waits_and_the_remedy_works() {
     let mut network = Network::found(17453);
     network.start_all();
     network.trade("before");
-    let absent = network.seat("BTC-1");
+    let absent = format!("BTC/{}", network.local("BTC-1").unwrap()["peer"]["peer"]);
     network.shell("cp -a BTC-0/data old 2>/dev/null || true");
     ["BTC-0", "BTC-1"].iter().for_each(|name| _ = network.stop(name, "KILL"));
     network.shell("rm -r BTC-0/data; mv old BTC-0/data");
     network.start("BTC-0", "true");
     let cause = format!("it has lost data, and cannot sign until it hears from {absent}; start");
-    let table = eventually("the cause", || network.run("status").err().filter(|t| t.contains(&cause)));
+    let table =
+        eventually("the cause", || network.run("status").err().filter(|t| t.contains(&cause)));
     let row = table.lines().nth(1).unwrap();
     assert!(row.contains(&absent) && table.contains("delete `doubt`"), "{table}");
 
@@ -185,7 +189,8 @@ fn idle_web_sockets_cannot_take_the_files_that_the_disk_needs() {
     let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     network.configure("BTC-0", |config| {
         (config.http, config.http_limits.connections_per_address) = (Some(http), 2048);
-        (config.tuning.ordering.checkpoint_bytes, config.http_limits.calls_per_second) = (8_000, 9_999);
+        (config.tuning.ordering.checkpoint_bytes, config.http_limits.calls_per_second) =
+            (8_000, 9_999);
     });
     network.start("BTC-0", "ulimit -n 256");
     founders().skip(1).for_each(|name| network.start(&name, "true"));
