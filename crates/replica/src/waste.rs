@@ -17,8 +17,10 @@ const ENTRIES_IN_VAIN: usize = 4;
 /// A block from far ahead counts as this many: 50 a second. A gap of this length ends a run of them.
 const FAR_CHECKS: usize = 4;
 const FAR_SPELL: Micros = 200_000;
-/// How often a member may start afresh, as one does that has lost its disk.
+/// How often a member may start afresh, as one does that has lost its disk or a transfer: on average,
+/// and in a row. Restarts come in runs.
 const FRESH_START_GAP: Micros = 20_000_000;
+const FRESH_STARTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waste {
@@ -74,7 +76,8 @@ impl FarBlocks {
 #[derive(Debug, Default)]
 pub struct Supplied {
     run: u64,
-    next_fresh_start: Micros,
+    /// When its fresh starts so far will be paid off.
+    starts_paid_at: Micros,
     block: EpochRound,
     certificate: Height,
     chunk: Option<(u64, u32)>,
@@ -84,8 +87,9 @@ pub struct Supplied {
 impl Supplied {
     /// Notes a request from the member's process `run`.
     pub fn asked_by(&mut self, run: u64, now: Micros) {
-        if run != self.run && now >= self.next_fresh_start {
-            *self = Supplied { run, next_fresh_start: now + FRESH_START_GAP, ..Default::default() };
+        let starts_paid_at = self.starts_paid_at.max(now) + FRESH_START_GAP;
+        if run != self.run && starts_paid_at <= now + FRESH_STARTS * FRESH_START_GAP {
+            *self = Supplied { run, starts_paid_at, repeats: self.repeats, ..Default::default() };
         }
     }
 
@@ -140,6 +144,18 @@ mod tests {
             }
         }
         requests as usize * READ
+    }
+
+    #[test]
+    fn a_member_that_restarts_in_the_middle_of_a_transfer_is_served_at_full_speed_again() {
+        let (mut supplied, chunk) = (Supplied::default(), Bytes::from(vec![0; READ]));
+        let mut is_held_up = |run| {
+            let now = run * 1_000_000;
+            supplied.asked_by(run, now);
+            (0..40).for_each(|index| supplied.chunk((1, index), Some(&chunk), now));
+            supplied.repeats.is_exhausted(now)
+        };
+        assert_eq!((1..10).find(|run| is_held_up(*run)), Some(FRESH_STARTS + 1));
     }
 
     #[test]
