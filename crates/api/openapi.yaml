@@ -322,9 +322,8 @@ paths:
       summary: The claims on an offer, newest first, as its group certified them.
       description: |
         An open offer names its last claim, and each claim names the one before. For an offer that
-        is gone, the broker searches the group's commits downward from `height` for up to 2 s a page.
-        Pass the height at which the offer ended to make that quick. The evidence then proves the
-        claims and their order, but only the whole commits prove that no later claim exists.
+        is gone, the members' index finds the last. The evidence then proves the claims and their
+        order; `/v1/proofs/claims/{id}` also proves that none which traded is left out.
       parameters:
         - $ref: "#/components/parameters/ActionId"
         - {name: height, in: query, description: "Only claims at or below this height, such as the `next` of the page before.", schema: {$ref: "#/components/schemas/Height"}}
@@ -343,6 +342,21 @@ paths:
                   claims: {type: array, items: {$ref: "#/components/schemas/Record"}, description: Records of type `claimed`.}
                   next: {type: [integer, "null"]}
                   evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/proofs/{kind}/{id}:
+    get:
+      operationId: proof
+      summary: A proof for a dispute about an order, as a file for `harbourline verify`.
+      description: |
+        `limit` shows that each fill kept to the signed limit, `claims` the order of the claims on an
+        offer, and `cancel` which fills were granted before the cancel. It is `not_found` if the
+        history that is kept has no such thing.
+      parameters:
+        - {name: kind, in: path, required: true, schema: {enum: [limit, claims, cancel]}}
+        - $ref: "#/components/parameters/ActionId"
+        - {name: claimant, in: query, description: "With `claims`, another order whose claim is to be shown among them.", schema: {type: string}}
+      responses:
+        "200": {description: A proof file., content: {application/json: {schema: {type: object, required: [network, proof, order, records]}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/fills/{at}:
     get:

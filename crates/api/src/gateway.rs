@@ -2,6 +2,7 @@
 
 use crate::error::{Code, Error, Result};
 use harbourline_client::chain::{Delta, End, Link, Width, end_of};
+use harbourline_client::proof::{Question, SavedProof};
 use harbourline_client::{
     Answer, Client, Config, Error as Failure, Fill, Follower, HistoryPage, Options, Proven, Reply,
     Sent, Vigilance,
@@ -206,6 +207,14 @@ impl Gateway {
     /// The certificate of the fill that the record `at` lists all or part of.
     pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>> {
         Ok(self.fetcher().await?.client.fill(at).await?)
+    }
+
+    /// The outer error is this broker's own.
+    pub async fn prove(
+        &self,
+        question: Question,
+    ) -> Result<std::result::Result<SavedProof, harbourline_client::Error>> {
+        Ok(self.fetcher().await?.client.prove(question).await)
     }
 
     pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {

@@ -63,6 +63,7 @@ fn history_calls() -> Routes {
         ("/v1/trades", get(markets::trades), &["market", "from", "limit"]),
         ("/v1/candles", get(candles::candles), &["market", "interval_ms", "from", "limit"]),
         ("/v1/offers/{id}/claims", get(claims::claims), &["height", "limit"]),
+        ("/v1/proofs/{kind}/{id}", get(claims::proof), &["claimant"]),
         ("/v1/fills/{at}", get(fills::certificate), &[]),
         ("/v1/fills/{at}/certificate", get(fills::file), &[]),
         ("/v1/records/{at}", get(groups::record), &[]),

@@ -80,6 +80,11 @@ fn every_described_call_tells_the_story_of_a_trade() {
     assert_eq!(column(&claims(first), "reserved_lots"), json!(["500"]));
     assert_eq!(column(&claims(second), "reserved_lots"), json!(["100", "250"]));
     assert_eq!(claims(third), json!([]));
+    let proof = api.try_call(0, &format!("/v1/proofs/claims/{first}"), None).unwrap().1;
+    std::fs::write(api.dir.path().join("proof.json"), proof.to_string()).unwrap();
+    let checked = api.command(&["verify", "proof.json", "--genesis", "net/genesis.json"]).stdout;
+    assert!(String::from_utf8(checked).unwrap().contains("every claim was served in its turn"));
+    assert_eq!(api.try_call(0, &format!("/v1/proofs/cancel/{first}"), None).unwrap().0, 404);
 
     let bid = api.act(1, order("buy", "1", "50000", none()));
     let hint = json!({ "market": "BTC/EUR", "buy": bid["id"], "sell": third });

@@ -1,33 +1,33 @@
-//! The claims on one offer, in certified order (C1).
+//! The claims on one offer, in certified order (C1), and the proofs for a dispute.
 
-use crate::error::{Error, Result};
+use crate::app::App;
+use crate::error::{Code, Error, Result};
 use crate::{bundle::Bundle, call::Call, limits};
 use axum::response::Response;
-use harbourline_client::Proven;
-use harbourline_types::{ActionId, Fate, Height, Millis, Query, Reading, Record, RecordRef};
+use harbourline_client::proof::{Detail, Kind, ProofError, Question};
+use harbourline_client::{Error as Failure, Proven};
+use harbourline_types::{ActionId, Fate, Height, Query, Reading, Record, RecordRef};
 use serde_json::json;
 use tokio::time::Instant;
 
-/// Commits fetched at a time while it is not known which has the next claim.
-const SEARCH_BATCH: u32 = 32;
+/// The claims on `offer` in a commit, newest first, each with the one before it.
+fn claims_in(commit: &Proven, offer: ActionId) -> Vec<(RecordRef, Option<RecordRef>)> {
+    let claim = |(at, record): &(RecordRef, Record)| match record {
+        Record::Claimed(claim) if claim.offer == offer => Some((*at, claim.previous)),
+        _ => None,
+    };
+    commit.records().iter().rev().filter_map(claim).collect()
+}
 
-/// The claims on `offer` in a commit, newest first, and the next height to look at. The offer
-/// cannot be older than `earliest`.
-fn search(commit: &Proven, offer: ActionId, earliest: Millis) -> (Vec<RecordRef>, Option<Height>) {
-    let header = commit.header();
-    let mut next = Some(header.height - 1).filter(|below| *below > 0 && header.time >= earliest);
-    let mut claims = Vec::new();
-    for (at, record) in commit.records().iter().rev() {
-        match record {
-            Record::Claimed(claim) if claim.offer == offer => {
-                claims.push(*at);
-                next = claim.previous.map(|at| at.height).filter(|height| *height < at.height);
-            }
-            Record::Escrowed(receipt) if receipt.id == offer => next = None,
-            _ => {}
-        }
-    }
-    (claims, next)
+/// The height of the last claim on `offer` below `height`, from the members' index.
+async fn last_below(app: &App, offer: ActionId, height: Height) -> Result<Option<Height>> {
+    let question = Question { kind: Kind::Claims, order: offer, claimant: None };
+    let finding = match app.gateway.prove(question).await? {
+        Err(Failure::Unproven(ProofError::NoOrder | ProofError::NoOffer)) => return Ok(None),
+        proof => proof?.verify(&app.genesis).map_err(|_| Error::senseless())?,
+    };
+    let Detail::Claims(claims) = finding.detail else { return Err(Error::senseless()) };
+    Ok(claims.iter().map(|claim| claim.at.height).rfind(|found| *found < height))
 }
 
 pub async fn claims(call: Call) -> Result<Response> {
@@ -41,21 +41,35 @@ pub async fn claims(call: Call) -> Result<Response> {
         _ => return Err(Error::senseless()),
     };
     next = next.map(|height| height.min(ceiling));
-    let earliest = offer.admit_by.saturating_sub(app.genesis.timings.admit_window_ms);
-    let (mut claims, mut bundle, mut batch) = (Vec::new(), Bundle::from(&read), 1);
+    let (mut claims, mut bundle) = (Vec::new(), Bundle::from(&read));
     let (_turn, started) = (app.history_turn().await?, Instant::now());
-    while let Some(top) = next.filter(|_| claims.len() < limit)
+    while let Some(height) = next.filter(|_| claims.len() < limit)
         && started.elapsed() < limits::PAGE_TIME
     {
-        for commit in app.gateway.commits_down(offer.group, top, batch).await? {
-            if next == Some(commit.header().height) && claims.len() < limit {
-                let found;
-                (found, next) = search(&commit, offer, earliest);
-                batch = if found.is_empty() { SEARCH_BATCH } else { 1 };
-                claims.extend(found.iter().map(|at| app.render.record(*at, &commit)));
-                found.into_iter().for_each(|at| bundle.add(at, &commit));
-            }
-        }
+        let commit = app.gateway.commits_down(offer.group, height, 1).await?.pop();
+        let commit = commit.ok_or_else(Error::senseless)?;
+        let found = claims_in(&commit, offer);
+        next = match found.last() {
+            Some((_, previous)) => previous.map(|at| at.height).filter(|below| *below < height),
+            None => last_below(app, offer, height).await?,
+        };
+        claims.extend(found.iter().map(|(at, _)| app.render.record(*at, &commit)));
+        found.into_iter().for_each(|(at, _)| bundle.add(at, &commit));
     }
     call.proven(json!({ "claims": claims, "next": next }), bundle).await
+}
+
+pub async fn proof(call: Call) -> Result<Response> {
+    let kind = serde_json::from_value(json!(call.required::<String>("kind")?));
+    let kind = kind.map_err(|_| Code::NotFound.because("a proof is of limit, claims or cancel"))?;
+    let question =
+        Question { kind, order: call.required("id")?, claimant: call.optional("claimant")? };
+    if question.claimant.is_some() && kind != Kind::Claims {
+        return Err(Code::Malformed.because("only a proof of claims takes a claimant"));
+    }
+    let _turn = call.app.history_turn().await?;
+    match call.app.gateway.prove(question).await? {
+        Err(error @ Failure::Unproven(_)) => Err(Code::NotFound.because(error)),
+        proof => call.plain(json!(proof?)),
+    }
 }
