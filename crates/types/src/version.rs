@@ -72,6 +72,10 @@ pub enum Rule {
     CommitBudget,
     /// A commit names its round's blocks, so that members can sign its header with their votes.
     NamedRounds,
+    /// A sweep's legs in one market make way for each other.
+    FittedLegs,
+    /// Once a group's free room is used up, what lasts takes a deposit.
+    PaidRoom,
 }
 
 impl Rule {

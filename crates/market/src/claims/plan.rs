@@ -4,7 +4,7 @@ use crate::book::offer::{Offer, Slot};
 use crate::state::Exchange;
 use crate::state::Hold;
 use foldhash::HashMap;
-use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Trade};
+use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Rule, Trade};
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
 pub const MAX_DEAD: usize = 512;
@@ -32,6 +32,8 @@ pub struct Reach {
 pub struct Plan {
     /// Whether it ended for want of reach.
     pub is_cut: bool,
+    /// Offers that were looked at besides those below.
+    pub searched: usize,
     pub trades: Vec<Trade>,
     /// The offers that the claim could use, best first in each leg, with the lots it can have now.
     pub offers: Vec<(Slot, Lots)>,
@@ -39,15 +41,15 @@ pub struct Plan {
     pub evicted: Vec<(Slot, CloseCause)>,
 }
 
-struct Planner<'a> {
-    exchange: &'a Exchange,
+pub(super) struct Planner<'a> {
+    pub exchange: &'a Exchange,
     fill: FillId,
-    hold: &'a Hold,
+    pub hold: &'a Hold,
     plan: Plan,
     /// Each offer's position in the plan, where several legs could want it; none once evicted.
     seen: HashMap<Slot, Option<usize>>,
     dead: usize,
-    reach: Reach,
+    pub reach: Reach,
 }
 
 /// What one leg found: lots to be had now, and lots if all that is held came back.
@@ -60,9 +62,12 @@ struct Found {
 impl Exchange {
     pub(crate) fn plan(&self, fill: FillId, hold: &Hold) -> (Decision, Plan) {
         let reach = self.reach(hold);
-        let attempt = |with_held| {
+        let planner = || {
             let (plan, seen) = Default::default();
-            let mut planner = Planner { exchange: self, fill, hold, plan, seen, dead: 0, reach };
+            Planner { exchange: self, fill, hold, plan, seen, dead: 0, reach }
+        };
+        let attempt = |with_held| {
+            let mut planner = planner();
             let decision = if hold.is_all_or_none() {
                 planner.all_or_none(with_held)
             } else {
@@ -75,11 +80,21 @@ impl Exchange {
         }
         // Free size is usually enough, and then the claim need not walk past all that is reserved.
         let is_queued = hold.wait_until.is_some();
-        match attempt(is_queued) {
+        let (decision, plan) = match attempt(is_queued) {
             (Decision::Queue | Decision::Refuse(_), _) if hold.is_all_or_none() && !is_queued => {
                 attempt(true)
             }
             answer => answer,
+        };
+        let is_short =
+            matches!(decision, Decision::Queue | Decision::Refuse(Reason::NotEnoughOffered));
+        let may_fit = is_short && hold.is_all_or_none() && self.core.rules.has(Rule::FittedLegs);
+        if !(may_fit && planner().shares_a_market()) {
+            return (decision, plan);
+        }
+        match planner().share_out() {
+            (Some(shared), searched) => (Decision::Grant, Plan { searched, ..shared }),
+            (None, searched) => (decision, Plan { searched, ..plan }),
         }
     }
 
@@ -97,7 +112,7 @@ impl Exchange {
 }
 
 impl<'a> Planner<'a> {
-    fn legs(&self) -> impl Iterator<Item = (u16, &'a Leg)> + use<'a> {
+    pub(super) fn legs(&self) -> impl Iterator<Item = (u16, &'a Leg)> + use<'a> {
         let exchange = self.exchange;
         (0..).zip(&self.hold.open.legs).filter(move |(_, l)| exchange.maker_of(l) == exchange.group)
     }
@@ -232,7 +247,7 @@ impl<'a> Planner<'a> {
 
     /// What the offer has for this claim now, and at best. A claim queues only once, so it may
     /// then hope for no offer but those.
-    fn available(&self, slot: Slot, offer: &Offer) -> (Lots, Lots) {
+    pub(super) fn available(&self, slot: Slot, offer: &Offer) -> (Lots, Lots) {
         let is_next = offer.activity().queue.front().is_none_or(|first| *first == self.fill);
         let now = if is_next { offer.unreserved() } else { 0 };
         let Hold { wait_until, places, .. } = self.hold;
@@ -240,7 +255,7 @@ impl<'a> Planner<'a> {
         (now, if may_wait { offer.remaining() } else { now })
     }
 
-    fn trade(&self, position: u16, leg: &Leg, slot: Slot, lots: Lots) -> Trade {
+    pub(super) fn trade(&self, position: u16, leg: &Leg, slot: Slot, lots: Lots) -> Trade {
         let offer = &self.exchange.offers[slot];
         let offer_is_taker = self.is_newer(leg, offer);
         Trade {

@@ -60,7 +60,7 @@ impl Exchange {
         let hold = self.core.holds.get(&fill).filter(|hold| hold.owes_grant)?;
         let (mut decision, mut plan) = self.plan(fill, hold);
         let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
-        self.charge_claim(owner, plan.offers.len() + plan.evicted.len());
+        self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             return None;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
