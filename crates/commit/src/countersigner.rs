@@ -10,7 +10,7 @@ use crate::{
     world::Origin,
 };
 use harbourline_types::{
-    Extract, FillId, Genesis, GroupId, Message, Millis, Reason, Record, RecordRef, Seat,
+    Extract, FillId, Genesis, GroupId, Message, Millis, Note, Reason, Record, RecordRef, Seat,
     SignerReport, Step, Terms,
 };
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub struct Foreseen {
     pub opened_at: Millis,
     /// Its terms, and the maker group's Ready for them.
     pub outcome: Result<(Terms, RecordRef), Reason>,
+    /// What the maker group has said besides, which is all that it will.
+    pub notes: Vec<Note>,
 }
 
 /// What a member puts on its disk. It is read back in the order written.
@@ -184,10 +186,16 @@ impl Countersigner {
     }
 }
 
-/// What follows if the maker group has `said` a grant with its Ready, or a refusal, and no more.
+/// What follows if the maker group has `said` its notes, and then a grant with its Ready or a refusal.
 fn outcome(view: View, fill: &Fill, said: &[(RecordRef, Message)]) -> Option<Foreseen> {
     let (mut pledges, genesis) = (fill.pledges.clone(), view.genesis);
-    let ((at, Message::Fill(_, answer)), rest) = said.split_first()? else { return None };
+    let note = |(_, message): &(_, Message)| match message {
+        Message::Note(_, note) if *note != Note::default() => Some(note.clone()),
+        _ => None,
+    };
+    let notes: Vec<_> = said.iter().map_while(note).collect();
+    let [(at, Message::Fill(_, answer)), rest @ ..] = &said[notes.len()..] else { return None };
+    pledges.of(at.group)?;
     pledges.note(genesis, Origin::own(*at), answer);
     let outcome = match (answer, rest) {
         (Step::Refused(_), []) => Err(pledges.refusal(pledges.groups())?),
@@ -197,5 +205,5 @@ fn outcome(view: View, fill: &Fill, said: &[(RecordRef, Message)]) -> Option<For
         }
         _ => return None,
     };
-    Some(Foreseen { fill: pledges.fill, opened_at: fill.opened_at, outcome })
+    Some(Foreseen { fill: pledges.fill, opened_at: fill.opened_at, outcome, notes })
 }

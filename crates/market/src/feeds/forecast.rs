@@ -4,8 +4,9 @@
 use crate::state::{Exchange, Hold};
 use harbourline_commit::Foreseen;
 use harbourline_types::{
-    Completed, Envelope, Extract, FillKind, FillStage, Filled, Lots, Message, Note, Output, Party,
-    Reason, Record, RecordRef, Seat, SignerReport, Step, countersigned_height, limits::MAX_TRADES,
+    Completed, Envelope, Extract, FillKind, FillStage, Filled, Leg, Lots, Message, Note, Output,
+    Party, Reason, Record, RecordRef, Seat, SignerReport, Step, Terms, countersigned_height,
+    limits::MAX_TRADES,
 };
 
 /// An arriving order that has had no fill, and that one fill holds all of.
@@ -27,49 +28,53 @@ impl Exchange {
         self.engine.report(seat, &report, out);
     }
 
-    /// The records that answer the fill's order, with the answer last. `None` if the order may go
-    /// on to another fill, or its answer has more to tell than its trades.
+    /// The records that answer the fill's order, with the answer last. `None` if the order has had
+    /// another fill, or may go on to one.
     pub fn forecast(&self, foreseen: &Foreseen) -> Option<Vec<Record>> {
-        let (fill, hold) = (foreseen.fill, self.core.holds.get(&foreseen.fill)?);
-        let Party { order: id, owner } = hold.first_leg().claimant;
-        let Untouched { receipt, rests } = self.untouched(hold)?;
+        let Foreseen { fill, outcome, notes, .. } = foreseen;
+        let hold = self.core.holds.get(fill).filter(|hold| hold.noted == Note::default())?;
+        let (leg, party) = (hold.first_leg(), hold.first_leg().claimant);
+        let Untouched { receipt, rests } = self.untouched(leg)?;
+        let effects = self.effects_with(&party.order, self.maker_of(leg), notes)?;
         let mut out = Output::new(self.group, countersigned_height(fill.sequence), 0);
-        let (fills, filled) = match &foreseen.outcome {
+        let Party { order: id, owner } = party;
+        let (mut fills, filled) = match outcome {
+            _ if notes.iter().any(|note| note.more) => return None,
             Ok((terms, _)) if terms.trades.len() >= MAX_TRADES => return None,
             Ok((terms, theirs)) => {
-                let message = Message::Fill(fill, Step::Ready(terms.digest(self.genesis.id())));
-                let ready = Envelope { to: theirs.group, sequence: 0, ack: 0, message };
-                let proof = vec![out.push(Record::Sent(ready)), *theirs];
-                let (terms, stage) = (terms.clone(), FillStage::Certified);
                 let filled = terms.trades.iter().map(|trade| trade.lots).sum();
-                (vec![out.push(Record::Filled(Filled { terms, proof, stage, held_ms: 0 }))], filled)
+                (vec![self.certify_ahead(terms, *theirs, &mut out)], filled)
             }
+            Err(_) if hold.is_all_or_none() && !notes.is_empty() => return None,
             Err(_) if rests.is_some() => (Vec::new(), 0),
             Err(Reason::Contended | Reason::FillAborted) => return None,
             Err(Reason::NotEnoughOffered) if is_ioc(hold) => (Vec::new(), 0),
+            Err(_) if effects.is_change() => (Vec::new(), 0),
             &Err(reason) => return Some(vec![Record::Refused { id, owner, reason }]),
         };
+        fills.extend(effects.tell(party, &mut out));
         let resting = rests.map_or(0, |size| size - filled);
         out.push(Record::Completed(Completed { id, owner, receipt, fills, filled, resting }));
         Some(out.into_records())
     }
 
-    fn untouched(&self, hold: &Hold) -> Option<Untouched> {
-        let (leg, order) = (hold.first_leg(), hold.first_leg().claimant.order);
-        let effects = self.core.effects.get(&order)?;
-        if hold.noted != Note::default() || !effects.own_offers.is_empty() {
-            return None;
-        }
-        if let Some(taker) = self.core.takers.get(&order) {
-            let is_untouched = taker.fills.is_empty() && effects.replaced.is_none();
+    /// Adds this group's Ready, and the Filled record that joins it to `theirs`.
+    fn certify_ahead(&self, terms: &Terms, theirs: RecordRef, out: &mut Output) -> RecordRef {
+        let message = Message::Fill(terms.fill, Step::Ready(terms.digest(self.genesis.id())));
+        let ours =
+            out.push(Record::Sent(Envelope { to: theirs.group, sequence: 0, ack: 0, message }));
+        let (terms, proof, stage) = (terms.clone(), vec![ours, theirs], FillStage::Certified);
+        out.push(Record::Filled(Filled { terms, proof, stage, held_ms: 0 }))
+    }
+
+    fn untouched(&self, leg: &Leg) -> Option<Untouched> {
+        if let Some(taker) = self.core.takers.get(&leg.claimant.order) {
             let receipt = taker.receipt.record(self.group);
-            return is_untouched.then_some(Untouched { receipt, rests: None });
+            return taker.fills.is_empty().then_some(Untouched { receipt, rests: None });
         }
-        let offer = &self.offers[self.slot_of(&order)?];
-        let is_untouched =
-            offer.lots == leg.limit.lots && effects.replaced.is_none_or(|old| old.was_untouched());
+        let offer = &self.offers[self.slot_of(&leg.claimant.order)?];
         let receipt = offer.receipt.record(self.group);
-        is_untouched.then_some(Untouched { receipt, rests: Some(offer.lots) })
+        (offer.lots == leg.limit.lots).then_some(Untouched { receipt, rests: Some(offer.lots) })
     }
 }
 

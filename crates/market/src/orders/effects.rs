@@ -22,17 +22,25 @@ impl Exchange {
 
     /// Whether the order has changed something, so that it can no longer be refused.
     pub(crate) fn has_effects(&self, order: &ActionId) -> bool {
-        let effects = self.core.effects.get(order);
-        effects.is_some_and(|it| it.replaced.is_some() || !it.own_offers.is_empty())
+        self.core.effects.get(order).is_some_and(SideEffects::is_change)
     }
 
     /// Records the order's effects, if it had any that its request does not imply.
     pub(crate) fn tell_effects(&mut self, party: Party, out: &mut Output) -> Option<RecordRef> {
-        let Party { order: id, owner } = party;
-        let SideEffects { replaced, own_offers, told } = self.core.effects.remove(&id)?;
-        let is_news = replaced.is_some_and(|old| !old.was_untouched()) || !own_offers.is_empty();
-        let effects = || Record::Effects(Effects { id, owner, replaced, own_offers }.into());
-        (told && is_news).then(|| out.push(effects()))
+        self.core.effects.remove(&party.order)?.tell(party, out)
+    }
+
+    /// What the order's effects will be once `maker`'s `notes` on its fill are counted.
+    pub(crate) fn effects_with(
+        &self,
+        order: &ActionId,
+        maker: GroupId,
+        notes: &[Note],
+    ) -> Option<SideEffects> {
+        let mut effects = self.core.effects.get(order)?.clone();
+        let noted = notes.iter().flat_map(|note| &note.own_offers).copied();
+        add(&mut effects.own_offers, noted.filter(|id| id.group == maker));
+        Some(effects)
     }
 
     /// Tells a claim's home what its trades will not show.
@@ -65,6 +73,20 @@ impl Exchange {
         {
             add(&mut effects.own_offers, own_offers.into_iter());
         }
+    }
+}
+
+impl SideEffects {
+    pub(crate) fn is_change(&self) -> bool {
+        self.replaced.is_some() || !self.own_offers.is_empty()
+    }
+
+    pub(crate) fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
+        let (Party { order: id, owner }, SideEffects { replaced, own_offers, told }) =
+            (party, self);
+        let is_news = replaced.is_some_and(|old| !old.was_untouched()) || !own_offers.is_empty();
+        let effects = || Record::Effects(Effects { id, owner, replaced, own_offers }.into());
+        (told && is_news).then(|| out.push(effects()))
     }
 }
 

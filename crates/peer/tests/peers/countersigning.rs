@@ -1,6 +1,7 @@
 //! Three members' signatures answer a taker, and the home keeps their word (N).
 
 use super::*;
+use harbourline_client::Facts;
 use harbourline_fuzz::Wire;
 use harbourline_peer::Peer;
 use harbourline_peer::wire::{PeerMessage, decode_frame};
@@ -105,7 +106,11 @@ fn each_kind_of_taker_is_answered_ahead_and_the_commit_says_the_same() {
         (take, "refused"),
         (buy(9, TimeInForce::Gtc), "resting"),
         (buy(1, TimeInForce::Ioc), "unfilled"),
+        (order(limit(0, Side::Buy, 200, 2), TimeInForce::Ioc), "cancelled"),
     ];
+    // The last order meets its owner's offer on the way to another's.
+    rest(&mut net, BUYER, Side::Sell, 150, 1);
+    rest(&mut net, SELLER, Side::Sell, 200, 1);
     for (action, status) in cases {
         let options = Options { number: Some(net.elapsed), ..Options::default() };
         let options = Options { admit_by: Some(net.now().wall + 10_000), ..options };
@@ -118,10 +123,7 @@ fn each_kind_of_taker_is_answered_ahead_and_the_commit_says_the_same() {
         let (ahead, committed) = (answer(options), answer(Options { committed: true, ..options }));
         assert_eq!((is_countersigned(&ahead), is_countersigned(&committed)), (true, false));
         assert_eq!(ahead.facts.status(), status);
-        assert_eq!(
-            (&ahead.facts.effect, &ahead.facts.trades),
-            (&committed.facts.effect, &committed.facts.trades)
-        );
+        assert_eq!(ahead.facts, Facts { time: ahead.facts.time, ..committed.facts });
         net.run(150);
     }
 }
