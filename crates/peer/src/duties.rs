@@ -54,7 +54,11 @@ impl Peer {
             return;
         }
         let pinned = self.member.replica.machine().members().pinned().clone();
-        pinned.lineages().for_each(|lineage| self.obey_lineage(lineage));
+        for lineage in pinned.lineages() {
+            if self.roster.kinship(lineage) != Kinship::Known {
+                self.obey_lineage(lineage);
+            }
+        }
         let has_more = is_active && (self.order_duties() | self.search_headers());
         self.duties.again_at = has_more.then_some(now + AGAIN);
     }

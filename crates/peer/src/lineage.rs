@@ -23,19 +23,30 @@ impl Peer {
 
     /// Adopts handovers that this peer's own group has ordered, whatever it had heard before.
     pub(crate) fn obey_lineage(&mut self, lineage: &[Handover]) {
-        if self.roster.kinship(lineage) != Kinship::Known {
-            self.roster.set(lineage);
-            self.announce_lineage(lineage);
+        if self.roster.kinship(lineage) == Kinship::Known {
+            return self.reseat(lineage);
         }
+        self.roster.set(lineage);
+        self.announce_lineage(lineage);
+    }
+
+    /// Tells the driver whom to link with in `lineage`'s group. A liar can show a handover before
+    /// its epoch's last commit is certified, which may take the outgoing member. So that one stays
+    /// until this member has itself left the epoch.
+    fn reseat(&mut self, lineage: &[Handover]) {
+        let Some(group) = group_of(lineage) else { return };
+        let (known, own) = (self.roster.lineage(group), self.member.replica.committee().clone());
+        let committee = match group == own.group() && known.len() == own.lineage().len() + 1 {
+            true => Some(own),
+            false => self.member.replica.verifier().committee(group, known),
+        };
+        self.cx.effects.extend(committee.map(Effect::Reseat));
     }
 
     /// Each member tells its counterparts in the other groups, who tell their own groups.
     fn announce_lineage(&mut self, lineage: &[Handover]) {
-        let committee =
-            group_of(lineage).and_then(|g| self.member.replica.verifier().committee(g, lineage));
-        let Some(committee) = committee else { return };
-        let (me, ours) = (self.cx.id, committee.group() == self.cx.id.group());
-        self.cx.effects.push(Effect::Reseat(committee));
+        let (me, ours) = (self.cx.id, group_of(lineage) == Some(self.cx.group()));
+        self.reseat(lineage);
         self.duties.look_again();
         self.cx.outbox.sessions.send_to_all(&BrokerMessage::Lineage(lineage.to_vec()));
         let listens = |p: &PeerId| p.group() == me.group() || (ours && p.seat() == me.seat());
@@ -51,5 +62,32 @@ impl Peer {
             let message = PeerMessage::Lineage(lineage.to_vec());
             self.cx.outbox.links.send(self.cx.now.monotonic, peer, Priority::Lazy, &message);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Peer, Setup, Tuning};
+    use harbourline_types::io::{Effect, Event, Now, Recovered};
+    use harbourline_types::{GroupId, PeerId, Seat, fixture};
+
+    #[test]
+    fn an_outgoing_mate_is_kept_while_its_epoch_may_still_need_it() {
+        let ((genesis, opening), id) = (fixture::small_network(2, 1, 1), PeerId(0));
+        let mut groups = [0, 1].map(|group| fixture::Succession::new(&genesis, GroupId(group)));
+        let (key, tuning, now) = (fixture::peer_key(id), Tuning::default(), Now::default());
+        let setup = Setup { genesis, opening, id, key, tuning };
+        let mut peer = Peer::open(setup, Recovered::default(), now).unwrap();
+        let linked_epochs = [(1, 1), (0, 1), (0, 2)].map(|(group, seat)| {
+            groups[group].replace(Seat(seat), 1);
+            peer.handle(now, Event::Lineage(groups[group].lineage().to_vec()));
+            let mut effects = Vec::new();
+            peer.poll(now, &mut effects);
+            effects.iter().rev().find_map(|effect| match effect {
+                Effect::Reseat(committee) => Some(committee.epoch()),
+                _ => None,
+            })
+        });
+        assert_eq!(linked_epochs, [Some(1), Some(0), Some(2)]);
     }
 }

@@ -227,3 +227,25 @@ fn a_handover_that_would_stop_the_group_waits_and_can_be_withdrawn() {
     assert_eq!(network.ok(list).trim(), "No approvals stand.");
     network.trade("after");
 }
+
+#[test]
+fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
+    let mut network = Network::found(17416);
+    network.start_all();
+    network.trade("before");
+    network.stop("BTC-0", "TERM");
+    let (mut descriptor, config) = (network.descriptor("BTC-0"), network.path("BTC-0/node.toml"));
+    let address = network.address("BTC-0").replace(".1:", ".11:");
+    descriptor["address"] = address.clone().into();
+    fs::write(network.path("BTC-0/member.json"), descriptor.to_string()).unwrap();
+    Config { listen: address.parse().ok(), ..Config::load(&config).unwrap() }
+        .save(&config)
+        .unwrap();
+    network.start("BTC-0", "true");
+    let approve = format!("member approve BTC-0/member.json --seat {}", network.seat("BTC-0"));
+    (1..4).for_each(|by| drop(network.ok(&format!("{approve} --config BTC-{by}/node.toml"))));
+    assert_eq!(network.await_ready([4, 4])[0]["epoch"], 1);
+    network.stop("BTC-1", "KILL");
+    network.trade("after");
+    network.ok("verify before --offline");
+}

@@ -105,3 +105,69 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Config, Core, Event, Options, Output};
+    use harbourline_types::fixture::{self, Succession};
+    use harbourline_types::io::Now;
+    use harbourline_types::*;
+
+    /// Whether a client accepts from its broker the commit that the first members signed with `time`.
+    /// The true one has the time 1, and the present members hold it if `is_kept`.
+    fn accepts(time: Millis, is_kept: bool) -> bool {
+        let (genesis, group, broker) = (fixture::small_network(2, 1, 1).0, GroupId(0), PeerId(4));
+        let (network, first) = (*genesis.id(), Succession::new(&genesis, group));
+        let old = |time| {
+            first.certify((1, time), Digest::ZERO, &[Record::Gone(Vec::new())]).extract(&[0])
+        };
+        let mut present = first.clone();
+        (0..2).for_each(|seat| present.replace(Seat(seat), 1));
+        let answer = |message| match message {
+            ClientMessage::Fetch { token, .. } => {
+                Some(BrokerMessage::Fetched { token, extracts: vec![old(time)] })
+            }
+            ClientMessage::Read(Read { id, query }) => {
+                let reading =
+                    Reading::Header(is_kept.then(|| old(1).header.header.digest(&network)));
+                let commit = present.certify(
+                    (9, 9),
+                    Digest::ZERO,
+                    &[Record::Reading { id, query, reading }],
+                );
+                Some(BrokerMessage::Extracts(vec![commit.extract(&[0])]))
+            }
+            _ => None,
+        };
+        let local = Some((broker, genesis.member(broker).unwrap().clone()));
+        let config = Config { brokers: vec![broker], roam: false, local, ..Config::default() };
+        let (mut core, now) = (Core::new(genesis.clone(), config, [1; 32]), Now::default());
+        let fetch = Fetch { group, height: 1, select: Select::Records(vec![0]) };
+        core.fetch(now, fetch, Options::default()).unwrap();
+        let mut out = Vec::new();
+        core.poll(now, &mut out);
+        while let Some(output) = out.pop() {
+            let said: Vec<_> = match output {
+                Output::Connect { peer, .. } => vec![
+                    BrokerMessage::Welcome { network, peer, time: 0, ready: true },
+                    BrokerMessage::Lineage(present.lineage().to_vec()),
+                ],
+                Output::Send { frame, .. } => codec::decode::<Vec<_>>(&frame)
+                    .unwrap()
+                    .into_iter()
+                    .filter_map(answer)
+                    .collect(),
+                Output::Event(Event::Reply { result, .. }) => return result.is_ok(),
+                _ => continue,
+            };
+            core.handle_frame(now, broker, &codec::encode(&said));
+            core.poll(now, &mut out);
+        }
+        false
+    }
+
+    #[test]
+    fn history_by_retired_keys_counts_only_if_the_present_members_have_it() {
+        assert_eq!([accepts(1, true), accepts(2, true), accepts(1, false)], [true, false, false]);
+    }
+}

@@ -8,7 +8,7 @@ use super::{Id, Network, Role, links::Stage};
 use harbourline_link::tls;
 use harbourline_link::wire::{Agreement, Notice};
 use harbourline_types::{
-    Committee, Handover, Kinship, Member, PeerId, Seat, codec, io::Event, kinship,
+    Committee, GroupId, Handover, Kinship, Member, PeerId, Seat, codec, io::Event, kinship,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -25,31 +25,36 @@ enum Greeting {
 impl Network {
     /// The holder of a seat of this network.
     pub(super) fn member(&self, peer: PeerId) -> &Member {
-        &self.committees[peer.group().index()].members()[peer.seat().index()]
+        let is_mate = peer.group() == self.mates.group();
+        let committee = if is_mate { &self.mates } else { &self.committees[peer.group().index()] };
+        &committee.members()[peer.seat().index()]
     }
 
-    /// From now on only these members' keys are accepted, unless later ones are known.
+    /// From now on only these members' keys are accepted, unless later ones of another group are known.
     pub fn reseat(&mut self, committee: Arc<Committee>) {
-        for peer in self.adopt(committee) {
-            self.relink(peer);
-        }
+        let changed = self.changing(committee.group(), |net| {
+            if committee.group() == net.mates.group() {
+                net.mates = committee.clone();
+            }
+            let known = &mut net.committees[committee.group().index()];
+            if kinship(known.lineage(), committee.lineage()) != Kinship::Known {
+                *known = committee;
+            }
+        });
+        changed.into_iter().for_each(|peer| self.relink(peer));
     }
 
-    /// Returns the seats that have changed.
-    fn adopt(&mut self, committee: Arc<Committee>) -> Vec<PeerId> {
-        let group = committee.group();
-        if kinship(self.committees[group.index()].lineage(), committee.lineage()) == Kinship::Known
-        {
-            return Vec::new();
-        }
-        let before = std::mem::replace(&mut self.committees[group.index()], committee);
-        let mut changed = Seat::ALL.map(|seat| PeerId::new(group, seat)).to_vec();
-        changed.retain(|peer| *self.member(*peer) != before.members()[peer.seat().index()]);
-        for &peer in &changed {
+    /// Makes a change, and returns the seats of `group` that it has given new holders.
+    fn changing(&mut self, group: GroupId, change: impl FnOnce(&mut Network)) -> Vec<PeerId> {
+        let mut seats = Seat::ALL.map(|seat| PeerId::new(group, seat)).to_vec();
+        let before: Vec<_> = seats.iter().map(|peer| self.member(*peer).clone()).collect();
+        change(self);
+        seats.retain(|peer| *self.member(*peer) != before[peer.seat().index()]);
+        for &peer in &seats {
             let Member { firm, key, address } = self.member(peer);
             tracing::info!(%peer, firm, %key, address, "a seat has a new holder");
         }
-        changed
+        seats
     }
 
     /// Says hello on a connection that we dialled, once TLS is up.
@@ -120,7 +125,8 @@ impl Network {
             return self.close(id, &"its handovers do not follow from those that are known");
         };
         self.events.push(Event::Lineage(next.lineage().to_vec()));
-        for peer in self.adopt(Arc::new(next)) {
+        let group = next.group();
+        for peer in self.changing(group, |net| net.committees[group.index()] = Arc::new(next)) {
             // The connection that brings the news may well be to the new holder.
             if self.role(id) != Some(Role::Dialled(peer, Stage::Greeted)) {
                 self.relink(peer);

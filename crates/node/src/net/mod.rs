@@ -90,6 +90,8 @@ pub struct Network {
     dialler: Arc<ClientConfig>,
     /// Each group's members, as far as greetings and the core have shown them.
     committees: Vec<Arc<Committee>>,
+    /// The members of this peer's own group. Only the core knows when one of them may be let go.
+    mates: Arc<Committee>,
     /// Tells this process from another with the same key.
     run: u64,
     connections: HashMap<Id, Connection>,
@@ -125,6 +127,10 @@ impl Network {
                 .filter_map(|g| genesis.committee(g))
                 .map(Arc::new)
                 .collect(),
+            mates: genesis
+                .committee(settings.id.group())
+                .ok_or(io::ErrorKind::InvalidInput)?
+                .into(),
             run: rand::random(),
             connections: HashMap::new(),
             last_id: LISTENER.0 as Id,

@@ -1,11 +1,13 @@
 //! Real sockets on loopback, with every network turned by the test's one thread.
 
 use super::*;
-use harbourline_link::blocking::Session;
+use harbourline_link::{blocking::Session, frame, rustls};
 use harbourline_types::limits;
-use harbourline_types::{BrokerMessage, GroupId, Opening, Reason, Seat, Verifier, codec, fixture};
+use harbourline_types::{
+    BrokerMessage, ClientMessage, GroupId, Opening, Reason, Seat, Verifier, codec, fixture,
+};
 use mio::Poll;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::thread;
 
 const MAX_STRANGERS: usize = 512;
@@ -269,10 +271,56 @@ fn a_new_key_proves_its_seat_to_a_peer_that_was_away_whichever_dials() {
             true => (new.knows(&away), new.send(0, b"")),
             false => (away.knows(&new), away.send(1, b"")),
         };
+        until(&mut [&mut away, &mut new], |hosts| hosts[0].heard.contains(&Epoch(3)));
+        assert!(!away.heard.contains(&Up(1)), "the core says when a mate is let go");
+        away.reseat(&replaced(&[3, 1, 2]));
         let linked = |h: &[&mut Host]| h[0].heard.contains(&Up(1)) && h[1].heard.contains(&Up(0));
         until(&mut [&mut away, &mut new], linked);
-        assert!(away.heard.contains(&Epoch(3)));
     }
+}
+
+#[test]
+fn a_caller_of_the_first_version_is_refused_as_a_peer_and_told_to_upgrade_as_a_client() {
+    let mut host = Host::new(0);
+    let mut call = |config: Arc<ClientConfig>| {
+        let (mut config, address) = (ClientConfig::clone(&config), host.address());
+        config.alpn_protocols = vec![format!("harbourline/1/{}", genesis().id()).into()];
+        let caller = thread::spawn(move || {
+            let tls = rustls::ClientConnection::new(config.into(), tls::server_name()).unwrap();
+            let socket = std::net::TcpStream::connect(address).unwrap();
+            let (mut stream, mut bytes) = (rustls::StreamOwned::new(tls, socket), Vec::new());
+            frame::put(&codec::encode(&[ClientMessage::Status][..]), &mut bytes);
+            drop(stream.write_all(&bytes));
+            let mut heard = String::new();
+            for byte in io::BufReader::new(stream).bytes().map_while(Result::ok) {
+                heard.push(byte.into());
+                if heard.ends_with("upgrade this program") {
+                    return true;
+                }
+            }
+            false
+        });
+        until(&mut [&mut host], |_| caller.is_finished());
+        caller.join().unwrap()
+    };
+    assert!(call(tls::client_config(genesis().id())));
+    assert!(!call(tls::peer_config(genesis().id(), &fixture::peer_key(PeerId(1)))));
+    assert_eq!(host.heard, [], "the core hears of neither");
+}
+
+#[test]
+fn a_client_of_another_network_is_told_which_one_this_is() {
+    let mut host = Host::new(0);
+    let (address, other) = (host.address(), harbourline_types::Digest::ZERO);
+    let client = thread::spawn(move || Session::open(&address, &other, PATIENCE).err().unwrap());
+    until(&mut [&mut host], |_| client.is_finished());
+    assert!(
+        client
+            .join()
+            .unwrap()
+            .to_string()
+            .ends_with(&format!("another network, {}", genesis().id()))
+    );
 }
 
 #[test]
