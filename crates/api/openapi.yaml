@@ -643,7 +643,7 @@ components:
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
-        unusable_account]
+        unusable_account, bond_needed]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -997,7 +997,8 @@ components:
         | filled | as in Fill | |
         | aborted | fill, held_ms | |
         | pair_aborted | fill, with (asset) | |
-        | released | order, owner, amount | Escrow is free again because a claim failed. |
+        | released | order, owner, amount | Escrow is free again because a claim failed, or a bond has come back. |
+        | bonded | id, owner, amount, until | Escrow for an account or setting in a group whose free room is used up. |
         | fee_paid | fill, order, from, to, amount | |
         | account | account, sequence, previous, records, free, escrowed | An account's balance after a commit. |
         | depth | market, side, sequence, previous, levels, trades | The changes to half a book. |

@@ -134,6 +134,7 @@ formats! {
         Effects { id: Id, owner: Key, replaced: Option<(Id, u64, u64, u64)>, own_offers: Vec<Id> },
         Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
         Round,
+        Bonded { id: Id, owner: Key, amount: u64, until: u64 },
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }
@@ -163,7 +164,7 @@ formats! {
         FeeTooHigh, TooLate, Expired, CancelledFirst, NothingToReplace, WouldTake, OfferGone, NotEnoughOffered,
         Contended, GroupUnreachable, FillAborted, TooManyOpen, AbortBudget, Overloaded, RateLimited, CatchingUp,
         SelfTrade, Superseded, TooManyOffers, InDoubt,
-        Stopped, AlreadyFilled, UnusableAccount,
+        Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded,
     }
 
     pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }
@@ -281,6 +282,7 @@ impl Record {
             | Self::Acknowledged { owner, .. }
             | Self::Closing { owner, .. }
             | Self::Released { owner, .. }
+            | Self::Bonded { owner, .. }
             | Self::Account { account: owner, .. } => *owner == key,
             Self::Transferred { from, to, .. } | Self::FeePaid { from, to, .. } => {
                 *from == key || *to == key

@@ -206,6 +206,8 @@ fn records() -> Vec<Record> {
         })),
         Record::Stopped { owner, market: Some(market), by: Some(id) },
         Record::Refused { id, owner, reason: Reason::UnusableAccount },
+        Record::Bonded { id, owner, amount: 11, until: TIME },
+        Record::Refused { id, owner, reason: Reason::BondNeeded },
         read(
             Query::Orders {
                 owner,

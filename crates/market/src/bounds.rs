@@ -2,12 +2,32 @@
 
 use harbourline_types::Millis;
 
+/// How much a group holds before more takes a bond (O13).
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub free_orders: u32,
+    /// Past this an order is refused, bond or none.
+    pub most_orders: u32,
+    /// A trade may add an account past this with no bond, since it cannot be refused.
+    pub free_accounts: u32,
+    /// Trading keys, and accounts with settings.
+    pub free_settings: u32,
+    /// The same for an owner who holds less than a bond.
+    pub unbacked_settings: u32,
+}
+
+impl Room {
+    pub const STANDARD: Room = Room {
+        free_orders: 8_000_000,
+        most_orders: 12_000_000,
+        free_accounts: 16_000_000,
+        free_settings: 4_000_000,
+        unbacked_settings: 250_000,
+    };
+}
+
 /// Open orders of one account in one group.
 pub const MAX_ORDERS_PER_ACCOUNT: u32 = 1_000_000;
-/// Open orders in one group.
-pub const MAX_ORDERS: u32 = 8_000_000;
-/// Accounts in one group, past which no transfer or setting may add another. Trades still can.
-pub const MAX_ACCOUNTS: u32 = 16_000_000;
 /// Trading keys of one account in one group.
 pub const MAX_KEYS: usize = 16;
 /// Claims queued on one offer.

@@ -141,6 +141,7 @@ impl Machine for Exchange {
         self.fire_timers(out);
         self.fire_switches(out);
         self.continue_purges(out);
+        self.tend_room(out);
         self.serve_waiters(out);
         self.resume_actions(out);
         self.tend_markets(out);
@@ -168,6 +169,7 @@ impl Machine for Exchange {
             self.engine.next_timer(),
             self.core.members.next_timer(),
             self.core.waits.wake_at,
+            self.memory.bonds.next_end(),
             self.offers.next_expiry().map(|(time, _)| time),
             self.core.timers.first().map(|(time, _)| *time),
             self.switches.first().map(|(time, _)| *time),

@@ -38,3 +38,12 @@ pub fn is_served_whole(records: usize, bytes: usize) -> bool {
 pub fn is_full_part(records: usize, bytes: usize) -> bool {
     records >= 1 << 16 || bytes >= 4 << 20
 }
+
+/// How long a bond for an account or a setting stays in escrow: 30 days (O13).
+pub const BOND_MS: u64 = 30 * 24 * 3_600_000;
+
+/// The bond for one piece of paid room, when so many atoms are in traders' hands. One hundredth of
+/// them pays for 2 million pieces.
+pub const fn bond_for(issued: u64) -> u64 {
+    issued / 200_000_000 + 1
+}

@@ -83,4 +83,6 @@ pub enum Reason {
     /// Only peers say this. It is in no record.
     #[error("the group is short of disk space, and takes no new orders or transfers")]
     DiskFull,
+    #[error("the group's free room is used up, and the free balance does not cover the bond")]
+    BondNeeded,
 }

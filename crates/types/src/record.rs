@@ -72,7 +72,7 @@ pub enum Record {
         released: Lots,
     },
     /// Escrow is free again because a claim failed: before a [`Record::Refused`], or for the legs
-    /// of a sweep that this group pays.
+    /// of a sweep that this group pays. Or a bond has come back.
     Released {
         order: ActionId,
         owner: Account,
@@ -121,6 +121,14 @@ pub enum Record {
     },
     /// The last record of a commit. It names the blocks that were ordered (R5).
     Round(crate::Digest),
+    /// An action has taken lasting room in a group that has no more for free. A [`Record::Released`]
+    /// gives the bond back soon after `until` (O13).
+    Bonded {
+        id: ActionId,
+        owner: Account,
+        amount: Atoms,
+        until: crate::Millis,
+    },
 }
 
 /// The escrow receipt.
@@ -333,6 +341,7 @@ impl Record {
             | Record::Closed(Closed { owner, .. })
             | Record::Closing { owner, .. }
             | Record::Released { owner, .. }
+            | Record::Bonded { owner, .. }
             | Record::Account(AccountChange { account: owner, .. }) => visit(owner),
             Record::Transferred { from, to, .. } | Record::FeePaid { from, to, .. } => {
                 [from, to].into_iter().for_each(visit)

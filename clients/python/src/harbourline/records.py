@@ -527,6 +527,16 @@ class Round:
     digest: Digest
 
 
+@struct
+class Bonded:
+    """Escrow for lasting room in a crowded group. A `Released` gives it back soon after `until`."""
+
+    id: Id
+    owner: PublicKey
+    amount: int
+    until: int
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -557,13 +567,14 @@ Record = (
     | Effects
     | Stopped
     | Round
+    | Bonded
 )
 
 
 def concerns(record: object, account: bytes) -> bool:
     """Whether the account's `Account` record counts this one."""
     match record:
-        case Escrowed() | Completed() | Closed() | Closing() | Released():
+        case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded():
             return record.owner == account
         case Transferred() | FeePaid():
             return account in (record.from_, record.to)

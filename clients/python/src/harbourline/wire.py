@@ -78,6 +78,8 @@ class Reason(StrEnum):
     STOPPED = auto()
     ALREADY_FILLED = auto()
     UNUSABLE_ACCOUNT = auto()
+    DISK_FULL = auto()
+    BOND_NEEDED = auto()
 
 
 @struct

@@ -3,6 +3,7 @@
 mod accounts;
 mod actions;
 mod answers;
+mod bonds;
 mod claims;
 mod client_ids;
 mod fills;
@@ -18,7 +19,9 @@ use crate::{
     summary::Evidence,
     violation::{Check, Fault, require},
 };
-use harbourline_types::{Digest, Genesis, GroupId, Header, Millis, Record, RecordRef, Rules};
+use harbourline_types::{
+    ActionId, Digest, Genesis, GroupId, Header, Millis, Record, RecordRef, Rules,
+};
 use std::sync::Arc;
 
 pub(crate) struct Replay {
@@ -34,6 +37,7 @@ pub(crate) struct Replay {
     accounts: accounts::Accounts,
     actions: actions::Actions,
     orders: orders::Orders,
+    bonds: crate::Map<ActionId, bonds::Bond>,
     stops: stops::Stops,
     vacated: Option<replacing::Vacated>,
     fills: fills::Fills,
@@ -56,6 +60,7 @@ impl Replay {
             accounts: accounts::Accounts::new(&network.opening, group),
             actions: Default::default(),
             orders: Default::default(),
+            bonds: Default::default(),
             stops: Default::default(),
             vacated: None,
             fills: Default::default(),
@@ -147,7 +152,8 @@ impl Replay {
                 Ok(())
             }
             Record::Gone(offers) => offers.iter().try_for_each(|gone| self.gone(gone)),
-            Record::Released { order, .. } => self.released(order),
+            Record::Released { order, .. } => self.release_escrow(order),
+            Record::Bonded { id, owner, amount, until } => self.bonded(id, owner, amount, until),
             // The model works out fees for itself, and the statements must match it.
             Record::FeePaid { .. } | Record::Depth(_) => Ok(()),
         }

@@ -36,6 +36,7 @@ pub(super) struct Order {
     pub tif: TimeInForce,
     pub is_sweep: bool,
     pub fee: Option<Box<Fee>>,
+    bond: Atoms,
     expires_at: Millis,
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
@@ -94,6 +95,7 @@ impl Order {
             is_sweep,
             fee: fee.map(Box::new),
             expires_at: expires_at.unwrap_or(Millis::MAX),
+            bond: 0,
             number: 0,
             replaced: None,
             owes_effects: false,
@@ -123,8 +125,10 @@ impl Order {
     }
 
     /// What must be in escrow: the cost of all that may yet fill, at the limit, and its fee.
+    /// A bond stays until the order is over.
     fn escrow(&self, genesis: &Genesis) -> Check<Atoms> {
-        let sum = self.parts.iter().filter(|part| part.paid_here).try_fold(0u64, |sum, part| {
+        let bond = if self.is_over() { 0 } else { self.bond };
+        let sum = self.parts.iter().filter(|part| part.paid_here).try_fold(bond, |sum, part| {
             let Limit { market, side, price, lots } = part.limit;
             let lots = if self.open { lots - part.filled } else { part.reserved };
             let cost = genesis.market(market)?.cost(side, price, lots)?;
@@ -227,7 +231,12 @@ impl Replay {
         let offer = rests.then_some(order.parts[0].limit);
         require!(receipt.offer == offer, Signed, "{id} enters the book otherwise than as signed");
         let needed = order.escrow(&self.genesis)?;
-        require!(amount == needed, Escrow, "{id} escrows {amount}, but needs {needed}");
+        order.bond = amount.saturating_sub(needed).min(if rests { self.largest_bond() } else { 0 });
+        require!(
+            amount - order.bond == needed,
+            Escrow,
+            "{id} escrows {amount}, but needs {needed}"
+        );
         self.accounts.hold(&owner, 0, amount)?;
         self.orders.arrivals += 1;
         order.number = self.orders.arrivals;

@@ -7,7 +7,6 @@ pub mod usable;
 
 use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::settings::Settings;
-use crate::bounds::MAX_ACCOUNTS;
 use crate::tables::Paged;
 use harbourline_types::{
     Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, version,
@@ -43,6 +42,8 @@ pub struct Accounts {
     table: Paged<Holder>,
     /// By account, for the few that have any.
     settings: Paged<Box<Settings>>,
+    /// The accounts that have settings, and their trading keys.
+    pub settings_kept: u32,
     directory: Directory,
     /// Guesses at the numbers of accounts changed of late, which spare a trip to the large index.
     recent: Vec<u32>,
@@ -61,7 +62,7 @@ fn add(to: &mut Atoms, amount: Atoms) {
 impl Accounts {
     pub fn new(directory: Directory) -> Accounts {
         let (table, settings) = Default::default();
-        Accounts { table, settings, directory, recent: vec![0; RECENT] }
+        Accounts { table, settings, settings_kept: 0, directory, recent: vec![0; RECENT] }
     }
 
     /// The accounts as they are now, in order of their numbers.
@@ -78,6 +79,7 @@ impl Accounts {
     pub fn push(&mut self, saved: Saved) -> AccountNo {
         let Saved { account, balance, open_orders, settings, tally } = saved;
         let name = self.directory.file(&account, AccountNo(self.len()));
+        self.settings_kept += settings.as_ref().map_or(0, |it| 1 + it.keys.len() as u32);
         self.settings.push(settings);
         AccountNo(self.table.push(Some(Holder { name, open_orders, balance, tally })))
     }
@@ -109,7 +111,9 @@ impl Accounts {
     }
 
     pub fn settings_mut(&mut self, number: AccountNo) -> &mut Settings {
-        self.settings.cell(number.0).get_or_insert_default()
+        let settings = self.settings.cell(number.0);
+        self.settings_kept += u32::from(settings.is_none());
+        settings.get_or_insert_default()
     }
 
     /// The armed dead man's switches, and when each fires.
@@ -157,14 +161,6 @@ impl Accounts {
     fn enter_recent(&mut self, account: &Account) -> AccountNo {
         let guess = AccountNo(self.recent[recent(account)]);
         if guess.0 < self.len() && self.key(guess) == account { guess } else { self.enter(account) }
-    }
-
-    /// As [`Accounts::enter`], for requests that cost their sender nothing.
-    pub fn enter_if_room(&mut self, account: &Account) -> Result<AccountNo, Reason> {
-        match self.find(account) {
-            None if self.len() >= MAX_ACCOUNTS => Err(Reason::Overloaded),
-            _ => Ok(self.enter(account)),
-        }
     }
 
     /// The number of an account that has at least `amount` free. A refusal leaves no state.

@@ -27,8 +27,10 @@ pub struct Settings {
     pub no_grants_before: Millis,
 }
 
-/// Changes of keys remembered one by one. Past this, the oldest bars all grants as old as it.
+/// Changes of keys remembered one by one, and the same for an account that holds less than a bond.
+/// Past this, the oldest bars all grants as old as it.
 const MAX_REMEMBERED: usize = 64;
+const MAX_REMEMBERED_UNBACKED: usize = 2;
 
 /// When a setting was signed and until when it could be admitted. Requests in the first form say
 /// only the second, so they are ordered by that, and otherwise taken as signed on arrival.
@@ -37,9 +39,14 @@ pub struct Signed {
     pub stamp: Option<Stamp>,
     pub admit_by: Millis,
     pub now: Millis,
+    pub is_backed: bool,
 }
 
 impl Signed {
+    fn most_remembered(self) -> usize {
+        if self.is_backed { MAX_REMEMBERED } else { MAX_REMEMBERED_UNBACKED }
+    }
+
     /// A signer whose clock is ahead must not shut out those who sign after it.
     fn as_kept(self) -> Stamp {
         let stamp = self.stamp.unwrap_or(Stamp { time: self.now, session: 0, sequence: 0 });
@@ -79,9 +86,22 @@ impl Settings {
     pub fn note_change(&mut self, key: PublicKey, signed: Signed) {
         self.keys_signed.retain(|(changed, _)| *changed != key);
         self.keys_signed.push((key, signed.as_kept()));
-        if self.keys_signed.len() > MAX_REMEMBERED {
+        while self.keys_signed.len() > signed.most_remembered() {
             self.no_grants_before = self.no_grants_before.max(self.keys_signed.remove(0).1.time);
         }
+    }
+
+    /// Whether it remembers changes of keys, and no request from before any of them can still run.
+    pub fn has_stale_changes(&self, now: Millis, validity: Millis) -> bool {
+        let signed = self.keys_signed.iter().map(|(_, stamp)| stamp.time.saturating_add(validity));
+        signed
+            .chain(self.revoked.iter().map(|(time, _)| *time))
+            .max()
+            .is_some_and(|last| last < now)
+    }
+
+    pub fn forget_changes(&mut self) {
+        (self.keys_signed, self.revoked) = Default::default();
     }
 
     pub fn revoke(&mut self, key: PublicKey, signed: Signed) {
@@ -90,7 +110,7 @@ impl Settings {
         self.revoked.retain(|(time, _)| *time >= signed.now);
         self.revoked.push((signed.admit_by, key));
         self.revoked.sort_unstable();
-        if self.revoked.len() > MAX_REMEMBERED {
+        while self.revoked.len() > signed.most_remembered() {
             self.no_grants_until = self.no_grants_until.max(self.revoked.remove(0).0);
         }
     }

@@ -3,8 +3,8 @@
 use crate::accounts::AccountNo;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
-    CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef, Side,
-    Ticks, version,
+    Atoms, CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef,
+    Side, Ticks, version,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -96,6 +96,9 @@ pub struct Activity {
     /// What the orders that it replaced took off its signed size (O3).
     #[serde(deserialize_with = "version::added_in_2")]
     pub counted: Lots,
+    /// In escrow besides its cost, until it ends (O13).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub bond: Atoms,
 }
 
 const UNTOUCHED: Activity = Activity {
@@ -112,6 +115,7 @@ const UNTOUCHED: Activity = Activity {
     completed: None,
     closing: None,
     counted: 0,
+    bond: 0,
 };
 
 /// How an offer appears in its book.

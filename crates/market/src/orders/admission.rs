@@ -133,7 +133,9 @@ impl Exchange {
         }
         self.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;
-        let payee = self.accounts.enter_if_room(to)?;
+        let bond = self.room_for_payee(&party.owner, to, amount)?;
+        self.post_bond(party, bond, out);
+        let payee = self.accounts.enter(to);
         self.accounts.pay(payer, payee, amount);
         let Party { order: id, owner: from } = party;
         self.answer(&id, Record::Transferred { id, from, to: *to, amount }, 0, out);

@@ -115,10 +115,11 @@ impl Exchange {
         self.retire(slot, out);
     }
 
-    /// Removes an offer that has no escrow left.
+    /// Removes an offer that has no escrow left but its bond.
     fn retire(&mut self, slot: Slot, out: &mut Output) {
         let offer = self.offers.remove(slot);
         self.list_gone(&offer);
+        self.accounts.unlock(offer.owner, offer.activity().bond);
         self.accounts.get_mut(offer.owner).open_orders -= 1;
         let (key, answer, filled) = (offer.key, offer.answer(), offer.activity().filled);
         self.memory.remember(self.core.now, Ended { key, answer, filled });

@@ -8,6 +8,7 @@ mod closing;
 mod effects;
 mod placing;
 pub mod prefetch;
+mod room;
 mod settings;
 mod stopping;
 mod sweep;

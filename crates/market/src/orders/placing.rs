@@ -1,7 +1,6 @@
 //! Limit orders and takes as they arrive (O2, O3).
 
 use crate::book::offer::{Activity, Flags, NEVER, Offer, Slot};
-use crate::bounds::{MAX_ORDERS, MAX_ORDERS_PER_ACCOUNT};
 use crate::money;
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
@@ -58,13 +57,12 @@ impl Exchange {
         let amount = money::escrow(&self.genesis, &order.limit, order.fee.as_ref());
         let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
         let owner = self.funded(&party.owner, amount.saturating_sub(freed))?;
-        let full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
-            || self.offers.len() >= MAX_ORDERS;
-        match order.tif {
-            TimeInForce::Ioc | TimeInForce::Fok => self.can_claim(&order.limit)?,
-            _ if full && replaced.is_none() => return Err(Reason::TooManyOpen),
-            TimeInForce::PostOnly if self.crosses(&order.limit) => return Err(Reason::WouldTake),
-            _ => {}
+        let bond = match order.tif {
+            TimeInForce::Ioc | TimeInForce::Fok => self.can_claim(&order.limit).map(|()| 0)?,
+            _ => self.room_for_offer(owner, replaced, (amount, freed))?,
+        };
+        if order.tif == TimeInForce::PostOnly && self.crosses(&order.limit) {
+            return Err(Reason::WouldTake);
         }
         if let Some(slot) = replaced {
             self.close(slot, CloseCause::Replaced, out);
@@ -74,8 +72,8 @@ impl Exchange {
             TimeInForce::Ioc => FillKind::Partial,
             TimeInForce::Fok => FillKind::Whole,
             TimeInForce::Gtc | TimeInForce::PostOnly => {
-                self.accounts.lock(owner, amount);
-                self.rest(party, (order, amount), old, manner.told, out);
+                self.accounts.lock(owner, amount + bond);
+                self.rest(party, (order, amount + bond, bond), old, manner.told, out);
                 return Ok(());
             }
         };
@@ -147,7 +145,7 @@ impl Exchange {
     fn rest(
         &mut self,
         party: Party,
-        (order, amount): (&Order, Atoms),
+        (order, amount, bond): (&Order, Atoms, Atoms),
         old: Option<Replaced>,
         told: bool,
         out: &mut Output,
@@ -174,8 +172,9 @@ impl Exchange {
             expires_at: order.expires_at.unwrap_or(NEVER),
             activity: None,
         };
-        if order.fee.is_some() {
-            offer.activity_mut().fee = order.fee;
+        if order.fee.is_some() || bond > 0 {
+            let activity = offer.activity_mut();
+            (activity.fee, activity.bond) = (order.fee, bond);
         }
         if claiming {
             let activity = offer.activity_mut();

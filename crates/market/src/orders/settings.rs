@@ -3,6 +3,7 @@
 //! Requests may overtake each other, and a broker may hold one back. So of two settings, the one
 //! that was signed later holds (O5).
 
+use crate::accounts::AccountNo;
 use crate::accounts::settings::{Settings, Signed};
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
 use crate::orders::admission::Verdict;
@@ -30,7 +31,24 @@ impl Exchange {
     }
 
     fn signed(&self, party: Party, stamp: Option<Stamp>) -> Signed {
-        Signed { stamp, admit_by: party.order.admit_by, now: self.core.now }
+        Signed {
+            stamp,
+            admit_by: party.order.admit_by,
+            now: self.core.now,
+            is_backed: self.is_backed(&party.owner),
+        }
+    }
+
+    /// Finds room for a setting. Only an account that has settings already can be refused after this.
+    fn enter_for_setting(
+        &mut self,
+        party: Party,
+        adds_key: bool,
+        out: &mut Output,
+    ) -> Result<AccountNo, Reason> {
+        let bond = self.room_for_setting(&party.owner, adds_key)?;
+        self.post_bond(party, bond, out);
+        Ok(self.accounts.enter(&party.owner))
     }
 
     /// The owner's key signs whatever the ledger says, so it can be neither granted nor revoked.
@@ -48,18 +66,18 @@ impl Exchange {
     ) -> Verdict {
         self.check_trading_key(party, key)?;
         self.check_usable(Some(key))?;
-        let account = self.accounts.enter_if_room(&party.owner)?;
-        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
-        if !settings.keys.contains(key) {
-            if settings.bars_grant(key, signed) {
-                return Err(Reason::Superseded);
-            } else if settings.keys.len() >= MAX_KEYS {
-                return Err(Reason::TooManyOpen);
-            }
-            settings.keys.push(*key);
-        } else if stamp.is_none() && settings.bars_grant(key, signed) {
+        let (signed, none) = (self.signed(party, stamp), Settings::default());
+        let known = self.settings(&party.owner).unwrap_or(&none);
+        let is_new = !known.keys.contains(key);
+        if (is_new || stamp.is_none()) && known.bars_grant(key, signed) {
             return Err(Reason::Superseded);
+        } else if is_new && known.keys.len() >= MAX_KEYS {
+            return Err(Reason::TooManyOpen);
         }
+        let account = self.enter_for_setting(party, is_new, out)?;
+        self.accounts.settings_kept += u32::from(is_new);
+        let settings = self.accounts.settings_mut(account);
+        settings.keys.extend(is_new.then_some(*key));
         if !settings.has_later_change(key, signed) {
             settings.note_change(*key, signed);
         }
@@ -76,11 +94,12 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         self.check_trading_key(party, key)?;
-        let account = self.accounts.enter_if_room(&party.owner)?;
+        let account = self.enter_for_setting(party, false, out)?;
         let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
         let was_granted = settings.keys.contains(key);
         if !settings.has_later_change(key, signed) {
             settings.revoke(*key, signed);
+            self.accounts.settings_kept -= u32::from(was_granted);
         } else if was_granted {
             return Err(Reason::Superseded);
         }
@@ -97,7 +116,7 @@ impl Exchange {
     ) -> Verdict {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
-        let account = self.accounts.enter_if_room(&party.owner)?;
+        let account = self.enter_for_setting(party, false, out)?;
         let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
         if !settings.order_switch(signed) {
             return Err(Reason::Superseded);

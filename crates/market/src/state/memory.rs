@@ -1,10 +1,11 @@
 //! What the ledger remembers of actions that are over, so that each runs once (O1, O5).
 
+use crate::accounts::AccountNo;
 use crate::state::names::{HELD_FOR_MS, Names};
 use crate::state::stops::Stops;
 use crate::tables::{Expiring, Keyed};
 use crate::tables::{Key, Mark};
-use harbourline_types::{Lots, Millis, Party};
+use harbourline_types::{Atoms, Lots, Millis, Party};
 use serde::{Deserialize, Serialize};
 
 /// An action that is over.
@@ -16,6 +17,22 @@ pub struct Ended {
 }
 
 impl Keyed for Ended {
+    type Key = Key;
+
+    fn key(&self) -> &Key {
+        &self.key
+    }
+}
+
+/// Escrow that an action posted for room that never ends (O13).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bond {
+    pub key: Key,
+    pub owner: AccountNo,
+    pub amount: Atoms,
+}
+
+impl Keyed for Bond {
     type Key = Key;
 
     fn key(&self) -> &Key {
@@ -43,6 +60,8 @@ pub struct Memory {
     pub barred: Expiring<Party, 1024>,
     pub names: Names,
     pub stops: Stops,
+    /// Filed by when they come back.
+    pub bonds: Expiring<Bond, 65_536>,
 }
 
 impl Memory {

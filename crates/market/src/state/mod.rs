@@ -15,7 +15,7 @@ mod work;
 pub(crate) use exposure::{Exposure, Exposures, Subject};
 pub(crate) use hold::Hold;
 pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
-pub(crate) use memory::Ended;
+pub(crate) use memory::{Bond, Ended};
 pub(crate) use purge::Purge;
 pub(crate) use taker::{SideEffects, Source, Taker};
 pub(crate) use waits::{Arrival, UnfundedSweep, WaitingRequest, Waits};
@@ -24,6 +24,7 @@ use crate::accounts::usable::UsableKeys;
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Slot;
 use crate::book::offers::{Expiry, Offers};
+use crate::bounds::Room;
 use crate::members::Members;
 use crate::tables::Mark;
 use harbourline_commit::Engine;
@@ -59,6 +60,7 @@ pub struct Exchange {
     pub(crate) switches: BTreeSet<(Millis, AccountNo)>,
     pub(crate) scratch: Scratch,
     pub(crate) usable: UsableKeys,
+    pub(crate) room: Room,
 }
 
 /// The state whose size follows the work in flight, and which a snapshot therefore copies.
@@ -101,6 +103,9 @@ pub(crate) struct Core {
     /// A trader's iocs in a market that need further fills. Only the first claims (B2).
     #[serde(deserialize_with = "version::added_in_2")]
     pub continuing: BTreeMap<(AccountNo, MarketId), VecDeque<ActionId>>,
+    /// The last account whose settings were cleared of stale changes.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub tidied: u32,
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].
@@ -145,6 +150,11 @@ pub(crate) struct Scratch {
 }
 
 impl Exchange {
+    /// Gives the ledger other room than [`Room::STANDARD`], for tests that fill it.
+    pub fn set_room(&mut self, room: Room) {
+        self.room = room;
+    }
+
     /// A market that has already been checked against the genesis file.
     pub(crate) fn market(&self, market: MarketId) -> &Market {
         crate::money::known(&self.genesis, market)

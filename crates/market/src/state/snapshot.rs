@@ -4,6 +4,7 @@ use crate::accounts::Accounts;
 use crate::accounts::directory::Directory;
 use crate::book::half::Levels;
 use crate::book::offers::{Offers, Stored};
+use crate::bounds::Room;
 use crate::state::memory::Memory;
 use crate::state::{Core, Revised};
 use crate::state::{Exchange, Origin};
@@ -34,6 +35,7 @@ enum Section {
     Named,
     Lapsing(Millis),
     Stops(Millis),
+    Bonds(Millis),
 }
 
 /// All but the large tables.
@@ -67,7 +69,8 @@ pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
         .chain(buckets(Section::Barred, exchange.memory.barred.freeze()))
         .chain(table(Section::Named, exchange.memory.names.freeze().into_cells()))
         .chain(buckets(Section::Lapsing, exchange.memory.names.lapsing.freeze()))
-        .chain(buckets(Section::Stops, exchange.memory.stops.0.freeze()));
+        .chain(buckets(Section::Stops, exchange.memory.stops.0.freeze()))
+        .chain(buckets(Section::Bonds, exchange.memory.bonds.freeze()));
     Box::new(chunks)
 }
 
@@ -168,6 +171,7 @@ impl Parts {
                 (Section::Lapsing(at), bytes) => {
                     read_bucket(bytes, at, &mut parts.memory.names.lapsing)?
                 }
+                (Section::Bonds(at), bytes) => read_bucket(bytes, at, &mut parts.memory.bonds)?,
                 (Section::Stops(at), bytes) => read_bucket(bytes, at, &mut parts.memory.stops.0)?,
             }
         }
@@ -208,6 +212,7 @@ impl Parts {
             revised: self.revised,
             scratch: Default::default(),
             usable: Default::default(),
+            room: Room::STANDARD,
             genesis,
             group,
         }

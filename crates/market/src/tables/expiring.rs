@@ -86,6 +86,24 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         }
     }
 
+    /// From when on [`Expiring::pop_before`] gives an entry.
+    pub fn next_end(&self) -> Option<Millis> {
+        self.buckets.keys().next().map(|start| start.saturating_add(SPAN))
+    }
+
+    /// Takes out an entry of a bucket that has ended by `time`.
+    pub fn pop_before(&mut self, time: Millis) -> Option<T> {
+        self.next_end().filter(|end| *end <= time)?;
+        let mut oldest = self.buckets.first_entry()?;
+        let Bucket { entries, index } = &mut **oldest.get_mut();
+        let entry = entries.pop()?;
+        index.remove(entry.key(), entries.len());
+        if entries.len() == 0 {
+            oldest.remove();
+        }
+        Some(entry)
+    }
+
     pub fn len(&self) -> u64 {
         self.buckets.values().map(|bucket| u64::from(bucket.entries.len())).sum()
     }

@@ -49,7 +49,7 @@ impl Exchange {
             let offer = &self.offers[*slot];
             let (limit, fee) = (offer.limit(offer.remaining()), offer.activity().fee);
             let escrow = money::escrow(&self.genesis, &limit, fee.as_ref());
-            note_funds(*self.accounts.key(offer.owner), fee, escrow);
+            note_funds(*self.accounts.key(offer.owner), fee, escrow + offer.activity().bond);
         }
         let claimant = hold.first_leg().claimant;
         if let Some(taker) = self.taker_in(fill.fill).map(|order| &self.core.takers[&order]) {

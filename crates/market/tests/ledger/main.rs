@@ -15,6 +15,7 @@ mod odd;
 mod orders;
 mod random;
 mod reads;
+mod room;
 mod script;
 mod shelter;
 mod stops;

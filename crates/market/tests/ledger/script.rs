@@ -3,6 +3,7 @@
 use crate::harness::{Conditions, Net};
 use harbourline_audit::{Commits, History, Network, Scope, audit};
 use harbourline_types::*;
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -214,7 +215,9 @@ impl Net {
             group.renew_twin();
             let (id, counts) = (group.origin.group, group.exchange.counts());
             assert_eq!((counts.open_fills, counts.queued_claims), (0, 0), "group {id}");
-            let balances = self.opening.accounts.iter().map(|a| group.exchange.balance(a));
+            let mut accounts = BTreeSet::from_iter(self.opening.accounts.iter().copied());
+            group.records.iter().for_each(|it| it.1.for_each_account(|a| _ = accounts.insert(*a)));
+            let balances = accounts.iter().map(|a| group.exchange.balance(a));
             let total: Atoms = balances.map(|balance| balance.free + balance.escrowed).sum();
             assert_eq!(total, self.genesis.assets[id.index()].supply, "group {id}");
         }

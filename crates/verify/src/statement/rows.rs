@@ -269,6 +269,9 @@ impl Sheet<'_> {
             Record::Closed(closed) => {
                 vec![about("closed", &closed.order, closed.cause.to_string())]
             }
+            Record::Bonded { id, amount, .. } => {
+                vec![about("bond", id, format!("locks {}", self.scale.format(*amount)))]
+            }
             Record::Released { order, amount, .. } => {
                 self.claiming.remove(order);
                 vec![about("released", order, format!("frees {}", self.scale.format(*amount)))]

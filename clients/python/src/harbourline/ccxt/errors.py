@@ -11,6 +11,7 @@ from ..wire import Reason
 _REASONS = {
     Reason.INSUFFICIENT_FUNDS: ccxt.InsufficientFunds,
     Reason.IN_DOUBT: ccxt.InsufficientFunds,
+    Reason.BOND_NEEDED: ccxt.InsufficientFunds,
     Reason.NOT_AUTHORISED: ccxt.PermissionDenied,
     Reason.WOULD_TAKE: ccxt.OrderImmediatelyFillable,
     Reason.NOT_ENOUGH_OFFERED: ccxt.OrderNotFillable,

@@ -5,7 +5,7 @@ mod player;
 pub use player::Player;
 
 use foldhash::HashMap;
-use harbourline_market::{Exchange, Origin};
+use harbourline_market::{Exchange, Origin, bounds::Room};
 use harbourline_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -53,6 +53,7 @@ pub struct Group {
     pub origin: Origin,
     pub exchange: Exchange,
     pub rules: Rules,
+    room: Room,
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
     twin: Option<Exchange>,
     inbox: Vec<(Seat, Input)>,
@@ -93,6 +94,7 @@ impl Net {
             let inbox = Vec::new();
             Group {
                 rules,
+                room: Room::STANDARD,
                 origin,
                 exchange,
                 twin,
@@ -133,6 +135,13 @@ impl Net {
     /// Puts a block of `seat` first in the group's next commit. All other inputs are seat 0's.
     pub fn order_block(&mut self, to: GroupId, seat: Seat, block: Vec<Input>) {
         self.groups[to.index()].inbox.splice(..0, block.into_iter().map(|input| (seat, input)));
+    }
+
+    pub fn set_room(&mut self, room: Room) {
+        for group in &mut self.groups {
+            group.room = room;
+            group.exchange.set_room(room);
+        }
     }
 
     pub fn run_for(&mut self, duration: Millis) {
@@ -260,6 +269,7 @@ impl Group {
         if let Some(twin) = &self.twin {
             assert!(twin.snapshot().eq(chunks.iter().cloned()), "a restored ledger has drifted");
         }
-        self.twin = Some(Exchange::restore(&self.origin, &chunks).expect("a snapshot restores"));
+        let twin = Exchange::restore(&self.origin, &chunks).expect("a snapshot restores");
+        self.twin.insert(twin).set_room(self.room);
     }
 }

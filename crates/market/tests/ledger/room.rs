@@ -1,0 +1,119 @@
+//! O13: a stranger who fills a group's free room cannot keep a trader out.
+
+use crate::harness::Conditions;
+use crate::script::*;
+use harbourline_market::bounds::Room;
+use harbourline_types::*;
+
+const ROOM: Room = Room {
+    free_orders: 8,
+    most_orders: 16,
+    free_accounts: 6,
+    free_settings: 8,
+    unbacked_settings: 4,
+};
+/// The two traders have the whole supply.
+const BOND: Atoms = limits::bond_for(2 * FUNDS);
+/// A key with no opening balance.
+const STRANGER: u64 = 9;
+
+fn small_group(gift: Atoms) -> Script {
+    let mut s = Script::with(2, 2, Conditions { restores: 0.3, ..Conditions::CALM }, 1);
+    s.set_room(ROOM);
+    assert_eq!(run(&mut s, 0, Action::Transfer { to: account(STRANGER), amount: gift }), Ok(0));
+    s
+}
+
+fn run(s: &mut Script, trader: u64, action: Action) -> Result<Lots, Reason> {
+    let id = s.act(trader, QUOTE, action);
+    s.outcome(id)
+}
+
+fn escrowed(s: &Script, trader: u64) -> Atoms {
+    s.holds(trader, QUOTE).1
+}
+
+#[test]
+fn one_hundredth_of_an_asset_pays_for_half_of_the_paid_orders_at_most() {
+    for supply in [1, 1_000, 200_000_001, 2_100_000_000_000_000, Atoms::MAX] {
+        let paid = Room::STANDARD.most_orders - Room::STANDARD.free_orders;
+        assert!(supply / 100 / limits::bond_for(supply) <= u64::from(paid / 2));
+    }
+}
+
+#[test]
+fn dust_fills_only_the_free_orders_and_a_bond_comes_back_however_its_order_ends() {
+    let mut s = small_group(11 + 3 * BOND);
+    let dust = || Action::Place(Order::new(buy(1, 1), Gtc));
+    let outcomes: Vec<_> = (0..12).map(|_| run(&mut s, STRANGER, dust())).collect();
+    assert_eq!(outcomes[..11], [Ok(0); 11]);
+    assert_eq!(outcomes[11], Err(Reason::InsufficientFunds));
+    run(&mut s, 0, Action::Transfer { to: account(STRANGER), amount: BOND }).unwrap();
+    assert_eq!(run(&mut s, STRANGER, dust()), Err(Reason::BondNeeded));
+
+    let [filled, cancelled, replaced] = [100, 50, 40].map(|price| s.rest(1, buy(price, 1)));
+    assert_eq!(escrowed(&s, 1), 190 + 3 * BOND);
+    let new = s.order(1, Order { replaces: Some(replaced), ..Order::new(buy(30, 1), Gtc) });
+    s.take(0, sell(100, 1), filled);
+    s.cancel(1, cancelled);
+    s.run_for(50);
+    assert_eq!(escrowed(&s, 1), 30 + BOND);
+    s.cancel(1, new);
+    s.finish();
+    assert_eq!(s.holds(1, QUOTE), (-100, 0));
+}
+
+#[test]
+fn dust_fills_only_the_free_accounts_and_a_senders_bond_comes_back_in_thirty_days() {
+    let mut s = small_group(7 + 2 * BOND);
+    let pay = |to| Action::Transfer { to: account(to), amount: 1 };
+    let outcomes: Vec<_> = (20..27).map(|to| run(&mut s, STRANGER, pay(to))).collect();
+    assert_eq!((&outcomes[..6], outcomes[6]), (&[Ok(0); 6][..], Err(Reason::BondNeeded)));
+
+    assert_eq!(
+        (run(&mut s, 0, pay(1)), run(&mut s, 0, pay(20)), escrowed(&s, 0)),
+        (Ok(0), Ok(0), 0)
+    );
+    assert_eq!((run(&mut s, 0, pay(30)), escrowed(&s, 0)), (Ok(0), BOND));
+    s.now += limits::BOND_MS - 1_000;
+    s.read(QUOTE, Query::Health);
+    assert_eq!(escrowed(&s, 0), BOND);
+    s.run_for(70_000);
+    assert_eq!([0, STRANGER].map(|trader| escrowed(&s, trader)), [0, 0]);
+}
+
+#[test]
+fn keys_with_no_funds_get_little_room_for_settings_and_leave_nothing_past_it() {
+    let mut s = small_group(1);
+    let grant = |key| Action::GrantKey { key: account(key) };
+    assert_eq!([40, 41].map(|owner| run(&mut s, owner, grant(99))), [Ok(0); 2]);
+    let accounts = s.groups[1].exchange.counts().accounts;
+    let revoke = Action::RevokeKey { key: account(99) };
+    for action in [grant(99), revoke.clone(), Action::CancelAllAfter { after_ms: Some(1 << 40) }] {
+        assert_eq!(run(&mut s, 42, action), Err(Reason::BondNeeded));
+    }
+    assert_eq!(run(&mut s, 40, grant(98)), Err(Reason::BondNeeded));
+    assert_eq!(s.groups[1].exchange.counts().accounts, accounts);
+
+    assert_eq!([90, 91, 92].map(|key| run(&mut s, 1, grant(key))), [Ok(0); 3]);
+    assert_eq!(escrowed(&s, 1), 0);
+    assert_eq!((run(&mut s, 1, grant(93)), escrowed(&s, 1)), (Ok(0), BOND));
+    assert_eq!(run(&mut s, 40, revoke), Ok(0));
+    s.finish();
+}
+
+#[test]
+fn revocations_are_forgotten_once_no_grant_can_overtake_them() {
+    let mut s = small_group(1);
+    let size = |s: &mut Script| {
+        for _ in 0..40 {
+            s.read(QUOTE, Query::Health);
+            s.run_for(8_000);
+        }
+        s.groups[1].exchange.snapshot().map(|chunk| chunk.len()).sum::<usize>()
+    };
+    run(&mut s, 1, Action::RevokeKey { key: account(99) }).unwrap();
+    let before = size(&mut s);
+    (100..164).for_each(|key| _ = run(&mut s, 1, Action::RevokeKey { key: account(key) }));
+    assert!(size(&mut s) < before + 32);
+}
