@@ -35,6 +35,19 @@ pub struct Settings {
     /// The log between two checkpoints is also at least this many times the last one's size. More
     /// means less work on checkpoints, and a longer replay after a restart.
     pub checkpoint_ratio: u64,
+    /// But a restart is to take no longer than replaying this much log would, loading the checkpoint
+    /// included.
+    pub restart_bytes: u64,
+}
+
+impl Settings {
+    /// How much log there should be before the checkpoint after one of `state_bytes`. A state loads
+    /// about three times as fast as a log is replayed. One that is too large for any quick restart
+    /// gets half its size, so that its group is not always at a checkpoint.
+    pub(crate) fn checkpoint_after(&self, state_bytes: u64) -> u64 {
+        let most = self.restart_bytes.saturating_sub(state_bytes / 3).max(state_bytes / 2);
+        state_bytes.saturating_mul(self.checkpoint_ratio).min(most).max(self.checkpoint_bytes)
+    }
 }
 
 impl Default for Settings {
@@ -47,6 +60,7 @@ impl Default for Settings {
             checkpoint_bytes: 16 << 20,
             share_checks: true,
             checkpoint_ratio: 6,
+            restart_bytes: 224 << 20,
         }
     }
 }
@@ -129,4 +143,10 @@ pub enum Event {
     Note(bytes::Bytes),
     /// The peer must stop.
     Halt(String),
+}
+
+#[test]
+fn the_log_between_checkpoints_does_not_grow_with_a_large_state() {
+    let after = |state_mib: u64| Settings::default().checkpoint_after(state_mib << 20) >> 20;
+    assert_eq!([1, 20, 60, 240, 1000].map(after), [16, 120, 204, 144, 500]);
 }

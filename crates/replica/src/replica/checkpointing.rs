@@ -120,10 +120,9 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn wants_checkpoint(&self) -> bool {
         let (checkpoints, settings) = (&self.checkpoints, &self.settings);
-        let share = checkpoints.state_bytes.saturating_mul(settings.checkpoint_ratio);
+        let due = settings.checkpoint_after(checkpoints.state_bytes);
         let is_early = checkpoints.early.is_some_and(|(last, _)| last == self.position.checkpoint);
-        checkpoints.can_begin()
-            && (is_early || checkpoints.ordered_bytes >= settings.checkpoint_bytes.max(share))
+        checkpoints.can_begin() && (is_early || checkpoints.ordered_bytes >= due)
     }
 
     /// About as much log as is quicker to fetch and execute than a checkpoint is.
