@@ -160,7 +160,11 @@ fn every_kind_of_order_runs() {
     let first = dev.id("alice", "sell BTC/EUR 1 61000");
     dev.id("alice", &format!("sell BTC/EUR 1 60000 --replaces {first}"));
     assert_eq!(dev.open_orders("alice"), 2);
-    dev.fails("bob", "buy BTC/EUR 2 60000 --tif fok", "too little is offered");
+    dev.fails("bob", "buy BTC/EUR 2 60000 --tif fok --save fok.json", "too little is offered");
+    assert_eq!(
+        dev.json("bob", "verify fok.json")["records"][0]["asked"],
+        "buy 2.000 BTC/EUR at 60000"
+    );
 
     let take = format!("take {gold} 0.5 --fee-to {} --fee-ppm 1000", dev.account("carol"));
     assert_eq!(dev.json("bob", &take)["filled"], "0.50");

@@ -19,9 +19,9 @@ pub enum SavedError {
     OtherNetwork(NetworkId),
     #[error(transparent)]
     Invalid(#[from] CertificateError),
-    #[error("its records are genuine, but do not belong together: {0}")]
+    #[error("its records are genuine, but do not belong together")]
     Misfit(#[from] Misfit),
-    #[error("its records are genuine, but {0}")]
+    #[error("its records are genuine, but prove nothing")]
     Unproven(#[from] crate::proof::ProofError),
 }
 

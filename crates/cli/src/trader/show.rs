@@ -155,8 +155,14 @@ impl<'a> Names<'a> {
         let text = format!("{}: {detail}\n  id {id}", status.replace('_', " "));
         (json["id"], json["status"]) = (id.into(), status.into());
         let head = self.side_effects(Report::new(text, json), facts);
-        let Some(Signed { action: Action::Sweep { legs, .. }, .. }) = &facts.signed else {
-            return head;
+        let legs = match (&facts.signed, &facts.effect) {
+            (Some(Signed { action: Action::Sweep { legs, .. }, .. }), _) => legs,
+            (Some(signed), Effect::Refused(_) | Effect::Acknowledged { .. }) => {
+                let asked = self.asked(signed);
+                return head
+                    .with("asked", Report::new(format!("  asked to {asked}"), asked.into()));
+            }
+            _ => return head,
         };
         let legs = legs.iter().map(|leg| {
             let [market, side, size, price] = self.limit(&leg.limit);
@@ -167,6 +173,31 @@ impl<'a> Names<'a> {
             )
         });
         head.with("legs", Report::list(legs))
+    }
+
+    /// An action in words, for an answer that does not repeat it.
+    fn asked(&mut self, signed: &Signed) -> String {
+        match signed.action {
+            Action::Place(_) | Action::Take { .. } | Action::Sweep { .. } => {
+                let words = |[market, side, size, price]: [String; 4]| {
+                    format!("{side} {size} {market} at {price}")
+                };
+                signed.limits().map(|limit| words(self.limit(limit))).collect::<Vec<_>>().join(", ")
+            }
+            Action::Cancel { order } => format!("cancel {order}"),
+            Action::Transfer { to, amount } => {
+                let (amount, symbol) = self.amount(signed.id.group, amount);
+                format!("transfer {amount} {symbol} to {}", to.checksummed())
+            }
+            Action::CancelAll { market } => match market.and_then(|id| self.genesis.market(id)) {
+                Some(market) => format!("cancel all in {}", market.name),
+                None => "cancel all".to_owned(),
+            },
+            Action::CancelAllAfter { after_ms: Some(ms) } => format!("cancel all after {ms} ms"),
+            Action::CancelAllAfter { after_ms: None } => "disarm the switch".to_owned(),
+            Action::GrantKey { key } => format!("grant the key {}", key.checksummed()),
+            Action::RevokeKey { key } => format!("revoke the key {}", key.checksummed()),
+        }
     }
 
     /// Adds what the action did to the owner's other orders.
@@ -228,7 +259,7 @@ pub fn standing(genesis: &Genesis, id: ActionId, standing: &Standing) -> Report 
         Fate::Never => ("never", "never admitted, and now it never can be".into(), json!({})),
         Fate::Forgotten => (
             "forgotten",
-            "too old for its group to know; see the owner's statement".into(),
+            "too old for its group to know; see `prove limit` for an order, or the owner's statement".into(),
             json!({}),
         ),
         Fate::Pending { in_doubt: false } => {

@@ -65,7 +65,7 @@ pub enum Error {
     Unresolved(ActionId),
     #[error(transparent)]
     Unserved(#[from] Unserved),
-    #[error("{0}, in the history that its group keeps")]
+    #[error("the history that its group keeps gives no proof")]
     Unproven(#[from] crate::proof::ProofError),
     /// A read went unanswered. If it came before an action, the action was not sent.
     #[error(

@@ -3,10 +3,10 @@
 use super::hub::ReplyResult;
 use super::{Client, Error};
 use crate::{ACCOUNT_PAGE, Certified, fetches, request_in};
-use crate::{AccountCommit, Answer, Evidence, Fill, Options, Proven, Reply, Unserved};
+use crate::{AccountCommit, Answer, Effect, Evidence, Fill, Options, Proven, Reply, Unserved};
 use harbourline_types::{
-    Account, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height, Record,
-    RecordRef, Select, Verifier, limits::MAX_PAGE,
+    Account, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height,
+    Mention, Record, RecordRef, Select, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -78,9 +78,25 @@ impl Client {
     }
 
     /// Adds the group's record of the signed request to an answer, so that a saved certificate
-    /// shows what was asked. A refusal or cancel that had to wait does not say where that is, and
-    /// stays without.
+    /// shows what was asked. That of a cancel, transfer or setting which had to wait is not found.
     pub async fn add_request(&self, answer: &mut Answer) -> Result<(), Error> {
+        self.add_request_nearby(answer).await?;
+        if answer.admitted.is_none()
+            && matches!(answer.facts.effect, Effect::Order(_) | Effect::Refused(_))
+        {
+            let select = Select::Mentions { mention: Mention::Order(answer.id), seat: None };
+            let asked =
+                self.start_fetch(Fetch { group: answer.id.group, height: 1, select }).await?;
+            if let Some(Reply::Commits(commits)) = unless_pruned(self.reply(asked).await)? {
+                let admit = |proven| answer.admit(&self.genesis, proven);
+                commits.iter().try_for_each(admit).map_err(|_| Error::Conflict(answer.id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Most actions leave their first record just after their request.
+    async fn add_request_nearby(&self, answer: &mut Answer) -> Result<(), Error> {
         let first = answer.receipt().unwrap_or(answer.at);
         let (mut end, mut span) = (first.index, LOOK_BACK);
         while answer.admitted.is_none() && end > 0 {

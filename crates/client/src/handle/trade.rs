@@ -24,13 +24,21 @@ pub struct Sent {
 
 impl Sent {
     /// Waits for the verified answer. A refusal is an error that carries its certificate. A retry
-    /// under a client id gets the answer to the first try, which has that one's id.
+    /// under a client id gets the answer to the first try, which has that one's id. If history no
+    /// longer has that, it gets an [`Effect::Duplicate`] that names the first.
     pub async fn answer(self) -> Result<Answer, Error> {
         let client = self._client.clone();
         let answer = self.own_answer().await?;
         match (&answer.record, &answer.facts.effect) {
             (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
-                client.first_answer(duplicate.first, duplicate.fate.clone()).await
+                match client.first_answer(duplicate.first, duplicate.fate.clone()).await {
+                    Err(Error::Unresolved(_))
+                        if matches!(duplicate.fate, Fate::Answered { .. }) =>
+                    {
+                        Ok(answer)
+                    }
+                    first => first,
+                }
             }
             (_, &Effect::Duplicate { first, .. }) => {
                 Err(Error::ClientIdUsed { first, answer: Box::new(answer) })
