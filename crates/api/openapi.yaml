@@ -655,7 +655,7 @@ components:
     TradeId: {type: string, description: "FILL-MARKET-POSITION. Both parties and the public see the same id for a trade."}
     Place: {type: string, pattern: "^[0-9]{1,4}-[0-9]{1,19}-[0-9]{1,9}$", description: "Where a record stands: GROUP-HEIGHT-INDEX."}
     Side: {type: string, enum: [buy, sell]}
-    Evidence: {type: array, items: {$ref: "#/components/schemas/Base64"}, description: "Encoded Extracts, in no order. One commit may appear in several. If a referenced record cannot be had in 2 s, as when its group is cut off, the answer lists its place in `missing`."}
+    Evidence: {type: array, items: {$ref: "#/components/schemas/Base64"}, description: "Encoded Extracts, in no order. One commit may appear in several. If a referenced record cannot be had in 2 s, as when its group is cut off, or is a fill of a `paged` result, the answer lists its place in `missing`."}
     InDoubt: {type: array, items: {type: string}, description: "Ids of undecided fills that the reading leaves out, though the group has waited for them. Nearly always empty."}
     Certified:
       type: object
@@ -820,6 +820,11 @@ components:
         resting: {type: [string, "null"]}
         released: {type: [string, "null"]}
         replaced: {type: [object, "null"], required: [order, filled, reserved, counted], description: "The order that it replaced, if that had traded. `reserved` was in fills under way, and `counted` was taken off the new size."}
+        totals:
+          type: [object, "null"]
+          description: The sums over all its trades, listed or not. Null for a sweep.
+          required: [trades, cost, fee]
+          properties: {trades: {type: integer}, cost: {$ref: "#/components/schemas/Money"}, fee: {$ref: "#/components/schemas/Money"}}
         own_offers_cancelled: {type: array, items: {$ref: "#/components/schemas/ActionId"}}
     Fate:
       type: object
@@ -1006,7 +1011,7 @@ components:
         | gone | offers, each with offer and named_until (a string) | Offers that this commit ended. |
         | handover | epoch, member | A seat changed hands. |
         | duplicate | id, owner, first, same, fate (of the first) | The action did not run, since `first` has its client id. |
-        | effects | id, owner, replaced, own_offers | What an order did to its owner's other orders. It is the last of a `completed` record's `fills`. |
+        | effects | id, owner, replaced, own_offers, totals (or null) | What an order did to its owner's other orders, and the sums of its trades if it had 8 fills or more. It is the last of a `completed` record's `fills`. |
         | stopped | owner, market (or null), by (a cancel-all, or null for the switch) | None of the owner's earlier orders takes on another fill. |
         | rules | version | The ledger's rules from this commit on. |
         | round | | Ties the commit to the blocks that it came from. |

@@ -53,7 +53,7 @@ impl Bundle {
     pub fn add_from(&mut self, at: RecordRef, evidence: &Evidence) {
         if let Some(proven) = evidence.holder(at).filter(|_| !self.records.contains_key(&at)) {
             self.add(at, proven);
-            let references = proven.get(at).map_or(&[][..], Record::references);
+            let references = proven.get(at).map_or(&[][..], |record| evidence.needed_for(record));
             references.iter().for_each(|reference| self.add_from(*reference, evidence));
         }
     }
@@ -120,7 +120,7 @@ impl Bundle {
             if !self.to_fetch().is_empty() {
                 let _ = tokio::time::timeout(limits::PAGE_TIME, self.complete(gateway)).await;
             }
-            let missing = self.absent(|_, record| record.references());
+            let missing = self.absent(|_, record| record.listed());
             if !missing.is_empty() {
                 answer["missing"] = missing.iter().map(RecordRef::to_string).collect();
             }

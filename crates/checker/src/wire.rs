@@ -131,7 +131,7 @@ formats! {
         Provisional { id: Id, query: Query, reading: Reading, in_doubt: Vec<FillId> },
         PartlyAdmitted,
         Duplicate,
-        Effects { id: Id, owner: Key, replaced: Option<(Id, u64, u64, u64)>, own_offers: Vec<Id> },
+        Effects { id: Id, owner: Key, replaced: Option<(Id, u64, u64, u64)>, own_offers: Vec<Id>, totals: Option<(u64, u64, u64)> },
         Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
         Round,
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },

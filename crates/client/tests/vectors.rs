@@ -203,6 +203,7 @@ fn records() -> Vec<Record> {
             owner,
             replaced: Some(Replaced { order: id, filled: 1, reserved: 2, counted: 3 }),
             own_offers: vec![party(0, 0).order],
+            totals: Some(Totals { trades: 9000, cost: 54_090_000, fee: 5 }),
         })),
         Record::Stopped { owner, market: Some(market), by: Some(id) },
         Record::Refused { id, owner, reason: Reason::UnusableAccount },

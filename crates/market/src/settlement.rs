@@ -60,6 +60,9 @@ impl Exchange {
                 taker.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
             }
             taker.answered |= filled.stage == FillStage::Certified;
+            if taker.open.kind == FillKind::Partial {
+                self.add_to_totals(order, &filled.terms.trades);
+            }
         } else if let Some(slot) = self.arrival_in(fill) {
             self.offers
                 .update(slot, |o| o.activity_mut().arriving.get_or_insert_default().push(at));

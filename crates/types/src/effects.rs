@@ -1,9 +1,9 @@
 //! What an action did to its owner's other orders, or why an earlier one kept it from running.
 
-use crate::{Account, ActionId, Fate, Lots};
+use crate::{Account, ActionId, Atoms, Fate, Lots};
 use serde::{Deserialize, Serialize};
 
-/// The other orders that an order closed. Its [`crate::Completed`] record cites this last.
+/// What else there is to say of an order, such as the other orders that it closed. Its [`crate::Completed`] record cites this last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effects {
     pub id: ActionId,
@@ -11,6 +11,26 @@ pub struct Effects {
     pub replaced: Option<Replaced>,
     /// The owner's offers that it would have traded with (O6).
     pub own_offers: Vec<ActionId>,
+    /// Set if the order had too many fills for an answer to carry (O14).
+    pub totals: Option<Totals>,
+}
+
+/// The sums over all of an order's trades.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub trades: u64,
+    /// In the quote asset.
+    pub cost: Atoms,
+    /// In the asset that the order pays.
+    pub fee: Atoms,
+}
+
+impl Totals {
+    /// Counts one more trade. Each sum is of what changed hands, so only a lie can overflow it.
+    pub fn with(self, cost: Atoms, fee: Atoms) -> Option<Totals> {
+        let (cost, fee) = (self.cost.checked_add(cost)?, self.fee.checked_add(fee)?);
+        Some(Totals { trades: self.trades + 1, cost, fee })
+    }
 }
 
 /// An order as it stood when it was replaced (O3).

@@ -16,6 +16,8 @@ pub const MAX_LEGS: usize = 64;
 pub const MAX_NAMED_OFFERS: usize = 256;
 /// Trades in one fill.
 pub const MAX_TRADES: usize = 1024;
+/// References that an answer carries. An order with more has totals, and its fills are fetched.
+pub const MAX_CARRIED: usize = 8;
 /// Offers in one `Gone` record. A refusal carries the whole record, so it is short.
 pub const MAX_GONE: usize = 16;
 /// Groups in a network.

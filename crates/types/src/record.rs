@@ -3,7 +3,7 @@
 use crate::{
     Account, ActionId, Atoms, Envelope, Fate, FillId, GoneOffer, GroupId, Handover, Height, Level,
     Limit, Lots, MarketId, Query, ReadAnswer, Reading, Reason, RecordRef, Side, SignedRequest,
-    Terms, Ticks,
+    Terms, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -315,9 +315,17 @@ impl Record {
         }
     }
 
+    /// All the records that this one lists. Of an answer with totals, a client needs only those.
+    pub fn listed(&self) -> &[RecordRef] {
+        if let Record::Completed(completed) = self { &completed.fills } else { self.references() }
+    }
+
     /// The other records that a client needs in order to believe this one.
     pub fn references(&self) -> &[RecordRef] {
         match self {
+            Record::Completed(Completed { fills, .. }) if fills.len() > limits::MAX_CARRIED => {
+                &fills[fills.len() - 1..]
+            }
             Record::Completed(completed) => &completed.fills,
             Record::Filled(filled) => &filled.proof,
             Record::Skipped { fate: Fate::Answered { answer, .. }, .. } => {

@@ -59,7 +59,7 @@ pub struct Answer {
     pub at: RecordRef,
     /// The group's time when it answered.
     pub time: Millis,
-    /// The fills of an order's claims.
+    /// The fills of an order's claims, unless [`Facts::is_paged`].
     pub fills: Vec<Fill>,
     /// The `Admitted` record of its request, if `evidence` holds that.
     pub admitted: Option<RecordRef>,
@@ -79,7 +79,7 @@ impl Answer {
         let holder = evidence.holder(at).ok_or(Misfit::NoAnswer)?;
         let record = holder.get(at).filter(|record| record.subject() == Some(id));
         let (record, time) = (record.ok_or(Misfit::NoAnswer)?.clone(), holder.header().time);
-        let mut listed = record.references();
+        let mut listed = evidence.needed_for(&record);
         if effects(&record, &evidence).is_some() {
             listed = &listed[..listed.len() - 1];
         }
@@ -126,6 +126,12 @@ impl Answer {
         (self.facts, self.admitted) = (Facts::of(genesis, &told, Some(signed))?, Some(at));
         self.evidence.add(proven.clone());
         Ok(())
+    }
+
+    /// Where each of the order's fills is, whether or not the answer carries them.
+    pub fn fill_places(&self) -> &[RecordRef] {
+        let listed = self.record.listed();
+        &listed[..listed.len() - usize::from(effects(&self.record, &self.evidence).is_some())]
     }
 
     /// Why the action was refused, if it was.

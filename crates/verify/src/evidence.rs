@@ -122,6 +122,15 @@ impl Evidence {
         }
     }
 
+    /// The records that prove `record`. A long answer with no totals needs all of its fills.
+    pub fn needed_for<'a>(&self, record: &'a Record) -> &'a [RecordRef] {
+        match record.references().last().and_then(|last| self.get(*last)) {
+            Some(Record::Effects(effects)) if effects.totals.is_some() => record.references(),
+            Some(_) => record.listed(),
+            None => record.references(),
+        }
+    }
+
     /// Adds the record `root` and all that it references, as far as `at_hand` has them. Returns
     /// those to fetch next, in order.
     pub fn gather(
@@ -145,7 +154,11 @@ impl Evidence {
                     missing.extend(self.gather_proof(filled, verifier, &at_hand));
                 }
                 record => {
-                    let references = record.map_or(&[][..], Record::references);
+                    let last = record.and_then(|record| record.references().last());
+                    self.0.extend(
+                        last.filter(|at| self.get(**at).is_none()).and_then(|at| at_hand(*at)),
+                    );
+                    let references = record.map_or(&[][..], |record| self.needed_for(record));
                     wanted.extend(references.iter().map(|at| (*at, depth - 1)));
                 }
             }

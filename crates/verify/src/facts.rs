@@ -4,8 +4,9 @@
 use crate::OwnTrade;
 use harbourline_types::{
     Account, Action, ActionId, Atoms, ClientId, CloseCause, Completed, Duplicate, Effects,
-    Escrowed, Fee, Genesis, GroupId, Limit, Lots, MarketId, Millis, Party, PublicKey, Reason,
-    Record, RecordRef, Replaced, Request, SignedRequest, Terms, TimeInForce, Trade,
+    Escrowed, Fee, Genesis, GroupId, Limit, Lots, MarketId, Millis, Order, Party, PublicKey,
+    Reason, Record, RecordRef, Replaced, Request, Side, SignedRequest, Terms, TimeInForce, Totals,
+    Trade,
 };
 
 /// Why genuine records prove nothing together.
@@ -124,6 +125,8 @@ pub struct Facts {
     pub effect: Effect,
     /// The trades that the action made as it arrived.
     pub trades: Vec<OwnTrade>,
+    /// Set in place of `trades` if those are too many to carry (O14).
+    pub totals: Option<Totals>,
     /// The order that it replaced, if that had traded or was about to.
     pub replaced: Option<Replaced>,
     /// The owner's own offers that it cancelled in order to trade (O6).
@@ -208,21 +211,46 @@ impl Facts {
         let id = id.ok_or(Misfit::NoAnswer)?;
         require(id.group == told.at.group, Misfit::WrongGroup)?;
         let at_hand = told.fills.len() + usize::from(told.effects.is_some());
-        require(at_hand == told.record.references().len(), Misfit::MissingFill)?;
+        let totals = told.effects.and_then(|effects| effects.totals);
+        let needed = if totals.is_some() { 1 } else { told.record.listed().len() };
+        require(at_hand == needed, Misfit::MissingFill)?;
         let action = signed.as_ref().map(|signed| &signed.action);
         let case = Case { genesis, told, group: id.group, action };
         let (owner, effect) = case.effect()?;
         let is_its_request = |signed: &Signed| (signed.id, signed.owner) == (id, owner);
         require(signed.as_ref().is_none_or(is_its_request), Misfit::OtherRequest)?;
-        let fee = |paid| action.map(|action| fee_of(action).map_or(0, |fee| fee.on(paid)));
-        let trades = told.fills.iter().flat_map(|terms| OwnTrade::of_claimants(genesis, terms));
-        let trades = trades.map(|(_, trade)| OwnTrade { fee: fee(trade.paid), ..trade }).collect();
+        let trades = told.fills.iter().flat_map(|terms| charged(genesis, action, terms)).collect();
         let (replaced, own_offers) = match told.effects {
             Some(effects) => (effects.replaced, effects.own_offers.clone()),
             None => (None, Vec::new()),
         };
         case.check_effects(Party { order: id, owner }, signed.as_ref())?;
-        Ok(Facts { id, owner, time: told.time, signed, effect, trades, replaced, own_offers })
+        Ok(Facts {
+            id,
+            owner,
+            time: told.time,
+            signed,
+            effect,
+            trades,
+            totals,
+            replaced,
+            own_offers,
+        })
+    }
+
+    /// Whether the trades must be fetched fill by fill.
+    pub fn is_paged(&self) -> bool {
+        self.totals.is_some()
+    }
+
+    /// The trades of one of the fills that the answer lists, checked as those that it carries are.
+    pub fn trades_in(&self, genesis: &Genesis, terms: &Terms) -> Result<Vec<OwnTrade>, Misfit> {
+        let party = Party { order: self.id, owner: self.owner };
+        require(terms.trades.iter().all(|trade| trade.claimant == party), Misfit::StrayFill)?;
+        let action = self.signed.as_ref().map(|signed| &signed.action);
+        let is_allowed = |action| terms.trades.iter().all(|t| allows(&demands(action), party, t));
+        require(action.is_none_or(is_allowed), Misfit::NotAsSigned)?;
+        Ok(charged(genesis, action, terms).collect())
     }
 
     /// One word for what the action did.
@@ -253,6 +281,24 @@ pub(crate) fn fee_of(action: &Action) -> Option<Fee> {
         Action::Take { fee, .. } | Action::Sweep { fee, .. } => *fee,
         _ => None,
     }
+}
+
+/// The claimant's trades in a fill, with their fees if its action is known.
+fn charged(
+    genesis: &Genesis,
+    action: Option<&Action>,
+    terms: &Terms,
+) -> impl Iterator<Item = OwnTrade> {
+    let fee = move |paid| action.map(|action| fee_of(action).map_or(0, |fee| fee.on(paid)));
+    let trades = OwnTrade::of_claimants(genesis, terms);
+    trades.map(move |(_, trade)| OwnTrade { fee: fee(trade.paid), ..trade })
+}
+
+fn allows(demands: &[Demand], party: Party, trade: &Trade) -> bool {
+    demands.get(usize::from(trade.leg)).is_some_and(|Demand { limit, named, .. }| {
+        keeps_limit(trade, party.order, &party.owner, limit)
+            && (named.is_empty() || named.contains(&trade.offer.order))
+    })
 }
 
 fn is_setting(action: &Action) -> bool {
@@ -383,7 +429,11 @@ impl Case<'_> {
         let is_own = |trade: &Trade| trade.claimant == Party { order: id, owner };
         require(self.trades().all(is_own), Misfit::StrayFill)?;
         // An order that rests can be hit while it arrives, and those fills are not listed.
-        let traded = sum(self.trades());
+        let totals = self.told.effects.and_then(|effects| effects.totals);
+        if let Some(totals) = totals {
+            self.answers(|action| self.adds_up(action, filled, totals).unwrap_or(false))?;
+        }
+        let traded = totals.map_or_else(|| sum(self.trades()), |_| filled.into());
         let is_exact = traded == filled.into() && resting == 0;
         let may_rest = self.action.is_none_or(may_rest);
         require(is_exact || may_rest && traded <= filled.into(), Misfit::WrongSize)?;
@@ -405,17 +455,29 @@ impl Case<'_> {
         Ok(OrderFacts { status, limit, market, filled, resting, released })
     }
 
+    /// Whether an ioc for `filled` lots can have these totals, at its limit or better and its fee.
+    fn adds_up(&self, action: &Action, filled: Lots, totals: Totals) -> Option<bool> {
+        let Action::Place(Order { limit, tif: TimeInForce::Ioc, fee, .. }) = action else {
+            return None;
+        };
+        let market = self.genesis.market(limit.market)?;
+        let worst = market.cost(Side::Buy, limit.price, filled)?;
+        let paid = match limit.side {
+            Side::Buy => totals.cost,
+            Side::Sell => market.cost(Side::Sell, limit.price, filled)?,
+        };
+        Some(
+            limit.side.accepts(worst, totals.cost)
+                && totals.fee <= fee.map_or(0, |fee| fee.on(paid)),
+        )
+    }
+
     /// Checks each trade against its leg as signed, and gives the size that is left over.
     fn released(&self, action: &Action, done: &Completed) -> Result<Lots, Misfit> {
         let demands = demands(action);
         let first = demands.first().ok_or(Misfit::NotAsSigned)?;
         require(self.pays_for(first.limit), Misfit::WrongGroup)?;
-        let allowed = |trade: &Trade| {
-            demands.get(usize::from(trade.leg)).is_some_and(|Demand { limit, named, .. }| {
-                keeps_limit(trade, done.id, &done.owner, limit)
-                    && (named.is_empty() || named.contains(&trade.offer.order))
-            })
-        };
+        let allowed = |trade| allows(&demands, Party { order: done.id, owner: done.owner }, trade);
         require(self.trades().all(allowed), Misfit::NotAsSigned)?;
         let is_met = |(leg, demand): (u16, &Demand)| {
             !demand.is_whole

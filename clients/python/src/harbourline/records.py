@@ -504,6 +504,15 @@ class Replaced:
 
 
 @struct
+class Totals:
+    """The sums over an order's trades: the cost in the quote asset, the fee in the one paid."""
+
+    trades: int
+    cost: int
+    fee: int
+
+
+@struct
 class Effects:
     """The owner's other orders that an order closed."""
 
@@ -511,6 +520,7 @@ class Effects:
     owner: PublicKey
     replaced: Replaced | None
     own_offers: tuple[Id, ...]
+    totals: Totals | None = None
 
 
 @struct

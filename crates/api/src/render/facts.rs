@@ -2,15 +2,20 @@
 
 use super::{Render, maybe, merge, text};
 use harbourline_client::{Effect, Facts, OrderFacts, OwnTrade};
-use harbourline_types::{Account, GroupId, Party};
+use harbourline_types::{Account, Atoms, GroupId, Party, Side, Totals};
 use serde_json::{Value, json};
+
+/// In the quote asset.
+fn cost(trade: &OwnTrade) -> Atoms {
+    if trade.side == Side::Buy { trade.paid } else { trade.received }
+}
 
 impl Render {
     /// Unless `has_room`, its trades are left out.
     pub fn facts(&self, facts: &Facts, has_room: bool) -> Value {
         let listed = facts.trades.iter().filter(|_| has_room);
         let common = json!({
-            "status": facts.status(), "time": facts.time, "paged": !has_room,
+            "status": facts.status(), "time": facts.time, "paged": facts.is_paged() || !has_room,
             "client_id": maybe(facts.signed.as_ref().and_then(|signed| signed.client_id)),
             "trades": listed.map(|trade| self.own_trade(facts.owner, trade)).collect::<Value>(),
         });
@@ -45,8 +50,21 @@ impl Render {
             "market": order.market.and_then(|market| self.market(market)),
             "filled": size(order.filled), "resting": size(order.resting),
             "released": order.released.and_then(size), "replaced": replaced,
+            "totals": self.totals(facts, order),
             "own_offers_cancelled": facts.own_offers.iter().map(text).collect::<Value>(),
         })
+    }
+
+    /// The group's own totals, or else the sums over the trades at hand.
+    fn totals(&self, facts: &Facts, order: &OrderFacts) -> Option<Value> {
+        let add = |totals: Totals, trade: &OwnTrade| totals.with(cost(trade), trade.fee?);
+        let totals =
+            facts.totals.or_else(|| facts.trades.iter().try_fold(Totals::default(), add))?;
+        let market = self.genesis.market(order.limit?.market)?;
+        Some(json!({
+            "trades": totals.trades, "cost": self.money(market.quote, totals.cost),
+            "fee": self.money(facts.id.group, totals.fee),
+        }))
     }
 
     /// A trade as `owner` sees it.
@@ -57,13 +75,12 @@ impl Render {
             [side, side.opposite()].map(|side| market.paying_group(side));
         let own = Party { order, owner };
         let [taker, maker] = if is_taker { [own, counterparty] } else { [counterparty, own] };
-        let cost = if pays == market.quote { trade.paid } else { trade.received };
         let fields = json!({
             "id": text(id), "fill": text(id.fill), "market": market.name, "order": text(order),
             "side": side, "role": if is_taker { "taker" } else { "maker" },
             "taker_side": if is_taker { side } else { side.opposite() },
             "taker": super::party(&taker), "maker": super::party(&maker),
-            "cost": self.amount(market.quote, cost),
+            "cost": self.amount(market.quote, cost(trade)),
             "pays": self.money(pays, trade.paid), "gets": self.money(gets, trade.received),
             "fee": trade.fee.map(|fee| self.money(pays, fee)),
         });

@@ -28,9 +28,10 @@ const keys = traders.map(({ seed }) =>
  * The body for `/v1/requests`.
  * @param {number} trader
  * @param {object[]} actions
+ * @param {string} [asset]
  */
-export async function signed(trader, actions) {
-  const draft = await call("/v1/prepare", { owner: traders[trader].account, admit_by: Date.now() + 100_000, actions });
+export async function signed(trader, actions, asset) {
+  const draft = await call("/v1/prepare", { owner: traders[trader].account, admit_by: Date.now() + 100_000, asset, actions });
   return { request: draft.request, signature: sign(null, Buffer.from(draft.message, "base64"), keys[trader]).toString("hex") };
 }
 

@@ -9,7 +9,7 @@ use crate::{
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
     GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Side, Ticks, TimeInForce,
-    limits,
+    Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -41,6 +41,8 @@ pub(super) struct Order {
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
     pub replaced: Option<Box<Replaced>>,
+    /// Of its trades so far, if it is an ioc.
+    pub totals: Option<Box<Totals>>,
     /// Whether its answer must yet say what the order that it replaced had filled.
     pub owes_effects: bool,
     /// Its place among the offers at its price; `None` if it never enters the book.
@@ -98,6 +100,7 @@ impl Order {
             bond: 0,
             number: 0,
             replaced: None,
+            totals: None,
             owes_effects: false,
             arrival: None,
             open: true,

@@ -45,6 +45,8 @@ impl Replay {
         self.change(id, |order| {
             let is_true = order.replaced.as_deref() == effects.replaced.as_ref();
             require!(is_true && order.owner == effects.owner, TrueRecords, "{id} did otherwise");
+            let adds_up = effects.totals.is_none_or(|said| order.totals.as_deref() == Some(&said));
+            require!(adds_up, TrueRecords, "the totals of {id} are not those of its trades");
             order.owes_effects = false;
             Ok(())
         })

@@ -6,7 +6,9 @@ use crate::{
     violation::{Check, fault, require},
     votes::Vote,
 };
-use harbourline_types::{Digest, FillId, FillStage, Filled, GroupId, Limit, RecordRef, Trade};
+use harbourline_types::{
+    Digest, FillId, FillStage, Filled, GroupId, Limit, RecordRef, Side, TimeInForce, Trade,
+};
 
 impl Replay {
     pub(super) fn filled(&mut self, filled: Filled) -> Check {
@@ -90,7 +92,8 @@ impl Replay {
         };
         self.report.fills += u64::from(market.base == self.group);
         let (Trade { price, lots, .. }, order_id) = (*trade, payer.order);
-        let cost = market.cost(side, price, lots);
+        let (cost, in_quote) =
+            (market.cost(side, price, lots), market.cost(Side::Buy, price, lots));
         let order = self.orders.get(&order_id);
         let index = if order.is_some_and(|order| order.is_sweep) { trade.leg.into() } else { 0 };
         // A sweep's certificate answers it, and may come before the stop that its settling follows.
@@ -111,6 +114,11 @@ impl Replay {
             require!(fair, LimitPrice, "{order_id} trades at {price}, with a limit of {limit}");
             (part.filled, part.reserved) = (part.filled + lots, part.reserved - lots);
             let cost = cost.ok_or_else(|| fault!(Conserved, "the trade's cost overflows"))?;
+            if order.tif == TimeInForce::Ioc {
+                let totals = order.totals.take().unwrap_or_default();
+                order.totals =
+                    in_quote.and_then(|sum| totals.with(sum, order.fee_on(cost))).map(Box::new);
+            }
             Ok((cost, order.fee.as_ref().map(|fee| (fee.to, order.fee_on(cost))), limit))
         })?;
         if trade.maker().order == order_id && price != limit {

@@ -7,7 +7,7 @@ use harbourline_client::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fate, Genesis, GroupId, Limit, Lots, MarketId, MarketScales,
-    Party, Side,
+    Party, Side, Totals,
 };
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -212,12 +212,30 @@ impl<'a> Names<'a> {
             let json = json!({ "order": order, "filled": filled, "reserved": reserved, "counted": counted });
             head = head.with("replaced", Report::new(text, json));
         }
+        if let (Some(totals), Effect::Order(order)) = (facts.totals, &facts.effect) {
+            head = head.with("totals", self.totals(totals, facts.id.group, order.market));
+        }
         if !facts.own_offers.is_empty() {
             let line = |id| Report::new(format!("  cancelled your own offer {id}"), json!(id));
             let offers = facts.own_offers.iter().map(ActionId::to_string).map(line);
             head = head.with("own_offers_cancelled", Report::list(offers));
         }
         head
+    }
+
+    /// The cost has no unit unless the market is known.
+    fn totals(&self, totals: Totals, paying: GroupId, market: Option<MarketId>) -> Report {
+        let quote = market.and_then(|id| self.genesis.market(id)).map(|market| market.quote);
+        let cost = quote.map(|quote| self.amount(quote, totals.cost));
+        let ((fee, fee_asset), trades) = (self.amount(paying, totals.fee), totals.trades);
+        let priced =
+            cost.as_ref().map_or(String::new(), |(cost, asset)| format!(" for {cost} {asset}"));
+        Report::new(
+            format!(
+                "  {trades} trades{priced}, fee {fee} {fee_asset}; `harbourline trades` lists them"
+            ),
+            json!({ "trades": trades, "cost": cost.map(|cost| cost.0), "fee": fee, "fee_asset": fee_asset }),
+        )
     }
 
     fn trades(&mut self, facts: &Facts) -> Report {
@@ -327,6 +345,9 @@ pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> R
     let mut names = Names::new(genesis);
     let (records, trades) = match &proved.facts {
         Some(facts) => {
+            if facts.is_paged() {
+                unchecked.push("each trade, since the totals are the paying group's word alone");
+            }
             if facts.signed.is_none() {
                 unchecked.push("what was asked, since the file lacks the signed request");
             }

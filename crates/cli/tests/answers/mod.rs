@@ -1,7 +1,8 @@
 //! What answers over HTTP tell a trader, and what a retry does.
 
 use crate::calling::{Api, PROGRAM, account, column, items, once, order};
-use harbourline_types::fixture::trader_key;
+use harbourline_client::{Client, SavedCertificate, Trader};
+use harbourline_types::{Order, Side, TimeInForce, fixture::trader_key};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -151,4 +152,95 @@ fn the_manuals_signing_example_takes_no_bytes_from_the_broker() {
     };
     let ids = [run(), run()];
     assert_eq!((column(&open_orders(&api, 2, "EUR"), "id"), &ids[0]), (json!([ids[0]]), &ids[1]));
+}
+
+/// Rests `count` offers of 0.001 BTC, half at 60,000 and half at 60,010.
+fn rest_offers(api: &Api, count: usize) {
+    let offers: Vec<_> =
+        (0..count).map(|n| order("sell", "0.001", ["60000", "60010"][n % 2], json!({}))).collect();
+    for actions in offers.chunks(250) {
+        let signed = api.sign(0, json!({ "owner": account(0), "actions": actions }));
+        api.call(1, "/v1/requests?records=false&evidence=false", Some(&signed));
+    }
+}
+
+#[test]
+fn a_huge_ioc_is_answered_with_verified_totals_and_its_trades_are_paged() {
+    let api = Api::start();
+    rest_offers(&api, 30_000);
+    let fee = json!({ "to": account(8), "ppm": 1000 });
+    let buy = order("buy", "20", "60010", json!({ "tif": "ioc", "fee": fee }));
+    let signed = api.sign(1, json!({ "owner": account(1), "actions": [buy] }));
+    let reply = api.call(1, "/v1/requests?wait_ms=30000", Some(&signed));
+    assert!(reply.to_string().len() < 10_000, "{reply}");
+    let (answer, euros) =
+        (&reply["answers"][0], |amount| json!({ "asset": "EUR", "amount": amount }));
+    let totals = json!({ "trades": 20_000, "cost": euros("1200050.00"), "fee": euros("1200.00") });
+    let result = ["status", "paged", "totals"].map(|field| &answer["result"][field]);
+    assert_eq!(json!(result), json!(["filled", true, totals]));
+    assert_eq!(api.submit(6, &signed)[0], *answer);
+    assert_eq!(
+        api.get(&format!("/v1/actions/{}", answer["id"].as_str().unwrap()))["result"],
+        answer["result"]
+    );
+    let free = api.get(&format!("/v1/balances?accounts={}&assets=EUR", account(1)))["balances"][0]
+        ["free"]
+        .take();
+    assert_eq!(free, "8798750.00");
+    let page = |at: &Value| {
+        api.get(&format!("/v1/records/{}", at.as_str().unwrap()))["record"]["trades"].take()
+    };
+    let listed: usize = items(&reply["missing"]).iter().map(|at| items(&page(at)).len()).sum();
+    assert_eq!(listed, 20_000);
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let saved = runtime.block_on(async {
+        let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        let limit = api.genesis.parse_limit("BTC/EUR", Side::Buy, "11", "60020").unwrap();
+        let (buyer, ioc) = (Trader::new(trader_key(2)), Order::new(limit, TimeInForce::Ioc));
+        let mut answer = client.place(&buyer, ioc).await.unwrap();
+        assert!(answer.fills.is_empty() && answer.facts.status() == "cancelled");
+        let mut paid = 0;
+        for at in answer.fill_places() {
+            paid += client
+                .trades_of_fill(&answer, *at)
+                .await
+                .unwrap()
+                .1
+                .iter()
+                .map(|t| t.paid)
+                .sum::<u64>();
+        }
+        assert_eq!(
+            answer.facts.totals.map(|totals| (totals.trades, totals.cost)),
+            Some((10_000, paid))
+        );
+        client.add_request(&mut answer).await.unwrap();
+        SavedCertificate::of(&api.genesis, &answer).to_json()
+    });
+    std::fs::write(api.dir.path().join("saved.json"), saved).unwrap();
+    let said = api.command(&["verify", "saved.json", "--genesis", "net/genesis.json"]);
+    assert!(
+        String::from_utf8_lossy(&said.stdout).contains("10000 trades for 600100.00 EUR"),
+        "{said:?}"
+    );
+    let audit = api.command(&["audit", "--from", &api.urls[2], "--genesis", "net/genesis.json"]);
+    assert!(audit.status.success(), "{audit:?}");
+}
+
+#[test]
+fn a_batch_lists_a_bounded_number_of_trades_and_sums_the_rest() {
+    let api = Api::start();
+    rest_offers(&api, 10_000);
+    let buys = vec![order("buy", "1", "60010", json!({ "tif": "ioc" })); 10];
+    let answers = api.submit(1, &api.sign(1, json!({ "owner": account(1), "actions": buys })));
+    let results = column(&answers, "result");
+    assert!(items(&results).iter().all(|result| result["totals"]["trades"] == 1000));
+    let listed = items(&results)
+        .iter()
+        .map(|result| (items(&result["trades"]).len(), result["paged"] == true));
+    assert_eq!(
+        listed.collect::<Vec<_>>(),
+        [[(1000, false); 8].as_slice(), &[(0, true); 2]].concat()
+    );
 }

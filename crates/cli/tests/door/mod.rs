@@ -108,6 +108,10 @@ fn metrics_and_status_are_only_at_the_operators_address() {
     assert!(
         api.call(admin, "/metrics", None).as_str().unwrap().contains("\nharbourline_ready 1\n")
     );
+    let public = api.command(&["status", "--json", "--genesis", "net/genesis.json"]);
+    let public: Value = serde_json::from_slice(&public.stdout).unwrap();
+    let own = &public[0]["peers"][0]["status"];
+    assert_eq!(json!([own["ready"], own["counters"], own["gauges"]]), json!([true, {}, {}]));
     for (broker, path) in
         [(0, "/metrics"), (0, "/v1/status"), (1, "/metrics"), (admin, "/v1/groups")]
     {

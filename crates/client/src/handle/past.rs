@@ -3,7 +3,9 @@
 use super::hub::ReplyResult;
 use super::{Client, Error};
 use crate::{ACCOUNT_PAGE, Certified, fetches, request_in};
-use crate::{AccountCommit, Answer, Effect, Evidence, Fill, Options, Proven, Reply, Unserved};
+use crate::{
+    AccountCommit, Answer, Effect, Evidence, Fill, Options, OwnTrade, Proven, Reply, Unserved,
+};
 use harbourline_types::{
     Account, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height,
     Mention, Record, RecordRef, Select, Verifier, limits::MAX_PAGE,
@@ -125,6 +127,18 @@ impl Client {
         let Some(whole) = self.certified_before(at, filled).await? else { return Ok(None) };
         let fill = Fill::assemble(&self.genesis, whole, &self.evidence(whole).await?);
         Ok(fill.filter(|fill| filled.terms.trades.iter().all(|t| fill.terms.trades.contains(t))))
+    }
+
+    /// The trades of one of [`Answer::fill_places`], with their certificate. This pages through an
+    /// order that had too many for its answer to carry.
+    pub async fn trades_of_fill(
+        &self,
+        answer: &Answer,
+        at: RecordRef,
+    ) -> Result<(Fill, Vec<OwnTrade>), Error> {
+        let fill = self.fill(at).await?.ok_or(Error::Nonsense)?;
+        let trades = answer.facts.trades_in(&self.genesis, &fill.terms);
+        Ok((fill, trades.map_err(|_| Error::Conflict(answer.id))?))
     }
 
     /// Where the group certified the fill that a pair settled at `at` (F7). Both records are in

@@ -1,10 +1,11 @@
 //! Gathers what an arriving order does to its owner's other orders, for its answer (O10).
 
 use crate::bounds::MAX_OWN_OFFERS;
+use crate::money;
 use crate::state::{Exchange, SideEffects};
 use harbourline_types::{
     ActionId, Effects, FillId, FillKind, GroupId, Note, Output, Party, Record, RecordRef, Replaced,
-    Rule,
+    Rule, Side, Totals, Trade, limits,
 };
 
 impl Exchange {
@@ -16,7 +17,9 @@ impl Exchange {
         told: bool,
     ) {
         if self.core.rules.has(Rule::WholeAnswers) {
-            self.core.effects.insert(order, SideEffects { replaced, own_offers: Vec::new(), told });
+            let (own_offers, totals) = (Vec::new(), Some(Totals::default()));
+            let effects = SideEffects { replaced, own_offers, told, fills: 0, totals };
+            self.core.effects.insert(order, effects);
         }
     }
 
@@ -41,6 +44,19 @@ impl Exchange {
         let noted = notes.iter().flat_map(|note| &note.own_offers).copied();
         add(&mut effects.own_offers, noted.filter(|id| id.group == maker));
         Some(effects)
+    }
+
+    /// Adds a fill's trades to the totals of the taker `order` (O14).
+    pub(crate) fn add_to_totals(&mut self, order: ActionId, trades: &[Trade]) {
+        let fee = self.core.takers[&order].fee;
+        let Some(effects) = self.core.effects.get_mut(&order) else { return };
+        let add = |totals: Totals, trade: &Trade| {
+            let cost =
+                |side| self.genesis.market(trade.market)?.cost(side, trade.price, trade.lots);
+            totals.with(cost(Side::Buy)?, money::fee_on(cost(trade.side)?, fee.as_ref()))
+        };
+        effects.totals = effects.totals.and_then(|totals| trades.iter().try_fold(totals, add));
+        effects.fills += 1;
     }
 
     /// Tells a claim's home what its trades will not show.
@@ -82,11 +98,13 @@ impl SideEffects {
     }
 
     pub(crate) fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
-        let (Party { order: id, owner }, SideEffects { replaced, own_offers, told }) =
-            (party, self);
+        let Party { order: id, owner } = party;
+        let SideEffects { replaced, own_offers, told, fills, totals } = self;
+        let totals = totals.filter(|_| fills >= limits::MAX_CARRIED as u64);
         let is_news = replaced.is_some_and(|old| !old.was_untouched()) || !own_offers.is_empty();
-        let effects = || Record::Effects(Effects { id, owner, replaced, own_offers }.into());
-        (told && is_news).then(|| out.push(effects()))
+        let effects =
+            || Record::Effects(Effects { id, owner, replaced, own_offers, totals }.into());
+        (told && is_news || totals.is_some()).then(|| out.push(effects()))
     }
 }
 

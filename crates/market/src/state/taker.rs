@@ -3,7 +3,7 @@
 use crate::accounts::AccountNo;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Fee, FillId, Lots, MarketId, Open, Party, PeerId, RecordRef, Replaced, Seat,
+    ActionId, Fee, FillId, Lots, MarketId, Open, Party, PeerId, RecordRef, Replaced, Seat, Totals,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -39,6 +39,10 @@ pub struct SideEffects {
     pub own_offers: Vec<ActionId>,
     /// A request in the first form gets no record that its signer could not read.
     pub told: bool,
+    /// How many fills an ioc has had so far.
+    pub fills: u64,
+    /// Of those fills' trades. `None` if a sum has overflowed.
+    pub totals: Option<Totals>,
 }
 
 impl Taker {

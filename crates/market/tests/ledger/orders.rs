@@ -83,6 +83,19 @@ fn a_replacement_reuses_the_old_escrow_or_changes_nothing() {
 }
 
 #[test]
+fn an_ioc_of_many_fills_is_answered_by_totals_that_stand_for_them() {
+    let mut s = Script::with(2, 3, Conditions::CALM, 1);
+    let size = 7 * limits::MAX_TRADES as u64;
+    s.flood(0, Order::new(sell(100, 1), Gtc), 2 * size as usize + 1);
+    for (size, listed, needed) in [(size, 7, 7), (size + 1, 9, 1)] {
+        let order = s.place(1, buy(101, size), Ioc);
+        let answer = s.answer(order);
+        assert_eq!((answer.listed().len(), answer.references().len()), (listed, needed));
+    }
+    s.finish();
+}
+
+#[test]
 fn an_order_larger_than_one_fill_goes_on_in_further_fills() {
     let mut s = Script::with(2, 3, Conditions::CALM, 1);
     let size = limits::MAX_TRADES as u64 + 10;

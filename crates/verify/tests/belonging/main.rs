@@ -218,6 +218,31 @@ fn a_fill_must_be_agreed_and_be_one_that_the_answer_lists() {
 }
 
 #[test]
+fn totals_stand_for_fills_only_within_the_signed_limit_and_fee() {
+    let case = CORPUS.case("part of an ioc");
+    let Action::Place(order) = case.signed().action else { panic!() };
+    let Record::Completed(mut done) = case.answer.record.clone() else { panic!() };
+    done.fills = vec![done.fills[0]; 9];
+    let (id, owner, Limit { market, side, price, .. }) = (done.id, done.owner, order.limit);
+    let worst = CORPUS.genesis.market(market).unwrap().cost(side, price, done.filled).unwrap();
+    let (record, fee) = (Record::Completed(done), Fee { to: owner, ppm: 50_000 });
+    let status = |totals, tif| {
+        let effects = Effects { id, owner, replaced: None, own_offers: Vec::new(), totals };
+        let (at, effects) = (case.answer.at, Some(&effects));
+        let told = Told { at, record: &record, time: 0, fills: Vec::new(), effects };
+        let action = Action::Place(Order { tif, fee: Some(fee), ..order.clone() });
+        let facts = Facts::of(&CORPUS.genesis, &told, Some(Signed { action, ..case.signed() }));
+        facts.ok().map(|facts| facts.status())
+    };
+    let fair = Totals { trades: 8000, cost: worst, fee: fee.on(worst) };
+    assert_eq!((side, status(Some(fair), order.tif)), (Side::Buy, Some("cancelled")));
+    assert_eq!(status(None, order.tif), None);
+    assert_eq!(status(Some(fair), TimeInForce::Gtc), None);
+    assert_eq!(status(Some(Totals { cost: worst + 1, ..fair }), order.tif), None);
+    assert_eq!(status(Some(Totals { fee: fair.fee + 1, ..fair }), order.tif), None);
+}
+
+#[test]
 fn a_replacement_counts_only_what_its_own_effects_say() {
     let case = CORPUS.case("part of an ioc");
     let (old, at) = (CORPUS.case("ioc").answer.id, RecordRef { height: 1, ..case.answer.at });
@@ -225,7 +250,8 @@ fn a_replacement_counts_only_what_its_own_effects_say() {
     let Record::Completed(mut done) = case.answer.record.clone() else { panic!() };
     done.fills.push(at);
     let replaced = Some(Replaced { order: old, filled: 9, reserved: 0, counted: 9 });
-    let true_effects = Effects { id: done.id, owner: done.owner, replaced, own_offers: Vec::new() };
+    let true_effects =
+        Effects { id: done.id, owner: done.owner, replaced, own_offers: Vec::new(), totals: None };
     let (record, fills) = (Record::Completed(done), vec![&case.answer.fills[0].terms]);
     let status = |effects: &Effects, replaces, is_full_size| {
         let told =
