@@ -108,6 +108,9 @@ impl Machine for Exchange {
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
         self.core.now = out.time();
         self.adopt_rules(out);
+        if out.rules().has(Rule::LastingFates) {
+            self.core.horizon.note_commit(out.time(), self.genesis.timings.fate_retention_ms);
+        }
         let mut fresh: Vec<_> = inputs.collect();
         let due = self.take_turns(&mut fresh);
         let inputs: Vec<_> = due.iter().map(|(seat, input)| (*seat, input)).chain(fresh).collect();
@@ -155,11 +158,7 @@ impl Machine for Exchange {
         if let Some(Record::Handover(handover)) = out.records().last() {
             self.engine.unseat(handover.replacement.seat);
         }
-        self.memory.forget(
-            self.core.now,
-            self.genesis.timings.fate_retention_ms,
-            self.longest_validity(),
-        );
+        self.memory.forget(self.core.now, self.remembers_from(), self.longest_validity());
     }
 
     fn next_timer(&self) -> Option<Millis> {

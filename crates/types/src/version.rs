@@ -76,6 +76,8 @@ pub enum Rule {
     FittedLegs,
     /// Once a group's free room is used up, what lasts takes a deposit.
     PaidRoom,
+    /// The memory of actions ages only while the group commits.
+    LastingFates,
 }
 
 impl Rule {

@@ -8,8 +8,8 @@ use crate::state::Source;
 use crate::tables::Key;
 use foldhash::{HashSet, HashSetExt};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Lots, Output, Party, Reason, Record, Request, Rule,
-    SignedRequest,
+    Account, Action, ActionId, Atoms, Fate, Lots, Millis, Output, Party, Reason, Record, Request,
+    Rule, SignedRequest,
 };
 use std::sync::Arc;
 
@@ -159,6 +159,11 @@ impl Exchange {
         self.answer(&id, Record::Acknowledged { id, owner, closed }, 0, out);
     }
 
+    /// An action that was to be admitted by this time or later is remembered if it ran.
+    pub(crate) fn remembers_from(&self) -> Millis {
+        self.core.horizon.earliest(self.core.now, self.genesis.timings.fate_retention_ms)
+    }
+
     /// What has become of an action, as of the last commit.
     pub fn fate(&self, id: &ActionId) -> Fate {
         let (key, now, group) = (Key::from(id), self.core.now, self.group);
@@ -181,7 +186,7 @@ impl Exchange {
                 Fate::Pending { in_doubt: order.is_some_and(|o| self.in_doubt(&o)) }
             }
             (None, 0) => Fate::NotYet,
-            (None, age) if age <= self.genesis.timings.fate_retention_ms => Fate::Never,
+            (None, _) if id.admit_by >= self.remembers_from() => Fate::Never,
             (None, _) => Fate::Forgotten,
         }
     }

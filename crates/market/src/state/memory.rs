@@ -89,13 +89,13 @@ impl Memory {
         self.barred.get(until, order).is_some()
     }
 
-    /// Forgets some of what has been over, and past its admit-by time, for `retention`. No
+    /// Forgets some of what has been over, and past its admit-by time, since before `horizon`. No
     /// request is admitted later than `validity` after it was signed.
-    pub fn forget(&mut self, now: Millis, retention: Millis, validity: Millis) {
+    pub fn forget(&mut self, now: Millis, horizon: Millis, validity: Millis) {
         self.names.lapsing.forget_before(now.saturating_sub(HELD_FOR_MS));
         self.stops.0.forget_before(now.saturating_sub(validity));
-        self.prompt.forget_before(now.saturating_sub(retention));
-        self.late.forget_before(now.saturating_sub(retention));
+        self.prompt.forget_before(horizon);
+        self.late.forget_before(horizon);
         self.barred.forget_before(now);
     }
 }

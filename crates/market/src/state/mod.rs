@@ -2,6 +2,7 @@
 
 mod exposure;
 mod hold;
+mod horizon;
 mod markets;
 mod memory;
 pub(crate) mod names;
@@ -106,6 +107,8 @@ pub(crate) struct Core {
     /// The last account whose settings were cleared of stale changes.
     #[serde(deserialize_with = "version::added_in_2")]
     pub tidied: u32,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub horizon: horizon::Horizon,
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].

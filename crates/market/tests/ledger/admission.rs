@@ -79,6 +79,27 @@ fn another_action_under_a_used_id_never_runs() {
     assert_eq!(s.holds(0, QUOTE), (1, 0));
 }
 
+/// Lets time pass, with a commit twice a second.
+fn keep_busy(s: &mut Script, seconds: u64) {
+    for _ in 0..2 * seconds {
+        s.ask(BASE, Query::Health);
+        s.run_for(500);
+    }
+}
+
+#[test]
+fn what_was_sent_during_an_outage_can_be_asked_about_afterwards() {
+    let mut s = Script::new(2, 2);
+    let [ran, lost] = [1, 2].map(|amount| s.request(0, BASE, vec![transfer(1, amount)]));
+    s.submit(0, &ran);
+    s.run_for(600_000);
+    keep_busy(&mut s, 15);
+    assert!(matches!(resend(&mut s, 0, &ran), Fate::Answered { .. }));
+    assert_eq!(resend(&mut s, 0, &lost), Fate::Never);
+    keep_busy(&mut s, 8);
+    assert_eq!(resend(&mut s, 0, &lost), Fate::Forgotten);
+}
+
 #[test]
 fn never_is_said_only_while_it_is_certain() {
     let mut s = Script::new(2, 2);
@@ -87,18 +108,18 @@ fn never_is_said_only_while_it_is_certain() {
     let lasting = s.request(0, BASE, vec![Action::Place(Order::new(sell(9, 1), Gtc))]);
     s.submit(0, &ran);
     let order = s.submit(0, &lasting);
-    s.run_for(29_000);
+    keep_busy(&mut s, 29);
     assert!(matches!(resend(&mut s, 0, &ran), Fate::Answered { .. }));
     assert_eq!(resend(&mut s, 0, &withheld), Fate::Never);
-    s.run_for(3_000);
+    keep_busy(&mut s, 3);
     assert_eq!(resend(&mut s, 0, &withheld), Fate::Forgotten);
     assert_eq!(resend(&mut s, 0, &ran), Fate::Forgotten);
     assert!(matches!(resend(&mut s, 0, &lasting), Fate::Answered { open: Some(_), .. }));
     s.cancel(0, order);
-    s.run_for(19_000);
+    keep_busy(&mut s, 19);
     assert!(matches!(resend(&mut s, 0, &lasting), Fate::Answered { open: None, .. }));
     assert_eq!(s.holds(1, BASE), (1, 0));
-    s.run_for(20_000);
+    keep_busy(&mut s, 20);
     for _ in 0..3 {
         s.read(BASE, Query::Health);
     }
