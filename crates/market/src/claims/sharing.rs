@@ -18,8 +18,13 @@ impl Planner<'_> {
         let (exchange, limit) = (self.exchange, leg.limit);
         let rivals = self.legs().filter(|(_, other)| other.limit.market == limit.market);
         let mut wanted = rivals.map(|(_, other)| other.limit.lots).fold(0, Lots::saturating_add);
-        let book = leg.offers.is_empty().then(|| exchange.offers.free(limit.market));
-        let all = exchange.named(leg).into_iter().chain(book.into_iter().flatten());
+        let all: Box<dyn Iterator<Item = Slot>> =
+            match (leg.offers.is_empty(), self.hold.wait_until) {
+                (false, _) => Box::new(exchange.named(leg).into_iter()),
+                // The offers that it queues on count as held, and may be its own to take.
+                (true, Some(_)) => Box::new(exchange.offers.all(limit.market)),
+                (true, None) => Box::new(exchange.offers.free(limit.market)),
+            };
         let is_wanted = |slot: &Slot| {
             let was_wanted = wanted > 0;
             wanted = wanted.saturating_sub(self.usable(*slot));
