@@ -51,10 +51,7 @@ pub fn soak(away: Away, minutes: u64, mut sample: impl FnMut(Footprint)) -> Resu
         }
         remembering_signatures(|| world.run_until(minute * MINUTE))?;
         world.forget_answers();
-        for process in &mut world.processes {
-            let height = process.disk.height();
-            process.disk.history.retain(|kept, _| kept + RETAINED > height);
-        }
+        world.processes.iter_mut().for_each(|process| process.disk.trim_history(RETAINED));
         let disk_bytes = world.processes.iter().map(|process| process.disk.working_bytes()).max();
         sample(Footprint { minute, disk_bytes: disk_bytes.unwrap_or(0) });
     }

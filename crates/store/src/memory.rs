@@ -20,6 +20,8 @@ pub struct MemoryDisk {
     pub history: BTreeMap<Height, Bytes>,
     /// History above this height may not have reached the disk.
     history_synced: Height,
+    /// History below this height was deleted on purpose.
+    pub trimmed_below: Height,
     damaged: bool,
     evidence: BTreeMap<String, Bytes>,
 }
@@ -101,7 +103,7 @@ impl MemoryDisk {
             }
             DiskOp::FindGaps { end } => {
                 let held = self.history.keys().map(|&height| height..height + 1);
-                return Some(DiskReply::Gaps(Holdings::new(held, 1..end)));
+                return Some(DiskReply::Gaps(Holdings::new(held, self.trimmed_below.max(1)..end)));
             }
         }
         None
@@ -110,6 +112,12 @@ impl MemoryDisk {
     /// The last height in its history.
     pub fn height(&self) -> Height {
         self.history.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// Keeps only the last `commits` of its history, as a retention would.
+    pub fn trim_history(&mut self, commits: u64) {
+        self.trimmed_below = (self.height() + 1).saturating_sub(commits);
+        self.history = self.history.split_off(&self.trimmed_below);
     }
 
     pub fn log_bytes(&self) -> usize {

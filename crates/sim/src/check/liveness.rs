@@ -51,8 +51,9 @@ fn history_gap(world: &World) -> Option<String> {
     groups.find_map(|group| {
         let held: BTreeSet<_> = honest(world, group).flat_map(|p| p.disk.history.keys()).collect();
         honest(world, group).find_map(|Process { id, disk, .. }| {
-            let gap =
-                held.range::<Height, _>(..disk.height()).find(|at| !disk.history.contains_key(at));
+            let gap = held
+                .range::<Height, _>(disk.trimmed_below..disk.height())
+                .find(|at| !disk.history.contains_key(at));
             gap.map(|height| format!("peer {id} lacks commit {height} of its history"))
         })
     })
