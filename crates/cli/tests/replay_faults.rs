@@ -65,7 +65,7 @@ fn partition_of_a_whole_group_and_of_half_of_one() {
 }
 
 fn lies(which: Range<usize>) {
-    let lies = ["equivocate", "censor", "delay", "forge", "replay", "stale-book", "flood"];
+    let lies = ["equivocate", "censor", "delay", "forge", "replay", "stale-book", "flood", "bloat"];
     for how in &lies[which] {
         trade_through(&format!("fault=lie,how={how}"));
     }
@@ -78,5 +78,5 @@ fn lies_that_hold_back_or_split() {
 
 #[test]
 fn lies_that_invent_or_repeat() {
-    lies(3..7);
+    lies(3..8);
 }

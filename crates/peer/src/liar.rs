@@ -2,10 +2,10 @@
 //! have sent. The replica tells its own lies about ordering.
 
 use crate::wire::{PeerMessage, RepairMessage, decode_frame};
-use harbourline_types::io::{Effect, Lie};
+use harbourline_types::io::{Effect, Lie, Now};
 use harbourline_types::{
-    ActionId, BrokerMessage, Bytes, Digest, Extract, Input, Micros, PeerId, Query, Read, Record,
-    Tag, codec,
+    Action, ActionId, BrokerMessage, Bytes, Digest, Extract, GroupId, Input, MarketId, Micros,
+    NetworkId, PeerId, Query, Read, Record, Request, Tag, codec, fixture::trader_key, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,16 +16,21 @@ const DELAY: Micros = 400_000;
 const REPLAY_DEPTH: usize = 256;
 /// Useless reads that a flooding liar adds to each frame for another group.
 const FLOOD: u64 = 200;
+/// How often a bloating liar orders so many long reads, and so many full requests.
+const BLOAT_EVERY: Micros = 1_000_000;
+const BLOAT_READS: usize = 256;
+const BLOAT_REQUESTS: usize = 40;
 
 pub struct Liar {
     lie: Lie,
     held: VecDeque<(Micros, Effect)>,
     told: u64,
+    bloat_at: Micros,
 }
 
 impl Liar {
     pub fn new(lie: Lie) -> Liar {
-        Liar { lie, held: VecDeque::new(), told: 0 }
+        Liar { lie, held: VecDeque::new(), told: 0, bloat_at: 0 }
     }
 
     pub fn tells(&self, lie: Lie) -> bool {
@@ -155,11 +160,33 @@ impl Liar {
     }
 
     fn useless_read(&mut self, to: PeerId) -> PeerMessage {
+        PeerMessage::Input(self.read(to.group(), Query::Health))
+    }
+
+    fn read(&mut self, group: GroupId, query: Query) -> Input {
         self.told += 1;
         let hash = Digest::of(&self.told.to_le_bytes());
         let tag = Tag(*hash.0.first_chunk().expect("a hash is longer than a tag"));
-        let id = ActionId { admit_by: 0, group: to.group(), tag };
-        PeerMessage::Input(Input::Read(Read { id, query: Query::Health }))
+        Input::Read(Read { id: ActionId { admit_by: 0, group, tag }, query })
+    }
+
+    /// What a bloating liar orders now: pages of the first test traders' orders, and actions that
+    /// take five bytes each and are refused.
+    pub fn bloat(&mut self, me: PeerId, network: &NetworkId, now: Now) -> Vec<Input> {
+        if self.lie != Lie::Bloat || now.monotonic < self.bloat_at {
+            return Vec::new();
+        }
+        self.bloat_at = now.monotonic + BLOAT_EVERY;
+        let (owners, key) = ([0, 1, 2, 3].map(|n| trader_key(n).public()), trader_key(u64::MAX));
+        let page = |owner| Query::OpenOrders { owner, after: None, limit: limits::MAX_PAGE };
+        let pages = owners.into_iter().cycle().take(BLOAT_READS).map(page);
+        let requests = (0..BLOAT_REQUESTS as u64).map(|n| {
+            let nothing = Action::CancelAll { market: Some(MarketId(u16::MAX)) };
+            let actions = (0..).zip(vec![nothing; limits::MAX_ACTIONS]).collect();
+            let request = Request::new(key.public(), me.group(), now.wall + 5_000 + n, actions);
+            Input::Request { request: request.sign(network, &key).into(), broker: me }
+        });
+        pages.map(|query| self.read(me.group(), query)).chain(requests).collect()
     }
 }
 

@@ -229,4 +229,5 @@ pub enum Lie {
     Replay,
     StaleBook,
     Flood,
+    Bloat,
 }

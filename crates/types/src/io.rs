@@ -243,4 +243,6 @@ pub enum Lie {
     Replay,
     StaleBook,
     Flood,
+    /// Orders legal inputs that cost far more than a commit may.
+    Bloat,
 }

@@ -246,6 +246,12 @@ impl Member {
 
     /// Runs the replica, and says whether it has put queued inputs in a block.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
+        if let Some(liar) = &mut cx.liar {
+            let bloat = liar.bloat(cx.id, cx.genesis.id(), cx.now);
+            for input in self.replica.verifier().verify_each(bloat).into_iter().flatten() {
+                _ = self.replica.submit(input, Urgency::Urgent, cx.now);
+            }
+        }
         let (now, queued) = (cx.now.monotonic, self.replica.backlog().inputs);
         self.replica.tick(cx.now);
         let left = self.replica.backlog().inputs;

@@ -288,6 +288,11 @@ impl Saboteur<'_> {
                 Flood => (until - 15 * MILLISECOND, until),
                 _ => (from, if lasting { Micros::MAX } else { until }),
             };
+            let lie = if lie == Flood && (self.plan.seed + u64::from(group.0)).is_multiple_of(3) {
+                Bloat
+            } else {
+                lie
+            };
             let liar = self.faulty(group);
             self.plan.faults.push((from, until, Fault::Lie(liar, lie)));
         }

@@ -156,6 +156,7 @@ fn lie(how: trace::Lie) -> Lie {
         trace::Lie::Delay => Lie::Delay,
         trace::Lie::Forge => Lie::Forge,
         trace::Lie::Replay => Lie::Replay,
+        trace::Lie::Bloat => Lie::Bloat,
         trace::Lie::StaleBook => Lie::StaleBook,
         trace::Lie::Flood => Lie::Flood,
     }
