@@ -195,6 +195,26 @@ paths:
                   orders: {type: array, items: {$ref: "#/components/schemas/OpenOrder"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/keys:
+    get:
+      operationId: tradingKeys
+      summary: The trading keys that the account has granted in one asset.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Asset"
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The keys, in the order of their grants.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Certified"]
+                required: [keys]
+                properties:
+                  keys: {type: array, items: {$ref: "#/components/schemas/Account"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/history:
     get:
       operationId: accountHistory
@@ -1014,6 +1034,7 @@ components:
         | effects | id, owner, replaced, own_offers, totals (or null) | What an order did to its owner's other orders, and the sums of its trades if it had 8 fills or more. It is the last of a `completed` record's `fills`. |
         | stopped | owner, market (or null), by (a cancel-all, or null for the switch) | None of the owner's earlier orders takes on another fill. |
         | rules | version | The ledger's rules from this commit on. |
+        | noted | id, owner, action | Puts a grant, a revocation or a cancel that found nothing in the owner's history. |
         | round | | Ties the commit to the blocks that it came from. |
       type: object
       required: [type, at, time]

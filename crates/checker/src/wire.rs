@@ -135,6 +135,7 @@ formats! {
         Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
         Round,
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },
+        Noted { id: Id, owner: Key },
     }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }
@@ -283,6 +284,7 @@ impl Record {
             | Self::Closing { owner, .. }
             | Self::Released { owner, .. }
             | Self::Bonded { owner, .. }
+            | Self::Noted { owner, .. }
             | Self::Account { account: owner, .. } => *owner == key,
             Self::Transferred { from, to, .. } | Self::FeePaid { from, to, .. } => {
                 *from == key || *to == key

@@ -144,7 +144,10 @@ fn a_trade_settles_and_its_certificate_and_statement_verify_offline() {
     assert_eq!(&dev.json("nobody", "verify january")["assets"], assets);
     dev.edit("alice.csv", "forged.csv", |text| text.replace(",240.00,", ",2400.00,"));
     dev.fails("nobody", "verify forged.csv", "the certificates say \"240.00\", not \"2400.00\"");
-    dev.fails("alice", "sell BTC/EUR 1 60000 --timeout 300ms", "is the network running?");
+    // Another test's network may have taken the ports, which changes the error's words.
+    let unsent = dev.output("alice", "sell BTC/EUR 1 60000 --timeout 300ms --json");
+    let said: Value = serde_json::from_slice(&unsent.stdout).unwrap();
+    assert_eq!((unsent.status.code(), &said["status"]), (Some(1), &json!("not_sent")));
 }
 
 #[test]
@@ -218,6 +221,28 @@ fn keys_transfers_and_mistakes() {
         "not_granted"
     );
     dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
+    let granted = ["EUR", "GOLD"].map(|asset| json!({ "asset": asset, "key": dave }));
+    assert_eq!(dev.json("alice", "key list"), json!(granted));
+    dev.text("alice", &format!("cancel 0-1-{}", "0".repeat(32)));
+    dev.text("alice", "statement alice.csv --asset BTC");
+    dev.text("alice", "verify alice.csv");
+    let csv = std::fs::read_to_string(dev.dir.path().join("alice.csv")).unwrap();
+    let rows = csv.lines().map(|line| line.split(',').collect::<Vec<_>>());
+    let signed: Vec<_> = rows
+        .skip(1)
+        .filter(|row| !row[15].is_empty())
+        .map(|row| (row[3], row[15] == dave.to_lowercase()))
+        .collect();
+    assert_eq!(
+        signed,
+        [
+            ("key granted", false),
+            ("order", true),
+            ("key revoked", false),
+            ("key revoked", false),
+            ("cancel", false)
+        ]
+    );
 
     let last = if dave.ends_with('0') { '1' } else { '0' };
     for (line, message) in [
@@ -299,6 +324,15 @@ fn trades_give_the_balances_to_the_atom_and_can_be_paged_and_resumed() {
         }
     }
 
+    // The sweep spanned three groups, so a maker's trade settled with no certificate of its own.
+    let made = &dev.json("alice", "trades --asset BTC")["trades"][0];
+    dev.text(
+        "alice",
+        &format!("certificate {} --save maker.json", made["record"].as_str().unwrap()),
+    );
+    let certified = &dev.json("alice", "verify maker.json")["trades"];
+    assert_eq!(calling::column(certified, "id"), calling::column(&swept["trades"], "id"));
+
     dev.text("bob", "statement bob.csv --asset EUR");
     dev.text("bob", "verify bob.csv");
     let csv = std::fs::read_to_string(dev.dir.path().join("bob.csv")).unwrap();
@@ -306,7 +340,7 @@ fn trades_give_the_balances_to_the_atom_and_can_be_paged_and_resumed() {
     let has =
         |cells: &str, more: &str| csv.lines().any(|row| row.contains(cells) && row.contains(more));
     assert!(has(",order,,,,BTC/EUR,buy,2.000,50000,", &signer), "{csv}");
-    assert!(has(",closed,,,,BTC/EUR,buy,0.000,50000,", "nothing filled"), "{csv}");
+    assert!(has(",closed,,,,BTC/EUR,buy,0.000,,", "nothing filled"), "{csv}");
 }
 
 #[test]

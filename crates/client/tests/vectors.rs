@@ -218,6 +218,8 @@ fn records() -> Vec<Record> {
         ),
         read(Query::Handovers(vec![lineage_digest(&lineage)]), Reading::Handovers(vec![lineage])),
         read(Query::Header(299), Reading::Header(Some(Digest::ZERO))),
+        read(Query::Keys(owner), Reading::Keys(vec![party(1, 0).owner])),
+        Record::Noted { id, owner, action: Action::GrantKey { key: party(1, 0).owner }.into() },
     ]
 }
 
@@ -277,7 +279,14 @@ fn extracts(genesis: &Arc<Genesis>) -> Value {
         let (header, network) = (extract.header.header, genesis.id());
         json!({ "about": about, "valid": valid, "encoded": encoded(&extract), "header": header, "digest": header.digest(network) })
     };
-    cases.map(vector).into()
+    // The count of records is 2, which here takes two bytes.
+    let header = encoded(&good.header);
+    let padded = format!("{header}8200{}", &encoded(&good)[header.len() + 2..]);
+    assert!(codec::decode_canonical::<Extract>(&hex::decode(&padded).unwrap()).is_err());
+    let mut overlong = vector(("", true, good.clone()));
+    (overlong["about"], overlong["valid"], overlong["encoded"]) =
+        ("a padded number".into(), false.into(), padded.into());
+    cases.map(vector).into_iter().chain([overlong]).collect()
 }
 
 fn certificates(genesis: &Arc<Genesis>) -> Value {
@@ -339,6 +348,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "network": genesis.id(),
         "requests": requests(&genesis),
         "records": records().iter().map(both).collect::<Value>(),
+        "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
         "merkle": merkle_trees(),
         "extracts": extracts(&genesis),
         "terms": { "value": terms(), "digest": terms().digest(genesis.id()) },

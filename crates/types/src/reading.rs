@@ -38,6 +38,8 @@ pub enum Query {
     Handovers(Vec<Digest>),
     /// The digest of the header that this group's history has at a height.
     Header(Height),
+    /// The trading keys that an account has granted in this group.
+    Keys(Account),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,7 @@ pub enum Reading {
     Handovers(Vec<Vec<Handover>>),
     /// `None` if no two members hold that part of history.
     Header(Option<Digest>),
+    Keys(Vec<PublicKey>),
 }
 
 /// What a record says in answer to a read.

@@ -129,6 +129,13 @@ pub enum Record {
         amount: Atoms,
         until: crate::Millis,
     },
+    /// Puts an action that moved nothing in its owner's history: a grant, a revocation, or a cancel
+    /// that found nothing. It follows the action's answer.
+    Noted {
+        id: ActionId,
+        owner: Account,
+        action: Box<crate::Action>,
+    },
 }
 
 /// The escrow receipt.
@@ -349,6 +356,7 @@ impl Record {
             | Record::Closed(Closed { owner, .. })
             | Record::Closing { owner, .. }
             | Record::Released { owner, .. }
+            | Record::Noted { owner, .. }
             | Record::Bonded { owner, .. }
             | Record::Account(AccountChange { account: owner, .. }) => visit(owner),
             Record::Transferred { from, to, .. } | Record::FeePaid { from, to, .. } => {

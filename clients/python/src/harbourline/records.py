@@ -5,6 +5,7 @@ from .wire import (
     U8,
     U16,
     U32,
+    Action,
     Digest,
     Fee,
     Handover,
@@ -177,6 +178,11 @@ class HeaderQuery:
     height: int
 
 
+@struct
+class KeysQuery:
+    owner: PublicKey
+
+
 Query = (
     HealthQuery
     | BalancesQuery
@@ -187,6 +193,7 @@ Query = (
     | OrdersQuery
     | HandoversQuery
     | HeaderQuery
+    | KeysQuery
 )
 
 
@@ -270,6 +277,11 @@ class HeaderReading:
     digest: Digest | None
 
 
+@struct
+class Keys:
+    keys: tuple[PublicKey, ...]
+
+
 Result = (
     Health
     | Balances
@@ -281,6 +293,7 @@ Result = (
     | Orders
     | Handovers
     | HeaderReading
+    | Keys
 )
 
 
@@ -547,6 +560,15 @@ class Bonded:
     until: int
 
 
+@struct
+class Noted:
+    """A grant, a revocation or a cancel that found nothing, in its owner's history."""
+
+    id: Id
+    owner: PublicKey
+    action: Action
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -578,13 +600,14 @@ Record = (
     | Stopped
     | Round
     | Bonded
+    | Noted
 )
 
 
 def concerns(record: object, account: bytes) -> bool:
     """Whether the account's `Account` record counts this one."""
     match record:
-        case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded():
+        case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded() | Noted():
             return record.owner == account
         case Transferred() | FeePaid():
             return account in (record.from_, record.to)

@@ -90,6 +90,12 @@ pub async fn orders(call: Call) -> Result<Response> {
     call.proven(certified(&read, page), Bundle::from(&read)).await
 }
 
+pub async fn keys(call: Call) -> Result<Response> {
+    let read = call.read(call.asset()?, Query::Keys(call.required("account")?)).await?;
+    let Reading::Keys(keys) = &read.reading else { return Err(Error::senseless()) };
+    call.proven(certified(&read, json!({ "keys": keys })), Bundle::from(&read)).await
+}
+
 fn orders_query(call: &Call) -> Result<Query> {
     let (owner, limit) = (call.required("account")?, call.limit()?);
     let (after, signer) = (call.optional("after")?, call.optional("signer")?);

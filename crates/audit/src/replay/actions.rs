@@ -233,6 +233,16 @@ impl Replay {
         Ok(())
     }
 
+    pub(super) fn noted(&self, id: ActionId, owner: Account, action: &Action) -> Check {
+        let is_true = match *action {
+            Action::GrantKey { key } => self.actions.keys.contains(&(owner, key)),
+            Action::RevokeKey { key } => !self.actions.keys.contains(&(owner, key)),
+            _ => matches!(action, Action::Cancel { .. }),
+        };
+        require!(is_true, TrueRecords, "{id} is noted as something that it did not do");
+        Ok(())
+    }
+
     pub(super) fn nothing_to_cancel(
         &mut self,
         id: ActionId,

@@ -140,6 +140,7 @@ impl Replay {
                 self.epoch += 1;
                 Ok(())
             }
+            Record::Noted { id, owner, action } => self.noted(id, owner, &action),
             Record::Round(_) => Ok(()),
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbourline_client::proof::SavedProof;
 use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
-use harbourline_types::{Genesis, Millis, SignedHeader};
+use harbourline_types::{Genesis, Millis, RecordRef, SignedHeader};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -61,6 +61,29 @@ impl Save {
         saved.with_context(|| {
             format!("{} was answered, but its certificate was not saved", answer.id)
         })
+    }
+}
+
+#[derive(Args)]
+pub struct Certificate {
+    /// Where the fill is in history, as `harbourline trades` shows under `record`
+    record: RecordRef,
+    #[command(flatten)]
+    save: Save,
+    #[command(flatten)]
+    online: Online,
+}
+
+impl Certificate {
+    pub async fn run(self) -> Result<()> {
+        let ((client, genesis), file) = (self.online.connect()?, self.save.prepare()?);
+        let fill = client.fill(self.record).await?;
+        let fill =
+            fill.with_context(|| format!("no fill's certificate is kept for {}", self.record))?;
+        let saved = SavedCertificate::of_fills(&genesis, &[fill]);
+        let report = show::proved(&genesis, &saved.verify(&genesis)?, Vec::new());
+        file.map(|file| file.write(&saved.to_json())).transpose()?;
+        self.online.print(report)
     }
 }
 

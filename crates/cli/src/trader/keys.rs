@@ -19,6 +19,8 @@ pub enum Key {
     Grant(TradingKey),
     /// Withdraw a grant
     Revoke(TradingKey),
+    /// List an account's trading keys
+    List(super::look::Holdings),
 }
 
 #[derive(Args)]
@@ -49,6 +51,7 @@ impl Key {
         let (key, json) = match self {
             Key::New(file) => (keyfile::create(&file.key)?, file.json),
             Key::Show(file) => (keyfile::load(&file.key)?, file.json),
+            Key::List(args) => return args.keys().await,
             Key::Grant(args) => return args.run(true).await,
             Key::Revoke(args) => return args.run(false).await,
         };

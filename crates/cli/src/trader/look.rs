@@ -70,6 +70,19 @@ impl Holdings {
         })
     }
 
+    pub async fn keys(self) -> Result<()> {
+        let (client, genesis) = self.online.connect()?;
+        let results =
+            client.trading_keys(&self.assets.groups(&genesis)?, self.signer.account()?).await;
+        self.online.print_each(&genesis, results, |granted| {
+            let rows = granted.iter().flat_map(|(group, keys)| {
+                let symbol = &genesis.assets[group.index()].symbol;
+                keys.value.iter().map(|key| [symbol.clone(), key.checksummed()])
+            });
+            Report::table(["asset", "key"], rows)
+        })
+    }
+
     pub async fn orders(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
         let results =

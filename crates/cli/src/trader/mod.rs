@@ -59,6 +59,8 @@ pub enum Command {
     Fate(look::Fate),
     /// Show the claims on an offer, in their certified order
     Claims(look::Claims),
+    /// Get the certificate of any fill in history, such as a maker's
+    Certificate(files::Certificate),
     /// Write a proof for a dispute, which anyone can check offline
     #[command(subcommand)]
     Prove(prove::Prove),
@@ -109,6 +111,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Book(args) => args.run().await,
         Command::Fate(args) => args.run().await,
         Command::Claims(args) => args.run().await,
+        Command::Certificate(args) => args.run().await,
         Command::Prove(args) => args.run().await,
         Command::Statement(args) => args.run().await,
         Command::Verify(args) => args.run().await,

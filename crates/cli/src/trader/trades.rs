@@ -29,7 +29,7 @@ pub struct Trades {
     online: Online,
 }
 
-const COLUMNS: [&str; 13] = [
+const COLUMNS: [&str; 14] = [
     "time",
     "id",
     "market",
@@ -43,10 +43,11 @@ const COLUMNS: [&str; 13] = [
     "received",
     "received_in",
     "order",
+    "record",
 ];
 
 fn row(genesis: &Genesis, names: &mut Names, settled: &SettledTrade) -> [String; COLUMNS.len()] {
-    let SettledTrade { trade, time, .. } = settled;
+    let SettledTrade { trade, time, at, .. } = settled;
     let limit =
         Limit { market: trade.id.market, side: trade.side, price: trade.price, lots: trade.lots };
     let [market, side, size, price] = names.limit(&limit);
@@ -58,7 +59,22 @@ fn row(genesis: &Genesis, names: &mut Names, settled: &SettledTrade) -> [String;
     let role = if trade.is_taker { "taker" } else { "maker" };
     let [time, id, order] = [time_text(*time), trade.id.to_string(), trade.order.to_string()];
     let [role, paid_in, received_in] = [role, paid_in, received_in].map(str::to_owned);
-    [time, id, market, side, size, price, role, paid, fee, paid_in, received, received_in, order]
+    [
+        time,
+        id,
+        market,
+        side,
+        size,
+        price,
+        role,
+        paid,
+        fee,
+        paid_in,
+        received,
+        received_in,
+        order,
+        at.to_string(),
+    ]
 }
 
 impl Trades {

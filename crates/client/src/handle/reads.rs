@@ -6,7 +6,7 @@ use super::{Client, Error, PerGroup};
 use crate::{Answer, Certified, Core, HoldingRounds, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
     Account, ActionId, Balance, Fate, GroupId, Holding, Level, MarketId, OpenOrder, OrderDetail,
-    Query, Reading, Record, RecordRef, Side, Which, io::Now, limits::MAX_PAGE,
+    PublicKey, Query, Reading, Record, RecordRef, Side, Which, io::Now, limits::MAX_PAGE,
 };
 use tokio::sync::oneshot;
 
@@ -208,6 +208,19 @@ impl Client {
             Fate::Answered { open, .. } => Ok(open),
             _ => Ok(None),
         }
+    }
+
+    /// The trading keys that `owner` has granted in each of `assets`.
+    pub async fn trading_keys(
+        &self,
+        assets: &[GroupId],
+        owner: Account,
+    ) -> PerGroup<Certified<Vec<PublicKey>>> {
+        let keys = |reading| if let Reading::Keys(keys) = reading { Some(keys) } else { None };
+        self.in_each(assets, |client, asset| async move {
+            client.read_as((asset, Query::Keys(owner)), keys).await
+        })
+        .await
     }
 
     /// One of `owner`'s orders, if it is open, with all that it takes to place it again.

@@ -53,6 +53,10 @@ impl Exchange {
                 let view = |slot| self.offers[slot].view(self.group);
                 Reading::OpenOrders(page.into_iter().map(view).collect())
             }
+            Query::Keys(owner) => {
+                let settings = self.accounts.find(owner).and_then(|at| self.accounts.settings(at));
+                Reading::Keys(settings.map(|settings| settings.keys.clone()).unwrap_or_default())
+            }
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),

@@ -6,7 +6,9 @@ use crate::money;
 use crate::orders::admission::Verdict;
 use crate::state::Ended;
 use crate::state::Exchange;
-use harbourline_types::{ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record};
+use harbourline_types::{
+    Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
+};
 
 impl Exchange {
     pub(crate) fn cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
@@ -61,6 +63,7 @@ impl Exchange {
         let Party { order: id, owner } = cancel;
         let record = Record::NothingToCancel { id, owner, order: *order, fate: self.fate(order) };
         self.answer(&id, record, 0, out);
+        self.note(cancel, Action::Cancel { order: *order }, out);
     }
 
     /// Answers the cancels that waited for `order` to end.

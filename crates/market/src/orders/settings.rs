@@ -9,7 +9,7 @@ use crate::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use harbourline_types::{
-    Account, Action, Millis, Output, Party, PublicKey, Reason, Request, Rule, Stamp,
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rule, Stamp,
 };
 
 impl Exchange {
@@ -82,7 +82,15 @@ impl Exchange {
             settings.note_change(*key, signed);
         }
         self.acknowledge(party, 0, out);
+        self.note(party, Action::GrantKey { key: *key }, out);
         Ok(())
+    }
+
+    /// Puts an action that moved nothing in the history of its owner, if that has an account here.
+    pub(crate) fn note(&self, Party { order: id, owner }: Party, action: Action, out: &mut Output) {
+        if out.rules().has(Rule::WholeAnswers) && self.accounts.find(&owner).is_some() {
+            out.push(Record::Noted { id, owner, action: action.into() });
+        }
     }
 
     /// The answer counts the key if it had been granted.
@@ -104,6 +112,7 @@ impl Exchange {
             return Err(Reason::Superseded);
         }
         self.acknowledge(party, (was_granted && out.rules().has(Rule::WholeAnswers)).into(), out);
+        self.note(party, Action::RevokeKey { key: *key }, out);
         Ok(())
     }
 

@@ -47,7 +47,9 @@ impl Exchange {
 
     fn exposure_of_query(&mut self, query: &Query) -> Exposure {
         match query {
-            Query::Health | Query::Handovers(_) | Query::Header(_) => Exposure::default(),
+            Query::Health | Query::Keys(_) | Query::Handovers(_) | Query::Header(_) => {
+                Exposure::default()
+            }
             Query::Balances(accounts) | Query::Holdings(accounts) => {
                 let named = accounts.iter().copied().map(Subject::Balance);
                 self.exposure(named.chain([Subject::AnyBalance]))

@@ -144,7 +144,12 @@ impl Sheet<'_> {
                     signed.entry(action.id).or_insert(action);
                 }
             } else if record.concerns(&account) {
-                let action = record.subject().and_then(|id| signed.get(&id));
+                let id = if let Record::Noted { id, .. } = record {
+                    Some(*id)
+                } else {
+                    record.subject()
+                };
+                let action = id.and_then(|id| signed.get(&id));
                 rows.extend(self.entries(record, action, &blank));
             }
         }
@@ -230,7 +235,10 @@ impl Sheet<'_> {
         let note = if done.filled == 0 { "nothing filled" } else { "completed" }.to_owned();
         let row = Some(Row { note, ..row }).filter(|_| done.resting == 0)?;
         Some(match limit {
-            Some(limit) => self.with_limit(row, &Limit { lots: done.filled, ..limit }),
+            Some(limit) => Row {
+                price: String::new(),
+                ..self.with_limit(row, &Limit { lots: done.filled, ..limit })
+            },
             None => row,
         })
     }
@@ -265,6 +273,20 @@ impl Sheet<'_> {
             }
             Record::Completed(done) if self.layout == Layout::Current => {
                 Vec::from_iter(self.completion(done, about("closed", &done.id, String::new())))
+            }
+            Record::Noted { id, action, .. } => {
+                let of_key = |entry, key: &Account| Row {
+                    account: key.to_string(),
+                    ..about(entry, id, String::new())
+                };
+                match &**action {
+                    Action::GrantKey { key } => vec![of_key("key granted", key)],
+                    Action::RevokeKey { key } => vec![of_key("key revoked", key)],
+                    Action::Cancel { order } => {
+                        vec![about("cancel", order, "found nothing open".into())]
+                    }
+                    _ => Vec::new(),
+                }
             }
             Record::Closed(closed) => {
                 vec![about("closed", &closed.order, closed.cause.to_string())]

@@ -5,6 +5,7 @@ mod corpus;
 mod disputes;
 
 use corpus::{CORPUS, Case, File, only};
+use harbourline_fuzz::{Net, Wire};
 use harbourline_types::{Side::*, TimeInForce::*, *};
 use harbourline_verify::{Answer, Effect, Facts, Signed, Status, Told};
 use rand::prelude::*;
@@ -264,4 +265,24 @@ fn a_replacement_counts_only_what_its_own_effects_say() {
     assert_eq!(status(&true_effects, Some(old), true), None);
     assert_eq!(status(&true_effects, None, false), None);
     assert_eq!(status(&Effects { id: old, ..true_effects }, Some(old), false), None);
+}
+
+#[test]
+fn an_answer_about_another_market_does_not_answer_a_match() {
+    let mut net = Net::new(3, &[PeerId(0)], &Default::default());
+    let offers = (CORPUS.case("cheap").answer.id, CORPUS.case("dear").answer.id);
+    for (market, is_answered) in [(0, true), (1, false)] {
+        net.tap = Box::new(move |wire, frame| {
+            let Wire::ToBroker(_) = wire else { return vec![frame] };
+            let mut messages: Vec<ClientMessage> = codec::decode(&frame).unwrap();
+            for message in &mut messages {
+                if let ClientMessage::Match(hint) = message {
+                    hint.market = MarketId(market);
+                }
+            }
+            vec![codec::encode(&messages).into()]
+        });
+        let ticket = net.client.match_offers(net.now(), MarketId(0), offers, Default::default());
+        assert_eq!(matches!(net.reply(ticket.unwrap()), Some(Ok(_))), is_answered);
+    }
 }
