@@ -154,6 +154,9 @@ def false_pairs(action: Action, answer: Answer, others: list[Action]) -> Iterato
         longer = replace(record, fills=(*record.fills, record.receipt))
         effects = r.Effects(stranger.order, record.owner, None, ())
         yield action, replace(answer, record=longer, effects=effects)
+        for totals in (r.Totals(1, 10**12, 0), r.Totals(1, 1, 1)):
+            summed = r.Effects(answer.id, record.owner, None, (), totals)
+            yield action, replace(answer, fills={}, effects=summed)
 
 
 async def test_each_check_alone_stops_some_false_answer(dev: Dev, cases: list[Case]) -> None:

@@ -21,6 +21,7 @@ from .errors import (
 from .fills import certificate_file, verify_certificate
 from .keys import Key
 from .network import Network
+from .proofs import Proof
 from .reader import Reader
 from .results import (
     Balance,
@@ -34,6 +35,7 @@ from .results import (
     OrderRequest,
     PublicTrade,
     Replaced,
+    Totals,
     Trade,
 )
 
@@ -62,11 +64,13 @@ __all__ = [
     "OrderNotFound",
     "OrderRequest",
     "OutcomeUnknown",
+    "Proof",
     "PublicTrade",
     "Reader",
     "Refused",
     "Replaced",
     "RetiredSigners",
+    "Totals",
     "Trade",
     "Unavailable",
     "certificate_file",

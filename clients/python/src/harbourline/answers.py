@@ -1,6 +1,6 @@
 """Finds the outcomes of a signed request's actions in verified evidence."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 
 from blake3 import blake3
@@ -14,6 +14,7 @@ from .fills import certify
 from .wire import COUNTERSIGNED, Action, Id, Ref, Request, SignedRequest
 
 _ID_KEY = b"harbourline/1 action id........."
+_MOST_FILLS_CARRIED = 8
 
 Outcome = Answer | errors.HarbourlineError
 
@@ -27,6 +28,15 @@ def action_id(request: Request, number: int) -> Id:
 
 def actions_by_id(request: Request) -> dict[Id, Action]:
     return {action_id(request, number): action for number, action in request.actions}
+
+
+def admitted_actions(admitted: r.PartlyAdmitted) -> Iterator[tuple[Id, tuple[Action, str | None]]]:
+    """Each action that ran, with its client id."""
+    request = admitted.request.request
+    names = {at: extra.text for at, extra in request.extras if isinstance(extra, wire.ClientId)}
+    for position, (number, action) in enumerate(request.actions):
+        if position not in admitted.skipped:
+            yield action_id(request, number), (action, names.get(position))
 
 
 def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
@@ -66,8 +76,18 @@ def missing_records(evidence: Evidence, ids: Collection[Id]) -> list[Ref]:
             case r.Duplicate(fate=r.Answered(at)) if at not in evidence.records:
                 missing.append(at)
             case r.Completed(fills=listed):
-                missing += [at for at in listed if not _is_proved(evidence, at)]
+                missing += [at for at in _needed(evidence, listed) if not _is_proved(evidence, at)]
     return missing
+
+
+def _needed(evidence: Evidence, listed: tuple[Ref, ...]) -> tuple[Ref, ...]:
+    """The records that an answer needs. Totals, which come last, stand for all the fills."""
+    match evidence.records.get(listed[-1]) if listed else None:
+        case r.Effects(totals=r.Totals()):
+            return listed[-1:]
+        case None if len(listed) > _MOST_FILLS_CARRIED:
+            return listed[-1:]
+    return listed
 
 
 def _is_proved(evidence: Evidence, at: Ref) -> bool:
@@ -120,7 +140,7 @@ def _assemble(evidence: Evidence, id: Id, at: Ref) -> Answer:
     record, effects = evidence.records[at], None
     if not isinstance(record, Verdict):
         raise errors.Forged(f"the record {at} is no answer")
-    listed = list(record.fills) if isinstance(record, r.Completed) else []
+    listed = list(_needed(evidence, record.fills)) if isinstance(record, r.Completed) else []
     if any(place.group != id.group for place in listed):
         raise errors.Forged("an answer lists another group's record")
     if listed and isinstance(evidence.records.get(listed[-1]), r.Effects):

@@ -1,15 +1,18 @@
-"""Fetches the certificate of a fill that has settled."""
+"""Fetches the certificates of fills that have settled."""
 
+from collections.abc import AsyncGenerator
 from functools import partial
 
 from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
-from .errors import BadRequest, Unavailable
+from .errors import BadRequest, Forged, Unavailable
 from .fills import certify
 from .reading import Read
+from .results import Order, Trade
 from .steps import FillCertificate, Stage
-from .wire import COUNTERSIGNED, Ref
+from .trades import own_trades
+from .wire import COUNTERSIGNED, Id, Ref
 
 # A pair of a sweep settles after its group has the certificate, unless it had to appeal.
 _LONGEST_GAP_MS = 600_000
@@ -56,3 +59,30 @@ async def _find_whole(
 def _includes(whole: r.Filled, pair: r.Filled) -> bool:
     is_same_fill = (whole.stage, whole.terms.fill) == (Stage.CERTIFIED, pair.terms.fill)
     return is_same_fill and set(pair.terms.trades) <= set(whole.terms.trades)
+
+
+async def paged_trades(brokers: Brokers, owner: bytes, order: Order) -> AsyncGenerator[Trade, None]:
+    """The trades behind an order's totals, each checked as those in an answer are."""
+    network, id, left = brokers.network, Id.parse(order.id), order.filled
+    rates, sign = (
+        {(id, id.group): order.fee.ppm if order.fee else 0},
+        1 if order.side == "buy" else -1,
+    )
+
+    def use(at: Ref, read: Read) -> list[Trade]:
+        fill, time = certify(read.evidence, at), read.evidence.time(at)
+        return list(own_trades(network, owner, fill.terms, at, time, fill, rates))
+
+    for at in map(Ref.parse, order.totals.places if order.totals else ()):
+        for trade in await brokers.read(f"/v1/records/{at}", {}, partial(use, at)):
+            is_ours = (trade.order, trade.symbol, trade.side) == (
+                order.id,
+                order.symbol,
+                order.side,
+            )
+            if not is_ours or sign * (trade.price - order.price) > 0:
+                raise Forged(f"the trade {trade.id} does not keep to the order")
+            left -= trade.amount
+            yield trade
+    if left:
+        raise Forged("the order's trades do not add up to what it filled")

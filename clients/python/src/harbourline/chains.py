@@ -17,7 +17,7 @@ from .steps import Stage
 from .trades import settled_trades
 from .transport import Query
 from .views import balance
-from .wire import Ref, Side, SignedRequest, struct
+from .wire import Ref, Side, struct
 
 T = TypeVar("T")
 _FIRST_PAGE, _LARGEST_PAGE = 16, 256
@@ -180,8 +180,7 @@ class AccountChain(Chain[Commit]):
         for at, record in evidence.of(self._asset.group, object):
             if r.concerns(record, self._account):
                 by_height.setdefault(at.height, []).append(at)
-            whole = r.PartlyAdmitted(record, ()) if isinstance(record, SignedRequest) else record
-            if isinstance(whole, r.PartlyAdmitted) and whole.request.request.owner == self._account:
+            if (whole := r.admission(record)) and whole.request.request.owner == self._account:
                 admitted.setdefault(at.height, []).append(whole)
         return {
             account.sequence: self._link(

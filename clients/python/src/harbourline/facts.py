@@ -7,6 +7,7 @@ from . import records as r
 from . import wire
 from .network import Network
 from .steps import FillCertificate, Party, Trade
+from .trades import fee_on
 from .wire import Action, Id, Ref, SweepLeg, TimeInForce, struct
 
 Verdict = (
@@ -36,6 +37,11 @@ class Answer:
         """The lots that a replaced order's fills took off this order's signed size (O3)."""
         return self.effects.replaced.counted if self.effects and self.effects.replaced else 0
 
+    @property
+    def totals(self) -> r.Totals | None:
+        """Set in place of `fills` if those are too many to carry (O14)."""
+        return self.effects.totals if self.effects else None
+
     def trades(self) -> list[Trade]:
         return [trade for fill in self.fills.values() for trade in fill.terms.trades]
 
@@ -53,6 +59,7 @@ class Misfit(StrEnum):
     SUM = "its sizes differ from its trades"
     SIZE = "it is for more than the size"
     EFFECTS = "it lists another order's effects"
+    TOTALS = "its totals are past the limit or the fee"
     PARTIAL = "a leg is not filled whole"
 
 
@@ -73,6 +80,8 @@ def _checks(network: Network, action: Action, answer: Answer) -> Checks:
     match answer.record, action:
         case r.Completed() as done, wire.Place() | wire.Take() | wire.Sweep():
             yield from _completion_checks(action, answer, done)
+            if answer.totals:
+                yield Misfit.TOTALS, _adds_up(network, action, done.filled, answer.totals)
         case r.Escrowed() as receipt, wire.Place(limit=limit) if _may_rest(action):
             yield Misfit.TERMS, receipt.offer == limit
         case (r.Closed() | r.NothingToCancel()) as closed, wire.Cancel(order):
@@ -88,8 +97,14 @@ def _checks(network: Network, action: Action, answer: Answer) -> Checks:
 
 def _completion_checks(action: Action, answer: Answer, done: r.Completed) -> Checks:
     legs, trades = legs_of(action), answer.trades()
-    fills, traded = {fill.terms.fill for fill in answer.fills.values()}, _lots(trades)
-    yield Misfit.REPEATED_FILL, len(fills) + bool(answer.effects) == len(done.fills)
+    fills, traded = (
+        {fill.terms.fill for fill in answer.fills.values()},
+        done.filled if answer.totals else _lots(trades),
+    )
+    yield (
+        Misfit.REPEATED_FILL,
+        bool(answer.totals) or len(fills) + bool(answer.effects) == len(done.fills),
+    )
     size = sum(leg.limit.lots for leg in legs) - answer.counted
     yield Misfit.SIZE, done.filled + done.resting <= size
     if effects := answer.effects:
@@ -108,6 +123,18 @@ def _completion_checks(action: Action, answer: Answer, done: r.Completed) -> Che
         yield Misfit.PRICE, all(limit.accepts(trade.price) for trade in own)
         yield Misfit.OFFER, not leg.offers or {t.offer.order for t in own} <= set(leg.offers)
         yield Misfit.PARTIAL, not _is_all_or_none(action) or _lots(own) == limit.lots
+
+
+def _adds_up(network: Network, action: Action, filled: int, totals: r.Totals) -> bool:
+    if not isinstance(action, wire.Place) or action.tif is not TimeInForce.IOC:
+        return False
+    if action.limit.market >= len(network.markets):
+        return False
+    limit, market = action.limit, network.genesis.markets[action.limit.market]
+    worst = filled * limit.price * market.tick
+    paid = totals.cost if limit.side is wire.Side.BUY else filled * market.lot
+    is_in_limit = totals.cost <= worst if limit.side is wire.Side.BUY else totals.cost >= worst
+    return is_in_limit and totals.fee <= fee_on(paid, action.fee.ppm if action.fee else 0)
 
 
 def legs_of(action: Action) -> Sequence[SweepLeg]:

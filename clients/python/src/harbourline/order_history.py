@@ -1,13 +1,13 @@
 """Works out the state of an account's orders from its history in the asset that they give."""
 
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 from contextlib import aclosing
 from dataclasses import dataclass, field, replace
 
 from . import records as r
 from . import views
-from .answers import action_id
+from .answers import admitted_actions
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
 from .errors import BadRequest, Forged, OrderNotFound
@@ -16,7 +16,7 @@ from .reading import Read
 from .results import Order, Trade
 from .steps import Fill, Open
 from .streams import follow
-from .wire import Action, ClientId, Id, Limit, Place, Ref, Take
+from .wire import Action, Id, Limit, Place, Ref, Take
 
 
 @dataclass
@@ -102,7 +102,9 @@ class OrderHistory:
     def _note(self, link: Link[Commit], is_later: bool) -> list[Id]:
         """Takes in a change from either end, and returns the orders that it touched."""
         touched = defaultdict[Id, list[Trade]](list)
-        signed = dict(_signed_actions(link.value.admitted))
+        signed = {
+            id: signed for each in link.value.admitted for id, signed in admitted_actions(each)
+        }
         for at, record in zip(link.value.places, link.value.change.records, strict=True):
             for id, ends in _orders_in(record):
                 touched.setdefault(id, [])
@@ -159,17 +161,6 @@ class OrderHistory:
 
         query = {"asset": self._asset.symbol, "height": str(receipt.height), "limit": "1"}
         return await self._brokers.read("/v1/commits", {**query, "records": "false"}, use)
-
-
-def _signed_actions(
-    admitted: Iterable[r.PartlyAdmitted],
-) -> Iterator[tuple[Id, tuple[Action, str | None]]]:
-    for each in admitted:
-        request = each.request.request
-        names = {at: extra.text for at, extra in request.extras if isinstance(extra, ClientId)}
-        for position, (number, action) in enumerate(request.actions):
-            if position not in each.skipped:
-                yield action_id(request, number), (action, names.get(position))
 
 
 def _orders_in(record: r.Record) -> Iterator[tuple[Id, bool]]:

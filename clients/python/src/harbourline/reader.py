@@ -5,14 +5,14 @@ import re
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from functools import partial
-from typing import Self
+from typing import Self, get_args
 
 from . import records as r
 from . import views
 from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
 from .brokers import Brokers
-from .certificates import fetch_certificate
+from .certificates import fetch_certificate, paged_trades
 from .chains import AccountChain, DepthChain
 from .errors import BadRequest, Forged, NotKept
 from .fills import check_certificate
@@ -22,6 +22,7 @@ from .network import Asset, Market, Network
 from .order_history import OrderHistory
 from .orders import read_orders
 from .paging import window
+from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
 from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
 from .steps import FillCertificate
@@ -185,6 +186,21 @@ class Reader:
     async def fetch_fill(self, place: str) -> FillCertificate:
         """The certificate of the fill at a trade's `place`."""
         return await fetch_certificate(self._brokers, Ref.parse(place), self._account)
+
+    async def fetch_order_trades(self, order: Order) -> AsyncGenerator[Trade, None]:
+        """The trades that an order made on arrival, also if its answer has only their `totals`."""
+        for trade in order.trades:
+            yield trade
+        if order.totals:
+            async for trade in paged_trades(self._brokers, self._owner, order):
+                yield trade
+
+    async def prove(self, kind: ProofKind, order: str, claimant: str | None = None) -> Proof:
+        """Proof that an order kept to its limit, of the claims on it, or of what its cancel met."""
+        if kind not in get_args(ProofKind) or (claimant and kind != "claims"):
+            raise BadRequest("a proof is of limit, claims or cancel; only claims takes a claimant")
+        other = None if claimant is None else self._action_id(claimant)
+        return await fetch_proof(self._brokers, kind, self._action_id(order), other)
 
     async def confirm_certificate(self, certificate: FillCertificate) -> None:
         """As `verify_certificate`, but asks who the members are now, and has them vouch for it."""

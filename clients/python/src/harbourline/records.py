@@ -604,6 +604,13 @@ Record = (
 )
 
 
+def admission(record: object) -> PartlyAdmitted | None:
+    """Either record of an admitted request, in the more general form."""
+    if isinstance(record, SignedRequest):
+        return PartlyAdmitted(record, ())
+    return record if isinstance(record, PartlyAdmitted) else None
+
+
 def concerns(record: object, account: bytes) -> bool:
     """Whether the account's `Account` record counts this one."""
     match record:

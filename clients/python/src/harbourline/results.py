@@ -96,11 +96,23 @@ class Replaced:
 
 
 @struct
+class Totals:
+    """The sums over more trades than an answer carries. `places` are those of their fills."""
+
+    trades: int
+    cost: Decimal
+    fee: Decimal
+    fee_asset: str
+    places: tuple[str, ...]
+
+
+@struct
 class Order:
     """An order at the time `as_of`. It was placed at `timestamp`, and `trades` came on arrival.
 
     `remaining` is what has not filled. It rests in the book only if the status is `open`.
     An order that is worked out from history has all its trades, but may lack its options.
+    An IOC through thousands of offers has `totals` in place of `trades`.
     `counted` is what the orders that it replaced took off its signed size.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it.
@@ -123,6 +135,7 @@ class Order:
     fee: BrokerFee | None = None
     counted: Decimal = Decimal(0)
     replaced: Replaced | None = None
+    totals: Totals | None = None
     cancelled_own: tuple[str, ...] = ()
     in_doubt: tuple[str, ...] = ()
 

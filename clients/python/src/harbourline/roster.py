@@ -82,7 +82,7 @@ class Roster:
         if path is None or not self.lineages:
             return
         path.parent.mkdir(parents=True, exist_ok=True)
-        with _locked(path.parent):
+        with _locked(path):
             stored = Roster(self._verifier)
             if news := [*filter(stored.is_news, self.lineages.values())]:
                 for lineage in news:
@@ -118,20 +118,22 @@ def _to_json(network: Network, lineages: dict[int, Lineage]) -> str:
 
 
 @contextmanager
-def _locked(directory: Path) -> Iterator[None]:
-    """Holds the directory's lock and then syncs it, where the system has such things."""
+def _locked(path: Path) -> Iterator[None]:
+    """Holds the file's lock, and then syncs its directory, where the system has such things."""
     if sys.platform == "win32":
         yield
         return
     import fcntl
 
-    handle = os.open(directory, os.O_RDONLY)
+    lock = os.open(path.with_suffix(".lock"), os.O_RDONLY | os.O_CREAT, 0o644)
+    directory = os.open(path.parent, os.O_RDONLY)
     try:
-        fcntl.flock(handle, fcntl.LOCK_EX)
+        fcntl.flock(lock, fcntl.LOCK_EX)
         yield
-        os.fsync(handle)
+        os.fsync(directory)
     finally:
-        os.close(handle)
+        os.close(lock)
+        os.close(directory)
 
 
 def _replace(path: Path, text: str) -> None:

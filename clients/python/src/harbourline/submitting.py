@@ -25,8 +25,8 @@ from .transport import BrokerError, Query
 from .wire import Id, Ref, SignedRequest
 
 _FETCHES_AT_ONCE = 4
-# From a retry to its first answer, and on to that answer's fills.
-_REFERENCE_DEPTH = 2
+# From a retry to its first answer, to the last record that that lists, and to the others.
+_REFERENCE_DEPTH = 3
 
 
 class Submission:
@@ -61,6 +61,7 @@ class Submission:
         wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
         query: Query = {
             "wait_ms": wait_ms,
+            "records": "false",
             "countersigned": "true",
             "early": str(may_end_early(signed.request)).lower(),
         }

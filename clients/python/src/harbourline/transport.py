@@ -78,7 +78,7 @@ class Transport:
     async def subscribe(self, url: str, topic: Query) -> AsyncIterator["Subscription"]:
         socket = await self.session.ws_connect(url + "/v1/stream", max_msg_size=MOST_BYTES)
         try:
-            await socket.send_json({"op": "subscribe", "id": "0", **topic})
+            await socket.send_json({"op": "subscribe", "id": "0", "records": False, **topic})
             yield Subscription(socket)
         finally:
             # aiohttp starts its own timeout afresh with each message that comes instead.

@@ -16,6 +16,7 @@ from .results import (
     OrderBook,
     PublicTrade,
     Replaced,
+    Totals,
     Trade,
 )
 from .trades import own_trades, trade_ids
@@ -80,8 +81,18 @@ def placed(
         replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
         if old
         else None,
+        totals=_totals(network, answer, action.limit),
         cancelled_own=tuple(map(str, effects.own_offers)) if effects else (),
     )
+
+
+def _totals(network: Network, answer: Answer, limit: Limit) -> Totals | None:
+    if not (answer.totals and isinstance(answer.record, r.Completed)):
+        return None
+    market, totals = network.markets[limit.market], answer.totals
+    paid, cost = network.assets[market.payer(limit.side)], market.quote.amount.show(totals.cost)
+    places = tuple(map(str, answer.record.fills[:-1]))
+    return Totals(totals.trades, cost, paid.amount.show(totals.fee), paid.symbol, places)
 
 
 def open_order(

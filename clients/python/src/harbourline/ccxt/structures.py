@@ -97,6 +97,10 @@ class Structures:
         # CCXT would guess these from the limit, or from only some of the trades.
         if sum(trade.amount for trade in order.trades) != order.filled:
             unified |= {"cost": None, "average": None, "fee": None, "fees": []}
+        if totals := order.totals:
+            fee = {"currency": totals.fee_asset, "cost": self.number(totals.fee)}
+            cost, average = map(self.number, (totals.cost, totals.cost / order.filled))
+            unified |= {"cost": cost, "average": average, "fee": fee, "fees": [fee]}
         return unified
 
     def cancellation(self, done: Cancellation, market: Market | None) -> Any:

@@ -1,0 +1,146 @@
+"""Proofs for a dispute about one order, checked as `harbourline verify` checks them."""
+
+import json
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import field
+from typing import Literal
+
+from . import records as r
+from .brokers import Brokers
+from .errors import Forged
+from .evidence import Evidence
+from .facts import legs_of
+from .lives import Life, in_order, opened_for, rank
+from .results import Trade
+from .steps import Declined, Fill, FillId, Granted
+from .trades import own_trades
+from .wire import Id, Place, Ref, Sweep, Take, struct
+
+ProofKind = Literal["limit", "claims", "cancel"]
+
+
+@struct
+class Proof:
+    """`holds` says whether the group kept the promise. `file` is for `harbourline verify`.
+
+    Only a proof of a limit has the trades' fees. `claimants_fills` are the fills in which the
+    claimant that was asked about tried this offer; one that is not among `claims` came too late.
+    If the order had not ended, the proof reaches only to the time `open_at`.
+    """
+
+    kind: ProofKind
+    order: str
+    holds: bool
+    trades: tuple[Trade, ...]
+    claims: tuple[r.Claimed, ...]
+    claimants_fills: tuple[FillId, ...]
+    open_at: int | None
+    file: str = field(repr=False)
+
+
+async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id | None) -> Proof:
+    query = {"claimant": str(claimant)} if claimant else {}
+
+    async def attempt(url: str) -> Proof:
+        answer = await brokers.transport.call(f"{url}/v1/proofs/{kind}/{order}", query)
+        evidence = await brokers.verify({"evidence": answer.get("records")})
+        question = {"network": brokers.network.id, "proof": kind, "order": str(order), **query}
+        file = json.dumps({**question, "records": answer["records"]})
+        return examine(evidence, kind, order, claimant, file)
+
+    return await brokers.race(attempt)
+
+
+def examine(
+    evidence: Evidence, kind: ProofKind, order: Id, claimant: Id | None, file: str
+) -> Proof:
+    """Raises `Forged` unless the records are complete."""
+    life, rate = Life(evidence, order), None
+    if kind == "claims" and not life.offer:
+        raise Forged("the order never rested in the book, so nothing could claim it")
+    claims = () if kind == "limit" else tuple(life.claims().values())
+    if kind == "limit":
+        action = life.signed()
+        fee = action.fee if isinstance(action, Place | Take | Sweep) else None
+        holds, rate = _kept_limit(life), fee.ppm if fee else 0
+    else:
+        grants = life.grants()
+        holds = _are_in_turn(claims) if kind == "claims" else _all_precede(grants, _cancel(life))
+    attempts = _attempts(evidence, life, claimant) if claimant else ()
+    open_at = evidence.time([*life.records][-1]) if life.still_open else None
+    return Proof(kind, str(order), holds, _trades(evidence, life, rate), claims, attempts, open_at, file)
+
+
+def _trades(evidence: Evidence, life: Life, rate: int | None) -> tuple[Trade, ...]:
+    network, fills = evidence.verifier.network, {at: terms for at, terms, _ in life.trades.values()}
+    rates = {} if rate is None else {(life.order, asset.group): rate for asset in network.assets}
+    return tuple(
+        trade
+        for at, terms in fills.items()
+        for trade in own_trades(network, life.owner, terms, at, evidence.time(at), None, rates)
+        if trade.order == str(life.order) and life.trades[trade.id][0] == at
+    )
+
+
+def _kept_limit(life: Life) -> bool:
+    limits, traded = [leg.limit for leg in legs_of(life.signed())], Counter[int]()
+    for _, _, trade in life.trades.values():
+        # In a match, a leg is one of the fill's claimants and says nothing of this order.
+        leg = 0 if len(limits) == 1 else trade.leg
+        side = trade.side if trade.claimant.order == life.order else trade.side.opposite
+        traded[leg] += trade.lots
+        if leg >= len(limits) or (trade.market, side) != (limits[leg].market, limits[leg].side):
+            return False
+        if not limits[leg].accepts(trade.price) or traded[leg] > limits[leg].lots:
+            return False
+    return True
+
+
+def _are_in_turn(claims: Iterable[r.Claimed]) -> bool:
+    """Places count up from 1, and no claim is served while one ahead of it waits (C1)."""
+    waiting, placed = set[int](), 0
+    for claim in claims:
+        if claim.place != placed + 1 and claim.place not in waiting:
+            return False
+        placed = max(placed, claim.place)
+        waiting.discard(claim.place)
+        if isinstance(claim.result, r.Queued):
+            waiting.add(claim.place)
+        if isinstance(claim.result, r.Reserved) and any(other < claim.place for other in waiting):
+            return False
+    return True
+
+
+def _cancel(life: Life) -> Ref:
+    """Where the order left the book, or its owner's cancel found it gone."""
+    for at, record in life.records.items():
+        if isinstance(record, r.Closing | r.Closed | r.NothingToCancel) and (
+            record.order,
+            record.owner,
+        ) == (life.order, life.owner):
+            return at
+    raise Forged("there is no record that the order was cancelled")
+
+
+def _all_precede(places: Iterable[Ref], later: Ref) -> bool:
+    return all(rank(at) < rank(later) for at in places)
+
+
+def _attempts(evidence: Evidence, life: Life, claimant: Id) -> tuple[FillId, ...]:
+    """The claimant's fills that asked for the offer's side of the book, and got an answer."""
+    answered = {claim.fill for claim in life.claims().values()}
+    for _, sent in evidence.of(life.order.group, r.Sent):
+        if isinstance(sent.message, Fill) and isinstance(sent.message.step, Declined | Granted):
+            answered.add(sent.message.fill)
+    wanted = (life.offer.market, life.offer.side.opposite) if life.offer else None
+    opens = (opened_for(record, claimant) for record in in_order(evidence, claimant.group).values())
+    fills = {
+        fill: None
+        for fill, opening in filter(None, opens)
+        if fill.home == claimant.group and fill in answered
+        if any((leg.limit.market, leg.limit.side) == wanted for leg in opening.legs)
+    }
+    if not fills:
+        raise Forged("there is no record that the other order's claim reached this offer's book")
+    return tuple(fills)

@@ -1,0 +1,67 @@
+"""Proofs for disputes, and answers too large to carry their trades."""
+
+import asyncio
+import subprocess
+from dataclasses import replace
+from decimal import Decimal as D
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, Dev, NewTrader
+from liar import Liar, extracts
+
+import harbourline as hl
+from harbourline.evidence import Verifier
+from harbourline.proofs import examine
+from harbourline.wire import Id
+
+MARKET = "BTC/EUR"
+
+
+async def test_each_proof_holds_and_needs_its_records(
+    dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
+) -> None:
+    maker, taker, judge = await trader(), await trader(), await trader([liar.url])
+    fee = hl.BrokerFee(judge.account, 1000)
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.3", 1000, fee=fee)
+    bids = [
+        await taker.create_order(MARKET, "limit", "buy", "0.1", 1100, time_in_force="IOC")
+        for _ in range(2)
+    ]
+    so_far = await judge.prove("limit", offer.id)
+    assert (len(so_far.trades), bool(so_far.open_at)) == (2, True)
+    await maker.cancel_order(offer.id)
+    late = await taker.create_order(MARKET, "limit", "buy", "0.1", 1100, time_in_force="IOC")
+
+    for kind, claimant in (("limit", None), ("cancel", None), ("claims", late.id)):
+        proof = await judge.prove(kind, offer.id, claimant)
+        assert proof.holds
+        assert [trade.id for trade in proof.trades] == [bid.trades[0].id for bid in bids]
+        assert proof.trades[0].fee == (D("0.0001") if kind == "limit" else None)
+        (tmp_path / kind).write_text(proof.file)
+        command = [BINARY, "verify", tmp_path / kind, "--genesis", dev.genesis]
+        await asyncio.to_thread(subprocess.run, command, check=True)
+
+        parts = extracts({"evidence": liar.seen[-1]["records"]})
+        for at in list(Verifier(dev.network).verify(parts).records):
+            evidence = Verifier(dev.network).verify(parts)
+            del evidence.records[at]
+            with pytest.raises(hl.Forged):
+                examine(evidence, kind, Id.parse(offer.id), claimant and Id.parse(claimant), "")
+    assert [claim.place for claim in proof.claims] == [1, 2]
+    assert len(set(proof.claimants_fills) - {claim.fill for claim in proof.claims}) == 1
+
+
+async def test_a_huge_ioc_has_totals_and_pages_of_trades(dev: Dev, trader: NewTrader) -> None:
+    taker = await trader()
+    async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("alice"))) as maker:
+        await maker.create_orders([hl.OrderRequest(MARKET, "sell", "0.001", 1000)] * 8000)
+    fee = hl.BrokerFee(maker.account, 10_000)
+    order = await taker.create_order(MARKET, "limit", "buy", 9, 1100, time_in_force="IOC", fee=fee)
+    assert (order.status, order.filled, order.trades) == ("canceled", 8, ())
+    assert order.totals
+    assert (order.totals.trades, order.totals.cost, order.totals.fee) == (8000, 8000, 80)
+    trades = [trade async for trade in taker.fetch_order_trades(order)]
+    assert (len({trade.id for trade in trades}), sum(trade.fee for trade in trades)) == (8000, 80)
+    with pytest.raises(hl.Forged, match="does not keep to the order"):
+        await anext(taker.fetch_order_trades(replace(order, price=990)))
