@@ -1,0 +1,32 @@
+//! Passes groups' locks from their ledgers to every broker (J2).
+
+use crate::outbox::links::Priority;
+use crate::peer::Peer;
+use crate::wire::PeerMessage;
+use harbourline_types::{GroupId, PeerId, SignedLocks};
+
+impl Peer {
+    pub(crate) fn seek_locks(&mut self) {
+        let replica = &self.member.replica;
+        if self.broker.seals.lacks(self.cx.group()) && !replica.is_executing() {
+            let own = replica.machine().sealing().locks(replica.committee());
+            own.into_iter().for_each(|signed| self.locks_arrived(signed));
+        }
+        self.broker.seals.ask(&mut self.cx);
+    }
+
+    pub(crate) fn tell_locks(&mut self, to: PeerId, group: GroupId) {
+        if let Some(signed) = self.broker.seals.locks(group) {
+            self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
+        }
+    }
+
+    pub(crate) fn locks_arrived(&mut self, signed: SignedLocks) {
+        let (group, verifier) = (signed.locks.group, self.member.replica.verifier());
+        if self.broker.seals.lacks(group)
+            && let Some(committee) = verifier.committee(group, self.roster.lineage(group))
+        {
+            self.broker.seals.learn(&self.cx, &committee, signed);
+        }
+    }
+}

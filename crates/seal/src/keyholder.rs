@@ -1,0 +1,102 @@
+//! One member's secrets for an epoch: it deals them, recovers them, and gives out parts (J2, J3).
+
+use crate::cipher::{self, Secret};
+use crate::dealing::Dealing;
+use crate::sealing::Sealing;
+use harbourline_flow::Generations;
+use harbourline_types::{
+    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, Tag, Unsealing,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Sealers whose agreed secrets are remembered. A new one costs three scalar multiplications.
+const SEALERS: usize = 4096;
+
+pub struct Keyholder {
+    network: NetworkId,
+    committee: Arc<Committee>,
+    me: Seat,
+    key: SecretKey,
+    /// What it shares with each member.
+    shared: [Secret; SEATS],
+    /// The secrets of the three locks that it holds, once they are all fixed.
+    locks: Option<[SecretKey; SEATS - 1]>,
+    sealers: Generations<BTreeMap<PublicKey, [Secret; SEATS - 1]>>,
+    said: Vec<Unsealing>,
+}
+
+impl Keyholder {
+    pub fn new(network: NetworkId, committee: Arc<Committee>, me: Seat, key: SecretKey) -> Self {
+        // A member whose key is no point can sign nothing, so it matters not what it could read.
+        let shared = committee.members().each_ref().map(|m| cipher::agree(&key, &m.key).unwrap_or_default());
+        let (locks, sealers, said) = (None, Generations::default(), Vec::new());
+        Keyholder { network, committee, me, key, shared, locks, sealers, said }
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.committee.epoch()
+    }
+
+    /// Takes what it can from the ledger, and gives what it has yet to say there about the locks.
+    pub fn follow(&mut self, sealing: &Sealing) -> Vec<Unsealing> {
+        let unstarted = Dealing::new(self.epoch());
+        let dealing = Some(&sealing.dealing).filter(|d| d.epoch == self.epoch()).unwrap_or(&unstarted);
+        if self.locks.is_none() && !dealing.fixed.contains(&None) {
+            let [a, b, c] = cipher::held_by(self.me).map(|lock| self.first_secret(dealing, lock));
+            self.locks = a.zip(b).zip(c).map(|((a, b), c)| [a, b, c]);
+        }
+        if dealing.is_done() {
+            return Vec::new();
+        }
+        let open = cipher::held_by(self.me).into_iter().filter(|l| dealing.fixed[l.index()].is_none());
+        let mut due: Vec<_> = open.filter_map(|lock| self.next_deal(dealing, lock)).collect();
+        if let Some(locks) = dealing.locks(&self.committee) {
+            due.push(Unsealing::Vouch(self.epoch(), self.key.sign(&locks.message(&self.network))));
+        }
+        due.retain(|word| !self.said.contains(word));
+        self.said.extend_from_slice(&due);
+        due
+    }
+
+    /// Seconds the first sound deal, or proposes a key of its own if there is none.
+    fn next_deal(&self, dealing: &Dealing, lock: Seat) -> Option<Unsealing> {
+        let own = || cipher::derive(&self.key.seed(), &self.purpose("lock", lock));
+        let secret = self.first_secret(dealing, lock).unwrap_or_else(|| SecretKey::from_seed(own()));
+        let key = secret.public();
+        let secrets = Seat::ALL.map(|to| {
+            Digest(if to == lock { [0; 32] } else { self.mask(to, lock, key, secret.seed()) })
+        });
+        let is_new = !dealing.deals_of(lock).any(|(by, deal)| *by == self.me && deal.key == key);
+        is_new.then(|| Unsealing::Deal(Box::new(Deal { epoch: self.epoch(), lock, key, secrets })))
+    }
+
+    fn first_secret(&self, dealing: &Dealing, lock: Seat) -> Option<SecretKey> {
+        dealing.deals_of(lock).find_map(|(by, deal)| {
+            let seed = self.mask(*by, lock, deal.key, deal.secrets[self.me.index()].0);
+            Some(SecretKey::from_seed(seed)).filter(|secret| secret.public() == deal.key)
+        })
+    }
+
+    fn purpose(&self, what: &'static str, lock: Seat) -> impl serde::Serialize + use<> {
+        (what, self.network, self.committee.group(), self.epoch(), lock)
+    }
+
+    /// Encrypts or decrypts the secret of `key` between this member and another.
+    fn mask(&self, other: Seat, lock: Seat, key: PublicKey, seed: Secret) -> Secret {
+        let pad = cipher::derive(&self.shared[other.index()], &(self.purpose("deal", lock), key));
+        std::array::from_fn(|at| seed[at] ^ pad[at])
+    }
+
+    /// This member's parts of the key of `seal`, if it is of this epoch and the locks are fixed.
+    pub fn parts(&mut self, seal: &Seal) -> Option<[Tag; SEATS - 1]> {
+        let is_ours = (seal.group, seal.epoch) == (self.committee.group(), self.epoch());
+        let locks = self.locks.as_ref().filter(|_| is_ours)?;
+        let secrets = self.sealers.iter().find_map(|known| known.get(&seal.sealer)).copied();
+ let secrets = secrets.unwrap_or_else(|| {
+            locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer).unwrap_or_default())
+        });
+        self.sealers.with_room(|known| known.len() >= SEALERS).insert(seal.sealer, secrets);
+        Some(secrets.map(|secret| cipher::tag(&secret, &seal.nonce.0)))
+    }
+}
