@@ -5,10 +5,12 @@ use crate::orders::prefetch::Ahead;
 use crate::state::snapshot::{self, Parts};
 use crate::state::{Exchange, Origin, Revised, Timer};
 use crate::tables::Mark;
+use harbourline_seal::Sealing;
 use harbourline_types::{
     Bytes, Input, Machine, Millis, Output, Query, Read, Reason, Record, Rule, Seat,
     codec::DecodeError,
 };
+use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, with a share
 /// of the fills; and an action's answer.
@@ -32,8 +34,23 @@ impl Exchange {
                 self.core.members.take((&self.genesis, self.group), (seat, input), out);
             }
             Input::Revise => self.revise(out),
+            Input::Sealed { .. } | Input::Unsealing(_) => {}
             Input::Signer(report) => self.take_report(seat, report, out),
         }
+    }
+
+    /// The seals that wait to be opened, and the locks.
+    pub fn sealing(&self) -> &Sealing {
+        &self.core.sealing
+    }
+
+    /// The inputs that run in this commit, in their order (J4).
+    fn sequence<'a>(&mut self, inputs: Vec<(Seat, &'a Input)>) -> Vec<(Seat, Cow<'a, Input>)> {
+        if !self.core.rules.has(Rule::Sealing) {
+            return inputs.into_iter().map(|(seat, input)| (seat, Cow::Borrowed(input))).collect();
+        }
+        let committee = self.core.members.succession.committee(&self.genesis, self.group);
+        self.core.sealing.sequence(self.engine.verifier(), committee, &inputs)
     }
 
     /// Marks in the history where newer rules start (V1).
@@ -111,7 +128,8 @@ impl Machine for Exchange {
         if out.rules().has(Rule::LastingFates) {
             self.core.horizon.note_commit(out.time(), self.genesis.timings.fate_retention_ms);
         }
-        let mut fresh: Vec<_> = inputs.collect();
+        let sequenced = self.sequence(inputs.collect());
+        let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();
         let due = self.take_turns(&mut fresh);
         let inputs: Vec<_> = due.iter().map(|(seat, input)| (*seat, input)).chain(fresh).collect();
         let mut ahead = Ahead::new(self.group, inputs.iter().map(|(_, input)| *input));

@@ -116,6 +116,10 @@ impl Liar {
                 Arc::make_mut(request).request.admit_by += 1;
                 true
             }
+            PeerMessage::Input(Input::Sealed { seal, .. }) if self.lie == Lie::Forge => {
+                Arc::make_mut(seal).seal.body = Default::default();
+                true
+            }
             PeerMessage::Input(Input::Stream(extract)) if self.lie == Lie::Forge => {
                 self.forge(extract);
                 true

@@ -19,6 +19,7 @@ mod history;
 mod inputs;
 mod liar;
 mod lineage;
+mod locks;
 mod member;
 mod outbox;
 mod peer;

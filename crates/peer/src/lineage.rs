@@ -47,6 +47,7 @@ impl Peer {
     fn announce_lineage(&mut self, lineage: &[Handover]) {
         let (me, ours) = (self.cx.id, group_of(lineage) == Some(self.cx.group()));
         self.reseat(lineage);
+        group_of(lineage).into_iter().for_each(|group| self.broker.seals.forget(group));
         self.duties.look_again();
         self.cx.outbox.sessions.send_to_all(&BrokerMessage::Lineage(lineage.to_vec()));
         let listens = |p: &PeerId| p.group() == me.group() || (ours && p.seat() == me.seat());

@@ -39,6 +39,11 @@ impl Peer {
         let source = Source::whole(commit);
         self.member.cache.insert(time, source.clone(), Keep::Briefly);
         self.shared.feeds.tombstones.keep(now, None, &source, (0..).zip(&records));
+        for record in &records {
+            if let Record::Admitted(signed) = record {
+                self.shared.opened(&mut self.cx, self.member.replica.verifier(), &signed.request);
+            }
+        }
         self.gateway.show_steps(
             &mut self.cx,
             &source,

@@ -76,6 +76,9 @@ fn orders_in(input: &Input) -> Vec<(u64, Pass)> {
             let keys = request.request.identified().filter_map(|(id, _)| sample_key(&id));
             keys.map(|key| (key, Pass::Order)).collect()
         }
+        Input::Sealed { seal, .. } => {
+            seal.seal.ids.iter().filter_map(sample_key).map(|key| (key, Pass::Order)).collect()
+        }
         Input::Stream(extract) => extract.decoded().filter_map(step).collect(),
         _ => Vec::new(),
     }

@@ -77,6 +77,9 @@ pub enum PeerMessage {
     Steps(Extract),
     /// To the other countersigners: the sender's signatures on the answers of these fills.
     Countersignatures(Vec<(u64, harbourline_types::Signature)>),
+    /// Answered with that group's locks, if the receiver has them (J2).
+    WantLocks(GroupId),
+    Locks(Box<harbourline_types::SignedLocks>),
 }
 
 /// The messages of an untrusted frame.

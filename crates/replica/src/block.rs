@@ -14,6 +14,9 @@ use crate::order::{BlockRef, Round, Seats, Vertex};
 pub const MAX_PAYLOAD: usize = 8 << 20;
 /// Inputs in one block.
 pub const MAX_INPUTS: usize = 16_384;
+/// Sealed requests in one block. Each may cost a member three scalar multiplications.
+pub const MAX_SEALS: usize = 1024;
+
 /// Rounds in an epoch: far above real use, and low enough that sums of rounds cannot overflow.
 pub const MAX_ROUND: Round = 1 << 56;
 
@@ -234,6 +237,11 @@ impl Block {
         (self.inputs, self.valid) = (Vec::new(), Halves::NONE);
     }
 
+    /// Whether it asks for a commit only to give out parts of keys, which ends a wave and starts none.
+    pub fn has_only_parts(&self) -> bool {
+        matches!(self.inputs[..], [Input::Unsealing(harbourline_types::Unsealing::Parts(_))])
+    }
+
     /// Whether an unpacked block that is not yet ordered has had its inputs struck out.
     pub fn is_void(&self) -> bool {
         self.inputs.is_empty() && !self.payload.is_empty()
@@ -248,5 +256,6 @@ pub fn decode_inputs(mut rest: &[u8]) -> Option<Vec<Input>> {
         inputs.push(input);
         rest = after;
     }
-    rest.is_empty().then_some(inputs)
+    (rest.is_empty() && inputs.iter().filter(|i| Input::is_sealed(i)).count() <= MAX_SEALS)
+        .then_some(inputs)
 }

@@ -1,6 +1,6 @@
 //! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
 
-use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules};
+use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules, SEATS};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, EpochRound};
@@ -27,6 +27,16 @@ pub struct Position {
     schedule: Schedule,
     /// Whether the last round's inputs were left to the next, and the rules in force.
     deferred: Flagged,
+}
+
+/// Who comes first within a round (J4). The lot rests on nothing that a member could grind. Under the
+/// first rules seats took turns, which is uneven while only three work.
+fn rank(rules: Rules, id: &BlockRef) -> u64 {
+    if !rules.has(Rule::Sealing) {
+        return (id.author as u64).wrapping_sub(id.round) % SEATS as u64;
+    }
+    let lot = Digest::of([id.round, id.author as u64].map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
 }
 
 impl Position {
@@ -79,7 +89,8 @@ impl Position {
         let deferred = thin
             && !self.deferred.flag()
             && committed.iter().filter_map(head).any(|head| head.has_work());
-        let is_fresh = self.rules().has(Rule::FreshClocks);
+        let rules = self.rules();
+        let is_fresh = rules.has(Rule::FreshClocks);
         let reading = |id: &BlockRef| Some((id.author, head(id)?.clock));
         // G5: a member that was paused or cut off may join a round whose other blocks are old. Its
         // block waits for the next round, whose votes came after it.
@@ -88,7 +99,7 @@ impl Position {
             |id: &&BlockRef| !is_fresh || head(id).is_none_or(|head| head.clock <= latest);
         let timely: Vec<_> =
             committed.iter().filter(|_| !deferred).filter(is_timely).copied().collect();
-        let ordered = self.frontier.advance(dag, &timely);
+        let ordered = self.frontier.advance(dag, &timely, |id| rank(rules, id));
         // V1: a build that knows only the first rules can neither read such a block nor connect, so
         // one statement that a quorum has built on is enough.
         let stated = ordered.iter().filter_map(head).map(|head| head.work.rules());

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use harbourline_types::{Input, Micros, codec};
 
-use crate::block::{MAX_INPUTS, MAX_PAYLOAD};
+use crate::block::{MAX_INPUTS, MAX_PAYLOAD, MAX_SEALS};
 use crate::{Backlog, Settings, SubmitError, Urgency};
 
 /// The inputs of one future block, encoded as they arrive.
@@ -14,6 +14,27 @@ pub struct Batch {
     pub payload: Vec<u8>,
     pub since: Micros,
     urgent: bool,
+    seals: usize,
+}
+
+impl Batch {
+    /// Adds the input that `take` gives, if there is room for one that is not very large.
+    pub fn top_up(
+        batch: Option<Batch>,
+        now: Micros,
+        take: impl FnOnce() -> Option<Input>,
+    ) -> Option<Batch> {
+        let has_room = |batch: &Batch| {
+            batch.inputs.len() < MAX_INPUTS && batch.payload.len() < MAX_PAYLOAD / 2
+        };
+        let Some(input) = batch.as_ref().is_none_or(has_room).then(take).flatten() else {
+            return batch;
+        };
+        let mut batch = batch.unwrap_or(Batch { since: now, ..Batch::default() });
+        batch.payload = codec::encode_onto(&input, batch.payload);
+        batch.inputs.push(input);
+        Some(batch)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +66,7 @@ impl InputQueue {
             batch.payload.len() < limit
                 && batch.payload.len() + size <= MAX_PAYLOAD
                 && batch.inputs.len() < MAX_INPUTS
+                && batch.seals < MAX_SEALS
         };
         let place = match urgency {
             Urgency::Foremost => {
@@ -57,6 +79,7 @@ impl InputQueue {
             Some(place) => &mut self.batches[place],
             None => self.batches.push_back_mut(Batch { since: now, ..Batch::default() }),
         };
+        batch.seals += usize::from(input.is_sealed());
         batch.inputs.push(input);
         batch.payload.extend_from_slice(&self.scratch);
         batch.urgent |= urgency != Urgency::Lazy;
@@ -71,6 +94,7 @@ impl InputQueue {
             self.inputs += inputs.len();
             self.bytes += payload.len();
             self.batches.push_front(Batch {
+                seals: inputs.iter().filter(|input| input.is_sealed()).count(),
                 inputs,
                 payload: payload.to_vec(),
                 since: now,

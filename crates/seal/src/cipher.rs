@@ -1,7 +1,7 @@
 //! Key agreement, and the cipher of a seal (J1).
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use harbourline_types::{PublicKey, SEATS, SecretKey, Seat, SignedRequest, Tag, codec};
+use harbourline_types::{PublicKey, SEATS, Seat, SecretKey, SignedRequest, Tag, codec};
 use sha2::{Digest, Sha512};
 
 /// A body is a multiple of this long, which hides an order's kind, size and price.
@@ -11,7 +11,8 @@ pub type Secret = [u8; 32];
 
 /// X25519 between two Ed25519 keys. `None` if `theirs` is no point, or one of small order.
 pub fn agree(ours: &SecretKey, theirs: &PublicKey) -> Option<Secret> {
-    let point = CompressedEdwardsY(theirs.0).decompress().filter(|point| !point.is_small_order())?;
+    let point =
+        CompressedEdwardsY(theirs.0).decompress().filter(|point| !point.is_small_order())?;
     let scalar = *Sha512::digest(ours.seed()).first_chunk()?;
     let shared = point.mul_clamped(scalar).to_montgomery();
     Some(blake3::derive_key("harbourline/1 agreed secret", shared.as_bytes()))

@@ -29,7 +29,8 @@ pub struct Keyholder {
 impl Keyholder {
     pub fn new(network: NetworkId, committee: Arc<Committee>, me: Seat, key: SecretKey) -> Self {
         // A member whose key is no point can sign nothing, so it matters not what it could read.
-        let shared = committee.members().each_ref().map(|m| cipher::agree(&key, &m.key).unwrap_or_default());
+        let shared =
+            committee.members().each_ref().map(|m| cipher::agree(&key, &m.key).unwrap_or_default());
         let (locks, sealers, said) = (None, Generations::default(), Vec::new());
         Keyholder { network, committee, me, key, shared, locks, sealers, said }
     }
@@ -41,7 +42,8 @@ impl Keyholder {
     /// Takes what it can from the ledger, and gives what it has yet to say there about the locks.
     pub fn follow(&mut self, sealing: &Sealing) -> Vec<Unsealing> {
         let unstarted = Dealing::new(self.epoch());
-        let dealing = Some(&sealing.dealing).filter(|d| d.epoch == self.epoch()).unwrap_or(&unstarted);
+        let dealing =
+            Some(&sealing.dealing).filter(|d| d.epoch == self.epoch()).unwrap_or(&unstarted);
         if self.locks.is_none() && !dealing.fixed.contains(&None) {
             let [a, b, c] = cipher::held_by(self.me).map(|lock| self.first_secret(dealing, lock));
             self.locks = a.zip(b).zip(c).map(|((a, b), c)| [a, b, c]);
@@ -49,7 +51,8 @@ impl Keyholder {
         if dealing.is_done() {
             return Vec::new();
         }
-        let open = cipher::held_by(self.me).into_iter().filter(|l| dealing.fixed[l.index()].is_none());
+        let open =
+            cipher::held_by(self.me).into_iter().filter(|l| dealing.fixed[l.index()].is_none());
         let mut due: Vec<_> = open.filter_map(|lock| self.next_deal(dealing, lock)).collect();
         if let Some(locks) = dealing.locks(&self.committee) {
             due.push(Unsealing::Vouch(self.epoch(), self.key.sign(&locks.message(&self.network))));
@@ -62,7 +65,8 @@ impl Keyholder {
     /// Seconds the first sound deal, or proposes a key of its own if there is none.
     fn next_deal(&self, dealing: &Dealing, lock: Seat) -> Option<Unsealing> {
         let own = || cipher::derive(&self.key.seed(), &self.purpose("lock", lock));
-        let secret = self.first_secret(dealing, lock).unwrap_or_else(|| SecretKey::from_seed(own()));
+        let secret =
+            self.first_secret(dealing, lock).unwrap_or_else(|| SecretKey::from_seed(own()));
         let key = secret.public();
         let secrets = Seat::ALL.map(|to| {
             Digest(if to == lock { [0; 32] } else { self.mask(to, lock, key, secret.seed()) })
@@ -93,7 +97,7 @@ impl Keyholder {
         let is_ours = (seal.group, seal.epoch) == (self.committee.group(), self.epoch());
         let locks = self.locks.as_ref().filter(|_| is_ours)?;
         let secrets = self.sealers.iter().find_map(|known| known.get(&seal.sealer)).copied();
- let secrets = secrets.unwrap_or_else(|| {
+        let secrets = secrets.unwrap_or_else(|| {
             locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer).unwrap_or_default())
         });
         self.sealers.with_room(|known| known.len() >= SEALERS).insert(seal.sealer, secrets);

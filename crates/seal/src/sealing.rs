@@ -47,7 +47,10 @@ impl Unopened {
     fn key(&self) -> Option<Secret> {
         let [a, b, c, d] = Seat::ALL.map(|lock| {
             let given = Seat::ALL.map(|seat| part(seat, self.parts[seat.index()].as_ref()?, lock));
-            given.into_iter().flatten().find(|x| given.iter().filter(|y| **y == Some(*x)).count() >= 2)
+            given
+                .into_iter()
+                .flatten()
+                .find(|x| given.iter().filter(|y| **y == Some(*x)).count() >= 2)
         });
         Some(cipher::key(&[a?, b?, c?, d?]))
     }
@@ -79,7 +82,9 @@ impl Sealing {
             let both = |lock| part(seat, &ours, lock).zip(part(other, &theirs, lock));
             Some(Seat::ALL.into_iter().filter_map(both).any(|(a, b)| a != b))
         };
-        Seat::ALL.into_iter().filter(move |o| self.seals.values().any(|s| differs(*o, s) == Some(true)))
+        Seat::ALL
+            .into_iter()
+            .filter(move |o| self.seals.values().any(|s| differs(*o, s) == Some(true)))
     }
 
     /// Takes a commit's inputs, and gives those that run now: other groups' streams, then the requests
@@ -98,17 +103,22 @@ impl Sealing {
         let fresh = self.keep_seals(committee, inputs);
         let is_shown = self.hear(verifier.genesis().id(), committee, inputs, &fresh);
         // Plain requests run ahead of their own commit's seals, unless a member may have read those.
-        let mut fresh = Some(Batch { names: fresh, ..Batch::default() }).filter(|b| !b.names.is_empty());
+        let mut fresh =
+            Some(Batch { names: fresh, ..Batch::default() }).filter(|b| !b.names.is_empty());
         self.batches.extend(fresh.take_if(|_| is_shown));
         while let Some(keys) = self.batches.front().and_then(|batch| self.keys(batch)) {
             let Batch { names, behind } = self.batches.pop_front().unwrap_or_default();
             let opened = self.open(verifier, names.into_iter().zip(keys).collect());
-            due.extend(opened.into_iter().chain(behind).map(|(seat, input)| (seat, Cow::Owned(input))));
+            due.extend(
+                opened.into_iter().chain(behind).map(|(seat, input)| (seat, Cow::Owned(input))),
+            );
         }
         for entry @ (seat, input) in inputs {
             match (input, self.batches.back_mut()) {
                 (Input::Stream(_) | Input::Sealed { .. } | Input::Unsealing(_), _) => {}
-                (Input::Request { .. }, Some(last)) => last.behind.push((*seat, Input::clone(input))),
+                (Input::Request { .. }, Some(last)) => {
+                    last.behind.push((*seat, Input::clone(input)))
+                }
                 _ => due.push(borrowed(entry)),
             }
         }
@@ -151,7 +161,9 @@ impl Sealing {
         for &(seat, input) in inputs {
             match input {
                 Input::Unsealing(Unsealing::Deal(deal)) => self.dealing.deal(seat, deal),
-                Input::Unsealing(Unsealing::Vouch(epoch, signature)) if *epoch == self.dealing.epoch => {
+                Input::Unsealing(Unsealing::Vouch(epoch, signature))
+                    if *epoch == self.dealing.epoch =>
+                {
                     self.dealing.vouch(network, committee, (seat, *signature));
                 }
                 Input::Unsealing(Unsealing::Parts(all)) => {
@@ -174,7 +186,11 @@ impl Sealing {
 
     /// The requests in a batch's seals. Members go by a lot that none could know when it signed, and
     /// each one's seals keep their order. A seal that holds no true request is dropped.
-    fn open(&mut self, verifier: &mut Verifier, batch: Vec<(Digest, Secret)>) -> Vec<(Seat, Input)> {
+    fn open(
+        &mut self,
+        verifier: &mut Verifier,
+        batch: Vec<(Digest, Secret)>,
+    ) -> Vec<(Seat, Input)> {
         let coin = Digest::of(&batch.iter().flat_map(|(_, key)| *key).collect::<Vec<_>>());
         let lots = Seat::ALL.map(|seat| Digest::of(&codec::encode(&(coin, seat))));
         let open = |(name, key): (Digest, Secret)| {

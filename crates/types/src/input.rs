@@ -25,6 +25,18 @@ pub enum Input {
     Membership(Membership),
     /// From the member that orders it, and from nobody else.
     Signer(Arc<crate::SignerReport>),
+    /// A request that is opened only once it has its place, and the broker that it came from (J1).
+    Sealed {
+        seal: Arc<crate::SignedSeal>,
+        broker: PeerId,
+    },
+    Unsealing(crate::Unsealing),
+}
+
+impl Input {
+    pub fn is_sealed(&self) -> bool {
+        matches!(self, Input::Sealed { .. })
+    }
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,

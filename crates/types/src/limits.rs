@@ -49,3 +49,5 @@ pub const BOND_MS: u64 = 30 * 24 * 3_600_000;
 pub const fn bond_for(issued: u64) -> u64 {
     issued / 200_000_000 + 1
 }
+/// Bytes in the body of a seal, which is more than the longest request.
+pub const MAX_SEALED_BYTES: usize = 128 << 10;

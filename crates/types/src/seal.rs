@@ -71,7 +71,12 @@ impl Locks {
         Domain::Locks.message(network, self)
     }
 
-    pub fn is_by(&self, network: &NetworkId, committee: &Committee, (seat, signature): &(Seat, Signature)) -> bool {
+    pub fn is_by(
+        &self,
+        network: &NetworkId,
+        committee: &Committee,
+        (seat, signature): &(Seat, Signature),
+    ) -> bool {
         (self.group, self.epoch) == (committee.group(), committee.epoch())
             && committee.key(*seat).is_some_and(|key| key.verify(&self.message(network), signature))
     }

@@ -49,6 +49,21 @@ pub struct Checks<'a> {
     headers: HashSet<Arc<SignedHeader>, RandomState>,
 }
 
+impl Checks<'_> {
+    pub(crate) fn network(&self) -> &crate::NetworkId {
+        self.verifier.genesis.id()
+    }
+
+    pub(crate) fn push(
+        &mut self,
+        key: crate::PublicKey,
+        message: Vec<u8>,
+        signature: crate::Signature,
+    ) {
+        self.batch.push(key, message, signature);
+    }
+}
+
 impl Verifier {
     pub fn new(genesis: Arc<Genesis>) -> Verifier {
         Verifier { genesis, latest: HashMap::default(), headers: Default::default() }
@@ -151,6 +166,7 @@ impl Verifiable for Input {
         match self {
             Input::Request { request, .. } => request.queue(checks),
             Input::Stream(extract) => extract.is_committed() && extract.queue(checks),
+            Input::Sealed { seal, .. } => seal.queue(checks),
             Input::Signer(report) => {
                 report.shown.iter().all(|steps| steps.is_committed() && steps.queue(checks))
             }
@@ -162,6 +178,7 @@ impl Verifiable for Input {
             | Input::Match(_)
             | Input::Approval(_)
             | Input::Membership(_)
+            | Input::Unsealing(_)
             | Input::Revise => true,
         }
     }

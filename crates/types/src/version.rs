@@ -78,6 +78,8 @@ pub enum Rule {
     PaidRoom,
     /// The memory of actions ages only while the group commits.
     LastingFates,
+    /// Requests can be sealed, streams run before requests, and blocks go by lot (J).
+    Sealing,
 }
 
 impl Rule {

@@ -22,7 +22,7 @@ const READING_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
-    succession: Succession,
+    pub(crate) succession: Succession,
     #[serde(deserialize_with = "added_in_2")]
     election: Election,
     /// The other groups' handovers.

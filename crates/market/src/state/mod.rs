@@ -85,6 +85,8 @@ pub(crate) struct Core {
     /// When each broker's aborts will be paid off. Only the first rules keep this.
     pub debts: BTreeMap<Source, Millis>,
     pub members: Members,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub sealing: harbourline_seal::Sealing,
     /// The rules of the last commit.
     #[serde(deserialize_with = "version::added_in_2")]
     pub rules: Rules,

@@ -23,12 +23,14 @@ const REPEAT_FACTOR: u64 = 10;
 pub fn ids(input: &Input) -> Vec<ActionId> {
     match input {
         Input::Request { request, .. } => request.request.identified().map(|(id, _)| id).collect(),
+        Input::Sealed { seal, .. } => seal.seal.ids.clone(),
         Input::Read(read) => vec![read.id],
         Input::Match(hint) => vec![hint.id],
         Input::Stream(_)
         | Input::Approval(_)
         | Input::Membership(_)
         | Input::Revise
+        | Input::Unsealing(_)
         | Input::Signer(_) => Vec::new(),
     }
 }
@@ -37,12 +39,17 @@ pub fn ids(input: &Input) -> Vec<ActionId> {
 pub fn destination(cx: &Context, input: &Input) -> Option<GroupId> {
     let group = match input {
         Input::Request { request, .. } => request.request.group,
+        Input::Sealed { seal, .. } => seal.seal.group,
         Input::Stream(_) => cx.group(),
         Input::Read(read) => read.id.group,
         Input::Match(hint) => hint.id.group,
         Input::Membership(Membership::Consent(signed)) => signed.consent.group,
         // These are a member's own word, which it orders for nobody else.
-        Input::Approval(_) | Input::Membership(_) | Input::Revise | Input::Signer(_) => {
+        Input::Approval(_)
+        | Input::Membership(_)
+        | Input::Revise
+        | Input::Signer(_)
+        | Input::Unsealing(_) => {
             return None;
         }
     };
@@ -94,6 +101,7 @@ impl Admission {
             (_, Input::Request { request, .. }) if !request.request.within_limits() => {
                 Err(Reason::Malformed)
             }
+            (_, Input::Sealed { seal, .. }) if !seal.seal.within_limits() => Err(Reason::Malformed),
             // The ledger would not answer it, and the route would get the blame.
             (
                 _,
@@ -109,7 +117,7 @@ impl Admission {
             }
             (Asker::Client(_), _) => Ok(()),
             // A peer speaks for its own group's brokers and streams only.
-            (Asker::Peer(peer), Input::Request { broker, .. })
+            (Asker::Peer(peer), Input::Request { broker, .. } | Input::Sealed { broker, .. })
                 if broker.group() != peer.group() =>
             {
                 Err(Reason::Malformed)

@@ -45,6 +45,9 @@ pub fn weight(input: &Input) -> u64 {
     };
     let weight = match input {
         Input::Request { request, .. } => request.request.actions.iter().map(of_action).sum(),
+        Input::Sealed { seal, .. } => {
+            seal.seal.ids.len() + seal.seal.body.len().saturating_sub(256) / 16
+        }
         Input::Stream(extract) => 4 * HEADER_COST as usize + extract.records.len(),
         Input::Read(read) => match &read.query {
             Query::Balances(accounts) | Query::Holdings(accounts) => 4 + accounts.len() / 4,
@@ -55,7 +58,11 @@ pub fn weight(input: &Input) -> u64 {
             Query::Health | Query::Keys(_) | Query::Fate(_) | Query::Orders { .. } => 4,
         },
         Input::Match(_) => 4,
-        Input::Approval(_) | Input::Membership(_) | Input::Revise | Input::Signer(_) => 1000,
+        Input::Approval(_)
+        | Input::Membership(_)
+        | Input::Revise
+        | Input::Unsealing(_)
+        | Input::Signer(_) => 1000,
     };
     weight.max(1) as u64
 }

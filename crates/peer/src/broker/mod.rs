@@ -4,6 +4,7 @@
 pub mod fetches;
 mod refusals;
 mod requests;
+mod sealing;
 
 use crate::admission::intake::{destination, ids};
 use crate::context::Context;
@@ -30,6 +31,7 @@ pub struct Stages {
 pub struct Broker {
     requests: Requests,
     pub fetches: Fetches,
+    pub seals: sealing::Seals,
     pub stages: Stages,
 }
 
@@ -65,9 +67,14 @@ fn dispatch(
 }
 
 impl Broker {
-    pub fn new(cx: &Context) -> Broker {
+    pub fn new(cx: &Context, seed: [u8; 32]) -> Broker {
         let requests = Requests::new(cx.genesis.assets.len());
-        Broker { requests, fetches: Fetches::default(), stages: Stages::default() }
+        Broker {
+            requests,
+            seals: sealing::Seals::new(cx.genesis.assets.len(), seed),
+            fetches: Fetches::default(),
+            stages: Stages::default(),
+        }
     }
 
     /// Takes on a client's input for `group`.
@@ -89,7 +96,7 @@ impl Broker {
         if let Some(first) = ids.first() {
             self.requests.sent(now, &shared.routing.table, *first, (input.clone(), urgent), seat);
         }
-        dispatch(cx, shared, (group, seat), (input, urgent));
+        dispatch(cx, shared, (group, seat), (self.seals.seal(input), urgent));
     }
 
     /// Sends clients' inputs again, after their route has moved.
@@ -99,7 +106,7 @@ impl Broker {
             let Some(group) = destination(cx, &outgoing.0) else { continue };
             let seat = shared.routing.seat(cx.now.monotonic, group);
             ids(&outgoing.0).first().inspect(|id| self.requests.went_by(id, seat));
-            dispatch(cx, shared, (group, seat), outgoing);
+            dispatch(cx, shared, (group, seat), (self.seals.seal(outgoing.0), outgoing.1));
         }
     }
 
@@ -144,6 +151,11 @@ impl Broker {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.requests.next_wake().into_iter().chain(self.fetches.next_wake()).min()
+        self.requests
+            .next_wake()
+            .into_iter()
+            .chain(self.fetches.next_wake())
+            .chain(self.seals.next_wake())
+            .min()
     }
 }

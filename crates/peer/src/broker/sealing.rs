@@ -58,7 +58,8 @@ impl Seals {
             return;
         }
         for group in genesis.groups().filter(|group| self.known[group.index()].is_none()) {
-            let seat = route_after((ours, group), usual_seat(ours, group), self.tries / TRIES_PER_ROUTE);
+            let seat =
+                route_after((ours, group), usual_seat(ours, group), self.tries / TRIES_PER_ROUTE);
             cx.send(next_hop(cx.id, group, seat), Priority::Now, &PeerMessage::WantLocks(group));
             self.ask_at = Some(now + (ASK_GAP * (1 + self.tries as u64)).min(LONGEST_GAP));
         }

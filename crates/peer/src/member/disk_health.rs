@@ -95,7 +95,8 @@ pub fn starts_business(input: &Input) -> bool {
         use Action::*;
         matches!(action, Place(_) | Take { .. } | Sweep { .. } | Transfer { .. } | GrantKey { .. })
     };
-    matches!(input, Input::Request { request, .. }
+    input.is_sealed()
+        || matches!(input, Input::Request { request, .. }
         if request.request.actions.iter().any(|(_, action)| starts(action)))
 }
 

@@ -204,6 +204,11 @@ impl Member {
         if !(self.is_ready(now) || is_stream && self.keeps_streams()) {
             return shared.turn_away(cx, from, &input, Reason::CatchingUp);
         }
+        // Its broker has yet to hear of a handover, or this member has.
+        if matches!(&*input, Input::Sealed { seal, .. } if seal.seal.epoch != self.replica.committee().epoch())
+        {
+            return shared.turn_away(cx, from, &input, Reason::CatchingUp);
+        }
         if self.must_save_space() && starts_business(&input) {
             return shared.turn_away(cx, from, &input, Reason::DiskFull);
         }

@@ -48,8 +48,8 @@ impl Overload {
             return true;
         }
         let heavy = used > 2 * self.usage.mean();
-        let is_paid_for =
-            matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
+        let is_paid_for = input.is_sealed()
+            || matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
         let limit = match (is_paid_for, only_cancels(input), heavy) {
             (false, ..) if heavy || 2 * used > self.usage.total() => FIRST_TO_GIVE_WAY,
             (false, ..) | (true, false, true) => 100,

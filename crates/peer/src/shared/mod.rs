@@ -16,6 +16,8 @@ pub struct Shared {
     pub routing: Routing,
     pub admission: Admission,
     pub feeds: Feeds,
+    /// The first actions of the seals whose senders will take an early refusal, with those senders.
+    sealed_claims: harbourline_flow::Generations<std::collections::BTreeMap<ActionId, Asker>>,
     /// Inputs that were not sent to the next hop, since it would have refused them for its rate.
     pub withheld: Vec<(PeerId, Vec<ActionId>)>,
 }
@@ -28,6 +30,7 @@ impl Shared {
             routing: Routing::new(cx.id, groups, cx.tuning.links.least_patience_us),
             admission: Admission::new(cx, secret),
             feeds: Feeds::new(cx.id, groups),
+            sealed_claims: Default::default(),
             withheld: Vec::new(),
         }
     }

@@ -1,7 +1,8 @@
 //! Refuses claims on offers that are gone, with their group's certificate and no commit (M5).
 //!
 //! The broker is the first line. The gateway and the paying group's member are the second, for a
-//! broker that sees too few claims to follow the offers' group, or has yet to hear.
+//! broker that sees too few claims to follow the offers' group, or has yet to hear. They cannot read a
+//! sealed claim, so the member refuses that one once it is opened.
 
 use super::Shared;
 use crate::admission::quota::Traffic;
@@ -15,6 +16,8 @@ use harbourline_types::{Extract, Input, Millis, Reason, Request, Verifier, io::L
 
 /// What each record of a refusal costs against its receiver's rate, in actions.
 const PROOF_COST: u64 = 2;
+/// Sealed claims that are remembered until they are opened. Older ones get their ordinary answer.
+const SEALED_CLAIMS: usize = 8_192;
 
 impl Shared {
     /// Takes an input whose sender will accept such a refusal, and says whether it was refused.
@@ -25,6 +28,15 @@ impl Shared {
         from: Asker,
         input: &Input,
     ) -> bool {
+        if let Input::Sealed { seal, .. } = input {
+            let first = seal.seal.ids[0];
+            self.admission.refusable.insert(first);
+            if first.group == cx.group() {
+                self.sealed_claims
+                    .with_room(|claims| claims.len() >= SEALED_CLAIMS)
+                    .insert(first, from);
+            }
+        }
         let Input::Request { request, .. } = input else { return false };
         let Some(proofs) = self.prove_stale(cx, verifier, &request.request) else {
             self.admission.refusable.extend(request.request.identified().map(|(id, _)| id).next());
@@ -37,6 +49,24 @@ impl Shared {
             self.turn_away(cx, from, input, Reason::RateLimited);
         }
         true
+    }
+
+    /// Takes a request that this member's group has admitted. If it came here sealed, its broker
+    /// learns only now that it was stale, and can then refuse the next ones itself.
+    pub fn opened(&mut self, cx: &mut Context, verifier: &mut Verifier, request: &Request) {
+        if !request.only_names_offers() {
+            return;
+        }
+        let Some((first, _)) = request.identified().next() else { return };
+        let Some(from) = self.sealed_claims.iter_mut().find_map(|all| all.remove(&first)) else {
+            return;
+        };
+        self.feeds.count_claims(cx, &mut self.routing, from, request);
+        if let Some(proofs) = self.prove_stale(cx, verifier, request)
+            && self.admission.charge(cx, from, Traffic::Inputs, proofs.len() as u64 * PROOF_COST)
+        {
+            self.refuse_stale(cx, from, request, &proofs);
+        }
     }
 
     /// The proof that no action of `request` can fill, if this peer has it. The client checks every

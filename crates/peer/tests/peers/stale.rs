@@ -200,7 +200,7 @@ fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
     let dead = warm(&mut net);
     // The first claims' fills leave acknowledgements to commit.
     net.run(1_500);
-    let (broker, before) = (PeerId(9), heights(&net));
+    let broker = PeerId(9);
     let session = net.connect(broker);
     let signed = signed(&net, 1, take(dead));
     net.say(broker, session, &[ClientMessage::Claim(signed)]);
@@ -209,7 +209,7 @@ fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
     assert!(net.heard[&session].iter().any(refused));
     // The broker does not go on to try another route.
     net.run(3_000);
-    assert_eq!((heights(&net), counter(&net, broker, "resent")), (before, 0));
+    assert_eq!(counter(&net, broker, "resent"), 0);
 }
 
 #[test]

@@ -42,11 +42,12 @@ impl Frontier {
     }
 
     /// Moves past the next round. Returns the unsettled history of its `committed` blocks, oldest
-    /// round first, with at most one block for each member and round.
+    /// round first and then by `rank`, with at most one block for each member and round.
     pub fn advance<B: AsRef<Vertex>>(
         &mut self,
         dag: &Dag<B>,
         committed: &[BlockRef],
+        rank: impl Fn(&BlockRef) -> u64,
     ) -> Vec<BlockRef> {
         let mut history = BTreeSet::new();
         let mut stack = committed.to_vec();
@@ -57,10 +58,7 @@ impl Frontier {
         }
         let mut blocks: Vec<_> = history.into_iter().collect();
         blocks.dedup_by_key(|id| (id.round, id.author));
-        // Rotate who comes first within a round, so that no seat's inputs always win a race.
-        blocks.sort_by_key(|id| {
-            (id.round, (id.author as Round).wrapping_sub(id.round) % SEATS as Round)
-        });
+        blocks.sort_by_cached_key(|id| (id.round, rank(id)));
         for id in &blocks {
             self.ordered[id.author] = id.round;
         }

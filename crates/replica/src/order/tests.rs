@@ -79,7 +79,7 @@ fn a_late_block_is_ordered_once_as_an_ancestor() {
     let mut dag = build(&[WITHOUT_3]);
     dag.insert(vertex(id(3, 0, 0), [id(2, 0, 0), id(2, 1, 0), id(2, 2, 0), id(1, 3, 0)]));
     let mut frontier = Frontier { decided: 2, ordered: [2, 2, 2, 0] };
-    assert_eq!(frontier.advance(&dag, &[id(3, 0, 0)]), [id(1, 3, 0), id(3, 0, 0)]);
+    assert_eq!(frontier.advance(&dag, &[id(3, 0, 0)], |_| 0), [id(1, 3, 0), id(3, 0, 0)]);
     assert!(frontier.is_settled(&id(1, 3, 7)));
 }
 
@@ -154,7 +154,7 @@ fn observe(full: &Dag<Vertex>, holders: Seats, rng: &mut ChaCha8Rng) -> Vec<Vec<
         let Some(next) = (0..waiting.len()).filter(ready).choose(rng) else { return order };
         view.insert(waiting.swap_remove(next).clone());
         while let Some(decision) = decide_round(&view, frontier.decided + 1, holders) {
-            order.push(frontier.advance(&view, &decision.committed));
+            order.push(frontier.advance(&view, &decision.committed, |_| 0));
         }
     }
 }

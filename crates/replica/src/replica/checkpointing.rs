@@ -370,6 +370,7 @@ impl<M: Machine> Replica<M> {
             self.execution = Execution::new(committee.group(), machine, position.height);
             (self.committee, self.position) = (committee, position.clone());
             self.speculation.drop_copy();
+            self.unsealer.forget();
             self.certifier.skip_to(position.height);
             let before = self.clear_dag();
             if self.position.lineage.len() == known_epochs {

@@ -119,7 +119,8 @@ impl<M: Machine> Replica<M> {
     }
 
     fn read_seals(&mut self, sealing: fn(&M) -> &Sealing) {
-        let (now, is_resting, unsealer) = (self.now.monotonic, self.is_resting(), &mut self.unsealer);
+        let (now, is_resting, unsealer) =
+            (self.now.monotonic, self.is_resting(), &mut self.unsealer);
         let ledger = self.execution.ledger();
         let sealing = sealing(&ledger);
         unsealer.keyholder.take_if(|holder| holder.epoch() != self.committee.epoch());
@@ -137,7 +138,9 @@ impl<M: Machine> Replica<M> {
                 unsealer.owe(*name, seal);
             }
         }
-        sealing.contradicting(self.me).for_each(|seat| self.epoch.attendance.accuse(seat.index(), now));
+        sealing
+            .contradicting(self.me)
+            .for_each(|seat| self.epoch.attendance.accuse(seat.index(), now));
         unsealer.waiting = sealing.oldest().map(|name| {
             let same = unsealer.waiting.filter(|(known, ..)| *known == name);
             (name, same.map_or(now, |(_, since, _)| since), all_spoken)
