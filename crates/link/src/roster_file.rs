@@ -52,15 +52,13 @@ pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = directory.unwrap_or(Path::new("."));
         fs::create_dir_all(directory)?;
-        let lock = File::open(directory)?;
+        // Not the directory's own lock, which `dev` holds for as long as it runs.
+        let lock = File::create(path.with_extension("lock"))?;
         lock.lock()?;
         let stored = load(path, genesis)?;
         let mut merged = stored.clone();
         let news = roster.lineages().filter(|each| stored.kinship(each) == Kinship::Later);
         news.for_each(|lineage| merged.set(lineage));
-        if merged == stored {
-            return Ok(());
-        }
         let lineages = merged.lineages().map(<[_]>::to_vec).collect();
         let mut draft = tempfile::NamedTempFile::new_in(directory)?;
         let text = serde_json::to_string_pretty(&Contents { network: *genesis.id(), lineages })?;
@@ -68,11 +66,12 @@ pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<
         draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        lock.sync_all()
+        File::open(directory)?.sync_all()
     };
-    match roster.lineages().next() {
-        Some(_) => write().map_err(|error| about(path, &error)),
-        None => Ok(()),
+    let stored = load(path, genesis)?;
+    match roster.lineages().any(|each| stored.kinship(each) == Kinship::Later) {
+        true => write().map_err(|error| about(path, &error)),
+        false => Ok(()),
     }
 }
 
@@ -97,6 +96,8 @@ mod tests {
             roster.set(group.lineage());
             roster
         };
+        let held = File::open(directory.path()).unwrap();
+        held.lock().unwrap();
         for roster in [after(1, &[0]), after(1, &[0, 1]), after(1, &[0]), after(2, &[0, 1, 2])] {
             save(&path, &genesis, &roster).unwrap();
         }
