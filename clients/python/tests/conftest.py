@@ -1,10 +1,12 @@
 """A real network from `harbourline dev`, and traders with fresh accounts on it."""
 
+import json
 import os
 import signal
+import socket
 import subprocess
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, chdir, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +32,13 @@ class Dev:
     def key(self, name: str) -> Path:
         return self.folder / "setup" / f"{name}.key"
 
+    def inject(self, peer: int, fault: dict[str, Any]) -> None:
+        """Gives one of this network's peers a fault, in place of its last of that kind."""
+        with socket.socket(socket.AF_UNIX) as admin, chdir(self.folder / "peers" / str(peer)):
+            admin.connect("admin.sock")
+            admin.sendall(json.dumps({"inject": fault}).encode() + b"\n")
+            assert "Ok" in json.loads(admin.makefile().readline())
+
     def signal(self, peer: int, number: signal.Signals) -> None:
         tasks = Path(f"/proc/{self.pid}/task").glob("*/children")
         children = [pid for task in tasks for pid in task.read_text().split()]
@@ -40,7 +49,7 @@ class Dev:
 
 @contextmanager
 def start_dev(folder: Path) -> Iterator[Dev]:
-    command = [BINARY, "dev", "--dir", str(folder)]
+    command = [BINARY, "dev", "--allow-faults", "--dir", str(folder)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout

@@ -122,6 +122,7 @@ async def test_an_order_names_the_own_offers_that_it_cancels(trader: NewTrader) 
 async def test_a_revoke_says_whether_the_key_had_been_granted(trader: NewTrader) -> None:
     client, key = await trader(), hl.Key.generate().public
     await client.grant_key(key, ["EUR"])
+    assert await client.fetch_trading_keys() == {"BTC": [], "EUR": [key], "GOLD": []}
     assert [await client.revoke_key(key) for _ in range(2)] == [True, False]
     with pytest.raises(hl.BadRequest, match="own key"):
         await client.revoke_key(client.account)

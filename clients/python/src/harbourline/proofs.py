@@ -69,7 +69,9 @@ def examine(
         holds = _are_in_turn(claims) if kind == "claims" else _all_precede(grants, _cancel(life))
     attempts = _attempts(evidence, life, claimant) if claimant else ()
     open_at = evidence.time([*life.records][-1]) if life.still_open else None
-    return Proof(kind, str(order), holds, _trades(evidence, life, rate), claims, attempts, open_at, file)
+    return Proof(
+        kind, str(order), holds, _trades(evidence, life, rate), claims, attempts, open_at, file
+    )
 
 
 def _trades(evidence: Evidence, life: Life, rate: int | None) -> tuple[Trade, ...]:

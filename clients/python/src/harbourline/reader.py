@@ -134,6 +134,18 @@ class Reader:
         orders = sorted(sides[0] + sides[1], key=lambda order: order.timestamp)
         return orders[-limit:] if since is None else orders[:limit]
 
+    async def fetch_trading_keys(self, assets: Sequence[str] | None = None) -> dict[str, list[str]]:
+        """The keys that the account has granted, by asset."""
+        path, query = f"/v1/accounts/{self._owner.hex()}/keys", r.KeysQuery(self._owner)
+
+        async def granted(asset: Asset) -> tuple[str, list[str]]:
+            found = await self._brokers.read(
+                path, {"asset": asset.symbol}, lambda read: read.reading(asset.group, query, r.Keys)
+            )
+            return asset.symbol, [key.hex() for key in found.keys]
+
+        return dict(await asyncio.gather(*map(granted, self._assets(assets))))
+
     async def fetch_fate(self, id: str) -> r.Fate:
         """What has become of an action. The ledger forgets one 20 s after it is over."""
         action = self._action_id(id)

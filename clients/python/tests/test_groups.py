@@ -1,0 +1,79 @@
+"""Groups that are spread out, cut off, or wrong about the time."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from decimal import Decimal as D
+from typing import Any
+
+from conftest import Dev, NewTrader
+
+import harbourline as hl
+from harbourline import wire
+from harbourline.answers import Answer
+from harbourline.clock import Instant
+
+MARKET, BTC, EUR, EVERYONE = "BTC/EUR", range(4), range(4, 8), range(12)
+
+
+@contextmanager
+def fault(dev: Dev, peers: range, kind: str, fields: dict[str, Any], mended: Any) -> Iterator[None]:
+    for peer in peers:
+        dev.inject(peer, {kind: fields})
+    try:
+        yield
+    finally:
+        for peer in peers:
+            dev.inject(peer, {kind: mended})
+
+
+async def test_a_countersigned_answer_is_what_the_commit_then_says(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(), await trader(dev.urls[4:])
+    await maker.create_order(MARKET, "limit", "sell", 2, 1000)
+    bid = wire.Place(wire.Limit(0, wire.Side.BUY, 100, 1), wire.TimeInForce.IOC, None, None, None)
+    with fault(dev, EUR, "delay", {"to": [*EUR], "ms": 30}, {}):
+        async with asyncio.timeout(120):
+            while True:
+                signed = await taker.sign(1, [bid])
+                (first,) = await taker.submit(signed)
+                assert isinstance(first, Answer)
+                if all(at.height >= wire.COUNTERSIGNED for at in first.fills):
+                    break
+        (fill,) = first.fills.values()
+        hl.verify_certificate(dev.network, fill)
+        assert (await taker.fetch_my_trades(MARKET))[-1].fill == str(fill.terms.fill)
+        (again,) = await taker.submit(signed)
+    assert isinstance(again, Answer)
+    assert again.trades() == first.trades()
+
+
+async def test_a_read_names_the_fills_that_it_leaves_out(dev: Dev, trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader(dev.urls[4:8])
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await taker.fetch_balance()
+    others = [peer for peer in EVERYONE if peer not in EUR]
+    with fault(dev, EUR, "filter", {"deaf_to": others}, {}):
+        buying = asyncio.ensure_future(
+            taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+        )
+        async with asyncio.timeout(60):
+            while not (held := (await taker.fetch_balance(["EUR"]))["EUR"]).in_doubt:
+                assert not buying.done()
+        assert (held.used, held.consistent) == (1000, False)
+    await asyncio.gather(buying, return_exceptions=True)
+    after = await taker.fetch_balance()
+    assert after["EUR"].consistent
+    assert after["EUR"].total + 1000 * after["BTC"].total == 102_000
+
+
+async def test_orders_run_after_a_groups_clocks_go_back(dev: Dev, trader: NewTrader) -> None:
+    """This is last, since the group's time stays behind."""
+    client = await trader()
+    for peer in EUR:
+        dev.inject(peer, {"clock_offset": {"ms": -9 * 60_000}})
+    began = Instant.now()
+    while began.is_within(3000):
+        order = await client.create_order(MARKET, "limit", "buy", "0.1", 10)
+        assert (await client.cancel_order(order.id)).released_lots == D(100)

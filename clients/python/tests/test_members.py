@@ -1,0 +1,183 @@
+"""Three of BTC's members are replaced, and their old keys go on signing."""
+
+import asyncio
+import json
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from conftest import BINARY, Dev
+from liar import Json, Liar, extracts, holding
+
+import harbourline as hl
+from harbourline import records as r
+from harbourline import wire
+from harbourline.evidence import merkle_root
+from harbourline.network import Domain
+from harbourline.postcard import decode_as, encode
+from harbourline.steps import FillCertificate
+
+MARKET, RETIRED = "BTC/EUR", (0, 1, 2)
+
+
+def run(*arguments: object) -> str:
+    return subprocess.run(
+        [BINARY, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True, timeout=60
+    ).stdout
+
+
+def replace_member(dev: Dev, seat: int, peers: ExitStack) -> None:
+    folder = dev.folder / f"new-{seat}"
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        address = f"127.0.0.1:{spare.getsockname()[1]}"
+    run("member", "new", folder, "--firm", folder.name, "--asset", "BTC", "--address", address)
+    run("member", "config", folder, "--genesis", dev.genesis, "--seat", f"BTC/{seat}")
+    command = [BINARY, "node", "--config", folder / "node.toml"]
+    peers.callback(
+        peers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate
+    )
+    for approver in {0, 1, 2, 3} - {seat}:
+        new, old = dev.folder / f"new-{approver}/node.toml", dev.folder / f"setup/{approver}.toml"
+        approve = ("member", "approve", folder / "member.json", "--seat", f"BTC/{seat}", "--config")
+        run(*approve, new if approver < seat else old)
+    for _ in range(600):
+        group = json.loads(run("status", "--json", "--genesis", dev.genesis))[0]
+        if (group["epoch"], group["ready"]) == (seat + 1, 4):
+            return
+    pytest.fail("the newcomer did not take its seat")
+
+
+@dataclass
+class Past:
+    account: str
+    certificate: FillCertificate
+
+
+async def trade(dev: Dev) -> Past:
+    keys = (hl.Key.load(dev.key(name)) for name in ("alice", "bob"))
+    alice, bob = (hl.Client(dev.network, dev.urls[4:], key) for key in keys)
+    async with alice, bob:
+        await alice.create_order(MARKET, "limit", "sell", 1, 1000)
+        (made,) = (await bob.create_order(MARKET, "limit", "buy", 1, 1000)).trades
+    assert made.certificate
+    return Past(bob.account, made.certificate)
+
+
+@pytest.fixture(scope="module")
+def past(dev: Dev) -> Iterator[Past]:
+    before = asyncio.run(trade(dev))
+    with ExitStack() as peers:
+        for seat in RETIRED:
+            replace_member(dev, seat, peers)
+        yield before
+
+
+@pytest.fixture
+def newcomer(dev: Dev, past: Past, tmp_path: Path) -> hl.Network:
+    """The network as someone has it who has only the genesis file."""
+    return hl.Network.load(shutil.copy(dev.genesis, tmp_path))
+
+
+def forged(dev: Dev, answer: Json, lineage: tuple[wire.Handover, ...] = ()) -> Json:
+    """BTC's part of an answer, with every balance at 7 atoms and signed by the retired keys."""
+
+    def rewritten(data: bytes) -> bytes:
+        record = decode_as(r.Record, data)
+        if isinstance(record, r.Account):
+            record = replace(record, free=7)
+        if isinstance(record, r.Reading) and isinstance(record.reading, r.Balances):
+            record = replace(
+                record, reading=r.Balances((replace(record.reading.holdings[0], free=7),))
+            )
+        return encode(record, r.Record)
+
+    def signed(extract: wire.Extract) -> wire.Extract:
+        records = tuple((index, rewritten(data)) for index, data in extract.records)
+        root = merkle_root(extract.header.records, records, extract.proof)
+        header = replace(extract.header, root=root, epoch=len(lineage))
+        votes = quorum(dev, Domain.HEADER, header)
+        return wire.Extract(header, votes, lineage, records, extract.proof)
+
+    return holding([signed(each) if each.header.group == 0 else each for each in extracts(answer)])
+
+
+def quorum(dev: Dev, domain: Domain, value: object) -> wire.Quorum:
+    message = dev.network.message(domain, value)
+    return tuple((seat, hl.Key.load(dev.key(str(seat))).sign(message)) for seat in RETIRED)
+
+
+def rival_lineage(dev: Dev) -> tuple[wire.Handover, ...]:
+    """Longer than the true one."""
+    members = (wire.Member("rival", bytes.fromhex(hl.Key.generate().public), "") for _ in range(5))
+    changes = [wire.Replacement(0, epoch, 3, member) for epoch, member in enumerate(members, 1)]
+    return tuple(wire.Handover(each, quorum(dev, Domain.REPLACEMENT, each)) for each in changes)
+
+
+async def test_a_new_client_trades_and_reads_old_history(
+    dev: Dev, past: Past, newcomer: hl.Network
+) -> None:
+    await trade(dev)
+    hl.verify_certificate(newcomer, past.certificate)
+    async with hl.Reader(newcomer, dev.urls[4:], account=past.account) as reader:
+        first = (await reader.fetch_my_trades(MARKET, 0))[0]
+        assert first.fill == str(past.certificate.terms.fill)
+        await reader.confirm_certificate(past.certificate)
+    with pytest.raises(hl.RetiredSigners):
+        hl.verify_certificate(newcomer, past.certificate)
+    assert newcomer.roster_file
+    run(
+        "balances",
+        "--account",
+        past.account,
+        "--genesis",
+        newcomer.roster_file.parent / "genesis.json",
+    )
+
+
+@pytest.mark.parametrize("has_rival_chain", [False, True])
+async def test_retired_keys_deceive_no_new_client(
+    dev: Dev, past: Past, newcomer: hl.Network, liar: Liar, has_rival_chain: bool
+) -> None:
+    async def silence(_: web.Request) -> web.Response:
+        await asyncio.sleep(5)
+        return web.Response()
+
+    lineage = rival_lineage(dev) if has_rival_chain else ()
+    liar.lie, liar.lies_about_members = lambda answer: forged(dev, answer, lineage), True
+    liar.instead["/handovers"] = silence
+    async with hl.Reader(
+        newcomer, [liar.url, dev.urls[6]], account=past.account, patience=20
+    ) as reader:
+        assert (await reader.fetch_balance(["BTC"]))["BTC"].free >= 1
+    assert any("balances" in seen for seen in liar.seen)
+
+
+async def test_nor_one_that_has_seen_a_later_epoch_and_has_only_their_broker(
+    dev: Dev, past: Past, newcomer: hl.Network, liar: Liar
+) -> None:
+    async with hl.Reader(newcomer, dev.urls[4:]) as reader:
+        await reader.fetch_order_book(MARKET)
+    liar.lie, liar.lies_about_members = lambda answer: forged(dev, answer), True
+    async with hl.Reader(newcomer, [liar.url], account=past.account, timeout=3) as reader:
+        with pytest.raises(hl.Unavailable):
+            await reader.fetch_balance(["BTC"])
+
+
+async def test_nor_can_they_rewrite_history(
+    dev: Dev, past: Past, newcomer: hl.Network, liar: Liar
+) -> None:
+    def old_part_forged(answer: Json) -> Json:
+        old = holding([each for each in extracts(answer) if not each.lineage])
+        rest = holding([each for each in extracts(answer) if each.lineage])
+        return {"evidence": forged(dev, old)["evidence"] + rest["evidence"]}
+
+    liar.lie = old_part_forged
+    async with hl.Reader(newcomer, [liar.url], account=past.account, timeout=3) as reader:
+        with pytest.raises(hl.Unavailable, match="not in the group's history"):
+            [change async for change in reader.fetch_history("BTC")]
