@@ -25,8 +25,8 @@ The client draws the sequence number when it is called, not when it signs. Other
 group's time would count as later than a cancel-all called after it. Drawing a new number for every call would have ended
 batching, so the number rises only at a stop or a setting.
 
-Settings compare stamps alone, since there the later signature must win even if it arrives first. A stamp is kept as no
-later than its arrival, or one client with a fast clock could lock the others out.
+Settings compare stamps alone, since there the later signature must win even if it arrives first. A stamp that is far ahead is kept as
+signed on arrival, or one client with a fast clock could lock the others out.
 
 Stops are kept for four minutes in a table of their own, and not in the account. Cancel-all goes to every group, and
 would otherwise make an account in each.
@@ -46,6 +46,10 @@ trader would have been no use, since keys are free.
 Its check orders calls by the true time, and ignores stamps. Its first failure was its own: it took the `Skipped` record of a
 repeated cancel-all for the answer. The second was an old check that had become untrue. A racer's switch fired during its
 sweep, and the race had no winner. A racer that is stopped now counts as out, like one without funds, and the stop must be in history.
+
+Then it found a real one, after about 4,900 seeds. I had argued that a commit's time is later than any stamp made before its inputs were sent. It is not: the time is that of the
+commit's blocks, and a stop signed at 1,663 ms ran at 1,653. Another client's order from 1,657 got past it. A stop now counts from the later of its commit and its own stamp, and a stamp is believed
+up to a second ahead.
 
 ## What is left
 

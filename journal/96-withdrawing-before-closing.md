@@ -23,6 +23,13 @@ the machine was busy; times are the thread's own.
 
 I had guessed 200 to 400 ns for a withdrawal. Expiry takes about 65, since its offers lie in order in memory. Cancel-all goes by id, which is random.
 
+On 8 real peers, 400,000 offers expired at once ahead of a live one that a trader took every 10 ms. It is one run each, on the same busy machine.
+
+| | The taker's p99 before | In the 6 s from the expiry | Refused, of 620 |
+|---|---|---|---|
+| Released | 52 ms | 2,036 ms | 38 |
+| Two phases | 51 ms | 132 ms | 0 |
+
 The mark is a spare bit in the byte that held the post-only flag. A field of its own would have taken an offer from 80 bytes to 88, and
 the old checkpoints' bool decodes as that byte unchanged.
 

@@ -15,7 +15,16 @@ pub struct Stamp {
     pub sequence: u64,
 }
 
+/// How far a commit's time, which is that of its blocks, may trail a true stamp.
+const TRAILS_BY_MS: Millis = 1_000;
+
 impl Stamp {
+    /// The time that a commit at `now` takes it to have. A signer whose clock is far ahead must not
+    /// shut out those who sign after it.
+    pub fn time_seen_at(&self, now: Millis) -> Millis {
+        if self.time.saturating_sub(now) <= TRAILS_BY_MS { self.time } else { now }
+    }
+
     /// Whether this was signed before `other`.
     pub fn precedes(&self, other: &Stamp) -> bool {
         if self.session == other.session {

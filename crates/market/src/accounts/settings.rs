@@ -47,10 +47,9 @@ impl Signed {
         if self.is_backed { MAX_REMEMBERED } else { MAX_REMEMBERED_UNBACKED }
     }
 
-    /// A signer whose clock is ahead must not shut out those who sign after it.
     fn as_kept(self) -> Stamp {
         let stamp = self.stamp.unwrap_or(Stamp { time: self.now, session: 0, sequence: 0 });
-        Stamp { time: stamp.time.min(self.now), ..stamp }
+        Stamp { time: stamp.time_seen_at(self.now), ..stamp }
     }
 }
 

@@ -60,7 +60,8 @@ impl Stops {
     ) {
         let mut stops = self.0.search(&owner).map_or(Vec::new(), |known| known.stops.clone());
         let old = stops.extract_if(.., |(its, _)| *its == market).next().unwrap_or_default().1;
-        stops.push((market, old.followed_by(now, by)));
+        let time = by.map_or(now, |by| by.time_seen_at(now).max(now));
+        stops.push((market, old.followed_by(time.max(old.time), by)));
         self.0.put(now, Stopped { owner, stops });
     }
 

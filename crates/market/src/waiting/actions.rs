@@ -49,6 +49,9 @@ impl Exchange {
         source: Source,
         out: &mut Output,
     ) {
+        if position == 0 {
+            self.resume_oldest(&party.owner, out);
+        }
         let (action, waits) = (&signed.request.actions[position].1, &mut self.core.waits);
         let latest = waits.requests.get_mut(&party.owner).and_then(|all| all.last_mut());
         if let Some(request) = latest.filter(|it| spends(action) && it.signed == *signed) {
@@ -144,17 +147,36 @@ impl Exchange {
     pub(super) fn resume_requests(&mut self, out: &mut Output) {
         self.core.waits.held = 0;
         for mut request in std::mem::take(&mut self.core.waits.requests).into_values().flatten() {
-            let WaitingRequest { signed, source, arrival, actions } = &mut request;
-            while let Some(&(order, position)) = actions.front() {
-                let party = Party { order, owner: signed.request.owner };
-                if !self.try_action(party, (signed, position), *source, *arrival, out) {
-                    break;
-                }
-                self.core.waiting.remove(&order);
-                actions.pop_front();
-                self.follow_through(out);
-            }
+            self.resume(&mut request, out);
             self.keep(request);
+        }
+    }
+
+    /// Gives funds that have just come to the owner's waiting requests, before a new one can take them.
+    fn resume_oldest(&mut self, owner: &Account, out: &mut Output) {
+        let Some(waiting) = self.core.waits.requests.remove(owner) else { return };
+        let mut waiting = VecDeque::from(waiting);
+        while let Some(oldest) = waiting.front_mut() {
+            self.resume(oldest, out);
+            if !oldest.actions.is_empty() {
+                self.core.waits.requests.insert(*owner, waiting.into());
+                return;
+            }
+            self.core.waits.held -= oldest.signed.request.actions.len();
+            waiting.pop_front();
+        }
+    }
+
+    fn resume(&mut self, request: &mut WaitingRequest, out: &mut Output) {
+        let WaitingRequest { signed, source, arrival, actions } = request;
+        while let Some(&(order, position)) = actions.front() {
+            let party = Party { order, owner: signed.request.owner };
+            if !self.try_action(party, (signed, position), *source, *arrival, out) {
+                break;
+            }
+            self.core.waiting.remove(&order);
+            actions.pop_front();
+            self.follow_through(out);
         }
     }
 

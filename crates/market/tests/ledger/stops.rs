@@ -243,3 +243,21 @@ fn dead_offers_are_in_no_book_price_or_trade_long_before_they_are_closed() {
         assert_eq!((s.holds(0, BASE), s.holds(2, QUOTE)), ((0, 0), (-19, 9)));
     }
 }
+
+#[test]
+fn a_commit_whose_time_trails_still_orders_two_clients_by_their_stamps() {
+    let mut s = Script::new(2, 1);
+    let ahead = |s: &mut Script, session, action, lead| {
+        s.session = Some(session);
+        let mut request = s.request(0, BASE, vec![action]);
+        request.stamp.iter_mut().for_each(|stamp| stamp.time += lead);
+        request
+    };
+    let held = [quote(9), switch(60_000)].map(|action| ahead(&mut s, 1, action, 30));
+    let disarm = Action::CancelAllAfter { after_ms: None };
+    let later = [CANCEL_ALL, disarm].map(|action| ahead(&mut s, 2, action, 40));
+    let ids: Vec<_> = later.iter().chain(&held).map(|request| s.submit(0, request)).collect();
+    let outcomes: Vec<_> = ids.into_iter().map(|id| s.outcome(id)).collect();
+    assert_eq!(outcomes, [Ok(0), Ok(0), Err(Reason::Stopped), Err(Reason::Superseded)]);
+    s.finish();
+}

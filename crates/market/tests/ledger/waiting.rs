@@ -226,3 +226,20 @@ fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
         assert_eq!(s.trades, 2);
     }
 }
+
+#[test]
+fn a_later_action_does_not_take_the_proceeds_that_an_earlier_one_waits_for() {
+    let mut s = Script::with(2, 3, Conditions::CALM, 1);
+    empty(&mut s, BUYER, BASE);
+    s.rest(SELLER, sell(100, 10));
+    s.place(BUYER, buy(100, 10), Ioc);
+    let pay =
+        |s: &mut Script| s.act(BUYER, BASE, Action::Transfer { to: account(SINK), amount: 100 });
+    s.run_for(12);
+    let first = pay(&mut s);
+    // This one arrives just behind the home's Ready, in the commit that settles.
+    s.run_for(3);
+    let second = pay(&mut s);
+    assert_eq!([first, second].map(|id| s.outcome(id)), [Ok(0), Err(Reason::InsufficientFunds)]);
+    s.finish();
+}
