@@ -320,8 +320,15 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
     };
     let ready =
         |groups: [u16; 2], digest| groups.map(|group| step(group, Step::Ready(digest))).to_vec();
+    let countersigned = {
+        let message = Message::Fill(fill, Step::Ready(digest));
+        let ready = Record::Sent(Envelope { to: GroupId(0), sequence: 0, ack: 0, message });
+        let place = (fill.home, countersigned_height(fill.sequence), TIME);
+        certify(genesis, place, Digest::ZERO, &[ready]).extract(&[0])
+    };
     let cases = [
         ("both groups are ready", true, ready([0, 1], digest)),
+        ("countersigned in the home", true, vec![step(0, Step::Ready(digest)), countersigned]),
         ("decided by the panel", true, appealed([1, 1, 1])),
         ("one group twice", false, ready([1, 1], digest)),
         ("ready for other terms", false, ready([0, 1], Digest::ZERO)),

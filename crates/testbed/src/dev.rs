@@ -16,7 +16,7 @@ use harbourline_types::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::network::{self, GENESIS_FILE, Network, Settings, URLS_FILE, ports};
+use crate::network::{self, GENESIS_FILE, Network, Settings, Sites, URLS_FILE, ports};
 use crate::visitor::Visitor;
 
 const SETUP: &str = include_str!("dev.jsonl");
@@ -37,6 +37,9 @@ pub struct Args {
     /// Let the peers accept faults through their admin sockets.
     #[arg(long)]
     pub allow_faults: bool,
+    /// Spread each group over three sites, and hold each frame between two of them for this long.
+    #[arg(long, value_name = "MS")]
+    pub site_delay_ms: Option<u16>,
 }
 
 /// Runs the `dev` command.
@@ -56,7 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let urls =
         listeners.iter().filter_map(|listeners| Some(format!("http://{}\n", listeners.http?)));
     let urls: String = urls.collect();
-    let settings = Settings { allow_faults: args.allow_faults, ..Settings::default() };
+    let sites =
+        args.site_delay_ms.map(|delay_ms| Sites { count: 3, peers: setup.peers(), delay_ms });
+    let settings = Settings { allow_faults: args.allow_faults, sites, ..Settings::default() };
     let mut network = Network::start(&dir, genesis.peers().zip(listeners), &settings)?;
     for (number, name) in (0..).zip(TRADERS) {
         keyfile::save(&key_file(&dir, name), &fixture::trader_key(number))?;

@@ -89,7 +89,8 @@ impl Holdings {
             client.open_orders(&self.assets.groups(&genesis)?, self.signer.account()?).await;
         self.online.print_each(&genesis, results, |orders| {
             let mut names = show::Names::new(&genesis);
-            let rows = orders.iter().flat_map(|(_, orders)| orders).map(|order| {
+            note_doubt(orders.iter().flat_map(|(_, open)| &open.in_doubt).copied());
+            let rows = orders.iter().flat_map(|(_, open)| &open.orders).map(|order| {
                 let [market, side, size, price] = names.limit(&order.limit);
                 let filled = names.size(Some(order.limit.market), order.filled);
                 let expires =
@@ -126,6 +127,7 @@ impl Book {
             [side, price, size]
         };
         if !self.follow {
+            note_doubt(book.in_doubt);
             let asks = book.asks.into_iter().rev().map(|level| (Side::Sell, level));
             let levels = asks.chain(book.bids.into_iter().map(|level| (Side::Buy, level)));
             let rows = levels.map(|(side, level)| row(side, level));

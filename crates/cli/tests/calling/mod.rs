@@ -77,9 +77,13 @@ pub fn order(side: &str, size: &str, price: &str, changes: Value) -> Value {
 
 impl Api {
     pub fn start() -> Api {
+        Api::start_with(&[])
+    }
+
+    pub fn start_with(flags: &[&str]) -> Api {
         let dir = tempfile::tempdir().unwrap();
         let mut command = Command::new(PROGRAM);
-        command.args(["dev", "--dir", "net"]).current_dir(&dir).stdout(Stdio::null());
+        command.args(["dev", "--dir", "net"]).args(flags).current_dir(&dir).stdout(Stdio::null());
         let process = command.spawn().unwrap();
         let read = |name: &str| std::fs::read_to_string(dir.path().join("net").join(name)).ok();
         let urls = once(|| read("http.txt"));

@@ -5,8 +5,9 @@ use super::past::unless_pruned;
 use super::{Client, Error, PerGroup};
 use crate::{Answer, Certified, Core, HoldingRounds, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
-    Account, ActionId, Balance, Fate, GroupId, Holding, Level, MarketId, OpenOrder, OrderDetail,
-    PublicKey, Query, Reading, Record, RecordRef, Side, Which, io::Now, limits::MAX_PAGE,
+    Account, ActionId, Balance, Fate, FillId, GroupId, Holding, Level, MarketId, OpenOrder,
+    OrderDetail, PublicKey, Query, Reading, Record, RecordRef, Side, Which, io::Now,
+    limits::MAX_PAGE,
 };
 use tokio::sync::oneshot;
 
@@ -41,6 +42,33 @@ pub struct BookPage {
 pub struct Book {
     pub bids: Vec<Level>,
     pub asks: Vec<Level>,
+    /// Undecided fills that may have taken some of this, though a read has waited for them (S2).
+    pub in_doubt: Vec<FillId>,
+}
+
+/// An account's open orders in one asset.
+#[derive(Clone, Debug, Default)]
+pub struct OpenOrders {
+    pub orders: Vec<OpenOrder>,
+    /// Undecided fills that may have filled some of them, though the read has waited (S2).
+    pub in_doubt: Vec<FillId>,
+}
+
+impl std::ops::Deref for OpenOrders {
+    type Target = [OpenOrder];
+
+    fn deref(&self) -> &[OpenOrder] {
+        &self.orders
+    }
+}
+
+impl IntoIterator for OpenOrders {
+    type Item = OpenOrder;
+    type IntoIter = std::vec::IntoIter<OpenOrder>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.orders.into_iter()
+    }
 }
 
 /// An action's certified fate, with its verified answer if it has one that is still kept.
@@ -48,6 +76,12 @@ pub struct Book {
 pub struct Standing {
     pub fate: Certified<Fate>,
     pub answer: Option<Answer>,
+}
+
+fn distinct(mut fills: Vec<FillId>) -> Vec<FillId> {
+    fills.sort_unstable();
+    fills.dedup();
+    fills
 }
 
 impl Client {
@@ -164,20 +198,18 @@ impl Client {
     }
 
     /// All the owner's open orders that give each of `assets`.
-    pub async fn open_orders(
-        &self,
-        assets: &[GroupId],
-        owner: Account,
-    ) -> PerGroup<Vec<OpenOrder>> {
+    pub async fn open_orders(&self, assets: &[GroupId], owner: Account) -> PerGroup<OpenOrders> {
         self.in_each(assets, |client, asset| async move {
-            let mut orders: Vec<OpenOrder> = Vec::new();
+            let mut all = OpenOrders::default();
             loop {
-                let after = orders.last().map(|order| order.id);
-                let page = client.open_orders_page(asset, owner, after, MAX_PAGE).await?.value;
-                let is_last = page.len() < MAX_PAGE as usize;
-                orders.extend(page);
+                let after = all.last().map(|order| order.id);
+                let page = client.open_orders_page(asset, owner, after, MAX_PAGE).await?;
+                let is_last = page.value.len() < MAX_PAGE as usize;
+                all.in_doubt.extend(page.in_doubt());
+                all.orders.extend(page.value);
                 if is_last {
-                    return Ok(orders);
+                    all.in_doubt = distinct(all.in_doubt);
+                    return Ok(all);
                 }
             }
         })
@@ -287,12 +319,12 @@ impl Client {
 
     /// The best `depth` levels of each side.
     pub async fn book(&self, market: MarketId, depth: u32) -> Result<Book, Error> {
-        let half = async |side| {
-            let pages = self.half_book(market, side, depth).await?;
-            Ok::<_, Error>(pages.into_iter().flat_map(|page| page.value.levels).collect())
-        };
+        let half = |side| self.half_book(market, side, depth);
         let (bids, asks) = tokio::try_join!(half(Side::Buy), half(Side::Sell))?;
-        Ok(Book { bids, asks })
+        let in_doubt = distinct(bids.iter().chain(&asks).flat_map(Certified::in_doubt).collect());
+        let [bids, asks] = [bids, asks]
+            .map(|pages| pages.into_iter().flat_map(|page| page.value.levels).collect());
+        Ok(Book { bids, asks, in_doubt })
     }
 
     /// Points out two offers that cross (M1). Returns whether that opened a fill.

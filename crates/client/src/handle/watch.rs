@@ -90,6 +90,7 @@ impl BookWatch {
         Book {
             bids: self.bids.iter().rev().take(depth).map(level).collect(),
             asks: self.asks.iter().take(depth).map(level).collect(),
+            in_doubt: Vec::new(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use crate::money;
 use crate::state::{Exchange, Exposure, Exposures, Hold, Subject};
 use harbourline_commit::Undecided;
-use harbourline_types::{Account, Atoms, Fee, Limit, Party};
+use harbourline_types::{Account, Atoms, Fee, Limit, Party, Side};
 
 impl Exchange {
     /// The undecided fills that may change any of `subjects`.
@@ -78,10 +78,16 @@ impl Exchange {
             if !pays && maker != self.group {
                 continue;
             }
-            let Some(granted) = fill.granted_by(maker) else {
-                if fill.may_commit_unheard(self.core.now) {
-                    note(Subject::AnyBalance, cost(leg.limit));
-                }
+            let granted = fill.granted_by(maker);
+            if granted.is_none() && !fill.may_commit_unheard(self.core.now) {
+                continue;
+            }
+            // A book's reading also leads to the market's trades, which its base group lists.
+            if self.half(leg.limit.market).0 == Side::Sell {
+                note(Subject::Book(leg.limit.market), 0);
+            }
+            let Some(granted) = granted else {
+                note(Subject::AnyBalance, cost(leg.limit));
                 continue;
             };
             for trade in granted.iter().filter(|trade| trade.leg == position) {
