@@ -68,6 +68,8 @@ pub enum Rule {
     Countersigning,
     /// Approvals can be withdrawn, and a handover must leave a working quorum.
     SafeHandovers,
+    /// Changes of keys, and cancels that found nothing, are in their owner's history.
+    FullStatements,
     /// A commit does a bounded amount of work.
     CommitBudget,
     /// A commit names its round's blocks, so that members can sign its header with their votes.

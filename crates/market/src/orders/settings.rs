@@ -88,7 +88,7 @@ impl Exchange {
 
     /// Puts an action that moved nothing in the history of its owner, if that has an account here.
     pub(crate) fn note(&self, Party { order: id, owner }: Party, action: Action, out: &mut Output) {
-        if out.rules().has(Rule::WholeAnswers) && self.accounts.find(&owner).is_some() {
+        if out.rules().has(Rule::FullStatements) && self.accounts.find(&owner).is_some() {
             out.push(Record::Noted { id, owner, action: action.into() });
         }
     }
