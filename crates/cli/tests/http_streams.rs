@@ -90,6 +90,10 @@ fn nothing_is_missed_or_done_twice_while_brokers_die() {
     });
     assert!(VICTIMS.iter().all(|victim| api.try_call(*victim, "/health", None).is_none()));
 
+    let answering = json!([[1, 2, 3], [0, 2, 3], [0, 1, 3]]);
+    let roll = || column(&api.get("/v1/groups?roll_call=true")["groups"], "answering");
+    once(|| (roll() == answering).then_some(()));
+
     let path = format!("/v1/accounts/{}/history?asset=BTC&limit=7", account(0));
     let history = api.pages(&path, "changes", "height");
     let streamed: Value = own[1..].iter().rev().cloned().collect();
@@ -259,4 +263,35 @@ fn thousands_of_subscribers_to_one_book_share_its_reads_and_miss_nothing() {
     let reads = records.filter(|record| record["query"] == "book").count();
     assert!((1..256).contains(&reads), "{reads} reads of the book");
     assert_eq!(own.next().unwrap()["type"], "heartbeat");
+}
+
+#[test]
+fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
+    let mut api = Api::start();
+    (4..8).for_each(|peer| api.restart(peer, |config| config.history_retention_mb = Some(1)));
+    let open = api.act(2, order("buy", "1", "50000", json!({})));
+    api.act(2, order("buy", "1", "50010", json!({})));
+    let keeps_first_file = |peer| {
+        let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{peer}/history")));
+        files
+            .unwrap()
+            .flatten()
+            .any(|file| file.file_name().to_string_lossy().starts_with(&format!("{:020}", 1)))
+    };
+    once(|| {
+        rest_bids(&api, 2500);
+        (!(4..8).any(keeps_first_file)).then_some(())
+    });
+    let fate = api.get(&format!("/v1/actions/{}", open["id"].as_str().unwrap()));
+    assert_eq!([&fate["fate"]["open"]["price"], &fate["record"]], [&json!("50000"), &Value::Null]);
+
+    let own =
+        subscription("own", json!({ "channel": "account", "account": account(2), "asset": "EUR" }));
+    for mut request in [own, bids("bids")] {
+        let mut socket = api.socket(1).unwrap();
+        request["after"] = 0.into();
+        socket.send(&request);
+        assert_eq!(news(&mut socket)["type"], "resumed");
+        assert_eq!(news(&mut socket)["error"]["code"], "resume_too_old");
+    }
 }

@@ -143,14 +143,17 @@ async fn a_broker_that_serves_a_gap_slowly_is_left() {
     let mut watch = served.client.watch_book(MarketId(0)).unwrap();
     assert!(watch.next().await.unwrap().is_snapshot && watch.next().await.unwrap().is_snapshot);
     let started = tokio::time::Instant::now();
-    for price in 1..=60 {
-        served.brokers().ledger.set_ask(price, 1);
-        served.client.health(GroupId(0)).await.unwrap();
+    for price in 1..60 {
+        let ledger = &mut served.brokers().ledger;
+        ledger.set_ask(price, 1);
+        ledger.commit();
     }
+    // Only this last change reaches the feed.
+    served.brokers().ledger.set_ask(60, 1);
     for sequence in 1..=60 {
         assert_eq!(watch.next().await.unwrap().sequence, sequence);
     }
-    assert!(started.elapsed() < Duration::from_millis(3000), "{:?}", started.elapsed());
+    assert!(started.elapsed() < Duration::from_millis(1000), "{:?}", started.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ function verdict(group) {
 function card(group) {
   const [state, text] = verdict(group);
   const heading = el("div", "", el("strong", "", group.asset), el("span", `badge ${state}`, text));
-  if (!group.reachable) return el("div", "group", heading, fact("Members answering", String(group.answering.length)));
+  if (!group.reachable) return el("div", "group", heading);
   const seats = group.members.map(({ seat, firm }) =>
     titled(el("span", group.answering.includes(seat) ? "seat answering" : "seat"), firm),
   );

@@ -27,7 +27,7 @@ pub enum Manner {
     Stale,
     /// Sends a feed only from every third commit, and then twice.
     Gappy,
-    /// Sends a feed only from every 50th commit, and each link of a chain alone and 0.3 s late.
+    /// Answers pings at once and all else after 0.2 s, and sends each link of a chain alone.
     Trickle,
 }
 
@@ -147,7 +147,6 @@ impl Brokers {
             let copies = match self.manner(peer) {
                 Manner::Stale => 0,
                 Manner::Gappy => 2 * usize::from(commit.1.is_multiple_of(3)),
-                Manner::Trickle => usize::from(commit.1.is_multiple_of(50)),
                 _ => 1,
             };
             let message = BrokerMessage::Extracts(self.ledger.extracts(places, false));

@@ -44,7 +44,10 @@ impl Served {
                 for (peer, message) in brokers.round() {
                     let session = sessions.lock().unwrap()[&peer].clone();
                     let delay = match (brokers.manner(peer), &message) {
-                        (Manner::Trickle, BrokerMessage::Fetched { .. }) => 300_000,
+                        (
+                            Manner::Trickle,
+                            BrokerMessage::Fetched { .. } | BrokerMessage::Extracts(_),
+                        ) => 200_000,
                         (Manner::Delay(delay), _) => delay,
                         _ => {
                             drop(session.send(message));
