@@ -27,6 +27,7 @@ struct Taker {
     broker: PeerId,
     wait: Micros,
     filled: bool,
+    forgotten: bool,
 }
 
 fn drill(hop: Micros, faults: Vec<Fault>, lasting: Micros) -> Vec<Taker> {
@@ -68,7 +69,15 @@ fn trade(
         let (ended, outcome) = sent.ended.as_ref().expect("every order is answered");
         let hot = matches!(&sent.act.action, Action::Place(o) if o.limit.market.0 < HOT_MARKETS);
         let filled = matches!(outcome, Outcome::Answered(answer) if !answer.fills.is_empty());
-        Taker { at: sent.at, hot, broker: sent.act.broker, wait: ended - sent.at, filled }
+        let forgotten = matches!(outcome, Outcome::Forgotten);
+        Taker {
+            forgotten,
+            at: sent.at,
+            hot,
+            broker: sent.act.broker,
+            wait: ended - sent.at,
+            filled,
+        }
     });
     takers.collect()
 }
@@ -188,6 +197,17 @@ fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
     );
     assert!(apart(&takers)[1] <= 2 * apart(&sound)[1]);
     assert!(cleared < 2 * SECOND);
+}
+
+#[test]
+fn every_action_has_its_outcome_soon_after_a_long_outage_of_its_group() {
+    const LASTING: Micros = 55 * SECOND;
+    let down = vec![Fault::Crash(members(GroupId(0)), DiskFate::Kept)];
+    let takers = trade(3 * MILLISECOND, down, LASTING, 0, ORDER_GAP);
+    let cleared = takers.iter().map(|taker| taker.at + taker.wait).max().unwrap();
+    println!("cleared {} ms after the restart", (cleared - BEGINS - LASTING) / MILLISECOND);
+    assert!(cleared < BEGINS + LASTING + 10 * SECOND);
+    assert!(takers.iter().all(|taker| !taker.forgotten));
 }
 
 /// G5: group time makes up a step gradually, so no timeout fires early. Each run goes on until the

@@ -173,6 +173,7 @@ impl Jobs {
     pub fn remove(&mut self, number: u64) -> Option<Job> {
         let job = self.table.remove(&number)?;
         self.spurned.remove(&number);
+        self.budgets.get_mut(&job.group).into_iter().for_each(|budget| budget.release(number));
         if let Some(id) = job.work.question() {
             self.questions.remove(&id);
         }

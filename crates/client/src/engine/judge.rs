@@ -19,11 +19,10 @@ impl Core {
         let budget = self.jobs.budgets.entry(job.group).or_default();
         let Some(winner) = job.attempts.iter().position(|a| a.peer == by) else { return Some(job) };
         let (asked, age) = (job.attempts[winner].at, now - job.first_sent);
+        budget.heard(asked, now);
         if now <= asked + patience {
             if job.sends == 1 {
                 budget.answered();
-            } else if asked > job.first_sent + 4 * patience {
-                budget.rescued();
             }
             if let Some(broker) = self.pool.get_mut(by) {
                 broker.served(asked, now);

@@ -1,7 +1,7 @@
 //! When an answer is overdue, and how many second copies may be sent.
 
 use harbourline_types::Micros;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 pub const MS: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
@@ -90,19 +90,32 @@ impl Patience {
 /// A second copy costs as much credit as this much time earns.
 const COPY: Micros = 100 * MS;
 const MOST_CREDIT: Micros = 32 * COPY;
+/// A job is lost, not slow, once its group has answered one that was sent this much later, or
+/// any later if the group has been silent since for the second length.
+const OVERTAKEN: Micros = 3 * SECOND;
+const SILENCE: Micros = SECOND;
+/// Copies of lost jobs that may be under way to one group.
+const RESCUES: usize = 2048;
 
 /// The second copies that may be sent toward one group: ten a second, and one for every ten
 /// prompt answers. So slowness that all brokers share soon draws only the ten a second.
 pub struct Budget {
     credit: Micros,
     counted_at: Micros,
+    /// When the latest copy that has been answered was sent.
+    heard_since: Micros,
+    /// When the last answer came, and the last one that ended a silence.
+    heard_at: Micros,
+    back_at: Micros,
+    rescuing: BTreeSet<u64>,
     /// Overdue jobs that wait for credit, oldest first.
     pub queue: VecDeque<u64>,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { credit: MOST_CREDIT, counted_at: 0, queue: VecDeque::new() }
+        let (counted_at, heard_since, heard_at, back_at, rescuing, queue) = Default::default();
+        Budget { credit: MOST_CREDIT, counted_at, heard_since, heard_at, back_at, rescuing, queue }
     }
 }
 
@@ -111,10 +124,26 @@ impl Budget {
         self.credit += COPY / 10;
     }
 
-    /// A copy rescued a job that was long lost. Each earns two more, so a backlog that an outage
-    /// left drains ever faster for as long as the group keeps up.
-    pub fn rescued(&mut self) {
-        self.credit += 2 * COPY;
+    /// The group has answered a copy that was sent at `asked`.
+    pub fn heard(&mut self, asked: Micros, now: Micros) {
+        if now >= std::mem::replace(&mut self.heard_at, now) + SILENCE {
+            self.back_at = now;
+        }
+        self.heard_since = self.heard_since.max(asked);
+    }
+
+    /// Whether job `number`, last sent at `sent`, may go again for free because it is lost. Each answer
+    /// makes room for another, so the backlog of an outage drains as fast as the group can take it.
+    pub fn rescue(&mut self, number: u64, sent: Micros) -> bool {
+        let lead = if sent < self.back_at { 1 } else { OVERTAKEN };
+        let is_free = sent + lead <= self.heard_since && self.rescuing.len() < RESCUES;
+        self.rescuing.extend(is_free.then_some(number));
+        is_free
+    }
+
+    /// Job `number` has ended, or is overdue again.
+    pub fn release(&mut self, number: u64) {
+        self.rescuing.remove(&number);
     }
 
     pub fn spend(&mut self, now: Micros) -> bool {

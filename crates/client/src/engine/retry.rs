@@ -186,6 +186,7 @@ impl Core {
         }
         job.wait = Wait::Credit;
         let budget = self.jobs.budgets.entry(job.group).or_default();
+        budget.release(number);
         if budget.queue.is_empty() {
             budget.settle();
         }
@@ -199,7 +200,8 @@ impl Core {
                 if let Some(job) =
                     jobs.table.get_mut(&number).filter(|job| job.wait == Wait::Credit)
                 {
-                    if !budget.spend(self.now.monotonic) {
+                    let sent = job.attempts.last().map_or(0, |last| last.at);
+                    if !budget.rescue(number, sent) && !budget.spend(self.now.monotonic) {
                         break;
                     }
                     job.wait = Wait::Broker;
