@@ -161,3 +161,24 @@ async fn a_watch_misses_no_delta_whether_its_broker_gateway_or_member_serves_a_s
         dev.inject(liar, Fault::Lie(None));
     }
 }
+
+#[tokio::test]
+async fn an_equivocator_leaves_a_file_that_anyone_can_verify() {
+    let dev = Dev::start().await;
+    let (client, file) = (dev.client(8), "evidence/epoch-0-seat-1-equivocation.json");
+    let kept = || {
+        [0, 2].map(|at| dev.path(&format!("peers/{at}/{file}"))).into_iter().find(|p| p.exists())
+    };
+    dev.inject(1, Fault::Lie(Some(Lie::Equivocate)));
+    eventually("the evidence", async || (trade(&client, 1).await, kept().is_some()).1).await;
+    let verify = |path: PathBuf| {
+        harbourline().arg("verify").arg(path).current_dir(dev.dir.path()).output().unwrap()
+    };
+    let said = String::from_utf8(verify(kept().unwrap()).stdout).unwrap();
+    assert!(said.starts_with("verified: BTC/1 (") && said.contains("signed two blocks"), "{said}");
+    let framed = std::fs::read_to_string(kept().unwrap()).unwrap();
+    std::fs::write(dev.path("framed.json"), framed.replace("\"author\":1", "\"author\":2"))
+        .unwrap();
+    let refusal = String::from_utf8(verify(dev.path("framed.json")).stderr).unwrap();
+    assert!(refusal.contains("not signed by the member that it names"), "{refusal}");
+}

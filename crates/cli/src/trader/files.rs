@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbourline_client::proof::SavedProof;
 use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
+use harbourline_replica::{Accusation, Evidence};
 use harbourline_types::{Genesis, Millis, RecordRef, SignedHeader};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -134,6 +135,9 @@ impl Verify {
         let (genesis, name) = (self.online.offline.genesis()?, self.file.display());
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
         let check = async {
+            if let Ok(accusation) = serde_json::from_slice(&bytes) {
+                return check_accusation(&genesis, &accusation);
+            }
             let (report, headers) = self.read(&genesis, &bytes)?;
             let signers = signers::check(&headers, &self.online, self.offline).await?;
             anyhow::Ok(report.with("signers", signers))
@@ -166,4 +170,23 @@ impl Verify {
         let saved = SavedCertificate::from_json(text)?;
         Ok((show::proved(genesis, &saved.verify(genesis)?, Vec::new()), saved.headers()))
     }
+}
+
+fn check_accusation(genesis: &Arc<Genesis>, accusation: &Accusation) -> Result<Report> {
+    let member = accusation.culprit(&mut harbourline_types::Verifier::new(genesis.clone()))?;
+    let head = &accusation.evidence.block().head;
+    let seat = format!("{}/{}", genesis.assets[head.group.index()].symbol, head.author);
+    let (firm, key, epoch, round) = (member.firm, member.key, head.epoch, head.round);
+    let offence = match accusation.evidence {
+        Evidence::Equivocation(_) => "signed two blocks",
+        Evidence::InvalidInputs(_) => "signed a block with an invalid input",
+    };
+    Ok(Report::new(
+        format!(
+            "verified: {seat} ({firm}, key {key}) {offence} for round {round} of epoch {epoch}"
+        ),
+        serde_json::json!({
+            "seat": seat, "firm": firm, "key": key, "offence": offence, "epoch": epoch, "round": round,
+        }),
+    ))
 }
