@@ -59,7 +59,7 @@ pub const LONG_READ: usize = 64;
 /// Orders that one commit closes by expiry, and again by cancel-all. The rest wait for the next.
 pub(crate) const CLOSES_PER_COMMIT: usize = 1024;
 /// Dead offers that one commit takes out of the books for expiry, and again for stops (O11).
-pub(crate) const WITHDRAWALS_PER_COMMIT: usize = 16_384;
+pub(crate) const WITHDRAWALS_PER_COMMIT: usize = 65_536;
 /// The owner's own offers that an order's answer lists. Its account's history has any more.
 pub(crate) const MAX_OWN_OFFERS: usize = 4096;
 /// How long a best price that got worse may go untold (M3).

@@ -208,7 +208,7 @@ fn a_setting_from_a_clock_that_is_ahead_shuts_out_nobody() {
 }
 
 /// More than one commit can close or withdraw.
-const MANY: usize = 40_000;
+const MANY: usize = 80_000;
 
 /// Trader 0 has `MANY` offers at 9 that die at the time returned, and trader 1 two lots at 10.
 fn doomed_book(by_switch: bool) -> (Script, Millis) {
