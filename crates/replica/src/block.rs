@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use harbourline_types::{
     Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, PublicKey, SEATS,
-    Seat, SecretKey, Signature, Signatures, codec,
+    Seat, SecretKey, Signature, SignatureBatch, Signatures, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -120,9 +120,27 @@ impl SignedHead {
 
     /// Whether the member of `committee` that it names signed it.
     pub fn verify(&self, network: &NetworkId, committee: &Committee) -> bool {
-        let head = &self.head;
-        (head.group, head.epoch) == (committee.group(), committee.epoch())
-            && committee.key(head.author).is_some_and(|key| self.is_by(network, &key))
+        self.key_in(committee).is_some_and(|key| self.is_by(network, &key))
+    }
+
+    fn key_in(&self, committee: &Committee) -> Option<PublicKey> {
+        let is_theirs =
+            (self.head.group, self.head.epoch) == (committee.group(), committee.epoch());
+        committee.key(self.head.author).filter(|_| is_theirs)
+    }
+
+    /// Whether all of `heads` verify. Many cost a fifth as much together as one by one.
+    pub(crate) fn verify_all(
+        heads: &[&SignedHead],
+        network: &NetworkId,
+        committee: &Committee,
+    ) -> bool {
+        let mut batch = SignatureBatch::default();
+        for signed in heads {
+            let Some(key) = signed.key_in(committee) else { return false };
+            batch.push(key, signed.head.message(network), signed.signature);
+        }
+        batch.verify()
     }
 
     pub(crate) fn is_by(&self, network: &NetworkId, key: &PublicKey) -> bool {
@@ -222,10 +240,8 @@ impl Block {
     }
 
     /// Checks all but the inputs themselves.
-    pub fn is_authentic(&self, network: &NetworkId, committee: &Committee) -> bool {
-        self.vertex.is_well_formed()
-            && self.signed.verify(network, committee)
-            && Digest::of(&self.payload) == self.head().payload
+    pub fn is_whole(&self) -> bool {
+        self.vertex.is_well_formed() && Digest::of(&self.payload) == self.head().payload
     }
 
     /// Fills in the inputs. A payload that is malformed leaves the block void.
