@@ -25,7 +25,7 @@ impl Peer {
         }
         let (time, height) = (header.header.time, header.header.height);
         for (author, input) in inputs {
-            if author == self.cx.id.seat() {
+            if author == self.cx.id.seat() && matches!(input, Input::Stream(_)) {
                 self.cx.sampler.certified(now, height, &input);
             }
             if let Input::Stream(extract) = input {
@@ -40,6 +40,9 @@ impl Peer {
         self.member.cache.insert(time, source.clone(), Keep::Briefly);
         self.shared.feeds.tombstones.keep(now, None, &source, (0..).zip(&records));
         for record in &records {
+            if let Record::Escrowed(receipt) = record {
+                self.cx.sampler.escrowed(now, height, &receipt.id);
+            }
             if let Record::Admitted(signed) = record {
                 self.shared.opened(&mut self.cx, self.member.replica.verifier(), &signed.request);
             }
@@ -121,9 +124,7 @@ impl Peer {
     fn deliver(&mut self, cache: &RecordCache, found: (&Arc<Source>, u32, &Record), from: PeerId) {
         let (source, _, record) = found;
         let (cx, table) = (&mut self.cx, &mut self.shared.routing.table);
-        if let Some(took) = self.broker.saw(cx, table, (source.header().group, record), from) {
-            self.batching.saw_fill(cx.now.monotonic, took);
-        }
+        self.broker.saw(cx, table, (source.header().group, record), from);
         self.shared.deliver(cx, cache, found, from);
     }
 }

@@ -149,16 +149,27 @@ impl Sampler {
         }
     }
 
-    /// Notes that `input`, which this member ordered, is certified at `height`.
+    /// Notes that a stream's `input`, which this member ordered, is certified at `height`.
     pub fn certified(&mut self, now: Micros, height: Height, input: &Input) {
+        if !self.proposed.is_empty() {
+            orders_in(input).into_iter().for_each(|sampled| self.end_pass(now, height, sampled));
+        }
+    }
+
+    /// The same for an order's receipt, which for a sealed order comes a commit after its input.
+    pub fn escrowed(&mut self, now: Micros, height: Height, order: &ActionId) {
+        if let Some(key) = sample_key(order) {
+            self.end_pass(now, height, (key, Pass::Order));
+        }
+    }
+
+    fn end_pass(&mut self, now: Micros, height: Height, (order, pass): (u64, Pass)) {
         let reached = self.executed.partition_point(|(reached, _)| *reached < height);
-        let executed = self.executed.get(reached).filter(|_| !self.proposed.is_empty());
-        let Some(&(_, executed)) = executed else { return };
-        for (order, pass) in orders_in(input) {
-            if self.proposed.remove(&(order, pass)) {
-                self.note(order, Point::Member(pass, Progress::Executed), executed);
-                self.note(order, Point::Member(pass, Progress::Certified), now);
-            }
+        if self.proposed.remove(&(order, pass))
+            && let Some(&(_, executed)) = self.executed.get(reached)
+        {
+            self.note(order, Point::Member(pass, Progress::Executed), executed);
+            self.note(order, Point::Member(pass, Progress::Certified), now);
         }
     }
 }

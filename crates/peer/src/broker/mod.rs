@@ -124,16 +124,17 @@ impl Broker {
         }
     }
 
-    /// Notes a record of `group` that has come from `from`. If it ends a client's fill, gives the
-    /// wait.
+    /// Notes a record of `group` that has come from `from`.
     pub fn saw(
         &mut self,
         cx: &mut Context,
         table: &mut RouteTable,
         (group, record): (GroupId, &Record),
         from: PeerId,
-    ) -> Option<Micros> {
-        let id = record.subject().filter(|id| id.group == group && record.is_answer())?;
+    ) {
+        let Some(id) = record.subject().filter(|id| id.group == group && record.is_answer()) else {
+            return;
+        };
         let (answer, timer) = match record {
             Record::Completed(_) => (Answer::Fill, &mut self.stages.fill),
             Record::Reading { .. } | Record::Provisional { .. } => {
@@ -142,12 +143,13 @@ impl Broker {
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
         let now = cx.now.monotonic;
-        let sent = self.requests.answered(now, table, &id, answer, from.seat())?;
+        let Some(sent) = self.requests.answered(now, table, &id, answer, from.seat()) else {
+            return;
+        };
         timer.record(sent, now);
-        (answer == Answer::Fill).then(|| {
+        if answer == Answer::Fill {
             cx.sampler.brokered(now, &id, Point::Answered);
-            now - sent
-        })
+        }
     }
 
     pub fn next_wake(&self) -> Option<Micros> {

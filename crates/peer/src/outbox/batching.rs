@@ -1,26 +1,51 @@
 //! The batch interval that paces a peer's rounds and frames.
 //!
 //! Short gaps give short waits until packets queue, and then each hop costs more than the gap
-//! saved. So the interval follows the queueing that the peer measures within its own group. It also
-//! follows the time that fills take, which is how a quiet group learns that a hub is struggling.
+//! saved. So the interval follows the queueing that the peer measures within its own group. A group
+//! that is not a hub also waits as long as its partners take to answer, since more commits would
+//! only load them. Its own waits are left out of that, so the interval never feeds on itself.
 
 use crate::outbox::links::Gaps;
 use crate::tuning::BatchTuning;
-use harbourline_replica::Pacing;
+use harbourline_replica::{Pacing, Stages, Timer};
 use harbourline_types::Micros;
 
 const ADJUST_EVERY: Micros = 100_000;
-/// The most that the first fill after a quiet spell counts for.
-const FIRST_STEP: Micros = 150_000;
 /// Adjustments in a row that tell a rise in load.
 const LASTING: u64 = 3;
-/// More slow fills in a row than this are more than one broker sees of a burst.
-const SLOW_RUN: u64 = 4;
 /// Queueing beyond this means that a machine is near its limit.
 const CONGESTED: Micros = 5_000;
-/// A fill crosses between sites eleven times, and waits about a round trip for rounds to start. A
-/// longer interval would save none of that.
-const ROUND_TRIPS_IN_A_FILL: u64 = 6;
+/// A partner's answer crosses between sites this many times and back. No interval would save that.
+const ROUND_TRIPS_IN_AN_ANSWER: u64 = 2;
+/// Replies say nothing of the present once none has come for this long.
+const STALE: Micros = 1_000_000;
+
+/// What a peer has measured.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    /// The part of the round trip within the group that is spent in queues, and the rest.
+    pub queueing: Micros,
+    pub distance: Micros,
+    /// How many claims and grants have had a reply, and the median time until that was certified here.
+    pub replies: (u64, Micros),
+}
+
+/// The smoothed mean of what a timer has recorded lately.
+#[derive(Default)]
+struct Recent {
+    count: u64,
+    total: Micros,
+    mean: Micros,
+}
+
+impl Recent {
+    fn follow(&mut self, timer: &Timer) -> Micros {
+        let latest = (timer.total_micros - self.total).checked_div(timer.count - self.count);
+        (self.count, self.total) = (timer.count, timer.total_micros);
+        self.mean = (self.mean * 3 + latest.unwrap_or(self.mean)) / 4;
+        self.mean
+    }
+}
 
 pub struct Batching {
     tuning: BatchTuning,
@@ -31,10 +56,10 @@ pub struct Batching {
     /// Stream extracts ordered since then, and their smoothed rate a second.
     extracts: u64,
     extract_rate: u64,
-    /// A running median of the wait for a fill, and when one was last seen.
-    fill_wait: Micros,
-    last_fill: Micros,
-    slow_fills: u64,
+    /// The stages of an input's way through this group.
+    own_stages: [Recent; 3],
+    /// How many replies there had been, and when that last rose.
+    replies: (u64, Micros),
 }
 
 impl Batching {
@@ -46,9 +71,8 @@ impl Batching {
             adjusted: 0,
             extracts: 0,
             extract_rate: 0,
-            fill_wait: 0,
-            last_fill: 0,
-            slow_fills: 0,
+            own_stages: Default::default(),
+            replies: (0, 0),
         }
     }
 
@@ -60,34 +84,34 @@ impl Batching {
         self.extracts += 1;
     }
 
-    /// Takes a small step toward `took`, so that a few slow fills change nothing. A run of fills
-    /// that take twice the median takes large ones.
-    pub fn saw_fill(&mut self, now: Micros, took: Micros) {
-        self.slow_fills = if took > 2 * self.fill_wait { self.slow_fills + 1 } else { 0 };
-        let share = if self.slow_fills > SLOW_RUN { 3 } else { 16 };
-        let step = if self.fill_wait == 0 { FIRST_STEP } else { self.fill_wait / share + 500 };
-        self.fill_wait = took.clamp(self.fill_wait.saturating_sub(step), self.fill_wait + step);
-        self.last_fill = now;
+    /// How long partners take to answer, beyond what distance explains.
+    fn partners_time(&mut self, now: Micros, load: Load, stages: &Stages) -> Micros {
+        let timers = [&stages.queue, &stages.commit, &stages.certify];
+        let own: Micros =
+            self.own_stages.iter_mut().zip(timers).map(|(s, timer)| s.follow(timer)).sum();
+        let (count, reply_time) = load.replies;
+        if count != self.replies.0 {
+            self.replies = (count, now);
+        }
+        if self.is_hub() || now > self.replies.1 + STALE {
+            return 0;
+        }
+        reply_time.saturating_sub(own + ROUND_TRIPS_IN_AN_ANSWER * load.distance)
     }
 
-    /// Moves the interval toward what the load calls for; false if it is too soon. `queueing` is
-    /// the part of the `round_trip` within the group that is spent in queues.
-    pub fn adjust(&mut self, now: Micros, round_trip: Micros, queueing: Micros) -> bool {
+    /// Moves the interval toward what the load calls for; false if it is too soon.
+    pub fn adjust(&mut self, now: Micros, load: Load, stages: &Stages) -> bool {
         let elapsed = now - self.adjusted;
         if elapsed < ADJUST_EVERY {
             return false;
         }
         let BatchTuning { least_beat_us, busy_beat_us, most_beat_us, gain, .. } = self.tuning;
-        let congestion = queueing.saturating_sub(CONGESTED) * self.tuning.congestion_gain;
-        if now > self.last_fill + 10 * ADJUST_EVERY {
-            self.fill_wait /= 2;
-        }
-        let distance = ROUND_TRIPS_IN_A_FILL * round_trip.saturating_sub(queueing);
-        let for_fills =
-            self.fill_wait.saturating_sub(distance) * self.tuning.fill_wait_percent / 100;
-        let busy =
-            (least_beat_us + gain * queueing).max(for_fills).min(busy_beat_us.max(least_beat_us));
-        let target = (busy + congestion).max(for_fills * 2 / 3).min(most_beat_us);
+        let congestion = load.queueing.saturating_sub(CONGESTED) * self.tuning.congestion_gain;
+        let partners = self.partners_time(now, load, stages);
+        let busy = (least_beat_us + gain * load.queueing)
+            .max(partners)
+            .min(busy_beat_us.max(least_beat_us));
+        let target = (busy + congestion).max(partners * 2 / 3).min(most_beat_us);
         // A burst or a stall is soon over. A rise in load is not, and the packets of an interval
         // that is far too short build a backlog that takes seconds to clear.
         self.too_short = if target > self.interval * 3 / 2 { self.too_short + 1 } else { 0 };
@@ -135,37 +159,52 @@ impl Batching {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_interval_follows_the_usual_fill_and_not_the_slow_one() {
-        let tuning =
-            BatchTuning { fill_wait_percent: 25, busy_beat_us: 60_000, ..Default::default() };
-        let mut batching = Batching::new(tuning);
-        for turn in 1..300 {
-            let took = if turn % 10 == 1 { 3_000_000 } else { 200_000 };
-            batching.saw_fill(turn * ADJUST_EVERY, took);
-            batching.adjust(turn * ADJUST_EVERY, 0, 0);
+    /// The interval in ms after 10 s of `load`, if inputs wait `own` in this group's queue.
+    fn settled(
+        tuning: BatchTuning,
+        load: impl Fn(u64) -> Load,
+        own: Micros,
+        extracts: u64,
+    ) -> Micros {
+        let (mut batching, mut stages) = (Batching::new(tuning), Stages::default());
+        for turn in 1..=100 {
+            stages.queue.record(0, own);
+            (0..extracts).for_each(|_| batching.count_extract());
+            assert!(batching.adjust(turn * ADJUST_EVERY, load(turn), &stages));
         }
-        assert!((49_000..52_000).contains(&batching.interval()), "{}", batching.interval());
+        (batching.interval() + 500) / 1000
+    }
+
+    fn replies_after(time: Micros) -> impl Fn(u64) -> Load {
+        move |turn| Load { replies: (turn, time), ..Load::default() }
+    }
+
+    #[test]
+    fn the_interval_follows_the_partners_time_and_not_the_groups_own_wait() {
+        let interval = |own| settled(BatchTuning::default(), replies_after(30_000 + own), own, 1);
+        assert_eq!([1_000, 20_000, 90_000].map(interval), [30; 3]);
+    }
+
+    #[test]
+    fn neither_distance_nor_old_replies_lengthen_it_and_a_hub_follows_nobody() {
+        let tuning = BatchTuning::default();
+        let far = |turn| Load { distance: 80_000, ..replies_after(300_000)(turn) };
+        assert_eq!(settled(tuning, far, 140_000, 1), 6);
+        assert_eq!(settled(tuning, |turn| replies_after(90_000)(turn.min(50)), 0, 1), 6);
+        assert_eq!(settled(tuning, replies_after(90_000), 0, 100), 6);
     }
 
     #[test]
     fn a_lasting_rise_moves_the_interval_at_once_and_a_burst_does_not() {
-        let beats = |queueing: [Micros; 3]| {
+        let interval = |delays: [Micros; 3]| {
             let mut batching = Batching::new(BatchTuning::default());
-            (1..).zip(queueing).for_each(|(n, q)| assert!(batching.adjust(n * ADJUST_EVERY, q, q)));
+            for (turn, queueing) in (1..).zip(delays) {
+                let load = Load { queueing, ..Load::default() };
+                assert!(batching.adjust(turn * ADJUST_EVERY, load, &Stages::default()));
+            }
             batching.interval()
         };
-        assert_eq!([[4_000; 3], [4_000, 4_000, 0]].map(beats), [38_000, 16_500]);
-    }
-
-    #[test]
-    fn distance_does_not_lengthen_the_interval() {
-        let mut batching = Batching::new(BatchTuning::default());
-        for turn in 1..300 {
-            batching.saw_fill(turn * ADJUST_EVERY, 480_000);
-            batching.adjust(turn * ADJUST_EVERY, 80_000, 0);
-        }
-        assert_eq!(batching.interval(), BatchTuning::default().least_beat_us);
+        assert_eq!([[4_000; 3], [4_000, 4_000, 0]].map(interval), [38_000, 16_500]);
     }
 
     #[test]
@@ -179,14 +218,7 @@ mod tests {
             congestion_gain: 2,
             ..Default::default()
         };
-        let (mut batching, mut now) = (Batching::new(tuning), 0);
-        let mut settle = |queueing| {
-            for _ in 0..50 {
-                now += ADJUST_EVERY;
-                assert!(batching.adjust(now, queueing, queueing));
-            }
-            (batching.interval() + 500) / 1000
-        };
-        assert_eq!([2_000, 4_500, 10_000, 900_000, 0].map(&mut settle), [14, 20, 30, 50, 4]);
+        let interval = |queueing| settled(tuning, |_| Load { queueing, ..Load::default() }, 0, 0);
+        assert_eq!([2_000, 4_500, 10_000, 900_000, 0].map(interval), [14, 20, 30, 50, 4]);
     }
 }

@@ -7,7 +7,7 @@ use harbourline_types::{Committee, Digest, Height, Machine, Micros, Millis, Seat
 
 use super::Replica;
 use super::rest::SPARE;
-use crate::{Backlog, Phase, Round, Status};
+use crate::{Backlog, Phase, Round, Stages, Status};
 
 /// The spare is always a little behind, and counts as caught up within this many rounds.
 const SPARE_LAG: Round = 256;
@@ -141,6 +141,10 @@ impl<M: Machine> Replica<M> {
     /// When `seat` was last proved to have broken the rules.
     pub fn last_caught(&self, seat: Seat) -> Option<Micros> {
         self.members.get(seat.index())?.last_caught
+    }
+
+    pub fn stages(&self) -> &Stages {
+        &self.stages
     }
 
     pub fn status(&self) -> Status {
