@@ -74,7 +74,7 @@ class Maker:
             await stop.wait()
             for task in tasks:
                 task.cancel()
-        # The switch stays armed, and so catches an order that was still on its way.
+        # This also ends any quote that a broker is still holding up.
         print(f"cancelled {await self.client.cancel_all_orders(self.market.symbol)} orders")
 
 

@@ -48,6 +48,7 @@ async def test_each_proof_holds_and_needs_its_records(
             del evidence.records[at]
             with pytest.raises(hl.Forged):
                 examine(evidence, kind, Id.parse(offer.id), claimant and Id.parse(claimant), "")
+    assert await judge.fetch_claims(offer.id) == list(proof.claims)
     assert [claim.place for claim in proof.claims] == [1, 2]
     assert len(set(proof.claimants_fills) - {claim.fill for claim in proof.claims}) == 1
 

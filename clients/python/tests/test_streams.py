@@ -1,13 +1,15 @@
 """A stream catches up, changes broker or raises, whatever its broker does."""
 
 import asyncio
+import json
 from contextlib import aclosing, suppress
 from decimal import Decimal as D
+from itertools import compress
 
 import pytest
 from aiohttp import web
 from conftest import Dev, NewTrader
-from liar import Json, Liar, Lie
+from liar import Json, Liar, Lie, extracts
 
 import harbourline as hl
 from harbourline import chains
@@ -92,6 +94,30 @@ async def test_a_gap_that_is_no_longer_kept_is_an_error(trader: NewTrader, liar:
     liar.lie = pruned
     with pytest.raises(hl.NotKept):
         await sequences(client, 0, 1)
+
+
+async def test_pruning_breaks_no_call_about_the_present(trader: NewTrader, liar: Liar) -> None:
+    async def pruned(request: web.Request) -> web.Response:
+        answer = json.loads((await liar.relay(request)).body)
+        is_kept = [e.header.time > cut for e in extracts(answer)]
+        if not any(is_kept):
+            return web.json_response({"error": {"code": "not_found"}})
+        return web.json_response({"evidence": [*compress(answer["evidence"], is_kept)]})
+
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+    bid = await maker.create_order(MARKET, "limit", "buy", 1, 1000)
+    await asyncio.sleep(0.01)
+    cut, liar.instead["/history"] = bid.timestamp, pruned
+    async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
+        waiting = asyncio.ensure_future(anext(orders))
+        while sum(seen.get("type") == "resumed" for seen in liar.seen) < 2:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+        await taker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+        assert (await waiting).filled == D("0.1")
+    (trade,) = await maker.fetch_my_trades(MARKET)
+    with pytest.raises(hl.NotKept) as cut_short:
+        await maker.fetch_my_trades(MARKET, since=0)
+    assert cut_short.value.kept == [trade]
 
 
 @pytest.mark.parametrize("stream", ["watch_balance", "watch_order_book"])

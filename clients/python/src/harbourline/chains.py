@@ -20,7 +20,7 @@ from .views import balance
 from .wire import Ref, Side, struct
 
 T = TypeVar("T")
-_FIRST_PAGE, _LARGEST_PAGE = 16, 256
+_FIRST_PAGE, _LARGEST_PAGE = 64, 256
 _TRADES_FOR_A_DELTA = 3
 # Past this many, a catch-up keeps only where each page starts, and fetches it again.
 _MOST_PAGES_HELD = 32
@@ -74,10 +74,13 @@ class Chain(ABC, Generic[T]):
         return run
 
     async def pages(
-        self, start: Position | None = None, after: int = 0
+        self, start: Position | None = None, after: int = 0, size: int = _FIRST_PAGE
     ) -> AsyncGenerator[list[Link[T]], None]:
-        """The links from `start`, or from the head, back to just after `after`, newest first."""
-        brokers, size = self.brokers.apart(), _FIRST_PAGE
+        """The links from `start`, or from the head, back to just after `after`, newest first.
+
+        The first page has about `size`, and later ones grow.
+        """
+        brokers, size = self.brokers.apart(), min(size, _LARGEST_PAGE)
         while start is None or start.sequence > after:
             size = min(size, start.sequence - after) if start else size
             page = await self._page(brokers, start, size)
@@ -97,10 +100,10 @@ class Chain(ABC, Generic[T]):
         return await brokers.read(*self._page_call(start, size), use)
 
     async def backward(
-        self, after: int = 0, start: Position | None = None
+        self, after: int = 0, start: Position | None = None, size: int = _FIRST_PAGE
     ) -> AsyncGenerator[Link[T], None]:
         """Every link after `after`, newest first."""
-        async for page in self.pages(start, after):
+        async for page in self.pages(start, after, size):
             for link in page:
                 yield link
 

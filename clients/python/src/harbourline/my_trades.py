@@ -3,13 +3,13 @@
 import asyncio
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import replace
 from decimal import Decimal
 
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE, Brokers
 from .chains import AccountChain, Commit, Link
-from .errors import Unavailable
+from .errors import NotKept, Unavailable
 from .network import Market
 from .paging import Cursor
 from .results import Trade
@@ -18,6 +18,7 @@ from .wire import Side
 
 # How much earlier than the base's group the quote's is first assumed to have settled a trade.
 _FIRST_REACH_MS = 1000
+_SPARE_CHANGES = 4
 _MOST_FEES_HELD = 1_000_000
 
 
@@ -32,6 +33,7 @@ class MyTrades:
         return [trade for trade in link.value.change.trades if trade.symbol == self._market.symbol]
 
     async def with_fees(self, trades: Sequence[Trade]) -> list[Trade]:
+        self._fees.expected = len(trades)
         return [await self._with_fee(trade) for trade in reversed(trades)][::-1]
 
     async def _with_fee(self, trade: Trade) -> Trade:
@@ -52,24 +54,30 @@ class _BuyersFees:
         self._chain, self._symbol = chain, market.symbol
         self._fees: dict[str, Decimal | None] = {}
         self._walk: AsyncIterator[list[Link[Commit]]] | None = None
-        self._walked_to = 0
+        self._walked_to = self.expected = 0
 
     async def of(self, trade: Trade) -> Decimal | None:
         deadline = time.monotonic() + self._chain.brokers.timeout
         reach, pause = _FIRST_REACH_MS, 0.0
         while not await self._search(trade, trade.timestamp - reach):
             if time.monotonic() > deadline:
-                raise Unavailable(f"{trade.fee_asset} has not yet settled the trade {trade.id}")
+                raise Unavailable(f"{trade.fee_asset}'s history does not show the trade {trade.id}")
             if self._walk is not None:
                 await asyncio.sleep(pause)
                 reach, pause = 4 * reach, min(2 * pause + FIRST_PAUSE / 5, LONGEST_PAUSE)
-            self._walk, self._walked_to = self._chain.pages(), 2**64
+            self._walk, self._walked_to = (
+                self._chain.pages(size=self.expected + _SPARE_CHANGES),
+                2**64,
+            )
         return self._fees.pop(trade.id)
 
     async def _search(self, trade: Trade, earliest: int) -> bool:
         """Goes on with the last walk back through the history, as far as `earliest`."""
         while trade.id not in self._fees and self._walk and self._walked_to >= earliest:
-            page = await anext(self._walk, None)
+            page = None
+            # What is pruned may be far older than a fee that has yet to be paid.
+            with suppress(NotKept):
+                page = await anext(self._walk, None)
             if page is None:
                 return False
             if len(self._fees) > _MOST_FEES_HELD:

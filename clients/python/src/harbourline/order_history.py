@@ -10,8 +10,10 @@ from . import views
 from .answers import admitted_actions
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
-from .errors import BadRequest, Forged, OrderNotFound
+from .errors import BadRequest, Forged, NotKept, OrderNotFound
 from .network import Asset, Market
+from .orders import read_orders
+from .paging import while_kept
 from .reading import Read
 from .results import Order, Trade
 from .steps import Fill, Open
@@ -33,7 +35,7 @@ class _Life:
 
 class OrderHistory:
     def __init__(self, brokers: Brokers, asset: Asset, owner: bytes) -> None:
-        self._brokers, self._asset = brokers, asset
+        self._brokers, self._asset, self._owner, self._is_pruned = brokers, asset, owner, False
         self._chain = AccountChain(brokers, asset, owner, requests=True)
         self._lives = defaultdict[Id, _Life](_Life)
 
@@ -53,7 +55,7 @@ class OrderHistory:
         if limit < 1:
             raise BadRequest("limit must be 1 or more")
         found: list[Order] = []
-        async for id in self._placed(None, since or 0):
+        async for id in while_kept(self._placed(None, since or 0), since):
             order = await self._state(id)
             del self._lives[id]
             if order and order.symbol == market.symbol and not (ended and order.status == "open"):
@@ -68,8 +70,7 @@ class OrderHistory:
         async with aclosing(follow(self._chain, start.sequence)) as links:
             async for link in links:
                 for id in self._note(await self._with_requests(link), is_later=True):
-                    await self._look_back_for(id, earlier)
-                    order = await self._state(id)
+                    order = await self._changed(id, earlier)
                     if not order or order.status != "open":
                         del self._lives[id]
                     if order and (not market or order.symbol == market.symbol):
@@ -83,10 +84,19 @@ class OrderHistory:
         async with aclosing(self._chain.pages(here, link.sequence - 1)) as pages:
             return (await anext(pages))[0]
 
-    async def _look_back_for(self, id: Id, earlier: AsyncIterator[Id]) -> None:
-        while not self._lives[id].receipt and (other := await anext(earlier, None)):
-            if other != id and self._lives[other].is_over:
-                del self._lives[other]
+    async def _changed(self, id: Id, earlier: AsyncIterator[Id]) -> Order | None:
+        """Looks back as far as the order's receipt. If that is pruned, only a read can tell."""
+        try:
+            while not self._lives[id].receipt and (other := await anext(earlier, None)):
+                if other != id and self._lives[other].is_over:
+                    del self._lives[other]
+        except NotKept:
+            self._is_pruned = True
+        if self._lives[id].receipt or not self._is_pruned:
+            return await self._state(id)
+        for order in await read_orders(self._brokers, self._owner, self._asset, id):
+            return order
+        raise NotKept(f"{id} has ended, and its receipt is no longer kept")
 
     async def _placed(self, start: Position | None, earliest: int) -> AsyncGenerator[Id, None]:
         """The orders, newest first, each once its whole life up to `start` is known."""

@@ -2,7 +2,8 @@
 
 import re
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import nullcontext, suppress
 from typing import NamedTuple, Self, TypeVar
 
 from .chains import Chain, Link
@@ -12,6 +13,8 @@ from .results import PublicTrade, Trade
 L = TypeVar("L")
 T = TypeVar("T", Trade, PublicTrade)
 _AFTER_ALL = 2**32
+# Some links have no trade.
+_SPARE_LINKS = 16
 
 
 class Cursor(NamedTuple):
@@ -51,8 +54,9 @@ async def window(
     if limit < 1:
         raise BadRequest("limit must be 1 or more")
     cursor, found = Cursor.parse(after or 0), deque[T]()
+    links = chain.backward(cursor.whole, size=limit + _SPARE_LINKS)
     try:
-        async for link in chain.backward(cursor.whole):
+        async for link in while_kept(links, since if after is None else 0):
             if since is not None and link.timestamp < since:
                 break
             found.extendleft(reversed([t for t in trades_of(link) if cursor.precedes(t)]))
@@ -66,3 +70,10 @@ async def window(
         error.kept = list(found)
         raise
     return list(found) if after is None else list(found)[:limit]
+
+
+async def while_kept(items: AsyncIterator[L], since: int | None) -> AsyncIterator[L]:
+    """A walk for the latest things ends where history does. One from a time must reach it."""
+    with suppress(NotKept) if since is None else nullcontext():
+        async for item in items:
+            yield item

@@ -21,7 +21,7 @@ from .my_trades import MyTrades
 from .network import Asset, Market, Network
 from .order_history import OrderHistory
 from .orders import read_orders
-from .paging import window
+from .paging import while_kept, window
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
 from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
@@ -156,10 +156,14 @@ class Reader:
         )
 
     async def fetch_claims(self, offer: str) -> list[r.Claimed]:
-        """Every result of a claim on an offer, oldest first (C1); none once it is gone."""
+        """Every result of a claim on an offer, oldest first (C1)."""
         id = self._action_id(offer)
         fate, claims = await self.fetch_fate(offer), list[r.Claimed]()
-        at = fate.open.last_claim if isinstance(fate, r.Answered) and fate.open else None
+        if isinstance(fate, r.NotYet | r.Never | r.Pending):
+            return []
+        if not (isinstance(fate, r.Answered) and fate.open):
+            return list((await self.prove("claims", offer)).claims)
+        at = fate.open.last_claim
 
         def use(first: Ref, read: Read) -> list[r.Claimed]:
             page, at = [read.evidence.get(first, r.Claimed)], first
@@ -265,7 +269,9 @@ class Reader:
     async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
         """`None` if there was none in the last thousand changes of the asks."""
         market, seen = self.network.market(symbol), 0
-        async for link in DepthChain(self._brokers, market, Side.SELL).backward():
+        async for link in while_kept(
+            DepthChain(self._brokers, market, Side.SELL).backward(size=1), None
+        ):
             if link.value.trades:
                 return views.public_trades(market, link.value, link.timestamp)[-1]
             if (seen := seen + 1) == _LAST_TRADE_WITHIN:
@@ -280,7 +286,9 @@ class Reader:
         if not parts or parts[2] not in _UNIT_MS or limit < 1:
             raise BadRequest("a timeframe is like 30s, 1m, 4h or 1d, and a limit is 1 or more")
         interval, trades = int(parts[1]) * _UNIT_MS[parts[2]], dict[int, list[r.Print]]()
-        async for link in DepthChain(self._brokers, market, Side.SELL).backward():
+        async for link in while_kept(
+            DepthChain(self._brokers, market, Side.SELL).backward(), since
+        ):
             start = link.timestamp - link.timestamp % interval
             is_full = len(trades) == limit and start not in trades
             if is_full if since is None else start < since:

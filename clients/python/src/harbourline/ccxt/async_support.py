@@ -115,8 +115,11 @@ class harbourline(Calls, ccxt.async_support.Exchange):  # type: ignore[misc]
 
     async def _start_of_trades(self, symbol: str, since: int | None) -> int:
         """The base asset's last change before `since`, or before now."""
-        async for change in self._own.fetch_history(self._market(symbol).base.symbol):
-            if since is None or change.balance.timestamp < since:
+        base = self._market(symbol).base.symbol
+        if since is None:
+            return (await self._own.fetch_balance([base]))[base].sequence
+        async for change in self._own.fetch_history(base):
+            if change.balance.timestamp < since:
                 return change.balance.sequence
         return 0
 
