@@ -33,6 +33,9 @@ from harbourline.steps import Decided, Fill, FillCertificate, Stage
 from harbourline.wire import Extract, SignedRequest
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/protocol/vectors.json").read_text())
+BY_THE_PANEL = next(
+    each for each in VECTORS["certificates"] if "panel" in each["about"] and each["valid"]
+)
 unhex = bytes.fromhex
 
 
@@ -117,7 +120,7 @@ def test_certificates(network: Network, vector: dict[str, Any]) -> None:
 
 
 def test_a_panel_certificate_needs_its_pledges_and_decision(network: Network) -> None:
-    whole = decode(FillCertificate, unhex(VECTORS["certificates"][1]["encoded"]))
+    whole = decode(FillCertificate, unhex(BY_THE_PANEL["encoded"]))
     for left_out in whole.evidence:
         rest = tuple(extract for extract in whole.evidence if extract is not left_out)
         with pytest.raises(Forged):
@@ -125,7 +128,7 @@ def test_a_panel_certificate_needs_its_pledges_and_decision(network: Network) ->
 
 
 def test_a_decision_brings_the_votes_that_it_encloses(network: Network) -> None:
-    whole = decode(FillCertificate, unhex(VECTORS["certificates"][1]["encoded"]))
+    whole = decode(FillCertificate, unhex(BY_THE_PANEL["encoded"]))
     evidence, filled_at = Verifier(network).verify(whole.evidence[:3]), wire.Ref(1, 9, 0)
     evidence.records[filled_at] = records.Filled(
         whole.terms, tuple(evidence.messages), Stage.SETTLED, 0
