@@ -8,7 +8,8 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use harbourline_client::admitting_group;
 use harbourline_types::{
-    Action, GroupId, Height, MarketId, Micros, PeerId, Query, Reading, SEATS, io::Lie, participants,
+    Action, GroupId, Height, MarketId, Micros, PeerId, Query, Reading, SEATS, StoredCommit, codec,
+    io::Lie, participants,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,7 @@ pub fn settle(world: &mut World) -> Result<()> {
     wait(world, deadline, |world| unrest(world, deadline, &mut heights))?;
     wait(world, deadline, |world| Ok(laggard(world, &heights)))?;
     wait(world, deadline, |world| Ok(history_gap(world)))?;
+    copies_agree(world)?;
     rebuild_groups(world)?;
     // Lets the last commits reach every disk.
     wait(world, deadline.max(world.now + SECOND), |world| {
@@ -59,6 +61,20 @@ fn history_gap(world: &World) -> Option<String> {
     })
 }
 
+/// K5: the audit needs only one good copy of each commit, but a member must keep no other.
+fn copies_agree(world: &World) -> Result<()> {
+    for group in world.plan.network.genesis.groups().filter(|group| is_sound(world, &[*group])) {
+        let mut first_seen = BTreeMap::new();
+        for (height, bytes) in honest(world, group).flat_map(|member| &member.disk.history) {
+            let commit: StoredCommit = codec::decode(bytes)?;
+            let copy = (commit.header.header, commit.records);
+            let first = first_seen.entry(height).or_insert_with(|| copy.clone());
+            ensure!(*first == copy, "members of group {group} keep two commits at height {height}");
+        }
+    }
+    Ok(())
+}
+
 /// An operator would not start on a group that has a fault. The audit then shows whether all is kept.
 fn rebuild_groups(world: &mut World) -> Result<()> {
     for (_, _, fault) in &world.plan.faults {
@@ -68,12 +84,15 @@ fn rebuild_groups(world: &mut World) -> Result<()> {
             continue;
         }
         for id in members {
+            let held = |world: &World| world.processes[id.index()].disk.history.len();
+            let before = held(world);
             world.wipe(id)?;
             let deadline = world.now + PATIENCE;
             while !world.processes[id.index()].peer.as_ref().is_some_and(|p| p.status().ready) {
                 ensure!(world.now < deadline, "peer {id} is not ready after a wipe");
                 world.run_until(world.now + 2 * MILLISECOND)?;
             }
+            ensure!(held(world) >= before, "peer {id} is ready, but has less history than it had");
         }
     }
     Ok(())
