@@ -89,10 +89,13 @@ pub struct Pass {
     token: u64,
     /// The last height that went to the disk.
     appended: Height,
+    /// The height that the next pass waits for.
+    executed: Option<Height>,
     /// Whether there may be gaps that no pass has seen.
     is_stale: bool,
     is_settled: bool,
     retry_at: Option<Micros>,
+    is_due: bool,
     repaired_commits: u64,
     damaged_files: u64,
 }
@@ -109,9 +112,11 @@ impl Pass {
             sources: Default::default(),
             token: 0,
             appended: 0,
+            executed: None,
             is_stale: true,
             is_settled: false,
             retry_at: None,
+            is_due: false,
             repaired_commits: 0,
             damaged_files: 0,
         }
@@ -158,18 +163,26 @@ impl Pass {
         source.free_at = source.free_at.min(now + TIMEOUT);
     }
 
-    /// A pass starts only while the member is caught up, since until then it may jump again.
+    /// A pass starts only while the member is caught up, since until then it may jump again. The commits
+    /// that it had decided by then must be in its history too, once they are executed and certified.
+    fn can_start(&mut self, replica: &Replica<Exchange>) -> bool {
+        let at_rest = (!replica.is_executing()).then(|| replica.height());
+        self.executed = self.executed.or(at_rest).filter(|_| replica.is_caught_up());
+        self.executed.take_if(|height| *height <= replica.certified_height()).is_some()
+    }
+
     pub fn poll(&mut self, replica: &Replica<Exchange>, cx: &mut Context) {
         let height = replica.certified_height();
         self.is_stale |= std::mem::replace(&mut self.appended, height) != height;
-        let is_due = self.retry_at.take_if(|at| *at <= cx.now.monotonic).is_some();
+        self.is_due |= self.retry_at.take_if(|at| *at <= cx.now.monotonic).is_some();
+        let starts = (self.is_stale || self.is_due) && self.can_start(replica);
         match self.step {
-            Step::Idle if (self.is_stale || is_due) && replica.is_caught_up() => {
+            Step::Idle if starts => {
                 self.is_settled &= !std::mem::take(&mut self.is_stale);
                 (self.head, self.retry_at) = ((height, replica.certified_digest()), None);
+                self.is_due = false;
                 self.survey(false, cx);
             }
-            Step::Idle if is_due => self.retry_at = Some(cx.now.monotonic + RETRY),
             Step::Asking { seat, since, deadline, .. } if deadline <= cx.now.monotonic => {
                 self.sources[seat.index()].misses += 1;
                 self.done_with(seat, since, cx.now.monotonic);
