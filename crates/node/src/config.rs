@@ -35,7 +35,7 @@ pub struct Config {
     /// With an archive, how much of the newest history stays in the data directory.
     #[serde(default = "default_history_local_mb")]
     pub history_local_mb: u32,
-    /// By default a tenth of the file system, up to 1 GiB.
+    /// By default a quarter of the file system, up to 1 GiB.
     pub disk_reserve_mb: Option<u32>,
     #[serde(default = "default_log_level")]
     pub log_level: String,
@@ -99,7 +99,7 @@ const NOTES: &[(&str, &str, &str)] = &[
     ("history_local_mb", "With an archive, the newest history to keep in data_dir.", ""),
     (
         "disk_reserve_mb",
-        "Free space to keep for cancels. Default: a tenth of the disk, up to 1024.",
+        "Free space to keep for cancels. Default: a quarter of the disk, up to 1024.",
         "4096",
     ),
     ("log_level", "error, warn, info or debug. Logs are JSON lines on standard error.", ""),

@@ -10,7 +10,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The rate of filling is measured over the last hour, and not before this many seconds have passed.
 const WINDOW: usize = 3600;
 const LEAST_WINDOW: usize = 10;
-/// The default reserve is a tenth of the file system, up to this much.
+/// The default reserve is a quarter of the file system, up to this much.
 const RESERVE: u64 = 1 << 30;
 /// With less than a day left the log says so, at most once in this many seconds. Checkpoints come and
 /// go, so a shorter window proves little.
@@ -48,7 +48,7 @@ struct Gauge {
 
 impl Gauge {
     fn read(&mut self, Sample { total, free, checkpoint }: Sample) -> Space {
-        let reserve = self.reserve.unwrap_or(RESERVE.min(total / 10)) + 2 * checkpoint;
+        let reserve = self.reserve.unwrap_or(RESERVE.min(total / 4)) + 2 * checkpoint;
         let was_short = self.is_short;
         self.is_short = free < if was_short { reserve + reserve / 8 } else { reserve };
         self.free.drain(..self.free.len().saturating_sub(WINDOW));
@@ -118,7 +118,7 @@ mod tests {
     #[test]
     fn the_time_left_runs_down_to_the_reserve_and_a_shortage_does_not_flicker() {
         let mut gauge = Gauge::default();
-        let mut read = |free| gauge.read(Sample { total: 10_000, free, checkpoint: 100 });
+        let mut read = |free| gauge.read(Sample { total: 4_000, free, checkpoint: 100 });
         let falling: Vec<_> = (0..=20).map(|second| read(5_000 - 10 * second)).collect();
         assert_eq!((falling[9].seconds_left, falling[20].seconds_left), (None, Some(360)));
         assert_eq!(falling[0].reserve_bytes, 1_200);
