@@ -42,6 +42,8 @@ struct MarketSpec {
     quote: String,
     size_step: String,
     price_step: String,
+    #[serde(default)]
+    cancel_delay_ms: u64,
 }
 
 impl Spec {
@@ -56,6 +58,7 @@ impl Spec {
             markets: Vec::new(),
             timings: self.timings().context("[timings]")?,
             opening: Digest::ZERO,
+            cancel_delays: Default::default(),
         };
         let assets = Genesis::new(file.clone())?;
         for Descriptor { firm, asset, .. } in descriptors {
@@ -63,7 +66,11 @@ impl Spec {
         }
         for market in &self.markets {
             let name = || format!("market {}/{}", market.base, market.quote);
-            file.markets.push(market.in_atoms(&assets).with_context(name)?);
+            let in_atoms = market.in_atoms(&assets).with_context(name)?;
+            if market.cancel_delay_ms > 0 {
+                file.cancel_delays.insert(in_atoms.name.clone(), market.cancel_delay_ms);
+            }
+            file.markets.push(in_atoms);
         }
         Ok(Genesis::new(file)?)
     }

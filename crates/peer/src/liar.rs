@@ -138,6 +138,7 @@ impl Liar {
                 commits.last_mut().into_iter().for_each(flip_last_bit);
                 true
             }
+            PeerMessage::Locks(_) if self.lie.is_insider() => false,
             _ => self.lie != Lie::Censor,
         }
     }

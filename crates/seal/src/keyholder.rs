@@ -2,10 +2,11 @@
 
 use crate::cipher::{self, Secret};
 use crate::dealing::Dealing;
-use crate::sealing::Sealing;
+use crate::sealing::{Sealing, part};
 use harbourline_flow::Generations;
 use harbourline_types::{
-    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, Tag, Unsealing,
+    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, SignedRequest,
+    Tag, Unsealing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -102,5 +103,17 @@ impl Keyholder {
         });
         self.sealers.with_room(|known| known.len() >= SEALERS).insert(seal.sealer, secrets);
         Some(secrets.map(|secret| cipher::tag(&secret, &seal.nonce.0)))
+    }
+
+    /// Reads `seal` with one other member's parts, as a liar can before the ledger opens it.
+    pub fn peek(
+        &mut self,
+        seal: &Seal,
+        (other, theirs): (Seat, &[Tag; SEATS - 1]),
+    ) -> Option<SignedRequest> {
+        let ours = self.parts(seal)?;
+        let [a, b, c, d] =
+            Seat::ALL.map(|lock| part(self.me, &ours, lock).or(part(other, theirs, lock)));
+        cipher::decrypt(&cipher::key(&[a?, b?, c?, d?]), &seal.body)
     }
 }

@@ -38,7 +38,7 @@ struct Unopened {
 }
 
 /// The part for `lock` among those of `seat`.
-fn part(seat: Seat, parts: &[Tag; SEATS - 1], lock: Seat) -> Option<Tag> {
+pub(crate) fn part(seat: Seat, parts: &[Tag; SEATS - 1], lock: Seat) -> Option<Tag> {
     Some(parts[cipher::held_by(seat).iter().position(|held| *held == lock)?])
 }
 

@@ -1,8 +1,8 @@
 //! `harbourline sim`.
 
-use crate::{Kind, simulate};
+use crate::{Fairness, Kind, simulate};
 use anstream::println;
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use std::{
     cell::Cell,
     collections::BTreeMap,
@@ -26,6 +26,9 @@ pub struct Args {
     /// Draw only these kinds of fault, to search one mix of them harder.
     #[arg(long, value_delimiter = ',', value_name = "KIND,..")]
     pub only: Vec<Kind>,
+    /// Race a trader against members that also trade, and print its fills against each.
+    #[arg(long, conflicts_with_all = ["only", "counts"])]
+    pub fairness: bool,
     /// Seeds to run at once. The default is one for each core.
     #[arg(long)]
     pub jobs: Option<NonZero<usize>>,
@@ -69,6 +72,7 @@ struct Totals {
     passed: u64,
     failed: Vec<u64>,
     counts: BTreeMap<String, u64>,
+    fairness: Fairness,
 }
 
 /// Runs the seeds, and fails if one does.
@@ -91,7 +95,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             scope.spawn(|| pool.install(|| work(&args, &taken, &totals)));
         }
     });
-    let Totals { passed, mut failed, counts } = totals.into_inner().expect("a panic exits");
+    let totals = totals.into_inner().expect("a panic exits");
+    let Totals { passed, mut failed, counts, fairness } = totals;
+    if args.fairness {
+        println!("{fairness}");
+    }
     for (name, count) in counts.iter().filter(|_| args.counts) {
         println!("{count:>12} {name}");
     }
@@ -99,23 +107,36 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     failed.sort_unstable();
     if let Some(first) = failed.first() {
         let same = if args.only.is_empty() { "" } else { " and the same --only" };
+        let same = if args.fairness { " --fairness" } else { same };
         bail!(
             "{} failed; see the first with: harbourline sim --seeds {first} --verbose{same}",
             failed.len()
         );
     }
+    let unfair = fairness.unfair();
+    ensure!(
+        unfair.is_empty(),
+        "the victim did worse than the manual allows: {}",
+        unfair.join("; ")
+    );
     Ok(())
 }
 
 fn work(args: &Args, taken: &AtomicU64, totals: &Mutex<Totals>) {
     while let Some(seed) = args.seeds.0.clone().nth(taken.fetch_add(1, Relaxed) as usize) {
         RUNNING.set(Some(seed));
-        let result = simulate(seed, &args.only, args.verbose);
+        let result = if args.fairness {
+            Fairness::of(seed, args.verbose).map(|scores| (BTreeMap::new(), scores))
+        } else {
+            simulate(seed, &args.only, args.verbose).map(|run| (run.counts, Fairness::default()))
+        };
         let mut totals = totals.lock().expect("a panic exits");
         match result {
-            Ok(run) => {
+            Ok((counts, scores)) => {
+                scores.unfair().iter().for_each(|row| println!("seed {seed}: {row}"));
+                totals.fairness.add(&scores);
                 totals.passed += 1;
-                for (name, count) in run.counts {
+                for (name, count) in counts {
                     *totals.counts.entry(name).or_default() += count;
                 }
             }

@@ -6,12 +6,14 @@ mod check;
 mod command;
 #[cfg(test)]
 mod drill;
+mod fairness;
 mod forger;
 mod plan;
 mod soak;
 mod world;
 
 pub use command::{Args, Seeds, run};
+pub use fairness::Fairness;
 pub use plan::Kind;
 pub use soak::{Away, Footprint, soak};
 

@@ -50,6 +50,7 @@ pub fn network(
         markets,
         timings: Timings::default(),
         opening: opening.digest(),
+        cancel_delays: Default::default(),
     })
 }
 

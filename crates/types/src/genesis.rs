@@ -5,7 +5,10 @@ use crate::{
     SEATS, Side, Ticks, codec, limits,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The longest delay for cancels that a market may choose.
+const MAX_CANCEL_DELAY_MS: Millis = 1_000;
 
 /// What `genesis.json` says. Its hash is the network's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +23,10 @@ pub struct GenesisFile {
     pub timings: Timings,
     /// The hash of the [`crate::Opening`] balances, which are kept beside this file.
     pub opening: Digest,
+    /// By name, the markets that delay cancels (J7). It is left out if there are none, so that
+    /// networks from before it keep their ids.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cancel_delays: BTreeMap<String, Millis>,
 }
 
 /// An asset and the group that first holds it.
@@ -108,6 +115,8 @@ pub struct GenesisError(pub String);
 pub struct Genesis {
     file: GenesisFile,
     id: NetworkId,
+    /// By group.
+    longest_cancel_delays: Vec<Millis>,
 }
 
 impl std::ops::Deref for Genesis {
@@ -121,7 +130,14 @@ impl Genesis {
     /// Checks `file` and names the network.
     pub fn new(file: GenesisFile) -> Result<Genesis, GenesisError> {
         check(&file).map_err(GenesisError)?;
-        Ok(Genesis { id: Digest::of(&codec::encode(&file)), file })
+        let mut longest_cancel_delays = vec![0; file.assets.len()];
+        for Market { name, base, quote, .. } in &file.markets {
+            for group in [base, quote] {
+                let longest = &mut longest_cancel_delays[group.index()];
+                *longest = file.cancel_delays.get(name).map_or(*longest, |it| *it.max(longest));
+            }
+        }
+        Ok(Genesis { id: Digest::of(&codec::encode(&file)), file, longest_cancel_delays })
     }
 
     /// Reads the text of `genesis.json`.
@@ -145,6 +161,16 @@ impl Genesis {
 
     pub fn market(&self, market: MarketId) -> Option<&Market> {
         self.markets.get(market.index())
+    }
+
+    /// How long a cancel waits in `market` before it takes effect (J7).
+    pub fn cancel_delay(&self, market: MarketId) -> Millis {
+        self.market(market).and_then(|it| self.cancel_delays.get(&it.name)).copied().unwrap_or(0)
+    }
+
+    /// The longest such wait in the markets of `group`.
+    pub fn longest_cancel_delay(&self, group: GroupId) -> Millis {
+        self.longest_cancel_delays.get(group.index()).copied().unwrap_or(0)
     }
 
     /// Every group, in order.
@@ -200,6 +226,21 @@ fn check(file: &GenesisFile) -> Result<(), String> {
         }
         if *lot == 0 || *tick == 0 {
             return Err(format!("market {name} has a zero lot or tick"));
+        }
+    }
+    check_cancel_delays(file)
+}
+
+fn check_cancel_delays(file: &GenesisFile) -> Result<(), String> {
+    let names: BTreeSet<_> = file.markets.iter().map(|market| &market.name).collect();
+    for (name, delay) in &file.cancel_delays {
+        if !names.contains(name) {
+            return Err(format!("cancel_delays names {name:?}, which is no market"));
+        }
+        if !(1..=MAX_CANCEL_DELAY_MS).contains(delay) {
+            return Err(format!(
+                "the cancel delay of {name} must be 1 to {MAX_CANCEL_DELAY_MS} ms"
+            ));
         }
     }
     Ok(())

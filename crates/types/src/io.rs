@@ -245,4 +245,38 @@ pub enum Lie {
     Flood,
     /// Orders legal inputs that cost far more than a commit may.
     Bloat,
+    /// Trades as the first test trader. Copies each order that it can read, and sends its copy first.
+    Jump,
+    /// As `Jump`, and signs nothing while another's block has a seal that it cannot read.
+    JumpLate,
+    /// As `Jump`, and adds rounds.
+    JumpPadding,
+    /// As `Jump`, and talks to one member only until it can read the seal.
+    JumpBaiting,
+    /// As `Jump`, and uses up its seat's allowance ahead of each seal that it orders.
+    JumpBurying,
+    /// As `Jump`, and orders nobody else's seals.
+    DropSeals,
+    /// As `Jump`, and gives false parts of keys.
+    FalseParts,
+    /// As `Jump`, and gives none.
+    NoParts,
+    /// As `Jump`, and orders seals from new sealers, with garbage and forgeries in them.
+    BadSeals,
+    /// As `Jump`, and spoils the locks that it deals.
+    BadDeals,
+    /// Cancels the first test trader's offers when it sees a claim.
+    LastLook,
+    /// As `LastLook`, and orders the claim late.
+    HoldClaims,
+    /// Sends that cancel to the offer's group as soon as it can read an order.
+    TipOff,
+}
+
+impl Lie {
+    /// Whether this liar trades on what it sees. Each also tells no broker its group's locks.
+    pub fn is_insider(self) -> bool {
+        use Lie::*;
+        !matches!(self, Equivocate | Censor | Delay | Forge | Replay | StaleBook | Flood | Bloat)
+    }
 }

@@ -52,9 +52,10 @@ impl Exchange {
         if position == 0 {
             self.resume_oldest(&party.owner, out);
         }
-        let (action, waits) = (&signed.request.actions[position].1, &mut self.core.waits);
-        let latest = waits.requests.get_mut(&party.owner).and_then(|all| all.last_mut());
-        if let Some(request) = latest.filter(|it| spends(action) && it.signed == *signed) {
+        let action = &signed.request.actions[position].1;
+        let keeps_turn = spends(action) || self.delay_of(&party.owner, action) > 0;
+        let latest = self.core.waits.requests.get_mut(&party.owner).and_then(|all| all.last_mut());
+        if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
             request.actions.push_back((party.order, position));
         } else if self.try_action(party, (signed, position), source, arrival(out), out) {
             return;
@@ -85,6 +86,9 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
+        if self.is_delayed(&party.owner, action, arrival) {
+            return false;
+        }
         if let Action::Place(order) = action
             && let Some(old) = order.replaces
             && (self.is_waiting(&party.owner, old) || self.may_have_answer(old, arrival))

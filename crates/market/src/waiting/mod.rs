@@ -3,6 +3,7 @@
 //! What those fills would change waits for them.
 
 mod actions;
+mod cancels;
 mod exposure;
 mod reads;
 mod tally;

@@ -259,6 +259,9 @@ impl Member {
         }
         let (now, queued) = (cx.now.monotonic, self.replica.backlog().inputs);
         self.replica.tick(cx.now);
+        for (to, tip) in self.replica.take_tips() {
+            cx.send(to, Priority::Now, &PeerMessage::Input(tip));
+        }
         let left = self.replica.backlog().inputs;
         if left == 0 {
             cx.sampler.proposed(now);

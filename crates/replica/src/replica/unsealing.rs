@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use harbourline_seal::{Keyholder, Sealing};
-use harbourline_types::{Digest, Input, Machine, Micros, Rule, SEATS, Seal, Seat, Tag, Unsealing};
+use harbourline_types::{
+    Digest, Input, Machine, Micros, Rule, SEATS, Seal, Seat, SignedRequest, Tag, Unsealing,
+};
 
 use super::Replica;
 use super::rest::SPARE;
@@ -55,6 +57,11 @@ impl<M> Unsealer<M> {
     /// Own blocks may have been ordered unseen, so the ledger must say again what is owed.
     pub fn forget(&mut self) {
         *self = Unsealer { sealing: self.sealing, ..Unsealer::default() };
+    }
+
+    /// What this member could read of `seal` with another's parts. Only a liar looks.
+    pub fn peek(&mut self, seal: &Seal, other: (Seat, &[Tag; SEATS - 1])) -> Option<SignedRequest> {
+        self.keyholder.as_mut()?.peek(seal, other)
     }
 
     fn owe(&mut self, name: Digest, seal: &Seal) {

@@ -14,7 +14,7 @@ pub use workload::{Act, Call, Race, order};
 
 use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_audit::Network;
-use harbourline_types::{GroupId, Micros, Millis, PeerId, fixture};
+use harbourline_types::{Genesis, GenesisFile, GroupId, Micros, Millis, PeerId, fixture};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use std::{collections::BTreeSet, fmt};
 
@@ -113,6 +113,13 @@ impl Plan {
         plan
     }
 
+    /// Has every market delay cancels. This makes another network, so it comes before any call.
+    pub fn delay_cancels(&mut self, delay: Millis) {
+        let mut file = GenesisFile::clone(&self.network.genesis);
+        file.cancel_delays = file.markets.iter().map(|it| (it.name.clone(), delay)).collect();
+        self.network.genesis = Genesis::new(file).expect("the delay is in range").into();
+    }
+
     /// Whether `peer` keeps the rules with one key, in one process. It may still lose its disk.
     pub fn is_honest(&self, peer: PeerId) -> bool {
         !self.faults.iter().any(|(_, _, fault)| match fault {
@@ -152,7 +159,7 @@ impl Plan {
     }
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     *choices.choose(rng).expect("there is a choice")
 }
 

@@ -159,6 +159,19 @@ fn lie(how: trace::Lie) -> Lie {
         trace::Lie::Bloat => Lie::Bloat,
         trace::Lie::StaleBook => Lie::StaleBook,
         trace::Lie::Flood => Lie::Flood,
+        trace::Lie::Jump => Lie::Jump,
+        trace::Lie::JumpLate => Lie::JumpLate,
+        trace::Lie::JumpPadding => Lie::JumpPadding,
+        trace::Lie::JumpBaiting => Lie::JumpBaiting,
+        trace::Lie::JumpBurying => Lie::JumpBurying,
+        trace::Lie::DropSeals => Lie::DropSeals,
+        trace::Lie::FalseParts => Lie::FalseParts,
+        trace::Lie::NoParts => Lie::NoParts,
+        trace::Lie::BadSeals => Lie::BadSeals,
+        trace::Lie::BadDeals => Lie::BadDeals,
+        trace::Lie::LastLook => Lie::LastLook,
+        trace::Lie::HoldClaims => Lie::HoldClaims,
+        trace::Lie::TipOff => Lie::TipOff,
     }
 }
 

@@ -1,0 +1,168 @@
+//! One row's races on one seed. In each, an offer of one lot rests and the victim tries to take it.
+
+use super::{Place, Row, Score};
+use crate::plan::{Act, Call, Conditions, Fault, Plan, order, pick};
+use crate::{MILLISECOND as MS, Rng, SECOND, check, world::World};
+use anyhow::{Context, Result};
+use harbourline_client::Outcome;
+use harbourline_types::{
+    Action, ActionId, GroupId, Limit, MarketId, Micros, PeerId, Seat, Side, SweepLeg, TimeInForce,
+    fixture::trader_key, io::Lie, remembering_signatures,
+};
+use rand::{Rng as _, SeedableRng};
+
+/// The victim sells the first asset for the second. A broker of group `g` reaches the paying group
+/// by seat `g % 3`, and so do the offer's group's streams.
+const PAYING: GroupId = GroupId(0);
+const OFFERING: GroupId = GroupId(1);
+const GROUPS: u16 = 4;
+
+/// Traders. The first is the liar's own.
+const INSIDER: u64 = 0;
+const VICTIM: u64 = 1;
+const RIVAL: u64 = 2;
+const MAKER: u64 = 3;
+
+/// The first race comes while brokers may still lack the locks.
+const FIRST_OFFER: Micros = 50 * MS;
+const OFFER_TO_ORDER: Micros = 350 * MS;
+/// Other traders' transfers, in both groups, around each order.
+const OTHERS: usize = 12;
+
+pub struct Races {
+    plan: Plan,
+    rng: Rng,
+    liar: Option<PeerId>,
+    victims: Vec<ActionId>,
+}
+
+impl Races {
+    pub fn draw(seed: u64, row: Row) -> Races {
+        let mut rng = Rng::seed_from_u64(seed);
+        let conditions = Conditions {
+            latency: pick(&mut rng, &[100, 500, 2_000]),
+            jitter: pick(&mut rng, &[50, 500]),
+            sync_time: pick(&mut rng, &[100, 500, 1_000]),
+            checkpoint_bytes: 16 << 20,
+        };
+        let mut route = rng.random_range(0..3);
+        let plan = Plan::idle(seed, GROUPS, conditions);
+        let mut races = Races { plan, rng, liar: None, victims: Vec::new() };
+        let (mut maker, mut count) = (MAKER, 4);
+        if let Row::Liar(lie, place) | Row::Delayed(lie, place, _) = row {
+            races.seat_liar(lie, place, route);
+            if matches!(lie, Lie::LastLook | Lie::HoldClaims | Lie::TipOff) {
+                maker = INSIDER;
+            } else if lie == Lie::JumpBurying {
+                count = 1;
+            }
+        }
+        if let Row::Delayed(.., delay) = row {
+            races.plan.delay_cancels(delay);
+        }
+        let mut rival = None;
+        if let Row::DeadHeat(one, other) = row {
+            (route, rival, count) = (one, Some(other), 8);
+        }
+        for race in 0..count {
+            races.add(FIRST_OFFER + race * SECOND, maker, (route, rival));
+        }
+        races
+    }
+
+    fn seat_liar(&mut self, lie: Lie, place: Place, route: u8) {
+        let (claims_route, aside) = (OFFERING.0 as u8, self.rng.random_range(1..4));
+        let (group, seat) = match place {
+            Place::OnRoute => (PAYING, route),
+            Place::OffRoute => (PAYING, route + aside),
+            Place::OnClaims => (OFFERING, claims_route),
+            Place::OffClaims => (OFFERING, claims_route + aside),
+        };
+        let liar = *self.liar.insert(PeerId::new(group, Seat::wrapping(seat.into())));
+        self.plan.faulty.insert(liar);
+        self.plan.faults.push((0, Micros::MAX, Fault::Lie(liar, lie)));
+    }
+
+    /// An honest broker, one hop from the paying group's seat `route`.
+    fn broker(&self, route: u8) -> PeerId {
+        let group = GroupId(if route == 0 { 3 } else { route.into() });
+        let seat = if self.liar == Some(PeerId::new(group, Seat(route))) { 3 } else { route };
+        PeerId::new(group, Seat(seat))
+    }
+
+    fn add(&mut self, start: Micros, maker: u64, (route, rival): (u8, Option<u8>)) {
+        let limit = |side| Limit { market: MarketId(0), side, price: 100, lots: 1 };
+        let mut bid = order(limit(Side::Buy), TimeInForce::Gtc);
+        if let Action::Place(order) = &mut bid {
+            // What a race leaves must not be there for the next.
+            order.expires_at = Some(crate::plan::EPOCH + (start + SECOND) / MS);
+        }
+        let offer = self.call(start, (maker, 0), bid, OFFERING, self.broker(2));
+        let (at, limit) =
+            (start + OFFER_TO_ORDER + self.rng.random_range(0..20 * MS), limit(Side::Sell));
+        let sell = match self.rng.random_range(0..4) {
+            0 => order(limit, TimeInForce::Ioc),
+            1 => order(limit, TimeInForce::Fok),
+            2 => Action::Take { limit, offer, fee: None },
+            _ => Action::Sweep { legs: vec![SweepLeg { limit, offers: Vec::new() }], fee: None },
+        };
+        let client = self.rng.random_range(0..2);
+        let victim = self.call(at, (VICTIM, client), sell.clone(), PAYING, self.broker(route));
+        self.victims.push(victim);
+        if let Some(route) = rival {
+            self.call(at, (RIVAL, 1 - client), sell, PAYING, self.broker(route));
+        }
+        self.add_others(at);
+        self.plan.healed_at = start + SECOND;
+    }
+
+    fn add_others(&mut self, around: Micros) {
+        // The first of these open both clients' sessions with every broker in use.
+        let early = (0..6).map(|n| (around - OFFER_TO_ORDER, n % 2, n as u8 / 2));
+        let mut draw = |_| {
+            let at = around - 30 * MS + self.rng.random_range(0..60 * MS);
+            (at, self.rng.random_range(0..2), self.rng.random_range(0..3))
+        };
+        let others: Vec<_> = (0..OTHERS).map(&mut draw).collect();
+        for (at, client, route) in early.filter(|_| around < SECOND).chain(others) {
+            let transfer = Action::Transfer { to: trader_key(MAKER).public(), amount: 1 };
+            let (trader, group) = (self.rng.random_range(4..8), self.rng.random_range(0..2));
+            self.call(at, (trader, client), transfer, GroupId(group), self.broker(route));
+        }
+    }
+
+    fn call(
+        &mut self,
+        at: Micros,
+        (trader, client): (u64, usize),
+        action: Action,
+        group: GroupId,
+        broker: PeerId,
+    ) -> ActionId {
+        let act = Act { broker, client, ..Act::new(&self.plan, at, (trader, None), action, group) };
+        let id = act.id;
+        self.plan.calls.push((at, Call::Act(act)));
+        id
+    }
+
+    pub fn run(&self, verbose: bool) -> Result<Score> {
+        remembering_signatures(|| {
+            let mut world = World::new(&self.plan, verbose)?;
+            world.run_until(self.plan.healed_at + SECOND)?;
+            if verbose {
+                check::print_state(&world);
+            }
+            check::safety(&world, false)?;
+            let mut score = Score::default();
+            for sent in world.sent.iter().filter(|sent| self.victims.contains(&sent.id)) {
+                let (ended, outcome) = sent.ended.as_ref().context("an order has no answer")?;
+                score.races += 1;
+                score.fills +=
+                    u64::from(matches!(outcome, Outcome::Answered(it) if !it.fills.is_empty()));
+                score.waited += ended - sent.at;
+                score.longest_wait = score.longest_wait.max(ended - sent.at);
+            }
+            Ok(score)
+        })
+    }
+}
