@@ -2,7 +2,7 @@
 
 use super::block::Block;
 use super::catalog::ClosedFile;
-use crate::direct::DirectReader;
+use crate::direct::{DirectReader, PAGE};
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
 use std::fs::{self, File};
@@ -18,12 +18,14 @@ pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
     let mut reader = DirectReader::open(path, READ_AHEAD).at(path)?;
     let listed = Block::list(&mut reader).at(path)?;
     let (synced, mut blocks) = (listed.last().map_or(0, |block| block.synced), Vec::new());
+    // What follows a torn write goes too, so that the replay of the log can write it all again.
     for block in listed {
-        if block.end() <= synced.min(reader.length().at(path)?)
-            || block.body(&mut reader).at(path)?.is_some()
-        {
-            blocks.push(block);
+        let end = blocks.last().map_or(0, Block::end).max(synced);
+        let is_next = [end, end.next_multiple_of(PAGE as u64)].contains(&block.offset);
+        if block.offset >= synced && !(is_next && block.body(&mut reader).at(path)?.is_some()) {
+            break;
         }
+        blocks.push(block);
     }
     match Block::span(&blocks).filter(|(_, bytes)| reader.length().is_ok_and(|all| all == *bytes)) {
         Some((heights, bytes)) => {

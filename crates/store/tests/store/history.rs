@@ -142,6 +142,20 @@ fn torn_history_can_be_written_again_and_corrupt_history_is_named() {
 }
 
 #[test]
+fn a_hole_in_what_was_never_synced_is_cut_off_with_all_after_it() {
+    let directory = tempdir().unwrap();
+    let mut history = History::open(directory.path(), None).unwrap();
+    let append =
+        |history: &mut History, height| history.append(height, item(height, SIZE)).unwrap();
+    // A block is nine commits, and the first sync comes with the fourth.
+    (1..=28).for_each(|height| append(&mut history, height));
+    flip(&directory.path().join("history"), &item(12, 500));
+    let mut history = History::open(directory.path(), None).unwrap();
+    (1..=28).for_each(|height| append(&mut history, height));
+    assert!(history.lookup().read(1, 99, !0) == commits(1..=28));
+}
+
+#[test]
 fn no_page_of_history_is_written_again_after_its_sync() {
     let directory = tempdir().unwrap();
     let mut history = History::open(directory.path(), None).unwrap();
