@@ -1,6 +1,6 @@
 //! Generated traces have the load, shape and outcomes that were asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbourline_trace::generate::{Generator, Shape};
 use harbourline_trace::{Exchange, Op, Timed};
@@ -62,7 +62,10 @@ fn a_seed_gives_one_trace_and_extras_leave_its_ordinary_load_alone() {
         generator(spec).filter(is_ordinary).map(|line| (line.at_us, line.op)).collect()
     };
     let plain = ordinary("seconds=4,seed=5");
-    assert_eq!(plain, ordinary("seconds=4,seed=5,fault=kill,sweeps=ring,stale-claims=2"));
+    assert_eq!(
+        plain,
+        ordinary("seconds=4,seed=5,fault=kill,sweeps=ring,stale-claims=2,sweep-rate=50")
+    );
     assert_ne!(plain, ordinary("seconds=4,seed=6"));
 }
 
@@ -75,6 +78,38 @@ fn contests_have_exact_counts() {
     assert_eq!(rows["sweep-alone"], [2, 2, 40]);
     assert_eq!((rows["sweep-rival"], rows["sweep-ring"]), ([4, 2, 40], [6, 2, 40]));
     assert!(matches!(rows["stale"], [(5000..), 0, 0]));
+}
+
+#[test]
+fn steady_sweeps_and_races_have_their_rates_and_exact_counts() {
+    let rows = outcomes("assets=12,rate=400,seconds=11,sweep-rate=500,races=one,race-rate=6");
+    assert_eq!(rows["race-one"], [60 * 300, 60, 60]);
+    let [alone, rival, stale] = ["alone", "rival", "stale"].map(|it| rows[&format!("sweep-{it}")]);
+    assert_eq!(
+        (alone[1], alone[2], 4 * rival[1], stale[1]),
+        (alone[0], 20 * alone[0], rival[0], 0)
+    );
+    assert_near((alone[0] + rival[0] + stale[0]) as f64, 11.0 * 500.0, 0.05);
+    assert_near(stale[0] as f64, 11.0 * 200.0, 0.1);
+}
+
+#[test]
+fn retail_traders_can_use_several_markets_and_have_funds_for_them() {
+    let spec = |markets| format!("assets=24,traders=300,seconds=20,retail-markets={markets}");
+    let median_markets = |markets| {
+        let mut used = vec![BTreeSet::new(); 300];
+        for line in generator(&spec(markets)) {
+            if let Op::Offer(offer) = line.op {
+                used[offer.trader as usize].insert(offer.market);
+            }
+        }
+        used.sort_by_key(BTreeSet::len);
+        used[150].len()
+    };
+    assert_eq!(median_markets(1), 1);
+    assert!(median_markets(4) >= 3);
+    let [sent, filled, _] = outcomes("assets=24,seconds=5,retail-markets=4")["taker"];
+    assert_eq!(filled, sent);
 }
 
 #[test]
@@ -105,6 +140,9 @@ fn the_smallest_network_trades_and_impossible_options_are_refused() {
     for spec in [
         "rate=10,fills=6",
         "races=one,traders=300",
+        "sweep-rate=1,sweep-mix=0+0+0",
+        "sweep-rate=1,sweep-firms=3",
+        "sweep-rate=1,traders=50",
         "traders=2,resting=1000000",
         "seconds=9,fault=kill,window-at=9",
     ] {

@@ -197,7 +197,7 @@ impl Flow {
     fn trader(&mut self, world: &World, venue: &Venue, makers_share: f64) -> u32 {
         match world.market_makers.choose(&mut self.random) {
             Some(&maker) if self.random.random::<f64>() < makers_share => maker,
-            _ => self.random.random_range(venue.traders.clone()),
+            _ => venue.trader(&mut self.random),
         }
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
+use rand::seq::SliceRandom;
 
 use super::{Random, Spec, Stream};
 use crate::{Asset, Fund, Market, Setup, Side};
@@ -33,11 +34,19 @@ const NAMED_ASSETS: [(&str, u8); 8] = [
 pub(super) struct Venue {
     /// The price around which it trades.
     pub anchor: u64,
-    /// The traders who hold both of its assets.
-    pub traders: Range<u32>,
+    /// The traders who hold both of its assets: a range for each market that a trader uses.
+    traders: Vec<Range<u32>>,
 }
 
 impl Venue {
+    pub fn trader(&self, random: &mut Random) -> u32 {
+        let turn = match self.traders.len() {
+            1 => 0,
+            ranges => random.random_range(0..ranges),
+        };
+        random.random_range(self.traders[turn].clone())
+    }
+
     /// Ordinary orders stay within this range, so they never reach an offer outside it.
     pub fn clamp(&self, price: u64) -> u64 {
         price.clamp(self.anchor * 2 / 3, self.anchor * 3 / 2)
@@ -68,13 +77,13 @@ impl World {
         let (assets, mut markets) = listings(spec.assets);
         let weights = weights(spec, markets.len());
         split_hot_asset(spec, &assets, &mut markets, &weights);
-        let mut venues = Vec::new();
-        let mut before = 0.0;
-        for weight in &weights {
-            let at = |share: f64| ((share * f64::from(spec.traders)) as u32).min(spec.traders - 1);
-            let traders = at(before)..at(before + weight) + 1;
-            venues.push(Venue { anchor: random.random_range(10_000..60_000), traders });
-            before += weight;
+        let venue = |_| Venue { anchor: random.random_range(10_000..60_000), traders: Vec::new() };
+        let mut venues: Vec<_> = weights.iter().map(venue).collect();
+        let mut order: Vec<_> = (0..venues.len()).collect();
+        let mut dealer = Stream::Retail.of(spec);
+        for _ in 0..spec.retail_markets {
+            share_out_traders(spec.traders, &order, &weights, &mut venues);
+            order.shuffle(&mut dealer);
         }
         let professionals = spec.traders.min(PROFESSIONALS);
         let count = MARKET_MAKERS.min(professionals as usize);
@@ -109,9 +118,21 @@ impl World {
         funds.extend((0..spec.assets).map(|asset| fund(asset, &professionals, PROFESSIONAL_ATOMS)));
         for (market, venue) in markets.iter().zip(&self.venues) {
             let held = [market.base, market.quote].into_iter().filter(|&asset| asset != 0);
-            funds.extend(held.map(|asset| fund(asset, &venue.traders, RETAIL_ATOMS)));
+            for asset in held {
+                funds.extend(venue.traders.iter().map(|all| fund(asset, all, RETAIL_ATOMS)));
+            }
         }
         funds
+    }
+}
+
+/// Gives every trader one more market. The markets take their shares in this `order`.
+fn share_out_traders(traders: u32, order: &[usize], weights: &[f64], venues: &mut [Venue]) {
+    let at = |share: f64| ((share * f64::from(traders)) as u32).min(traders - 1);
+    let mut before = 0.0;
+    for &market in order {
+        venues[market].traders.push(at(before)..at(before + weights[market]) + 1);
+        before += weights[market];
     }
 }
 
