@@ -2,8 +2,8 @@
 
 use crate::world::World;
 use anyhow::{Result, ensure};
-use harbourline_client::{Certified, Outcome};
-use harbourline_types::{FillStage, Millis, Reason, Record, RecordRef};
+use harbourline_client::Outcome;
+use harbourline_types::{FillStage, MAX_IN_DOUBT, Millis, Reason, Record, RecordRef};
 use std::collections::BTreeMap;
 
 pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<()> {
@@ -24,7 +24,9 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         let (fill, group) = (read.fill, read.group);
         let settled = settled_at.get(&(fill, group, read.with));
         let is_shown = settled.is_some_and(|height| *height <= proof.header().height);
-        let is_named = Certified { value: (), proof: proof.clone() }.in_doubt().contains(&fill);
+        let mut lists = proof.records().iter().filter_map(|(_, it)| Some(it.reading()?.in_doubt));
+        // A list that is full stands for more.
+        let is_named = lists.any(|list| list.contains(&fill) || list.len() == MAX_IN_DOUBT);
         ensure!(is_shown || is_named, "a read of group {group} leaves out the certified {fill}");
     }
     for sent in world.sent.iter().filter(|sent| world.follow_ups.spends.contains(&sent.id)) {
