@@ -40,6 +40,8 @@ plant 'F7: legs settle on the first outcome' commit/src/round.rs \
     }'
 plant 'F7: relayed pledges are not verified' commit/src/pledges.rs \
     '|| !world.certified(witness)' ''
+plant "F8: the home's word counts for a partner's pledge" commit/src/pledges/star.rs \
+    '&& !self.are_neighbours(world.genesis(), relayed.group, me)' ''
 plant 'N2: a member signs what it has renounced' commit/src/countersigner.rs \
     'sequence > self.renounced_through &&' ''
 plant 'N3: a home gives up whatever its members have signed' commit/src/fill.rs \

@@ -180,10 +180,10 @@ formats! {
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,
-        Decided { terms: Option<Digest> },
+        Decided { terms: Option<Digest> }, Gathered, Certified,
     }
     pub struct Open { kind: Kind, pub legs: Vec<Leg> }
-    pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>) }
+    pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>), Star(Box<Request>, Bytes<64>) }
     pub struct Leg { pub claimant: Party, pub limit: Limit, pub offers: Vec<Id>, escrowed_at: u64, post_only: bool }
     pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget }
 }

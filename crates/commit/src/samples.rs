@@ -41,8 +41,13 @@ pub fn sweep(genesis: &Genesis, legs: &[(u16, u16)], lots: u64) -> Open {
         vec![(1, Action::Sweep { legs: wanted, fee: None })],
     );
     let claimant = Party { order: request.action_id(1), owner: request.owner };
-    let kind = FillKind::Sweep(Arc::new(request.sign(genesis.id(), &key)));
+    let kind = FillKind::Star(Arc::new(request.sign(genesis.id(), &key)));
     Open { kind, legs: limits().map(|limit| leg(claimant, limit)).collect() }
+}
+
+/// The same sweep as the first rules opened it, with every step going to every participant.
+pub fn as_mesh(open: Open) -> Open {
+    Open { kind: open.kind.sweep().cloned().map_or(open.kind, FillKind::Sweep), ..open }
 }
 
 /// All that `maker` is asked for, at the limit price.

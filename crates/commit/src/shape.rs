@@ -41,11 +41,15 @@ pub(crate) fn check_open(genesis: &Genesis, home: GroupId, open: &Open) -> Resul
         }
     }
     let mut legs = ends(genesis, open);
-    let first = legs.next().filter(|first| first.payer == home).ok_or(Reason::WrongGroup)?;
+    let first = match open.kind {
+        FillKind::Star(_) => legs.find(|leg| leg.payer == home),
+        _ => legs.next().filter(|first| first.payer == home),
+    };
+    let first = first.ok_or(Reason::WrongGroup)?;
     let well_formed = match &open.kind {
         FillKind::Partial | FillKind::Whole => open.legs.len() == 1,
         FillKind::Match => legs.all(|leg| leg == first),
-        FillKind::Sweep(signed) => is_sweep_of(signed, home, &open.legs),
+        FillKind::Sweep(signed) | FillKind::Star(signed) => is_sweep_of(signed, home, &open.legs),
     };
     if well_formed { Ok(()) } else { Err(Reason::Malformed) }
 }

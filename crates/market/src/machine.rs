@@ -61,6 +61,9 @@ impl Exchange {
         if out.rules().has(Rule::Revised) {
             self.revise(out);
         }
+        if out.rules().has(Rule::Stars) {
+            self.engine.track_lateness();
+        }
     }
 
     fn revise(&mut self, out: &Output) {
@@ -159,6 +162,7 @@ impl Machine for Exchange {
         }
         self.engine.on_time(out);
         self.follow_through(out);
+        self.wake_ended_sweeps();
         self.fire_timers(out);
         self.fire_switches(out);
         self.continue_purges(out);

@@ -21,7 +21,7 @@ impl Exchange {
             Event::Settle { with, filled } => self.settle(with, filled, out),
             Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
             Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
-            Event::Note { from, fill, note } => self.take_note(from, fill, note),
+            Event::Note { from, fill, note } => self.take_note(from, fill, note, out),
             Event::Top { from, market, price } => self.take_top(from, market, price),
             Event::TopWanted { market, height } => {
                 self.scratch.tops_wanted.insert(market, height);
@@ -71,10 +71,12 @@ impl Exchange {
 
     fn certify(&mut self, filled: Filled, out: &mut Output) {
         let fill = filled.terms.fill;
+        self.use_up_sizes(&filled);
         self.credit(&filled, Mark::next(out).record(self.group));
         out.push(Record::Filled(filled));
         if let Some(order) = self.taker_in(fill).filter(|order| order.group == self.group) {
             self.complete(&order, out);
+            self.leave_line(&order, &self.core.takers[&order].open.clone());
         }
     }
 
@@ -82,6 +84,7 @@ impl Exchange {
         let (fill, at) = (filled.terms.fill, Mark::next(out).record(self.group));
         self.unreserve(fill, with);
         self.untie(fill, with, false);
+        self.use_up_sizes(&filled);
         let hold = self.hold_mut(fill);
         hold.brimming = filled.terms.trades.len() >= MAX_TRADES || hold.noted.more;
         let mut fees = BTreeMap::new();
@@ -154,6 +157,7 @@ impl Exchange {
         }
         self.unreserve(fill, with);
         self.untie(fill, with, true);
+        self.charge_hold(fill, reason);
     }
 
     fn end(&mut self, fill: FillId, aborted: Option<Reason>, held_ms: u64, out: &mut Output) {

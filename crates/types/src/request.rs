@@ -112,8 +112,8 @@ pub enum Action {
         offer: ActionId,
         fee: Option<Fee>,
     },
-    /// All legs or none. It is the only action of its request, which goes to the group that pays
-    /// for the first leg.
+    /// All legs or none. It is the only action of its request, which goes to a group that pays
+    /// for one of its legs.
     Sweep {
         legs: Vec<SweepLeg>,
         fee: Option<Fee>,

@@ -82,6 +82,8 @@ pub enum Rule {
     LastingFates,
     /// Requests can be sealed, streams run before requests, and blocks go by lot (J).
     Sealing,
+    /// A sweep's pledges go by way of its home, where rivals meet. Only harm is charged (F8, C6, C8).
+    Stars,
 }
 
 impl Rule {

@@ -475,8 +475,8 @@ impl Case<'_> {
     /// Checks each trade against its leg as signed, and gives the size that is left over.
     fn released(&self, action: &Action, done: &Completed) -> Result<Lots, Misfit> {
         let demands = demands(action);
-        let first = demands.first().ok_or(Misfit::NotAsSigned)?;
-        require(self.pays_for(first.limit), Misfit::WrongGroup)?;
+        require(!demands.is_empty(), Misfit::NotAsSigned)?;
+        require(demands.iter().any(|it| self.pays_for(it.limit)), Misfit::WrongGroup)?;
         let allowed = |trade| allows(&demands, Party { order: done.id, owner: done.owner }, trade);
         require(self.trades().all(allowed), Misfit::NotAsSigned)?;
         let is_met = |(leg, demand): (u16, &Demand)| {

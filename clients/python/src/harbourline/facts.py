@@ -75,8 +75,8 @@ def misfits(network: Network, owner: bytes, action: Action, answer: Answer) -> s
 
 
 def _checks(network: Network, action: Action, answer: Answer) -> Checks:
-    for leg in legs_of(action)[:1] if not isinstance(answer.record, r.Refused) else ():
-        yield Misfit.GROUP, _pays_for(network, answer.id, leg.limit)
+    if (legs := legs_of(action)) and not isinstance(answer.record, r.Refused):
+        yield Misfit.GROUP, any(_pays_for(network, answer.id, leg.limit) for leg in legs)
     match answer.record, action:
         case r.Completed() as done, wire.Place() | wire.Take() | wire.Sweep():
             yield from _completion_checks(action, answer, done)

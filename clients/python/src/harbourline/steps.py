@@ -96,8 +96,13 @@ class Match:
 
 
 @struct
+class Star:
+    request: SignedRequest
+
+
+@struct
 class Open:
-    kind: Partial | Whole | Match | SignedRequest
+    kind: Partial | Whole | Match | SignedRequest | Star
     legs: tuple[Leg, ...]
 
 
@@ -140,7 +145,39 @@ class Decided:
     pledges: tuple[Extract, ...]
 
 
-Step = Open | Funded | Granted | Declined | Ready | GiveUp | Concede | Decided
+@struct
+class Taken:
+    leg: U16
+    price: int
+    lots: int
+    offer: Party
+
+
+@struct
+class RelayedGrant:
+    at: Ref
+    trades: tuple[Taken, ...]
+
+
+@struct
+class Relayed:
+    group: U16
+    funded: Ref | None
+    granted: RelayedGrant | None
+
+
+@struct
+class Gathered:
+    pledges: tuple[Relayed, ...]
+    witnesses: tuple[Extract, ...]
+
+
+@struct
+class AllReady:
+    proof: tuple[Ref, ...]
+
+
+Step = Open | Funded | Granted | Declined | Ready | GiveUp | Concede | Decided | Gathered | AllReady
 
 
 @struct
@@ -236,10 +273,18 @@ class FreshTop:
 
 
 @struct
+class Left:
+    offer: Id
+    lots: int
+
+
+@struct
 class Note:
     fill: FillId
     own_offers: tuple[Id, ...]
     more: bool
+    left: tuple[Left, ...]
+    counting_from: int | None
 
 
 Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note

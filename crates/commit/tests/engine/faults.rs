@@ -13,10 +13,11 @@ fn others_are_done(network: &Network, away: &[u16]) -> bool {
 #[test]
 fn the_others_end_within_ten_seconds_whenever_a_group_is_cut_off() {
     for (groups, away) in [(3, 0), (3, 1), (4, 0), (4, 1), (8, 2), (12, 0), (12, 1), (12, 3)] {
-        for (steps, one_way) in (0..7).flat_map(|steps| [(steps, 0), (steps, 1), (steps, 2)]) {
+        for (steps, one_way) in (0..9).flat_map(|steps| [(steps, 0), (steps, 1), (steps, 2)]) {
             let mut network = Network::new(groups, 0);
             network.order(0, 1);
             network.sweep(&SWEEP[..if groups > 3 { 4 } else { 2 }]);
+            network.mesh(&SWEEP[..if groups > 3 { 4 } else { 2 }]);
             network.run(steps * TICK);
             network.cut_off(away);
             network.cuts.retain(|cut| [true, cut.0 == away, cut.1 == away][one_way]);
@@ -50,7 +51,7 @@ fn three_panel_groups_may_be_away_and_a_fourth_holds_it_up() {
 fn a_group_that_returns_to_the_panel_alone_learns_the_terms_from_it() {
     for legs in [&[(0, 1)][..], &[(0, 1), (0, 2)]] {
         let mut network = Network::new(12, 0);
-        network.sweep(legs);
+        network.mesh(legs);
         network.tick();
         network.cut_off(0);
         network.run(30_000);
@@ -60,6 +61,36 @@ fn a_group_that_returns_to_the_panel_alone_learns_the_terms_from_it() {
         assert_eq!(network.tally(0), (1, 0));
         network.heal_and_check();
     }
+}
+
+#[test]
+fn any_group_of_a_star_that_returns_to_the_panel_alone_learns_the_terms_from_it() {
+    for (legs, gathered_after) in [([(0, 1), (0, 2)], 3), ([(0, 1), (1, 2)], 4)] {
+        for away in 0..3 {
+            let mut network = Network::new(12, 0);
+            network.sweep(&legs);
+            network.run((gathered_after - u64::from(away > 0)) * TICK);
+            network.cut_off(away);
+            network.run(30_000);
+            network.cuts.clear();
+            (0..3).filter(|other| *other != away).for_each(|other| network.cut_off(other));
+            network.run(10_000);
+            assert_eq!(network.ledgers[usize::from(away)].engine.open_fills(), 0);
+            assert!(away > 0 || network.tally(0) == (1, 0), "the makers were Ready");
+            network.heal_and_check();
+        }
+    }
+}
+
+#[test]
+fn a_star_whose_home_cannot_gather_is_released_at_the_deadline_with_no_appeal() {
+    let mut network = Network::new(12, 0);
+    network.cut_off(2);
+    network.sweep(&[(0, 1), (0, 2)]);
+    network.run(2_000 + 3 * TICK);
+    assert!(others_are_done(&network, &[2]));
+    network.heal_and_check();
+    assert_eq!(network.tally(0), (0, 1));
 }
 
 #[test]

@@ -94,7 +94,7 @@ fn a_sweep_that_the_trader_did_not_sign_is_not_funded() {
         (Reason::Malformed, |open| open.legs[1].limit.lots += 1),
         (Reason::Malformed, |open| open.kind = FillKind::Match),
         (Reason::BadSignature, |open| {
-            let FillKind::Sweep(request) = &mut open.kind else { panic!() };
+            let FillKind::Star(request) = &mut open.kind else { panic!() };
             Arc::make_mut(request).signature.0[40] ^= 1;
         }),
     ];

@@ -63,6 +63,12 @@ impl Network {
         self.ledgers[usize::from(legs[0].0)].to_open.push(samples::sweep(&self.genesis, legs, 5));
     }
 
+    /// A sweep as the first rules opened it.
+    pub fn mesh(&mut self, legs: &[(u16, u16)]) {
+        let open = samples::as_mesh(samples::sweep(&self.genesis, legs, 5));
+        self.ledgers[usize::from(legs[0].0)].to_open.push(open);
+    }
+
     pub fn cut_off(&mut self, group: u16) {
         self.cuts
             .extend(self.genesis.groups().flat_map(|other| [(group, other.0), (other.0, group)]));

@@ -33,7 +33,8 @@ fn run(seed: u64, with_liar: bool, restarts: bool) -> Network {
             9 => network.ledgers[usize::from(any)].skew += 300_000,
             10..20 if restarts => network.ledgers[usize::from(any)].restart(),
             10..20 => {}
-            20..40 => network.sweep(&[(a, b), (a, c), (c, d), (b, a)][..2 + usize::from(any) % 3]),
+            20..25 => network.mesh(&[(a, b), (a, c), (c, d), (b, a)][..2 + usize::from(any) % 3]),
+            25..40 => network.sweep(&[(a, b), (a, c), (c, d), (b, a)][..2 + usize::from(any) % 3]),
             _ => (0..3).for_each(|_| network.order(a, b)),
         }
         network.run(100);

@@ -35,14 +35,33 @@ fn a_refused_claim_ends_on_the_makers_one_answer() {
 
 #[test]
 fn a_sweep_over_eight_groups_has_one_certificate() {
-    let mut network = Network::new(8, 0);
     let legs: Vec<_> = (0..20).map(|leg| (leg % 3, 3 + leg % 5)).collect();
-    network.sweep(&legs);
-    network.run(5 * TICK);
-    let story = network.ledgers[0].stories.values().next().unwrap();
-    assert_eq!(story.certified.as_ref().unwrap().terms.trades.len(), 20);
-    network.heal_and_check();
+    for (open, commits) in
+        [(Network::mesh as fn(&mut Network, &[(u16, u16)]), 5), (Network::sweep, 6)]
+    {
+        let mut network = Network::new(8, 0);
+        open(&mut network, &legs);
+        network.run(commits * TICK);
+        let story = network.ledgers[0].stories.values().next().unwrap();
+        assert_eq!(story.certified.as_ref().unwrap().terms.trades.len(), 20);
+        network.heal_and_check();
+        assert_eq!(network.tally(0), (1, 0));
+    }
+}
+
+#[test]
+fn the_makers_of_a_star_talk_only_to_its_home() {
+    let mut network = Network::new(8, 0);
+    network.sweep(&(1..8).map(|maker| (0, maker)).collect::<Vec<_>>());
+    network.run(1_000);
     assert_eq!(network.tally(0), (1, 0));
+    for ((from, _), commit) in &network.history {
+        let all: Vec<_> = (0..commit.stored.records.len() as u32).collect();
+        for (_, record) in commit.extract(&all).decoded() {
+            let Record::Sent(sent) = record else { continue };
+            assert!(from.0 == 0 || sent.to.0 == 0, "{sent:?}");
+        }
+    }
 }
 
 /// Each of group 0's next three commits opens a fill toward group 1.

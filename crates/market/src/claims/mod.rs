@@ -1,6 +1,7 @@
 //! Claims on this group's offers, and the matches that it opens for them (C, M).
 
 mod fitting;
+pub mod harm;
 mod matching;
 pub mod plan;
 mod queue;
@@ -8,3 +9,4 @@ mod reserving;
 mod serving;
 mod sharing;
 mod shelter;
+mod sizes;

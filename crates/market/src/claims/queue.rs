@@ -31,6 +31,9 @@ impl Exchange {
         self.core.timers.insert((until, Timer::WaitOver(fill)));
         let hold = self.hold_mut(fill);
         (hold.places, hold.wait_until) = (places, Some(until));
+        if let [(slot, _)] = plan.offers[..] {
+            self.tell_if_spoken_for(fill, slot, out);
+        }
     }
 
     /// C5: `None` if the claim must die. Otherwise, whether it becomes an obstacle itself.

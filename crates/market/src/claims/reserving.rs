@@ -19,6 +19,7 @@ impl Exchange {
             places: Vec::new(),
             own: Vec::new(),
             noted: Default::default(),
+            in_the_way_since: None,
         })
     }
 

@@ -58,8 +58,13 @@ impl Exchange {
     /// Returns the market in which the claim must wait for a later commit, if it must.
     fn try_serve(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Option<MarketId> {
         let hold = self.core.holds.get(&fill).filter(|hold| hold.owes_grant)?;
-        let (mut decision, mut plan) = self.plan(fill, hold);
         let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
+        if !is_queued && self.is_spanning(&hold.open) && self.is_in_debt(fill.home, owner) {
+            self.turn_down(fill, Reason::AbortBudget, out);
+            return None;
+        }
+        let (mut decision, mut plan) = self.plan(fill, hold);
+        self.note_harm(fill, decision, &plan);
         self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             return None;
@@ -85,7 +90,7 @@ impl Exchange {
     /// O6: makes the offers that may not trade with a claim give way, and tells its home of them.
     fn evict(&mut self, fill: FillId, plan: &mut Plan, out: &mut Output) {
         let own_offers = plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
-        self.send_note(fill, Note { own_offers, more: false }, out);
+        self.send_note(fill, Note { own_offers, ..Note::default() }, out);
         let leg = self.core.holds[&fill].first_leg();
         if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..])
             && out.rules().has(Rule::WholeAnswers)
@@ -93,7 +98,7 @@ impl Exchange {
             self.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
         }
         match self.core.holds[&fill].open.kind {
-            FillKind::Sweep(_) => self.set_aside(fill, plan),
+            FillKind::Sweep(_) | FillKind::Star(_) => self.set_aside(fill, plan),
             FillKind::Whole if out.rules().has(Rule::WholeAnswers) => self.set_aside(fill, plan),
             _ => plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out)),
         }
@@ -124,7 +129,7 @@ impl Exchange {
             }
         }
         self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
-        self.send_note(fill, Note { more: plan.is_cut, ..Note::default() }, out);
+        self.send_note(fill, Note { more: plan.is_cut, ..self.sizes_named(fill) }, out);
         self.engine.grant(fill, plan.trades, out);
     }
 
@@ -140,6 +145,7 @@ impl Exchange {
             }
         }
         self.withdraw(fill, reason, out);
+        self.send_note(fill, self.sizes_named(fill), out);
         self.engine.refuse(fill, reason, out);
     }
 

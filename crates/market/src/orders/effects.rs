@@ -64,16 +64,17 @@ impl Exchange {
         let is_match = self.core.holds[&fill].open.kind == FillKind::Match;
         if note == Note::default() || is_match || !out.rules().has(Rule::WholeAnswers) {
         } else if fill.home == self.group {
-            self.take_note(self.group, fill, note);
+            self.take_note(self.group, fill, note, out);
         } else {
             self.engine.send_note(fill, note, out);
         }
     }
 
     /// A group may speak only of its own offers, and only if it makes a leg of the fill.
-    pub(crate) fn take_note(&mut self, from: GroupId, fill: FillId, note: Note) {
+    pub(crate) fn take_note(&mut self, from: GroupId, fill: FillId, note: Note, out: &mut Output) {
         let hold = self.core.holds.get(&fill).filter(|_| fill.home == self.group);
         if hold.is_some_and(|hold| hold.open.legs.iter().any(|leg| self.maker_of(leg) == from)) {
+            self.take_sizes(from, fill, &note, out);
             let noted = &mut self.hold_mut(fill).noted;
             noted.more |= note.more;
             add(&mut noted.own_offers, note.own_offers.into_iter().filter(|id| id.group == from));

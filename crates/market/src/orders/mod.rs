@@ -6,6 +6,7 @@ mod cancel_all;
 mod client_ids;
 mod closing;
 mod effects;
+mod line;
 mod placing;
 pub mod prefetch;
 mod room;

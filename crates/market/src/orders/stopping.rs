@@ -7,8 +7,8 @@ use crate::orders::admission::Verdict;
 use crate::state::{Exchange, Hold, Purge, Timer};
 use crate::tables::Mark;
 use harbourline_types::{
-    Account, Action, ActionId, FillId, FillKind, Leg, MarketId, Millis, Output, Reason, Record,
-    Request, Rule, Stamp,
+    Account, Action, ActionId, FillId, Leg, MarketId, Millis, Output, Reason, Record, Request,
+    Rule, Stamp,
 };
 
 /// How long a stop lets a fill run from its start. A trader who could end any fill at once could
@@ -83,7 +83,7 @@ impl Exchange {
         fill: FillId,
         hold: &'a Hold,
     ) -> impl Iterator<Item = &'a Purge> {
-        let may_rest = fill.home == self.group && !matches!(hold.open.kind, FillKind::Sweep(_));
+        let may_rest = fill.home == self.group && hold.open.kind.sweep().is_none();
         let legs = if may_rest { &hold.open.legs[..] } else { &[] };
         let offer = |leg: &Leg| Some(&self.offers[self.slot_of(&leg.claimant.order)?]);
         let of_offer = |it: &'a Offer| self.purges_of((it.owner, it.receipt), |m| m == it.market);

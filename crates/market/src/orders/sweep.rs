@@ -6,8 +6,8 @@ use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use crate::state::Source;
 use harbourline_types::{
-    Action, ActionId, Fee, FillId, FillKind, Leg, Lots, Millis, Open, Output, Party, Reason,
-    Record, SignedRequest, SweepLeg, participants,
+    Action, ActionId, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record,
+    Rule, SignedRequest, SweepLeg, participants,
 };
 use std::sync::Arc;
 
@@ -23,13 +23,19 @@ impl Exchange {
     ) -> Verdict {
         let legs: Vec<_> =
             legs.iter().map(|l| self.leg(party, l.limit, l.offers.clone())).collect();
-        let owner = self.afford(&legs, fee)?;
-        let open = Open { kind: FillKind::Sweep(signed.clone()), legs };
+        let is_star = out.rules().has(Rule::Stars);
+        let kind = if is_star { FillKind::Star } else { FillKind::Sweep };
+        let open = Open { kind: kind(signed.clone()), legs };
+        let owner = self.afford(&open, fee)?;
         let groups = participants(&self.genesis, open.legs.iter().map(|leg| leg.limit.market));
         let mut others = groups.into_iter().flatten().filter(|group| *group != self.group);
         others.try_for_each(|group| self.engine.admits(group, self.core.now))?;
         // Only a sweep that one group can fail while another has granted costs others anything.
-        let source = self.is_spanning(&open).then_some(source);
+        let is_spanning = self.is_spanning(&open);
+        if is_spanning && self.is_in_debt(self.group, party.owner) {
+            return Err(Reason::AbortBudget);
+        }
+        let source = (is_spanning && !is_star).then_some(source);
         source.map_or(Ok(()), |source| self.check_budget(&party.owner, source))?;
         self.expect_effects(party.order, None, signed.request.stamp.is_some());
         self.stake(owner, open, *fee, source, out);
@@ -38,14 +44,16 @@ impl Exchange {
     }
 
     /// Checks every leg, and that the owner can pay for this group's share of them.
-    fn afford(&mut self, legs: &[Leg], fee: &Option<Fee>) -> Result<AccountNo, Reason> {
+    fn afford(&mut self, open: &Open, fee: &Option<Fee>) -> Result<AccountNo, Reason> {
+        let legs = &open.legs[..];
         let first = legs.first().ok_or(Reason::Malformed)?;
         let mut lots: Lots = 0;
         for leg in legs {
             money::check(&self.genesis, &leg.limit, fee.as_ref())?;
             lots = lots.checked_add(leg.limit.lots).ok_or(Reason::Overflow)?;
         }
-        if self.payer_of(&first.limit) != first.claimant.order.group {
+        let may_be_home = if matches!(open.kind, FillKind::Star(_)) { legs } else { &legs[..1] };
+        if may_be_home.iter().all(|leg| self.payer_of(&leg.limit) != first.claimant.order.group) {
             return Err(Reason::WrongGroup);
         }
         self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
@@ -60,7 +68,7 @@ impl Exchange {
 
     /// Funds this group's legs of another group's sweep, whose signature has been checked.
     pub(crate) fn fund(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) -> Verdict {
-        let FillKind::Sweep(signed) = &open.kind else { return Err(Reason::Malformed) };
+        let signed = open.kind.sweep().ok_or(Reason::Malformed)?;
         let [(_, action @ Action::Sweep { fee, .. })] = signed.request.actions.as_slice() else {
             return Err(Reason::Malformed);
         };
@@ -75,7 +83,7 @@ impl Exchange {
             return Err(Reason::Contended);
         }
         self.check_stops(&signed.request, action)?;
-        let owner = self.afford(&open.legs, fee)?;
+        let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, None, out).fill = Some(fill);
         self.hold(fill, open).locked = true;

@@ -75,6 +75,11 @@ impl Exchange {
             return self.finish(&order, Some(Reason::Contended), out);
         }
         let open = self.core.takers[&order].open.clone();
+        if let Some(reason) = self.doom(&open) {
+            return self.finish(&order, Some(reason), out);
+        } else if !self.has_turn(order, &open) {
+            return;
+        }
         // M3: resting offers that cross are older, so they claim first.
         for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
             if self.payer_of(&leg.limit) == self.group {
@@ -135,7 +140,9 @@ impl Exchange {
         }
         // A Completed record stands for the release too, except a sweep's.
         let taker = self.unstake(order, refusal.is_some() || !is_partial, out);
+        let kept = self.leave_line(order, &taker.open);
         if let Some(reason) = refusal {
+            self.charge_harm((self.group, taker.party().owner), kept, reason);
             self.core.effects.remove(order);
             self.charge(&taker, reason);
             self.refuse(taker.party(), reason, out);

@@ -26,6 +26,9 @@ pub struct Hold {
     /// In the home, what the maker groups have said of the claim.
     #[serde(deserialize_with = "version::added_in_2")]
     pub noted: Note,
+    /// Since when a sweep has kept another claim from an offer here (C6).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub in_the_way_since: Option<Millis>,
 }
 
 /// Orders rival claims for wait-die (C5). An order keeps its age through its retries.
@@ -38,7 +41,7 @@ impl Hold {
     }
 
     pub fn is_all_or_none(&self) -> bool {
-        matches!(self.open.kind, FillKind::Whole | FillKind::Sweep(_))
+        self.open.kind == FillKind::Whole || self.open.kind.sweep().is_some()
     }
 
     pub fn age(&self) -> Age {

@@ -7,6 +7,7 @@ mod markets;
 mod memory;
 pub(crate) mod names;
 mod purge;
+mod rivals;
 pub(crate) mod snapshot;
 mod stops;
 mod taker;
@@ -18,6 +19,7 @@ pub(crate) use hold::Hold;
 pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
 pub(crate) use memory::{Bond, Ended};
 pub(crate) use purge::Purge;
+pub(crate) use rivals::Turn;
 pub(crate) use taker::{SideEffects, Source, Taker};
 pub(crate) use waits::{Arrival, UnfundedSweep, WaitingRequest, Waits};
 
@@ -111,6 +113,8 @@ pub(crate) struct Core {
     pub tidied: u32,
     #[serde(deserialize_with = "version::added_in_2")]
     pub horizon: horizon::Horizon,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub rivals: rivals::Rivals,
 }
 
 /// The state of the rules that hold from the log's first [`Input::Revise`].
@@ -128,7 +132,7 @@ pub(crate) enum Timer {
     Market(MarketId),
     /// A claim has queued for as long as it may (C3).
     WaitOver(FillId),
-    /// An order that died tries again (C5), or one that was cut short has its turn (B2).
+    /// An order that died tries again (C5), or one that waits may have its turn (B2, C8).
     Retry(ActionId),
     /// A stopped order's fill has had its grace (O8).
     Stop,

@@ -2,7 +2,7 @@
 //! groups of a fill add shares to its traders' tallies that cancel out once all have settled.
 
 use crate::state::Exchange;
-use harbourline_types::{FillId, FillKind, GroupId, Terms};
+use harbourline_types::{FillId, GroupId, Terms};
 
 /// A number that looks unrelated to that of any other fill and salt: SplitMix64's finaliser.
 fn share(fill: FillId, salt: u64) -> u64 {
@@ -28,7 +28,7 @@ impl Exchange {
                 self.accounts.add_to_tally(account, ours);
             }
             // A sweep's legs form a ring, so that no pair of groups cancels out by itself.
-            if matches!(open.kind, FillKind::Sweep(_)) && self.group < with {
+            if open.kind.sweep().is_some() && self.group < with {
                 let link = share(fill, position).wrapping_sub(share(fill, (position + 1) % legs));
                 let account = self.accounts.enter(&run[0].claimant.owner);
                 self.accounts.add_to_tally(account, link);

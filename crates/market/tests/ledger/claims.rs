@@ -40,6 +40,37 @@ fn a_race_has_exactly_its_first_winners_at_a_fixed_cost_for_each_racer() {
     assert_eq!(race(300, 100).0, (1..=100).collect::<Vec<_>>());
 }
 
+#[test]
+fn losers_wait_no_longer_than_a_lone_taker_and_late_ones_cost_no_message() {
+    let alone = race(1, 1).1;
+    assert_eq!([race(300, 1).1, race(300, 100).1], [alone; 2]);
+    let mut s = Script::new(2, 4);
+    let offer = s.rest(0, sell(100, 1));
+    let (winner, loser) = (s.place(1, buy(100, 1), Ioc), s.take(2, buy(100, 1), offer));
+    assert_eq!([winner, loser].map(|id| s.outcome(id)), [Ok(1), Err(Reason::OfferGone)]);
+    assert_eq!(s.answers[&winner].0, s.answers[&loser].0);
+    s.run_for(1_000);
+    let (before, late) = (s.messages, s.take(3, buy(100, 1), offer));
+    assert_eq!((s.outcome(late), s.messages), (Err(Reason::OfferGone), before));
+    s.finish();
+}
+
+#[test]
+fn a_home_that_has_given_up_the_winner_refuses_no_racer_behind_it() {
+    for stopped_after in [150, 300, 399, 400, 450] {
+        let mut s = Script::with(2, 3, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
+        let offer = s.rest(0, sell(100, 1));
+        s.run_for(500);
+        let takes = [1, 2].map(|trader| s.take(trader, buy(100, 1), offer));
+        s.run_for(stopped_after);
+        s.act(1, QUOTE, Action::CancelAll { market: None });
+        let outcomes = takes.map(|take| s.outcome(take));
+        let expected = [[Err(Reason::Stopped), Ok(1)], [Ok(1), Err(Reason::OfferGone)]];
+        assert_eq!(outcomes, expected[usize::from(stopped_after >= 400)], "{stopped_after}");
+        s.finish();
+    }
+}
+
 /// Has trader 1 reserve `offer` with a sweep that fails a while later.
 fn reserve_in_vain(s: &mut Script, limit: Limit, offer: ActionId) {
     // Group 2 hears nothing at first, and then finds that it has no offers.

@@ -169,8 +169,10 @@ impl StreamSender {
             });
             segment.indices.push(index);
             segment.last_sequence = segment.last_sequence.max(envelope.sequence);
-            segment.expects_reply |=
-                matches!(envelope.message, Message::Fill(_, Step::Open(_) | Step::Granted(_)));
+            segment.expects_reply |= matches!(
+                envelope.message,
+                Message::Fill(_, Step::Open(_) | Step::Granted(_) | Step::Gathered(_))
+            );
             segment.is_rescue |= is_rescue(&envelope.message);
             if on_a_fills_path(self.me.group(), &envelope.message) {
                 segment.priority = Priority::Pressing;
