@@ -18,6 +18,11 @@ impl Peer {
     pub(crate) fn tell_locks(&mut self, to: PeerId, group: GroupId) {
         if let Some(signed) = self.broker.seals.locks(group) {
             self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
+        } else if self.cx.is_mate(to) && group != self.cx.group() && self.broker.seals.lacks(group)
+        {
+            // This peer's usual route may be the one that withholds them.
+            let counterpart = PeerId::new(group, self.cx.id.seat());
+            self.cx.send(counterpart, Priority::Now, &PeerMessage::WantLocks(group));
         }
     }
 
@@ -27,6 +32,7 @@ impl Peer {
             && let Some(committee) = verifier.committee(group, self.roster.lineage(group))
         {
             self.broker.seals.learn(&self.cx, &committee, signed);
+            self.broker.send_kept(&mut self.cx, &mut self.shared, group);
         }
     }
 }

@@ -15,7 +15,7 @@ pub const MAX_PAYLOAD: usize = 8 << 20;
 /// Inputs in one block.
 pub const MAX_INPUTS: usize = 16_384;
 /// Sealed requests in one block. Each may cost a member three scalar multiplications.
-pub const MAX_SEALS: usize = 1024;
+pub const MAX_SEALS: usize = 256;
 
 /// Rounds in an epoch: far above real use, and low enough that sums of rounds cannot overflow.
 pub const MAX_ROUND: Round = 1 << 56;

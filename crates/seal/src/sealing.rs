@@ -9,7 +9,7 @@ use harbourline_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,9 +19,12 @@ pub struct Sealing {
     seals: BTreeMap<Digest, Unopened>,
     /// Oldest first.
     batches: VecDeque<Batch>,
+    /// The signatures of the requests that this commit has opened.
+    #[serde(skip)]
+    just_opened: BTreeSet<[u8; 64]>,
 }
 
-/// One commit's seals, and the plain requests that must not pass them.
+/// One round's seals, and the plain requests that must not pass them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Batch {
     names: Vec<Digest>,
@@ -58,6 +61,10 @@ impl Unopened {
 
 /// An input with the member that ordered it.
 pub type Ordered<'a> = (Seat, Cow<'a, Input>);
+
+fn borrowed<'a>(&(seat, input): &(Seat, &'a Input)) -> Ordered<'a> {
+    (seat, Cow::Borrowed(input))
+}
 
 impl Sealing {
     /// The locks of `committee`'s epoch, once two members have vouched for them.
@@ -96,13 +103,30 @@ impl Sealing {
         inputs: &[(Seat, &'a Input)],
     ) -> Vec<Ordered<'a>> {
         let is_stream = |input: &Input| matches!(input, Input::Stream(_));
-        let borrowed = |&(seat, input): &(Seat, &'a Input)| (seat, Cow::Borrowed(input));
         let mut due = Vec::with_capacity(inputs.len());
         due.extend(inputs.iter().filter(|(_, input)| is_stream(input)).map(borrowed));
         self.follow_epoch(committee.epoch());
-        let fresh = self.keep_seals(committee, inputs);
-        let is_shown = self.hear(verifier.genesis().id(), committee, inputs, &fresh);
-        // Plain requests run ahead of their own commit's seals, unless a member may have read those.
+        self.just_opened.clear();
+        let rounds = inputs.split(|(_, input)| **input == Input::Unsealing(Unsealing::NextRound));
+        let rounds: Vec<_> = rounds.map(|it| (it, self.keep_seals(committee, it))).collect();
+        self.hear(verifier.genesis().id(), committee, inputs);
+        for (inputs, fresh) in rounds {
+            self.take_round(verifier, inputs, fresh, &mut due);
+        }
+        due
+    }
+
+    /// Adds to `due` what has been opened, and then those of a round's `inputs` that need not wait.
+    fn take_round<'a>(
+        &mut self,
+        verifier: &mut Verifier,
+        inputs: &[(Seat, &'a Input)],
+        fresh: Vec<Digest>,
+        due: &mut Vec<Ordered<'a>>,
+    ) {
+        // Plain requests run ahead of their own round's seals, unless a member may have read those.
+        // A liar that gives parts of its own seal at once gains only what its plain order could.
+        let is_shown = fresh.iter().any(|name| self.seals[name].parts.iter().any(Option::is_some));
         let mut fresh =
             Some(Batch { names: fresh, ..Batch::default() }).filter(|b| !b.names.is_empty());
         self.batches.extend(fresh.take_if(|_| is_shown));
@@ -123,7 +147,11 @@ impl Sealing {
             }
         }
         self.batches.extend(fresh);
-        due
+    }
+
+    /// Whether `request` came out of a seal in the last [`Self::sequence`]. It says so only once.
+    pub fn take_opened(&mut self, request: &SignedRequest) -> bool {
+        self.just_opened.remove(&request.signature.0)
     }
 
     /// A handover ends the old locks. Seals that still wait are dropped, and their brokers seal again.
@@ -150,14 +178,8 @@ impl Sealing {
         names
     }
 
-    /// Takes the members' words. Returns whether any gave parts of a `fresh` seal.
-    fn hear(
-        &mut self,
-        network: &NetworkId,
-        committee: &Committee,
-        inputs: &[(Seat, &Input)],
-        fresh: &[Digest],
-    ) -> bool {
+    /// Takes the members' words.
+    fn hear(&mut self, network: &NetworkId, committee: &Committee, inputs: &[(Seat, &Input)]) {
         for &(seat, input) in inputs {
             match input {
                 Input::Unsealing(Unsealing::Deal(deal)) => self.dealing.deal(seat, deal),
@@ -175,9 +197,6 @@ impl Sealing {
                 _ => {}
             }
         }
-        // A liar can give parts of its own seal at once, but that only puts it ahead of other requests
-        // of the same commit, as its plain order could be.
-        fresh.iter().any(|name| self.seals[name].parts.iter().any(Option::is_some))
     }
 
     fn keys(&self, batch: &Batch) -> Option<Vec<Secret>> {
@@ -203,7 +222,9 @@ impl Sealing {
         let checked = sources.into_iter().zip(verifier.verify_each(requests));
         let mut opened: Vec<_> = checked
             .filter_map(|((seat, broker), request)| {
-                Some((seat, Input::Request { request: request.ok()?.into_inner().into(), broker }))
+                let request = Arc::new(request.ok()?.into_inner());
+                self.just_opened.insert(request.signature.0);
+                Some((seat, Input::Request { request, broker }))
             })
             .collect();
         opened.sort_by_key(|(seat, _)| lots[seat.index()]);

@@ -163,6 +163,19 @@ fn j4_a_request_that_is_ordered_with_a_seals_parts_runs_after_it() {
 }
 
 #[test]
+fn j4_a_seal_of_a_later_round_runs_later_even_in_the_same_commit() {
+    let mut group = Group::honest();
+    for heat in 0..20 {
+        let [victim, liar] = [0, 1].map(|side| group.seal(&group.request(2 * heat + side)));
+        let (next, shown) = (Input::Unsealing(Unsealing::NextRound), group.parts(0, &[&victim]));
+        assert!(!group.verifier.all_valid([&next]));
+        group.commit([sealed(0, &victim), (Seat(1), next), sealed(1, &liar), shown]);
+        let parts = group.all_parts(&[&victim, &liar]);
+        assert_eq!(group.commit(parts), [2 * heat, 2 * heat + 1]);
+    }
+}
+
+#[test]
 fn j3_a_seal_with_garbage_a_forgery_or_other_ids_in_it_is_dropped_and_holds_nothing_up() {
     let mut group = Group::honest();
     let mut garbage = group.seal(&group.request(1));

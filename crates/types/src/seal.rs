@@ -97,6 +97,9 @@ pub enum Unsealing {
     Vouch(u32, Signature),
     /// For each seal, by name, the three parts of its key that this member holds, in order (J3).
     Parts(Vec<(Digest, [Tag; SEATS - 1])>),
+    /// No member says this, and a block that holds it is void. The replica puts it between the
+    /// rounds of one commit, since a later round may know what an earlier one's seals hold (J4).
+    NextRound,
 }
 
 /// A secret for one lock, encrypted to each seat that may hold it.

@@ -1,6 +1,6 @@
 //! Each seat has its own allowance and its own line, so a lying member delays only what it orders (B1).
 
-use crate::bounds::{MAX_BACKLOG, REQUEST_WORK_PER_COMMIT};
+use crate::bounds::{MAX_BACKLOG, OPENED_ACTIONS, OPENED_WORK, REQUEST_WORK_PER_COMMIT};
 use crate::state::Exchange;
 use harbourline_types::{Action, Input, Rule, SEATS, Seat, participants};
 
@@ -45,8 +45,8 @@ impl Exchange {
         inputs.retain(|&(seat, input)| {
             let seat = seat.index() % SEATS;
             let Some(work) = self.work_of(input) else { return true };
-            let (fits, backlog) =
-                (spent[seat] < REQUEST_WORK_PER_COMMIT, &mut self.core.backlogs[seat]);
+            let fits = self.keeps_its_place(input, work) || spent[seat] < REQUEST_WORK_PER_COMMIT;
+            let backlog = &mut self.core.backlogs[seat];
             if fits {
                 spent[seat] += work;
             } else if backlog.work < MAX_BACKLOG {
@@ -56,6 +56,12 @@ impl Exchange {
             fits
         });
         due
+    }
+
+    fn keeps_its_place(&mut self, input: &Input, work: usize) -> bool {
+        matches!(input, Input::Request { request, .. } if work <= OPENED_WORK
+            && request.request.actions.len() <= OPENED_ACTIONS
+            && self.core.sealing.take_opened(request))
     }
 
     pub(crate) fn has_backlog(&self) -> bool {

@@ -16,7 +16,7 @@ use crate::shared::Shared;
 use fetches::Fetches;
 use harbourline_replica::Timer;
 use harbourline_types::io::SessionId;
-use harbourline_types::{GroupId, Input, Micros, PeerId, Record, Seat};
+use harbourline_types::{ActionId, GroupId, Input, Micros, PeerId, Record, Seat};
 use requests::{Answer, Outgoing, Requests};
 
 /// From a broker taking an input to its holding the answer.
@@ -92,11 +92,34 @@ impl Broker {
         for id in ids.iter().filter(|_| urgent) {
             cx.sampler.brokered(now, id, Point::Received);
         }
+        self.send(cx, shared, (group, ids.first()), (input, urgent));
+    }
+
+    /// Sends an input, whose first action is `first`, by its group's present route.
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (group, first): (GroupId, Option<&ActionId>),
+        outgoing: Outgoing,
+    ) {
+        let Some(sealed) = self.seals.seal(&outgoing) else {
+            // The route is not to blame for a wait for locks.
+            return first.into_iter().for_each(|id| self.requests.withdraw(id));
+        };
+        let (now, urgent) = (cx.now.monotonic, outgoing.1);
         let seat = shared.routing.seat(now, group);
-        if let Some(first) = ids.first() {
-            self.requests.sent(now, &shared.routing.table, *first, (input.clone(), urgent), seat);
+        if let Some(first) = first {
+            self.requests.sent(now, &shared.routing.table, *first, outgoing, seat);
         }
-        dispatch(cx, shared, (group, seat), (self.seals.seal(input), urgent));
+        dispatch(cx, shared, (group, seat), (sealed, urgent));
+    }
+
+    /// Sends the requests that have waited for the locks of `group`.
+    pub fn send_kept(&mut self, cx: &mut Context, shared: &mut Shared, group: GroupId) {
+        for outgoing in self.seals.release(group) {
+            self.send(cx, shared, (group, ids(&outgoing.0).first()), outgoing);
+        }
     }
 
     /// Sends clients' inputs again, after their route has moved.
@@ -104,9 +127,9 @@ impl Broker {
         cx.counters.resent += inputs.len() as u64;
         for outgoing in inputs {
             let Some(group) = destination(cx, &outgoing.0) else { continue };
-            let seat = shared.routing.seat(cx.now.monotonic, group);
-            ids(&outgoing.0).first().inspect(|id| self.requests.went_by(id, seat));
-            dispatch(cx, shared, (group, seat), (self.seals.seal(outgoing.0), outgoing.1));
+            let (seat, ids) = (shared.routing.seat(cx.now.monotonic, group), ids(&outgoing.0));
+            ids.first().inspect(|id| self.requests.went_by(id, seat));
+            self.send(cx, shared, (group, ids.first()), outgoing);
         }
     }
 

@@ -89,7 +89,8 @@ impl Requests {
     ) -> Option<Micros> {
         let Entry::Occupied(entry) = self.outstanding.entry(*id) else { return None };
         // Anyone can give a read the id of an action.
-        if matches!(entry.get().outgoing.0, Input::Request { .. }) == (answer == Answer::Reading) {
+        let acts = matches!(entry.get().outgoing.0, Input::Request { .. } | Input::Sealed { .. });
+        if acts == (answer == Answer::Reading) {
             return None;
         }
         let entry = entry.remove();

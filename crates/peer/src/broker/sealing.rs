@@ -1,23 +1,29 @@
 //! Learns each group's locks, and seals the requests that can only take (J1, J2).
 
+use super::requests::Outgoing;
 use crate::context::Context;
 use crate::outbox::links::Priority;
 use crate::priority::takes;
-use crate::routing::pairing::{next_hop, route_after, usual_seat};
+use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_seal::Sealer;
 use harbourline_types::{Committee, GroupId, Input, Micros, SignedLocks};
+use std::collections::{BTreeMap, VecDeque};
 
 /// The gap between requests for missing locks. It grows by this much each time, up to the longest.
 const ASK_GAP: Micros = 50_000;
 const LONGEST_GAP: Micros = 2_000_000;
 /// A group deals its locks just after it starts, so a route gets this many tries before the next.
 const TRIES_PER_ROUTE: usize = 4;
+/// Requests that wait for one group's locks. Older ones are left to their clients.
+const MAX_KEPT: usize = 16_384;
 
 pub struct Seals {
     seed: [u8; 32],
     /// By group.
     known: Vec<Option<(SignedLocks, Sealer)>>,
+    /// The requests that wait for locks.
+    kept: BTreeMap<GroupId, VecDeque<Outgoing>>,
     tries: usize,
     ask_at: Option<Micros>,
 }
@@ -25,7 +31,7 @@ pub struct Seals {
 impl Seals {
     pub fn new(groups: usize, seed: [u8; 32]) -> Seals {
         let known = std::iter::repeat_with(|| None).take(groups).collect();
-        Seals { seed, known, tries: 0, ask_at: Some(0) }
+        Seals { seed, known, kept: BTreeMap::new(), tries: 0, ask_at: Some(0) }
     }
 
     pub fn locks(&self, group: GroupId) -> Option<&SignedLocks> {
@@ -51,16 +57,19 @@ impl Seals {
         (self.tries, self.ask_at) = (0, Some(0));
     }
 
-    /// Asks the next hop toward each group whose locks are missing.
+    /// Asks the next hop toward each group whose locks are missing, by every route if requests wait.
     pub fn ask(&mut self, cx: &mut Context) {
         let (now, ours, genesis) = (cx.now.monotonic, cx.group(), cx.genesis.clone());
         if self.ask_at.take_if(|at| *at <= now).is_none() {
             return;
         }
         for group in genesis.groups().filter(|group| self.known[group.index()].is_none()) {
-            let seat =
-                route_after((ours, group), usual_seat(ours, group), self.tries / TRIES_PER_ROUTE);
-            cx.send(next_hop(cx.id, group, seat), Priority::Now, &PeerMessage::WantLocks(group));
+            let routes = if self.kept.contains_key(&group) { ROUTES } else { 1 };
+            for step in (self.tries / TRIES_PER_ROUTE..).take(routes) {
+                let seat = route_after((ours, group), usual_seat(ours, group), step);
+                let next = next_hop(cx.id, group, seat);
+                cx.send(next, Priority::Now, &PeerMessage::WantLocks(group));
+            }
             self.ask_at = Some(now + (ASK_GAP * (1 + self.tries as u64)).min(LONGEST_GAP));
         }
         self.tries += 1;
@@ -70,14 +79,35 @@ impl Seals {
         self.ask_at
     }
 
-    /// Seals a request with an action that can only take. It stays plain while the locks are unknown.
-    pub fn seal(&self, input: Input) -> Input {
-        let Input::Request { request: signed, broker } = &input else { return input };
-        let can_only_take = signed.request.actions.iter().any(|(_, action)| takes(action));
-        let known = self.known.get(signed.request.group.index()).filter(|_| can_only_take);
-        match known.and_then(|known| known.as_ref()?.1.seal(signed)) {
-            Some(seal) => Input::Sealed { seal: seal.into(), broker: *broker },
-            None => input,
+    /// Seals a request with an action that can only take. While the locks are unknown it is kept
+    /// instead, or a member could have it sent plain by withholding them.
+    pub fn seal(&mut self, outgoing: &Outgoing) -> Option<Input> {
+        let (signed, broker) = match &outgoing.0 {
+            Input::Request { request, broker }
+                if request.request.actions.iter().any(|(_, action)| takes(action)) =>
+            {
+                (request, *broker)
+            }
+            other => return Some(other.clone()),
+        };
+        let group = signed.request.group;
+        if let Some((_, sealer)) = &self.known[group.index()] {
+            let sealed =
+                sealer.seal(signed).map(|seal| Input::Sealed { seal: seal.into(), broker });
+            return sealed.or_else(|| Some(outgoing.0.clone()));
         }
+        let kept = self.kept.entry(group).or_default();
+        if kept.is_empty() {
+            (self.tries, self.ask_at) = (0, Some(0));
+        } else if kept.len() == MAX_KEPT {
+            kept.pop_front();
+        }
+        kept.push_back(outgoing.clone());
+        None
+    }
+
+    /// The requests that were kept for `group`, if its locks have come.
+    pub fn release(&mut self, group: GroupId) -> impl Iterator<Item = Outgoing> + use<> {
+        if self.lacks(group) { None } else { self.kept.remove(&group) }.into_iter().flatten()
     }
 }

@@ -6,6 +6,7 @@
 
 use harbourline_types::{Machine, Micros, Rule, Signature};
 
+use super::unsealing::Gathered;
 use super::{LARGE_COMMIT, Replica};
 use crate::Event;
 use crate::execution::{Applied, Commit, Ledger};
@@ -70,13 +71,14 @@ impl<M: Machine> Replica<M> {
     /// Applies to the copy what the next round orders if all these slots commit.
     fn guess(&mut self, slots: &[BlockRef]) {
         let mut position = self.position.clone();
-        let (mut inputs, mut size) = (Vec::new(), 0);
+        let (mut gathered, mut size) = (Gathered::default(), 0);
         for id in position.advance(&self.epoch.dag, slots) {
             self.settle_checks(&id);
             let Some(block) = self.epoch.dag.get(&id) else { return };
             size += block.payload.len();
-            inputs.extend(block.inputs.iter().map(|input| (block.head().author, input.clone())));
+            gathered.add(&id, block.inputs.iter().cloned());
         }
+        let inputs = gathered.inputs;
         if inputs.is_empty() {
             return;
         }

@@ -14,7 +14,27 @@ use crate::block::{Block, MAX_SEALS};
 use crate::order::{BlockRef, Round};
 
 /// Seals whose parts go in one block.
-const MOST_PARTS: usize = 4 * MAX_SEALS;
+const MOST_PARTS: usize = 16 * MAX_SEALS;
+
+/// Gathers a commit's inputs block by block, and marks the end of each round that has a seal (J4).
+#[derive(Default)]
+pub(super) struct Gathered {
+    pub inputs: Vec<(Seat, Input)>,
+    sealed_in: Option<Round>,
+}
+
+impl Gathered {
+    pub fn add(&mut self, block: &BlockRef, inputs: impl IntoIterator<Item = Input>) {
+        let author = Seat::wrapping(block.author);
+        if self.sealed_in.take_if(|round| *round < block.round).is_some() {
+            self.inputs.push((author, Input::Unsealing(Unsealing::NextRound)));
+        }
+        for input in inputs {
+            self.sealed_in = input.is_sealed().then_some(block.round).or(self.sealed_in);
+            self.inputs.push((author, input));
+        }
+    }
+}
 
 pub(super) struct Unsealer<M> {
     /// Where the machine keeps its seals, if it has any.
