@@ -113,13 +113,6 @@ impl Attendance {
         member.accused_until = now + member.sentence;
     }
 
-    /// Keeps up a complaint, if there is one.
-    pub fn prolong(&mut self, seat: usize, now: u64) {
-        if self.members[seat].accused {
-            self.accuse(seat, now);
-        }
-    }
-
     /// Members whose blocks of `round` are not worth a wait: the accused, and any that has still
     /// not sent the block that it was last late with.
     pub fn absent(&self, round: Round) -> Seats {

@@ -12,7 +12,7 @@ use crate::order::Vertex;
 const MOST_BEHIND: usize = 512;
 /// With more than this to catch up on, it does so in the background.
 const FEW_BEHIND: usize = 16;
-/// The least time between two copies, so that a liar cannot keep a member making them.
+/// The wait for a new copy after a wrong guess, so that a liar cannot keep a member making them.
 const COPY_GAP: Micros = 30_000_000;
 
 pub struct Speculation<M> {
@@ -65,12 +65,8 @@ impl<M: Machine> Speculation<M> {
     }
 
     /// The work of making a copy, from a state that has applied every commit decided so far.
-    pub fn copy(
-        &mut self,
-        now: Micros,
-        make: impl FnOnce() -> Option<Ledger<M>> + Send + 'static,
-    ) -> Work<M> {
-        (self.copy, self.next_copy_at) = (Copy::WithJob, now + COPY_GAP);
+    pub fn copy(&mut self, make: impl FnOnce() -> Option<Ledger<M>> + Send + 'static) -> Work<M> {
+        self.copy = Copy::WithJob;
         let generation = self.generation;
         Box::new(move || Returned { generation, ledger: make().map(Box::new), guess: None })
     }
@@ -85,6 +81,9 @@ impl<M: Machine> Speculation<M> {
     pub fn decided(&mut self, commit: &Commit, is_applied: bool) -> bool {
         let guess = self.ahead.take();
         let was_wrong = guess.is_some_and(|blocks| blocks != commit.blocks);
+        if was_wrong {
+            self.next_copy_at = commit.decided_at + COPY_GAP;
+        }
         if was_wrong || self.behind.len() >= MOST_BEHIND {
             self.drop_copy();
         } else if guess.is_none() && is_applied && !matches!(self.copy, Copy::Absent) {
@@ -129,7 +128,7 @@ impl<M: Machine> Speculation<M> {
         }
         match returned.ledger {
             Some(ledger) => self.copy = Copy::Ready(ledger),
-            None => self.drop_copy(),
+            None => (self.copy, self.next_copy_at) = (Copy::Absent, Micros::MAX),
         }
         returned.guess.filter(|applied| self.ahead == Some(applied.commit.blocks))
     }

@@ -14,12 +14,15 @@ use crate::routing::pairing::usual_seat;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Envelope, Extract, GroupId, Input, Message, PeerId, Record, Seat, codec,
+    ActionId, Envelope, Extract, GroupId, Height, Input, Message, PeerId, Record, Seat, codec,
 };
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use stream_sender::StreamSender;
 
 pub struct Gateway {
+    /// The height of the last extract that each counterpart has sent here.
+    heard: BTreeMap<GroupId, Height>,
     pub streams: StreamSender,
     pub showing: showing::Showing,
 }
@@ -43,6 +46,7 @@ fn sent(ours: GroupId, records: &[Record]) -> impl Iterator<Item = (u32, &Envelo
 impl Gateway {
     pub fn new(cx: &Context) -> Gateway {
         Gateway {
+            heard: Default::default(),
             showing: Default::default(),
             streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
         }
@@ -91,6 +95,7 @@ impl Gateway {
 
     /// Takes note of another group's stream `extract`, and says whether a fill is waiting on it.
     pub fn stream_arrived(&mut self, cx: &Context, from: Asker, extract: &Extract) -> bool {
+        self.heard.insert(extract.header.header.group, extract.header.header.height);
         let (source, mut urgent, mut news) = (extract.header.header.group, false, false);
         for (_, record) in extract.decoded() {
             if let Record::Sent(envelope) = record {
@@ -114,7 +119,10 @@ impl Gateway {
     ) {
         let (now, from) = (cx.now.monotonic, extract.header.header.group);
         self.streams.ordered(now, from, author, acknowledged(extract, cx.group()));
-        if self.streams.was_passed_over(now, from, author, &routing.health) {
+        // A claim comes by the second route too, so that alone says nothing of the first.
+        if self.streams.was_passed_over(now, from, author, &routing.health)
+            && self.heard.get(&from).is_none_or(|last| *last < extract.header.header.height)
+        {
             routing.detector.suspect(now, PeerId::new(from, cx.id.seat()));
         }
     }

@@ -6,7 +6,7 @@
 
 use crate::outbox::bundle::Source;
 use crate::outbox::links::{Links, Priority};
-use crate::priority::{is_rescue, on_a_fills_path};
+use crate::priority::{is_claim, is_rescue, on_a_fills_path};
 use crate::routing::pairing::{PROVEN_FOR, ROUTES, route_after, usual_seat};
 use crate::routing::route_health::RouteHealth;
 use crate::wire::PeerMessage;
@@ -38,6 +38,9 @@ struct Segment {
     last_sequence: u64,
     /// Whether the other group will reply at once.
     expects_reply: bool,
+    /// Whether it opens a fill. The second route then carries it too, so that no one member can hold a
+    /// claim back while it cancels (J6).
+    has_claim: bool,
     /// Whether every route carries it at once.
     is_rescue: bool,
     priority: Priority,
@@ -162,6 +165,7 @@ impl StreamSender {
                 indices: Vec::new(),
                 last_sequence: 0,
                 expects_reply: false,
+                has_claim: false,
                 is_rescue: false,
                 priority: Priority::Lazy,
                 certified: now,
@@ -173,6 +177,7 @@ impl StreamSender {
                 envelope.message,
                 Message::Fill(_, Step::Open(_) | Step::Granted(_) | Step::Gathered(_))
             );
+            segment.has_claim |= is_claim(&envelope.message);
             segment.is_rescue |= is_rescue(&envelope.message);
             if on_a_fills_path(self.me.group(), &envelope.message) {
                 segment.priority = Priority::Pressing;
@@ -182,11 +187,17 @@ impl StreamSender {
             let is_first = self.is_on_duty(now, to, health);
             let is_usual = self.me.seat() == usual_seat(self.me.group(), to);
             let is_detour = !is_usual && self.turn(now, to, health) == 0;
+            let backs_claim = segment.has_claim && self.turn(now, to, health) == 1;
             let stream = self.streams.entry(to).or_default();
             stream.overlap(now, is_detour);
+            if backs_claim {
+                // A claim waits for all that is before it in the stream.
+                stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
+            }
             let bare_ack = segment.last_sequence == 0;
             let echoes = bare_ack && now < stream.echo_until;
-            if is_first || segment.is_rescue || stream.duty_until.is_some() || echoes {
+            if is_first || backs_claim || segment.is_rescue || stream.duty_until.is_some() || echoes
+            {
                 segment.send(now, PeerId::new(to, self.me.seat()), links);
             }
             if !bare_ack {

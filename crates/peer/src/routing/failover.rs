@@ -73,7 +73,7 @@ impl Routing {
                 continue;
             }
             if attendance.is_silent {
-                self.detector.suspect(now, member);
+                self.detector.missed_round(now, member);
             }
             let quiet = now - attendance.last_heard.unwrap_or(0);
             let stopped = attendance.is_silent
@@ -124,11 +124,17 @@ impl Routing {
         }
     }
 
+    pub(super) fn alert(&mut self, now: Micros) {
+        let me = self.me;
+        let regulars = Seat::ALL.into_iter().take(ROUTES).map(|seat| PeerId::new(me.group(), seat));
+        self.detector.alert(now, regulars.filter(|mate| *mate != me));
+    }
+
     /// Closes or opens the routes through `peer`. Returns whether that was news.
     fn mark(&mut self, now: Micros, peer: PeerId, down: bool) -> bool {
         let is_news = self.health.set_down(now, peer, down);
         if is_news && down {
-            self.detector.alert(now);
+            self.alert(now);
         }
         if is_news {
             self.changed.push(peer.group());

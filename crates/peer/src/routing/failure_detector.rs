@@ -144,8 +144,9 @@ impl FailureDetector {
         }
     }
 
-    /// Notes that a route has closed.
-    pub fn alert(&mut self, now: Micros) {
+    /// Notes that a route has closed. Faults come together, so a quiet group's `mates` are asked now,
+    /// and not only when an order has already met the faulty one.
+    pub fn alert(&mut self, now: Micros, mates: impl Iterator<Item = PeerId>) {
         if now < std::mem::replace(&mut self.alert_until, now + ALERT_FOR) {
             return;
         }
@@ -155,6 +156,11 @@ impl FailureDetector {
             }
         }
         self.due.by(now);
+        for mate in mates {
+            if let State::Idle | State::Asked { .. } = self.watches.entry(mate).or_default().state {
+                self.ping(now, mate, State::Pinged { since: None });
+            }
+        }
     }
 
     /// Pings `peer` at once, because others act as if it had stopped.
@@ -164,6 +170,16 @@ impl FailureDetector {
             && now >= watch.pinged + SUSPICION_GAP
         {
             self.ping(now, peer, State::Pinged { since: None });
+        }
+    }
+
+    /// The same for a member of this peer's group that has let a round go by. With that against it, a
+    /// ping gets only the time that the network takes.
+    pub fn missed_round(&mut self, now: Micros, peer: PeerId) {
+        self.suspect(now, peer);
+        let Watch { state, due, pinged, .. } = self.watches[&peer];
+        if let State::Pinged { .. } = state {
+            self.enter(peer, state, due.min(pinged + self.timeout.hops + self.stall(now)));
         }
     }
 

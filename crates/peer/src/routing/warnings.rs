@@ -10,7 +10,7 @@ use crate::routing::pairing::{ROUTES, route_after, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_types::{GroupId, Micros, PeerId, Seat};
 
-/// A member must be down this long, so that a stall sends no warnings. They cost many frames, so
+/// A member that is down must have been unheard this long, so that a stall sends no warnings. They cost many frames, so
 /// this is scaled twice over: only a network with room to spare sends them at once.
 const DOWN_FOR: Micros = 500_000;
 const REPEAT_EVERY: Micros = 25_000_000;
@@ -23,9 +23,13 @@ impl Routing {
             let (member, attendance) = (PeerId::new(cx.group(), *seat), self.members[seat.index()]);
             let down = self.detector.down_since(member);
             // One that goes on with the order meanwhile has had no stall.
+            let gone_since =
+                |since: Micros| attendance.last_heard.map_or(since, |at| at.min(since));
             let talks_on = |since| !attendance.is_silent && attendance.last_heard > Some(since);
             self.health.is_in_disgrace(cx.now.monotonic, member)
-                || down.is_some_and(|since| cx.now.monotonic >= since + down_for || talks_on(since))
+                || down.is_some_and(|since| {
+                    cx.now.monotonic >= gone_since(since) + down_for || talks_on(since)
+                })
         };
         let mut faulty = Seat::ALL.into_iter().take(ROUTES).filter(is_faulty);
         faulty.next().filter(|_| faulty.next().is_none())
@@ -76,7 +80,7 @@ impl Routing {
         }
         if self.health.set_warning(now, member, holds) {
             if holds {
-                self.detector.alert(now);
+                self.alert(now);
             }
             self.changed.push(member.group());
         }

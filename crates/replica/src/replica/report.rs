@@ -112,8 +112,9 @@ impl<M: Machine> Replica<M> {
         if seat.index() == SPARE && self.spare_rests() {
             return self.spare_ignores_nudges();
         }
-        seat != self.me
-            && self.epoch.attendance.absent(self.epoch.quorum + 1).iter().any(|s| s == seat.index())
+        let attendance = &self.epoch.attendance;
+        let is_absent = attendance.absent(self.epoch.quorum + 1).contains(seat.index());
+        seat != self.me && (is_absent || self.is_overdue(seat.index()))
     }
 
     /// The smoothed round trip to the others. No single member can raise it.

@@ -57,7 +57,7 @@ impl<M: Machine> Replica<M> {
     fn copy_ledger(&mut self) {
         let (snapshot, origin) = (self.machine().snapshot(), self.origin.clone());
         let (group, height) = (self.committee.group(), self.position.height);
-        let work = self.speculation.copy(self.now.monotonic, move || {
+        let work = self.speculation.copy(move || {
             let machine = M::restore(&origin, &snapshot.collect::<Vec<_>>()).ok()?;
             Some(Ledger::new(group, machine, height))
         });
