@@ -80,6 +80,8 @@ pub enum PeerMessage {
     /// Answered with that group's locks, if the receiver has them (J2).
     WantLocks(GroupId),
     Locks(Box<harbourline_types::SignedLocks>),
+    /// The sender's group finds that this member of the receiver's does not answer.
+    Suspect(harbourline_types::Seat),
 }
 
 /// The messages of an untrusted frame.

@@ -71,6 +71,8 @@ pub struct StreamSender {
     streams: BTreeMap<GroupId, Stream>,
     overall: TimeoutEstimator,
     least_wait: Micros,
+    /// Between distant sites a timeout costs far more than a frame, so grants go by two routes too.
+    pub is_spread: bool,
     due: Due,
     pub backups: u64,
     /// From a record being certified to the other group's reply being certified here.
@@ -82,6 +84,7 @@ impl StreamSender {
         let (streams, overall, reply_time) = Default::default();
         StreamSender {
             me,
+            is_spread: false,
             streams,
             overall,
             least_wait,
@@ -187,7 +190,8 @@ impl StreamSender {
             let is_first = self.is_on_duty(now, to, health);
             let is_usual = self.me.seat() == usual_seat(self.me.group(), to);
             let is_detour = !is_usual && self.turn(now, to, health) == 0;
-            let backs_claim = segment.has_claim && self.turn(now, to, health) == 1;
+            let is_backed = segment.has_claim || (self.is_spread && segment.expects_reply);
+            let backs_claim = is_backed && self.turn(now, to, health) == 1;
             let stream = self.streams.entry(to).or_default();
             stream.overlap(now, is_detour);
             if backs_claim {

@@ -119,8 +119,24 @@ impl Routing {
     ) {
         if !cx.is_mate(by) || group == cx.group() || !cx.exists(group) {
             cx.counters.malformed += 1;
-        } else {
-            self.mark(cx.now.monotonic, PeerId::new(group, by.seat()), down);
+            return;
+        }
+        let member = PeerId::new(group, by.seat());
+        // Its own group may see nothing wrong, if it goes on with the order and drops the rest.
+        if self.mark(cx.now.monotonic, member, down) && down && self.me.seat().index() < ROUTES {
+            cx.send(
+                PeerId::new(group, self.me.seat()),
+                Priority::Now,
+                &PeerMessage::Suspect(member.seat()),
+            );
+        }
+    }
+
+    /// Handles another group's word that the member in `seat` of this one does not answer.
+    pub fn suspicion_arrived(&mut self, cx: &Context, by: PeerId, seat: Seat) {
+        let mate = Seat::ALL.contains(&seat).then(|| PeerId::new(cx.group(), seat));
+        if let Some(mate) = mate.filter(|mate| self.depends_on(by) && self.depends_on(*mate)) {
+            self.detector.suspect(cx.now.monotonic, mate);
         }
     }
 

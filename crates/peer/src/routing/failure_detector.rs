@@ -29,7 +29,7 @@ const FORGET_AFTER: Micros = 120_000_000;
 const LONG_ABSENCE: Micros = 1_000_000;
 const PROBATION: Micros = 500_000;
 /// How often hearsay may cause a ping to one peer.
-const SUSPICION_GAP: Micros = 1_000_000;
+const SUSPICION_GAP: Micros = 250_000;
 
 /// What the detector calls for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
