@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// An address may run this far ahead of its rate.
 const BURST: Duration = Duration::from_secs(2);
+/// Callers whom a proxy does not name share this address's limits.
+const UNNAMED: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 
 struct Usage {
     connections: u32,
@@ -39,6 +41,8 @@ pub struct Visitor {
     address: IpAddr,
     /// This machine and proxies have no limits of their own, and may name whom they call for.
     is_trusted: bool,
+    /// A listed proxy only ever calls for others.
+    is_proxy: bool,
     /// The proxy's connection, if the call came through one.
     carrier: Option<Arc<Visitor>>,
 }
@@ -71,6 +75,7 @@ impl Addresses {
         carrier: Option<Arc<Visitor>>,
         now: Instant,
     ) -> Result<Visitor> {
+        let is_proxy = self.proxies.contains(&address.to_canonical());
         let (is_trusted, address) = (self.trusts(address), subscriber(address));
         let mut table = self.table();
         if carrier.is_none() && table.connections >= self.limits.connections {
@@ -87,7 +92,7 @@ impl Addresses {
         }
         usage.connections += u32::from(!is_trusted);
         table.connections += u32::from(carrier.is_none());
-        Ok(Visitor { addresses: self.clone(), address, is_trusted, carrier })
+        Ok(Visitor { addresses: self.clone(), address, is_trusted, is_proxy, carrier })
     }
 
     /// The nearest address in `X-Forwarded-For` that is no proxy's. Each proxy adds its own caller
@@ -99,8 +104,7 @@ impl Addresses {
             let hop = str::from_utf8(hop).ok()?.trim();
             hop.parse().or_else(|_| hop.parse().map(|at: SocketAddr| at.ip())).ok()
         };
-        // Callers whom a proxy cannot name share one address's limits.
-        let mut hops = hops.map(|hop| parse(hop).unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
+        let mut hops = hops.map(|hop| parse(hop).unwrap_or(UNNAMED));
         hops.find(|hop| !self.trusts(*hop))
     }
 }
@@ -108,7 +112,8 @@ impl Addresses {
 impl Visitor {
     /// Who makes the call with these `headers` on this connection.
     pub fn caller(self: Arc<Self>, headers: &HeaderMap, now: Instant) -> Result<Arc<Visitor>> {
-        match self.is_trusted.then(|| self.addresses.forwarded_for(headers)).flatten() {
+        let named = self.is_trusted.then(|| self.addresses.forwarded_for(headers)).flatten();
+        match named.or(self.is_proxy.then_some(UNNAMED)) {
             Some(address) => self.addresses.count(address, Some(self.clone()), now).map(Arc::new),
             None => Ok(self),
         }
@@ -221,6 +226,8 @@ mod tests {
         assert_eq!(caller("::1", &["192.0.2.8, 192.0.2.9:4711, 10.0.0.1"]), "192.0.2.9");
         assert_eq!(caller("127.0.0.1", &["192.0.2.8, unknown"]), "0.0.0.0");
         assert_eq!(caller("127.0.0.1", &[]), "127.0.0.1");
+        assert_eq!(caller("10.0.0.1", &[]), "0.0.0.0");
+        assert_eq!(caller("10.0.0.1", &["127.0.0.1"]), "0.0.0.0");
     }
 
     #[test]
