@@ -57,6 +57,7 @@ def replace_member(dev: Dev, seat: int, peers: ExitStack) -> None:
 class Past:
     account: str
     certificate: FillCertificate
+    countersigned: FillCertificate | None = None
 
 
 async def trade(dev: Dev) -> Past:
@@ -69,9 +70,29 @@ async def trade(dev: Dev) -> Past:
     return Past(bob.account, made.certificate)
 
 
+async def countersigned_sale(dev: Dev) -> FillCertificate:
+    """BTC's members countersign once they find each other far away."""
+    keys = (hl.Key.load(dev.key(name)) for name in ("alice", "carol"))
+    alice, carol = (hl.Client(dev.network, dev.urls, key) for key in keys)
+    for peer in range(4):
+        dev.inject(peer, {"delay": {"to": [*range(4)], "ms": 30}})
+    async with alice, carol, asyncio.timeout(120):
+        await carol.create_order(MARKET, "limit", "buy", 10, 100)
+        while True:
+            sale = await alice.create_order(
+                MARKET, "limit", "sell", "0.001", 100, time_in_force="IOC"
+            )
+            for proof in filter(None, (made.certificate for made in sale.trades)):
+                if any(extract.header.is_countersigned for extract in proof.evidence):
+                    for peer in range(4):
+                        dev.inject(peer, {"delay": {}})
+                    return proof
+
+
 @pytest.fixture(scope="module")
 def past(dev: Dev) -> Iterator[Past]:
     before = asyncio.run(trade(dev))
+    before.countersigned = asyncio.run(countersigned_sale(dev))
     with ExitStack() as peers:
         for seat in RETIRED:
             replace_member(dev, seat, peers)
@@ -138,6 +159,19 @@ async def test_a_new_client_trades_and_reads_old_history(
         "--genesis",
         newcomer.roster_file.parent / "genesis.json",
     )
+
+
+async def test_a_countersigned_certificate_outlives_its_signers(
+    dev: Dev, past: Past, newcomer: hl.Network, tmp_path: Path
+) -> None:
+    genuine, file = past.countersigned, tmp_path / "certificate.json"
+    assert genuine
+    async with hl.Reader(newcomer, dev.urls[4:]) as reader:
+        await reader.confirm_certificate(genuine)
+    with pytest.raises(hl.RetiredSigners):
+        hl.verify_certificate(newcomer, genuine)
+    file.write_text(hl.certificate_file(newcomer, [genuine]))
+    assert "verified" in run("verify", file, "--genesis", dev.genesis)
 
 
 @pytest.mark.parametrize("has_rival_chain", [False, True])

@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 from decimal import Decimal as D
+from functools import partial
 
 import pytest
 from conftest import BINARY, Dev, NewTrader
@@ -44,6 +45,20 @@ async def test_a_client_id_runs_once_and_gives_the_first_answer(
     for bad in ("", "x" * 65, 7):
         with pytest.raises(hl.BadRequest):
             await taker.create_order(MARKET, "limit", "buy", 1, 10, client_id=bad)
+
+
+async def test_an_edit_that_is_repeated_gets_the_first_answer(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    terms = {"time_in_force": "PO", "expires_at": 2**44, "fee": hl.BrokerFee(taker.account, 100)}
+    order = await maker.create_order(MARKET, "limit", "sell", 1, 1000, **terms)
+    for price in (1010, 1020):
+        await taker.create_order(MARKET, "limit", "buy", "0.2", price, time_in_force="IOC")
+        edit = partial(maker.edit_order, order.id, MARKET, "limit", "sell", price=price)
+        order = await edit(client_id=f"to-{price}")
+        assert await edit(client_id=f"to-{price}") == order
+        with pytest.raises(hl.OrderNotFound):
+            await edit(client_id="another")
+    assert [each.remaining for each in await maker.fetch_open_orders()] == [D("0.6")]
 
 
 async def test_a_transfer_is_found_in_history_after_the_ledger_lets_its_id_go(

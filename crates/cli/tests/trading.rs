@@ -401,6 +401,30 @@ fn a_command_with_a_client_id_runs_once() {
 }
 
 #[test]
+fn a_repeat_gets_the_first_answer_although_the_first_try_has_changed_what_it_names() {
+    let dev = Dev::start();
+    let twice = |who, line: String| {
+        let [first, second] = [(); 2].map(|()| dev.json(who, &line));
+        assert_eq!((&second["id"], &second["repeat"]), (&first["id"], &json!(true)), "{line}");
+        assert_eq!(second["trades"], first["trades"]);
+        first["id"].as_str().unwrap().to_owned()
+    };
+    let ask = "sell BTC/EUR 1 60000 --tif post-only --client-id a";
+    let placed = twice("alice", format!("{ask} --expires-in 1h"));
+    dev.fails("alice", ask, "has this client id");
+    dev.text("bob", "buy BTC/EUR 0.4 60000 --tif ioc");
+    let edited = twice("alice", format!("edit {placed} --price 60100 --client-id b"));
+    let replaced =
+        twice("alice", format!("sell BTC/EUR 1 60200 --replaces {edited} --client-id c"));
+    dev.fails("alice", &format!("sell BTC/EUR 1 1000 --tif fok --replaces {replaced}"), "a fok");
+    twice("bob", format!("take {replaced} 1 --client-id d"));
+    dev.fails("bob", &format!("take {replaced} 1 --client-id e"), "refused");
+    dev.fails("alice", &format!("edit {placed} --price 60300 --client-id f"), "refused");
+    dev.has("bob", "BTC", "101.00000000", "0.00000000");
+    assert_eq!(dev.open_orders("alice"), 0);
+}
+
+#[test]
 fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
     let dev = Dev::start();
     let bid = dev.id("bob", "buy BTC/EUR 1 59000 --tif post-only --expires-in 1h");

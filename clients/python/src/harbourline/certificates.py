@@ -7,7 +7,8 @@ from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
 from .errors import BadRequest, Forged, Unavailable
-from .fills import certify
+from .fills import certify, check_certificate
+from .proofs import fetch_life
 from .reading import Read
 from .results import Order, Trade
 from .steps import FillCertificate, Stage
@@ -28,6 +29,19 @@ async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) ->
     return await brokers.read(
         f"/v1/records/{whole}", {}, lambda read: certify(read.evidence, whole)
     )
+
+
+async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) -> None:
+    """Raises unless the present members stand behind it (T4)."""
+    check_certificate(brokers.verifier, certificate)
+    terms, evidence = certificate.terms, certificate.evidence
+    committed = [extract for extract in evidence if not extract.header.is_countersigned]
+    await brokers.race(lambda _: brokers.confirm(committed))
+    if len(committed) < len(evidence):
+        # Countersigned records are in no history, but the fill that they tell of must be.
+        life = await fetch_life(brokers, terms.trades[0].claimant.order)
+        if all(real != terms for _, real, _ in life.trades.values()):
+            raise Forged("the countersigned fill is not in the group's history")
 
 
 def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int]:

@@ -17,6 +17,7 @@ from .errors import (
     HarbourlineError,
     OrderNotFound,
     OutcomeUnknown,
+    Refused,
 )
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
@@ -99,19 +100,26 @@ class Client(Reader):
         """
         _check_type(type)
         order, market = self._action_id(id), self.network.market(symbol)
-        found = await read_orders(
-            self._brokers, self._owner, self.network.assets[order.group], order
-        )
-        if not found:
-            raise OrderNotFound(f"{id} is not an open order of this account")
-        (old,) = found
+        old = await self._to_edit(order, may_be_repeat=changes.get("client_id") is not None)
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = Fraction(old.amount) + Fraction(old.counted) if amount is None else amount
         tif = old.time_in_force or "GTC"
         same = OrderRequest(symbol, side, size, old.price, tif, old.expires_at, id, old.fee)
         new = replace(same, price=old.price if price is None else price, **changes)
-        return _raising((await self.create_orders([new]))[0])
+        (result,) = await self.create_orders([new])
+        if old.status != "open" and isinstance(result, Refused):
+            raise OrderNotFound(f"{id} is not an open order of this account")
+        return _raising(result)
+
+    async def _to_edit(self, order: wire.Id, may_be_repeat: bool) -> Order:
+        """A repeat signs what its first try did, though that has closed the order (O9)."""
+        if may_be_repeat:
+            return await self.fetch_order(str(order))
+        asset = self.network.assets[order.group]
+        for found in await read_orders(self._brokers, self._owner, asset, order):
+            return found
+        raise OrderNotFound(f"{order} is not an open order of this account")
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""

@@ -149,7 +149,9 @@ class OrderHistory:
         filled = sum(network.markets[limit.market].size.count(t.amount) for t in life.trades)
         is_open = not life.is_over and filled < limit.lots
         order = views.order(network, id, limit, filled, is_open, placed_at)
-        order = views.with_options(order, single, client_id) if single else order
+        if single:
+            counted = network.markets[limit.market].size.show(single.limit.lots - limit.lots)
+            order = replace(views.with_options(order, single, client_id), counted=counted)
         return replace(order, as_of=life.changed_at, trades=tuple(life.trades))
 
     async def _claimed_limit(self, id: Id, receipt: Ref) -> Limit | None:

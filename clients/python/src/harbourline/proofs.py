@@ -15,6 +15,7 @@ from .lives import Life, in_order, opened_for, rank
 from .results import Trade
 from .steps import Declined, Fill, FillId, Granted
 from .trades import own_trades
+from .transport import Query
 from .wire import Id, Place, Ref, Sweep, Take, struct
 
 ProofKind = Literal["limit", "claims", "cancel"]
@@ -40,16 +41,32 @@ class Proof:
 
 
 async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id | None) -> Proof:
-    query = {"claimant": str(claimant)} if claimant else {}
+    query: Query = {"claimant": str(claimant)} if claimant else {}
 
     async def attempt(url: str) -> Proof:
-        answer = await brokers.transport.call(f"{url}/v1/proofs/{kind}/{order}", query)
-        evidence = await brokers.verify({"evidence": answer.get("records")})
+        records, evidence = await _records(brokers, f"{url}/v1/proofs/{kind}/{order}", query)
         question = {"network": brokers.network.id, "proof": kind, "order": str(order), **query}
-        file = json.dumps({**question, "records": answer["records"]})
+        file = json.dumps({**question, "records": records})
         return examine(evidence, kind, order, claimant, file)
 
     return await brokers.race(attempt)
+
+
+async def fetch_life(brokers: Brokers, order: Id) -> Life:
+    """What the order's group has recorded of it, also after it has ended."""
+
+    async def attempt(url: str) -> Life:
+        _, evidence = await _records(brokers, f"{url}/v1/proofs/limit/{order}", {})
+        life = Life(evidence, order)
+        life.signed()
+        return life
+
+    return await brokers.race(attempt)
+
+
+async def _records(brokers: Brokers, url: str, query: Query) -> tuple[object, Evidence]:
+    records = (await brokers.transport.call(url, query)).get("records")
+    return records, await brokers.verify({"evidence": records})
 
 
 def examine(

@@ -12,10 +12,9 @@ from . import views
 from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
 from .brokers import Brokers
-from .certificates import fetch_certificate, paged_trades
+from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain, DepthChain
 from .errors import BadRequest, Forged, NotKept
-from .fills import check_certificate
 from .keys import parse_key
 from .my_trades import MyTrades
 from .network import Asset, Market, Network
@@ -220,8 +219,7 @@ class Reader:
 
     async def confirm_certificate(self, certificate: FillCertificate) -> None:
         """As `verify_certificate`, but asks who the members are now, and has them vouch for it."""
-        check_certificate(self._brokers.verifier, certificate)
-        await self._brokers.race(lambda _: self._brokers.confirm(certificate.evidence))
+        await confirm_certificate(self._brokers, certificate)
 
     async def fetch_history(
         self, asset: str, *, certificates: bool = False

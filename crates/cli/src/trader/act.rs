@@ -7,7 +7,7 @@ use super::show;
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Client, Edit, Error, Options};
+use harbourline_client::{Answer, Client, Edit, Error, Options, Trader};
 use harbourline_types::{
     Account, Action, ActionId, ClientId, Fee, Genesis, Limit, Order, Side, SweepLeg, TimeInForce,
     limits,
@@ -30,17 +30,55 @@ struct Acting {
     online: Online,
 }
 
+/// As [`Client::act`], for an action as it was typed.
+async fn send(
+    client: &Client,
+    trader: &Trader,
+    action: Action,
+    options: Options,
+) -> Result<Answer, Error> {
+    if let (&Action::Transfer { to, amount }, Some(asset), Some(client_id)) =
+        (&action, options.group, options.client_id)
+    {
+        return client.transfer_once(trader, (asset, to, amount), client_id).await;
+    }
+    let result = client.act(trader, action.clone(), options).await;
+    // An expiry is typed as a duration, so a repeat must take the first try's to be the same.
+    if let (Action::Place(order), Err(Error::ClientIdUsed { first, .. })) = (action, &result)
+        && order.expires_at.is_some()
+        && let Ok(Some(first)) = client.order_as_signed(*first).await
+        && first.expires_at.is_some()
+        && first == (Order { expires_at: first.expires_at, ..order })
+    {
+        return client.act(trader, Action::Place(first), options).await;
+    }
+    result
+}
+
 impl Acting {
+    /// An order that is no longer open, if it may be this command's first try that ended it. The
+    /// repeat then signs what that did, and the ledger tells whether it is one.
+    async fn ended_order(&self, client: &Client, id: ActionId) -> Result<Option<Order>> {
+        match self.client_id {
+            Some(_) => Ok(client.order_as_signed(id).await?),
+            None => Ok(None),
+        }
+    }
+
+    /// The order that would replace `id` and change nothing.
+    async fn replacement(&self, client: &Client, id: ActionId) -> Result<Option<Order>> {
+        Ok(match client.order_detail(self.signer.account()?, id).await? {
+            Some(open) => Some(Edit::default().of(&open)),
+            None => self.ended_order(client, id).await?.map(|old| Edit::default().to(id, old)),
+        })
+    }
+
     async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
         let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let options = Options { client_id: self.client_id, always_order: true, ..options };
-        let result = match (&action, options.group, self.client_id) {
-            (&Action::Transfer { to, amount }, Some(asset), Some(client_id)) => {
-                client.transfer_once(&trader, (asset, to, amount), client_id).await
-            }
-            _ => client.act(&trader, action.clone(), options).await,
-        };
+        let (client_id, committed) = (self.client_id, file.is_some());
+        let options = Options { client_id, committed, always_order: true, ..options };
+        let result = send(client, &trader, action.clone(), options).await;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),
@@ -139,10 +177,13 @@ impl Place {
             Tif::PostOnly => TimeInForce::PostOnly,
         });
         let mut order = Order::new(limit, TimeInForce::Gtc);
-        if let Some(old) = self.replaces
-            && let Some(open) = client.order_detail(self.acting.signer.account()?, old).await?
-        {
-            order = Order { limit, ..Edit::default().of(&open) };
+        if let Some(old) = self.replaces {
+            ensure!(
+                tif != Some(TimeInForce::Fok),
+                "a fok cannot replace an order, which would be gone even if the fok did not fill"
+            );
+            let same = self.acting.replacement(&client, old).await?;
+            order = same.map_or(order, |same| Order { limit, ..same });
         }
         (order.tif, order.replaces, order.fee) =
             (tif.unwrap_or(order.tif), self.replaces, self.fee.fee());
@@ -173,21 +214,23 @@ pub struct EditOrder {
 impl EditOrder {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect()?;
-        let open = client.order_detail(self.acting.signer.account()?, self.order).await?;
-        let open = open.ok_or(Error::NotOpen(self.order))?;
-        let scales = genesis.scales(genesis.market(open.open.limit.market).ok_or(Error::Nonsense)?);
+        let same = self.acting.replacement(&client, self.order).await?;
+        let same = same.ok_or(Error::NotOpen(self.order))?;
+        let scales = genesis.scales(genesis.market(same.limit.market).ok_or(Error::Nonsense)?);
         let price = self.price.map(|price| scales.price.parse(&price)).transpose()?;
         let lots = self.size.map(|size| scales.size.parse(&size)).transpose()?;
-        let order = Edit { price, lots }.of(&open);
+        let order = Edit { price, lots }.to(self.order, same);
         self.acting.act(&client, Action::Place(order), Options::default()).await
     }
 }
 
-/// The limit that an open offer was signed with.
-async fn offered(client: &Client, offer: ActionId) -> Result<Limit> {
-    let open = client.open_order(offer).await?;
-    let known = |limit: &Limit| client.genesis().market(limit.market).is_some();
-    let limit = open.map(|order| order.limit).filter(known);
+/// The limit of an offer that is open, or that the first try of `acting` may have taken.
+async fn offered(client: &Client, offer: ActionId, acting: Option<&Acting>) -> Result<Limit> {
+    let limit = match (client.open_order(offer).await?, acting) {
+        (None, Some(acting)) => acting.ended_order(client, offer).await?.map(|order| order.limit),
+        (open, _) => open.map(|order| order.limit),
+    };
+    let limit = limit.filter(|limit| client.genesis().market(limit.market).is_some());
     limit.with_context(|| format!("the offer {offer} is filled, cancelled, expired or unknown"))
 }
 
@@ -206,7 +249,7 @@ pub struct Take {
 impl Take {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect()?;
-        let offered = offered(&client, self.offer).await?;
+        let offered = offered(&client, self.offer, Some(&self.acting)).await?;
         let lots =
             genesis.scales(&genesis.markets[offered.market.index()]).size.parse(&self.size)?;
         let limit = Limit { side: offered.side.opposite(), lots, ..offered };
@@ -268,7 +311,7 @@ pub struct Match {
 impl Match {
     pub async fn run(self) -> Result<()> {
         let (client, _) = self.online.connect()?;
-        let market = offered(&client, self.buy).await?.market;
+        let market = offered(&client, self.buy, None).await?.market;
         let opened = client.match_offers(market, self.buy, self.sell).await?;
         let text = if opened { "a fill was opened" } else { "the book had no cross to clear" };
         self.online.print(Report::new(text, json!({ "opened": opened })))

@@ -2,13 +2,14 @@
 
 use super::options::{Assets, Online, Signer, time};
 use super::report::Report;
-use super::{show, signers};
+use super::show;
+use super::signers::{self, Grounds};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbourline_client::proof::SavedProof;
 use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
 use harbourline_replica::{Accusation, Evidence};
-use harbourline_types::{Genesis, Millis, RecordRef, SignedHeader};
+use harbourline_types::{Genesis, Millis, RecordRef};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -138,37 +139,36 @@ impl Verify {
             if let Ok(accusation) = serde_json::from_slice(&bytes) {
                 return check_accusation(&genesis, &accusation);
             }
-            let (report, headers) = self.read(&genesis, &bytes)?;
-            let signers = signers::check(&headers, &self.online, self.offline).await?;
+            let (report, grounds) = self.read(&genesis, &bytes)?;
+            let signers = signers::check(&grounds, &self.online, self.offline).await?;
             anyhow::Ok(report.with("signers", signers))
         };
         self.online.print(check.await.with_context(|| format!("{name} does not verify"))?)
     }
 
-    /// What the file proves if its signers were members, and the headers that they signed.
-    fn read(
-        &self,
-        genesis: &Arc<Genesis>,
-        bytes: &[u8],
-    ) -> Result<(Report, Vec<Arc<SignedHeader>>)> {
+    /// What the file proves if its signers were members, and what they signed.
+    fn read(&self, genesis: &Arc<Genesis>, bytes: &[u8]) -> Result<(Report, Grounds)> {
         let is_csv = self.file.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("csv"));
         if is_csv || statement::starts_as_written(bytes) {
             let statement = statement::verify(genesis, bytes)?;
-            return Ok((show::statement(genesis, &statement), statement.headers()));
+            return Ok((show::statement(genesis, &statement), statement.headers().into()));
         }
         let text = str::from_utf8(bytes)?;
         if let Ok(proof) = SavedProof::from_json(text) {
-            return Ok((super::prove::finding(genesis, &proof.verify(genesis)?), proof.headers()));
-        }
-        if let Ok(served) = ServedFill::from_json(text) {
-            let unchecked = vec!["the file's other fields, which only a broker vouches for"];
             return Ok((
-                show::proved(genesis, &served.verify(genesis)?, unchecked),
-                served.headers(),
+                super::prove::finding(genesis, &proof.verify(genesis)?),
+                proof.headers().into(),
             ));
         }
+        let certificate = |proved, headers, unchecked| {
+            (show::proved(genesis, &proved, unchecked), Grounds { headers, proved: Some(proved) })
+        };
+        if let Ok(served) = ServedFill::from_json(text) {
+            let unchecked = vec!["the file's other fields, which only a broker vouches for"];
+            return Ok(certificate(served.verify(genesis)?, served.headers(), unchecked));
+        }
         let saved = SavedCertificate::from_json(text)?;
-        Ok((show::proved(genesis, &saved.verify(genesis)?, Vec::new()), saved.headers()))
+        Ok(certificate(saved.verify(genesis)?, saved.headers(), Vec::new()))
     }
 }
 

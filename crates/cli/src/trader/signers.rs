@@ -3,7 +3,7 @@
 use super::options::Online;
 use super::report::Report;
 use anyhow::{Result, bail};
-use harbourline_client::Client;
+use harbourline_client::{Client, Error, Proved};
 use harbourline_link::roster_file;
 use harbourline_types::{Genesis, GroupId, Header, Kinship, SignedHeader, Warrant};
 use serde_json::json;
@@ -14,9 +14,22 @@ use std::time::Duration;
 /// How long the network has to show itself, before the check goes on without it.
 const REACH_WITHIN: Duration = Duration::from_secs(3);
 
+/// What a file's claims rest on.
+pub struct Grounds {
+    pub headers: Vec<Arc<SignedHeader>>,
+    /// What a certificate says. It is held against history if it was countersigned.
+    pub proved: Option<Proved>,
+}
+
+impl From<Vec<Arc<SignedHeader>>> for Grounds {
+    fn from(headers: Vec<Arc<SignedHeader>>) -> Grounds {
+        Grounds { headers, proved: None }
+    }
+}
+
 /// Fails unless present members stand behind every header. Says what that rests on.
 pub async fn check(
-    headers: &[Arc<SignedHeader>],
+    Grounds { headers, proved }: &Grounds,
     online: &Online,
     offline: bool,
 ) -> Result<Report> {
@@ -43,7 +56,8 @@ pub async fn check(
             }
         }
     }
-    vouch(&genesis, &retired, client.filter(|_| !witnesses.is_empty())).await?;
+    let client = client.filter(|_| !witnesses.is_empty());
+    vouch(&genesis, (&retired, proved.as_ref()), client).await?;
     let groups: BTreeSet<_> = headers.iter().map(|signed| signed.header.group).collect();
     let is_unseen = |group: &GroupId| witnesses.iter().all(|witness| witness == group);
     let unseen: Vec<_> =
@@ -62,7 +76,26 @@ fn symbol(genesis: &Genesis, group: GroupId) -> &str {
     &genesis.assets[group.index()].symbol
 }
 
-async fn vouch(genesis: &Genesis, retired: &[Header], client: Option<Client>) -> Result<()> {
+/// As [`Client::in_history`]. A countersigned header is in no history, but what it says must be.
+async fn verdicts(
+    client: &Client,
+    retired: &[Header],
+    proved: Option<&Proved>,
+) -> Result<Vec<Option<bool>>, Error> {
+    let mut verdicts = client.in_history(retired).await?;
+    for (header, verdict) in retired.iter().zip(&mut verdicts) {
+        if let Some(proved) = proved.filter(|_| header.countersigned().is_some()) {
+            *verdict = client.history_agrees(proved).await?;
+        }
+    }
+    Ok(verdicts)
+}
+
+async fn vouch(
+    genesis: &Genesis,
+    (retired, proved): (&[Header], Option<&Proved>),
+    client: Option<Client>,
+) -> Result<()> {
     let Some(first) = retired.first() else { return Ok(()) };
     let unchecked = |header: &Header, why: &dyn std::fmt::Display| {
         let group = symbol(genesis, header.group);
@@ -72,7 +105,7 @@ async fn vouch(genesis: &Genesis, retired: &[Header], client: Option<Client>) ->
         )
     };
     let Some(client) = client else { bail!(unchecked(first, &"that takes the running network")) };
-    let verdicts = match client.in_history(retired).await {
+    let verdicts = match verdicts(&client, retired, proved).await {
         Ok(verdicts) => verdicts,
         Err(error) => bail!(unchecked(first, &error)),
     };
@@ -80,10 +113,7 @@ async fn vouch(genesis: &Genesis, retired: &[Header], client: Option<Client>) ->
         |verdict| retired.iter().zip(&verdicts).find(|(_, v)| **v == verdict).map(|(h, _)| h);
     if let Some(header) = find(Some(false)) {
         let group = symbol(genesis, header.group);
-        bail!(
-            "retired keys signed it, and it is not in the history of {group} at height {}",
-            header.height
-        );
+        bail!("retired keys signed it, and it is not in the history of {group}");
     }
     match find(None) {
         Some(header) => bail!(unchecked(header, &"the members do not hold that part of history")),

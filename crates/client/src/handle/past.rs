@@ -2,13 +2,13 @@
 
 use super::hub::ReplyResult;
 use super::{Client, Error};
-use crate::{ACCOUNT_PAGE, Certified, fetches, request_in};
+use crate::{ACCOUNT_PAGE, Certified, Facts, Proved, Signed, fetches, request_in};
 use crate::{
     AccountCommit, Answer, Effect, Evidence, Fill, Options, OwnTrade, Proven, Reply, Unserved,
 };
 use harbourline_types::{
-    Account, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height,
-    Mention, Record, RecordRef, Select, Verifier, limits::MAX_PAGE,
+    Account, Action, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height,
+    Mention, Order, Record, RecordRef, Select, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -86,15 +86,56 @@ impl Client {
         if answer.admitted.is_none()
             && matches!(answer.facts.effect, Effect::Order(_) | Effect::Refused(_))
         {
-            let select = Select::Mentions { mention: Mention::Order(answer.id), seat: None };
-            let asked =
-                self.start_fetch(Fetch { group: answer.id.group, height: 1, select }).await?;
-            if let Some(Reply::Commits(commits)) = unless_pruned(self.reply(asked).await)? {
-                let admit = |proven| answer.admit(&self.genesis, proven);
-                commits.iter().try_for_each(admit).map_err(|_| Error::Conflict(answer.id))?;
+            for proven in self.first_mentions(answer.id).await? {
+                answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
             }
         }
         Ok(())
+    }
+
+    /// The first page of the records that name `order`, as far as its group keeps them.
+    async fn first_mentions(&self, order: ActionId) -> Result<Vec<Arc<Proven>>, Error> {
+        let select = Select::Mentions { mention: Mention::Order(order), seat: None };
+        let asked = self.start_fetch(Fetch { group: order.group, height: 1, select }).await?;
+        match unless_pruned(self.reply(asked).await)? {
+            Some(Reply::Commits(commits)) => Ok(commits),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// A limit order as it was signed, also after it has ended, if history shows it.
+    pub async fn order_as_signed(&self, id: ActionId) -> Result<Option<Order>, Error> {
+        let mentions = self.first_mentions(id).await?;
+        let records = mentions.iter().flat_map(|proven| proven.records());
+        let mut actions = records.flat_map(|(_, record)| Signed::all_in(record));
+        Ok(match actions.find(|signed| signed.id == id).map(|signed| signed.action) {
+            Some(Action::Place(order)) => Some(order),
+            _ => None,
+        })
+    }
+
+    /// Whether history says what a file with a countersigned answer does (T4). `None` if the
+    /// order's answer is not found there.
+    pub async fn history_agrees(&self, proved: &Proved) -> Result<Option<bool>, Error> {
+        let mut trades = proved.fills.iter().flat_map(|terms| &terms.trades);
+        let id = proved.facts.as_ref().map(|facts| facts.id);
+        let Some(id) = id.or_else(|| Some(trades.next()?.claimant.order)) else { return Ok(None) };
+        let mentions = self.first_mentions(id).await?;
+        let mut records = mentions.iter().flat_map(|proven| proven.records());
+        let answer = records.find(|(_, record)| record.is_answer() && record.subject() == Some(id));
+        let (Some(first), Some(&(at, _))) = (mentions.first(), answer) else { return Ok(None) };
+        let signed = proved.facts.as_ref().and_then(|facts| facts.signed.clone());
+        let Ok(real) = Answer::assemble(&self.genesis, (id, signed), at, self.evidence(at).await?)
+        else {
+            return Ok(Some(false));
+        };
+        // A countersigned answer has the time at which its fill opened.
+        let says_the_same = |facts: &Facts| {
+            (first.header().time..=real.time).contains(&facts.time)
+                && *facts == Facts { time: facts.time, ..real.facts.clone() }
+        };
+        let has_the_fills = real.fills.iter().map(|fill| &fill.terms).eq(&proved.fills);
+        Ok(Some(has_the_fills && proved.facts.as_ref().is_none_or(says_the_same)))
     }
 
     /// Most actions leave their first record just after their request.

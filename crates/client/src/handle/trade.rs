@@ -80,16 +80,16 @@ impl Edit {
     /// The order that replaces `open`.
     pub fn of(self, open: &OrderDetail) -> Order {
         let OpenOrder { id, limit, expires_at, .. } = open.open;
-        let price = self.price.unwrap_or(limit.price);
-        let lots = self.lots.unwrap_or(limit.lots.saturating_add(open.counted));
+        let limit = Limit { lots: limit.lots.saturating_add(open.counted), ..limit };
         let tif = if open.post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
-        Order {
-            limit: Limit { price, lots, ..limit },
-            tif,
-            expires_at,
-            replaces: Some(id),
-            fee: open.fee,
-        }
+        self.to(id, Order { limit, tif, expires_at, replaces: None, fee: open.fee })
+    }
+
+    /// The order that replaces `old`, which has the id `id`.
+    pub fn to(self, id: ActionId, old: Order) -> Order {
+        let price = self.price.unwrap_or(old.limit.price);
+        let limit = Limit { price, lots: self.lots.unwrap_or(old.limit.lots), ..old.limit };
+        Order { limit, replaces: Some(id), ..old }
     }
 }
 
