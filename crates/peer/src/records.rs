@@ -40,6 +40,7 @@ impl Peer {
         self.member.cache.insert(time, source.clone(), Keep::Briefly);
         self.shared.feeds.tombstones.keep(now, None, &source, (0..).zip(&records));
         for record in &records {
+            self.batching.count_fill(self.cx.id.group(), record);
             if let Record::Escrowed(receipt) = record {
                 self.cx.sampler.escrowed(now, height, &receipt.id);
             }

@@ -8,7 +8,7 @@
 use crate::outbox::links::Gaps;
 use crate::tuning::BatchTuning;
 use harbourline_replica::{Pacing, Stages, Timer};
-use harbourline_types::Micros;
+use harbourline_types::{FillStage, GroupId, Micros, Record};
 
 const ADJUST_EVERY: Micros = 100_000;
 /// Adjustments in a row that tell a rise in load.
@@ -19,6 +19,9 @@ const CONGESTED: Micros = 5_000;
 const ROUND_TRIPS_IN_AN_ANSWER: u64 = 2;
 /// Replies say nothing of the present once none has come for this long.
 const STALE: Micros = 1_000_000;
+
+/// A sweep brings each of its groups about this many times the extracts of another fill.
+const SWEEP_WEIGHT: u64 = 3;
 
 /// What a peer has measured.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +59,9 @@ pub struct Batching {
     /// Stream extracts ordered since then, and their smoothed rate a second.
     extracts: u64,
     extract_rate: u64,
+    /// The fills that have ended since then: other homes' sweeps, and all the rest.
+    sweeps: u64,
+    fills: u64,
     /// The stages of an input's way through this group.
     own_stages: [Recent; 3],
     /// How many replies there had been, and when that last rose.
@@ -71,6 +77,8 @@ impl Batching {
             adjusted: 0,
             extracts: 0,
             extract_rate: 0,
+            sweeps: 0,
+            fills: 0,
             own_stages: Default::default(),
             replies: (0, 0),
         }
@@ -82,6 +90,26 @@ impl Batching {
 
     pub fn count_extract(&mut self) {
         self.extracts += 1;
+    }
+
+    /// Counts the fill that a record of `group` ends, if it ends one.
+    pub fn count_fill(&mut self, group: GroupId, record: &Record) {
+        let (fill, is_sweep) = match record {
+            Record::Filled(filled) if filled.stage == FillStage::Certified => return,
+            Record::Filled(filled) => (filled.terms.fill, filled.stage == FillStage::PairSettled),
+            Record::PairAborted { fill, .. } => (*fill, true),
+            _ => return,
+        };
+        *(if is_sweep && fill.home != group { &mut self.sweeps } else { &mut self.fills }) += 1;
+    }
+
+    /// The share of the latest extracts that this group's own fills account for. Other homes' sweeps
+    /// reach every group, and would make hubs of them all just when commits are dearest.
+    fn extracts_of_fills(&self) -> u64 {
+        match self.sweeps {
+            0 => self.extracts,
+            sweeps => self.extracts * self.fills / (self.fills + SWEEP_WEIGHT * sweeps),
+        }
     }
 
     /// How long partners take to answer, beyond what distance explains.
@@ -117,8 +145,9 @@ impl Batching {
         self.too_short = if target > self.interval * 3 / 2 { self.too_short + 1 } else { 0 };
         self.interval =
             if self.too_short >= LASTING { target } else { (self.interval * 3 + target) / 4 };
-        self.extract_rate = (self.extract_rate * 3 + self.extracts * 1_000_000 / elapsed) / 4;
-        (self.adjusted, self.extracts) = (now, 0);
+        let rate = self.extracts_of_fills() * 1_000_000 / elapsed;
+        self.extract_rate = (self.extract_rate * 3 + rate) / 4;
+        (self.adjusted, self.extracts, self.sweeps, self.fills) = (now, 0, 0, 0);
         true
     }
 
@@ -192,6 +221,21 @@ mod tests {
         assert_eq!(settled(tuning, far, 140_000, 1), 6);
         assert_eq!(settled(tuning, |turn| replies_after(90_000)(turn.min(50)), 0, 1), 6);
         assert_eq!(settled(tuning, replies_after(90_000), 0, 100), 6);
+    }
+
+    #[test]
+    fn sweeps_make_a_hub_only_of_their_home() {
+        let fill = harbourline_types::FillId { home: GroupId(0), sequence: 1 };
+        let is_hub = |group| {
+            let mut batching = Batching::new(BatchTuning::default());
+            for turn in 1..=20 {
+                (0..100).for_each(|_| batching.count_extract());
+                batching.count_fill(group, &Record::PairAborted { fill, with: GroupId(2) });
+                batching.adjust(turn * ADJUST_EVERY, Load::default(), &Stages::default());
+            }
+            batching.is_hub()
+        };
+        assert_eq!([0, 1].map(GroupId).map(is_hub), [true, false]);
     }
 
     #[test]
