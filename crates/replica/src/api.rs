@@ -43,9 +43,9 @@ pub struct Settings {
 impl Settings {
     /// How much log there should be before the checkpoint after one of `state_bytes`. A state loads
     /// about three times as fast as a log is replayed. One that is too large for any quick restart
-    /// gets half its size, so that its group is not always at a checkpoint.
+    /// gets a third of its size, so that its group is not always at a checkpoint.
     pub(crate) fn checkpoint_after(&self, state_bytes: u64) -> u64 {
-        let most = self.restart_bytes.saturating_sub(state_bytes / 3).max(state_bytes / 2);
+        let most = self.restart_bytes.saturating_sub(state_bytes / 3).max(state_bytes / 3);
         state_bytes.saturating_mul(self.checkpoint_ratio).min(most).max(self.checkpoint_bytes)
     }
 }
@@ -148,5 +148,5 @@ pub enum Event {
 #[test]
 fn the_log_between_checkpoints_does_not_grow_with_a_large_state() {
     let after = |state_mib: u64| Settings::default().checkpoint_after(state_mib << 20) >> 20;
-    assert_eq!([1, 20, 60, 240, 1000].map(after), [16, 120, 204, 144, 500]);
+    assert_eq!([1, 20, 60, 240, 1000].map(after), [16, 120, 204, 144, 333]);
 }
