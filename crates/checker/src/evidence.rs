@@ -1,7 +1,7 @@
-//! Verifies extracts: a quorum's signatures on the header, and the Merkle proof.
+//! Verifies extracts: the handovers, a quorum's signatures on the header, and the Merkle proof.
 
 use crate::signing::{Domain, encode, hash, message};
-use crate::wire::{Digest, Extract, Genesis, Record, Ref};
+use crate::wire::{Digest, Extract, Genesis, Key, Quorum, Record, Ref};
 use anyhow::{Context, Result, ensure};
 use ed25519_zebra::{Signature, VerificationKey};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ pub struct Certified {
 pub struct Verifier {
     pub genesis: Genesis,
     pub network: Digest,
-    /// The hashes of the headers already checked, each with its signatures.
+    /// The hashes of the messages already checked, each with its signatures and their keys.
     signed: Mutex<HashSet<Digest>>,
 }
 
@@ -30,15 +30,22 @@ impl Verifier {
         Self { network: hash(&encode(&genesis)), genesis, signed: Mutex::default() }
     }
 
-    /// The records of an encoded extract, if it is valid.
-    pub fn open(&self, bytes: &[u8]) -> Result<Vec<Certified>> {
+    /// An encoded extract and its header's digest, if it is valid.
+    pub fn verify(&self, bytes: &[u8]) -> Result<(Extract, Digest)> {
         let extract: Extract = postcard::from_bytes(bytes)?;
         ensure!(encode(&extract) == bytes, "the extract is padded, or bytes follow it");
-        let digest = self.check_signatures(&extract)?;
+        let signed = message(Domain::Header, self.network, &extract.header);
+        self.check_quorum(&signed, &extract.signatures, &self.members(&extract)?)?;
         ensure!(
             root(&extract)? == extract.header.root.0,
             "the proof does not give the header's root"
         );
+        Ok((extract, hash(&signed)))
+    }
+
+    /// The records of an encoded extract, if it is valid.
+    pub fn open(&self, bytes: &[u8]) -> Result<Vec<Certified>> {
+        let (extract, digest) = self.verify(bytes)?;
         let header = &extract.header;
         let decode = |(index, bytes): &(u32, Vec<u8>)| {
             let at = Ref { group: header.group, height: header.height, index: *index };
@@ -51,29 +58,39 @@ impl Verifier {
         extract.records.iter().map(decode).collect()
     }
 
-    fn check_signatures(&self, extract: &Extract) -> Result<Digest> {
-        ensure!(
-            extract.lineage.is_empty() && extract.header.epoch == 0,
-            "the checker does not follow handovers"
-        );
-        let signed = message(Domain::Header, self.network, &extract.header);
-        let digest = hash(&signed);
-        let seen = hash(&encode(&(digest, &extract.signatures)));
-        if self.signed.lock().unwrap().contains(&seen) {
-            return Ok(digest);
+    /// The keys of the header's epoch, by the extract's handovers.
+    fn members(&self, extract: &Extract) -> Result<[Key; 4]> {
+        let (group, epoch) = (extract.header.group, extract.header.epoch);
+        let asset = self.genesis.assets.get(usize::from(group)).context("no such group")?;
+        let mut keys = asset.members.each_ref().map(|member| member.key);
+        ensure!(extract.lineage.len() == epoch as usize, "the handovers do not lead to the epoch");
+        for (next, handover) in (1..).zip(&extract.lineage) {
+            let change = &handover.replacement;
+            ensure!((change.group, change.epoch) == (group, next), "a handover is out of place");
+            let signed = message(Domain::Replacement, self.network, change);
+            self.check_quorum(&signed, &handover.approvals, &keys)?;
+            *keys.get_mut(usize::from(change.seat)).context("no such seat")? = change.member.key;
+            let seats = keys.iter().filter(|key| **key == change.member.key).count();
+            ensure!(seats == 1, "a key has two seats");
         }
-        let asset =
-            self.genesis.assets.get(usize::from(extract.header.group)).context("no such group")?;
-        ensure!(extract.signatures.is_sorted_by(|a, b| a.0 < b.0), "the seats do not ascend");
-        for (seat, signature) in &extract.signatures {
-            let member = asset.members.get(usize::from(*seat)).context("no such seat")?;
-            VerificationKey::try_from(member.key.0)
-                .and_then(|key| key.verify(&Signature::from_bytes(&signature.0), &signed))
+        Ok(keys)
+    }
+
+    fn check_quorum(&self, signed: &[u8], quorum: &Quorum, keys: &[Key; 4]) -> Result<()> {
+        let seen = hash(&encode(&(signed, quorum, keys)));
+        if self.signed.lock().unwrap().contains(&seen) {
+            return Ok(());
+        }
+        ensure!(quorum.is_sorted_by(|a, b| a.0 < b.0), "the seats do not ascend");
+        for (seat, signature) in quorum {
+            let key = keys.get(usize::from(*seat)).context("no such seat")?;
+            VerificationKey::try_from(key.0)
+                .and_then(|key| key.verify(&Signature::from_bytes(&signature.0), signed))
                 .ok()
                 .context("a signature is false")?;
         }
         self.signed.lock().unwrap().insert(seen);
-        Ok(digest)
+        Ok(())
     }
 }
 

@@ -10,5 +10,6 @@ pub mod evidence;
 pub mod harness;
 mod http;
 pub mod log;
+pub mod request;
 pub mod signing;
 pub mod wire;

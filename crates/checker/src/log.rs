@@ -1,7 +1,7 @@
 //! The record of a run: all that the clients sent and got, the final state, and the faults.
 
 use crate::evidence::Certified;
-use crate::wire::{Bytes, Genesis, Id, Key, Query, Request};
+use crate::wire::{Bytes, Digest, Genesis, Id, Key, Member, Query, Request};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -40,10 +40,12 @@ pub enum Reply {
     Unknown(String),
     /// The broker gave evidence that does not verify.
     False(String),
+    /// The same as an answer, but some of the records are in no history. The client then posts again.
+    Countersigned(Vec<Certified>),
 }
 
 impl Call {
-    /// The verified records.
+    /// The verified records, unless they are countersigned.
     pub fn records(&self) -> &[Certified] {
         if let Reply::Answer(records) = &self.reply { records } else { &[] }
     }
@@ -56,6 +58,14 @@ pub struct Outage {
     pub to_ms: u64,
     /// Empty for all groups.
     pub groups: Vec<u16>,
+}
+
+/// One commit of a group's history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    pub height: u64,
+    pub digest: Digest,
+    pub previous: Digest,
 }
 
 /// One entry of the record.
@@ -125,6 +135,27 @@ pub enum Event {
     Stepped {
         at_ms: u64,
         by_ms: u64,
+    },
+    /// This action spends no more than a certificate has just given its owner.
+    Covered(Id),
+    /// Three operators approved this member for a seat.
+    Replaced {
+        group: u16,
+        member: Member,
+    },
+    /// A group's commits from the first, fetched at the end, and the members that its handovers have seated.
+    Chain {
+        group: u16,
+        links: Vec<Link>,
+        newcomers: Vec<Member>,
+    },
+    /// The command line showed this balance to a trader who knew only members that had been retired, and were running.
+    Glance {
+        account: Key,
+        group: u16,
+        sent_us: u64,
+        free: u64,
+        escrowed: u64,
     },
 }
 

@@ -89,6 +89,9 @@ fn show(record: &Path) -> Result<()> {
                     harbourline_checker::signing::action_id(&request)
                 )?;
             }
+            Event::Chain { group, links, newcomers } => {
+                writeln!(out, "Chain {group} to {:?} {newcomers:?}", links.last())?;
+            }
             event => writeln!(out, "{event:?}")?,
         }
     }
@@ -107,7 +110,7 @@ fn main() -> Result<()> {
         }
         Command::Host { plan, hosts, index } => harness::host(plan, hosts, index),
         Command::Record { broker, out, load } => {
-            clients::record(broker.trim_end_matches('/'), &load, &Log::create(&out)?, || {})
+            clients::record(broker.trim_end_matches('/'), &load, &Log::create(&out)?, |_| {})
         }
         Command::Check { record, outage } => check(&record, outage),
         Command::Show { record } => show(&record),

@@ -1,7 +1,7 @@
 //! Keys, signed messages and action ids.
 
 use crate::wire::{Bytes, Digest, Id, Key, Request};
-use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::Serialize;
 
 /// What a message is for.
@@ -9,6 +9,7 @@ use serde::Serialize;
 pub enum Domain {
     Request = 1,
     Header = 2,
+    Replacement = 5,
     Terms = 6,
     Open = 8,
 }
@@ -36,6 +37,11 @@ pub fn action_id(request: &Request) -> Id {
     let digest = blake3::keyed_hash(b"harbourline/1 action id.........", &input);
     let tag = Bytes(std::array::from_fn(|i| digest.as_bytes()[i]));
     Id { admit_by: request.admit_by, group: request.group, tag }
+}
+
+/// Whether the key is a point of the curve. No secret key belongs to any other.
+pub fn is_usable(key: Key) -> bool {
+    VerificationKey::try_from(key.0).is_ok()
 }
 
 /// A test key. Anyone who knows its name can derive it.

@@ -2,6 +2,7 @@
 //!
 //! A variant that ends a record and that no check needs is declared without its fields.
 
+pub use crate::request::Request;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::fmt;
 
@@ -71,9 +72,6 @@ formats! {
         pub claim_wait_ms: u64, pub retry_for_ms: u64, depth_interval_ms: u64,
     }
 
-    pub struct Request {
-        pub owner: Key, pub signer: Option<Key>, pub group: u16, pub admit_by: u64, pub actions: Vec<(u64, Action)>,
-    }
     pub enum Action {
         Place(Order),
         Cancel { order: Id },
@@ -102,7 +100,8 @@ formats! {
         pub group: u16, pub epoch: u32, pub height: u64, pub time: u64, pub records: u32,
         pub root: Digest, pub previous: Digest,
     }
-    pub struct Handover { group: u16, epoch: u32, seat: u8, member: Member, approvals: Quorum }
+    pub struct Handover { pub replacement: Replacement, pub approvals: Quorum }
+    pub struct Replacement { pub group: u16, pub epoch: u32, pub seat: u8, pub member: Member }
 
     pub enum Record {
         Admitted,
@@ -130,13 +129,14 @@ formats! {
         Rules(u8),
         Provisional { id: Id, query: Query, reading: Reading, in_doubt: Vec<FillId> },
         PartlyAdmitted,
-        Duplicate,
-        Effects { id: Id, owner: Key, replaced: Option<(Id, u64, u64, u64)>, own_offers: Vec<Id>, totals: Option<(u64, u64, u64)> },
+        Duplicate { id: Id, owner: Key, first: Id, same: bool },
+        Effects { id: Id, owner: Key, replaced: Option<Replaced>, own_offers: Vec<Id>, totals: Option<(u64, u64, u64)> },
         Stopped { owner: Key, market: Option<u16>, by: Option<Id> },
         Round,
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },
         Noted { id: Id, owner: Key },
     }
+    #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }
     #[derive(Copy)]
@@ -146,7 +146,7 @@ formats! {
         Answered { answer: Ref, filled: u64, open: Option<OpenOrder> },
     }
     pub struct OpenOrder {
-        id: Id, limit: Limit, filled: u64, reserved: u64, expires_at: Option<u64>, last_claim: Option<Ref>,
+        pub id: Id, limit: Limit, filled: u64, reserved: u64, expires_at: Option<u64>, last_claim: Option<Ref>,
     }
     pub enum Query {
         Health, Balances(Vec<Key>), Fate(Id), OpenOrders { owner: Key, after: Option<Id>, limit: u32 },
@@ -189,6 +189,13 @@ formats! {
 }
 
 pub type Quorum = [(u8, Bytes<64>); 3];
+
+impl Ref {
+    /// Whether the record is countersigned, and so in no history.
+    pub fn is_countersigned(self) -> bool {
+        self.height >= 1 << 52
+    }
+}
 
 impl Side {
     pub fn opposite(self) -> Self {
@@ -241,6 +248,7 @@ impl Record {
             | Self::Closed { cause: Cause::Cancel(id), .. }
             | Self::NothingToCancel { id, .. }
             | Self::Transferred { id, .. }
+            | Self::Duplicate { id, .. }
             | Self::Acknowledged { id, .. } => Some(*id),
             _ => None,
         }

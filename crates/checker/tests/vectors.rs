@@ -2,8 +2,8 @@
 
 use harbourline_checker::certificate::Certificate;
 use harbourline_checker::evidence::{Certified, Verifier};
-use harbourline_checker::signing::encode;
-use harbourline_checker::wire::{Extract, Message, Record, Step, Terms};
+use harbourline_checker::signing::{action_id, encode};
+use harbourline_checker::wire::{Bytes, Extract, Message, Record, Request, Step, Terms};
 use serde_json::Value;
 
 fn vectors() -> Value {
@@ -37,15 +37,19 @@ fn only_valid_extracts_open() {
     let (verifier, mut verdicts) = (verifier(), Vec::new());
     for extract in vectors["extracts"].as_array().unwrap() {
         let opened = verifier.open(&encoded(extract));
-        if !opened
-            .as_ref()
-            .is_err_and(|error| error.to_string().contains("does not follow handovers"))
-        {
-            assert_eq!(extract["valid"], opened.is_ok(), "{}: {opened:?}", extract["about"]);
-            verdicts.push(opened.is_ok());
-        }
+        assert_eq!(extract["valid"], opened.is_ok(), "{}: {opened:?}", extract["about"]);
+        verdicts.push(opened.is_ok());
     }
     assert!(verdicts.contains(&true) && verdicts.contains(&false));
+}
+
+#[test]
+fn requests_of_both_forms_encode_as_they_decode() {
+    for vector in vectors()["requests"].as_array().unwrap() {
+        let signed: (Request, Bytes<64>) = postcard::from_bytes(&encoded(vector)).unwrap();
+        assert_eq!(encode(&signed), encoded(vector));
+        assert_eq!(vector["ids"][0], format!("{:?}", action_id(&signed.0)));
+    }
 }
 
 #[test]

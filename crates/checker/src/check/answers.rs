@@ -5,13 +5,11 @@ use super::{Tally, gone, require};
 use crate::certificate::Certificate;
 use crate::evidence::Certified;
 use crate::log::{Event, Reply};
-use crate::signing::{encode, hash};
-use crate::wire::{Action, Id, Record};
+use crate::wire::{Action, Id, Record, Ref};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// All evidence verifies, an answer has its record, and each fill in it has a certificate.
 pub fn proven(view: &View, tally: &mut Tally) {
-    let network = hash(&encode(view.genesis));
     for call in view.calls() {
         require!(
             tally,
@@ -33,25 +31,33 @@ pub fn proven(view: &View, tally: &mut Tally) {
             "broker {} answered {id:?} with no record of it",
             call.broker
         );
-        let Some(Certified { record: Record::Completed { fills, .. }, .. }) = answer else {
-            continue;
-        };
-        for at in fills {
-            let certified = match records.iter().find(|it| it.at == *at).map(|it| &it.record) {
-                Some(Record::Filled { terms, proof, .. }) => {
-                    let evidence = records.iter().filter(|it| proof.contains(&it.at)).collect();
-                    Certificate { genesis: view.genesis, network, terms, evidence }.is_valid()
-                }
-                _ => false,
-            };
-            require!(
-                tally,
-                certified,
-                "broker {} gave {id:?} no certificate for the fill at {at:?}",
-                call.broker
-            );
-        }
+        let bare = uncertified(view, *id, records);
+        require!(
+            tally,
+            bare.is_empty(),
+            "broker {} gave {id:?} no certificate for {bare:?}",
+            call.broker
+        );
     }
+}
+
+/// The fills that an action's answer lists, and that have no certificate among its records.
+pub fn uncertified(view: &View, id: Id, records: &[Certified]) -> Vec<Ref> {
+    let answer =
+        records.iter().find(|it| it.at.group == id.group && it.record.answers() == Some(id));
+    let Some(Record::Completed { fills, .. }) = answer.map(|it| &it.record) else {
+        return Vec::new();
+    };
+    let is_certified = |at: &Ref| match records.iter().find(|it| it.at == *at).map(|it| &it.record)
+    {
+        Some(Record::Filled { terms, proof, .. }) => {
+            let evidence = records.iter().filter(|it| proof.contains(&it.at)).collect();
+            Certificate { genesis: view.genesis, network: view.network, terms, evidence }.is_valid()
+        }
+        Some(Record::Effects { id: of, .. }) => *of == id && fills.last() == Some(at),
+        _ => false,
+    };
+    fills.iter().copied().filter(|at| !is_certified(at)).collect()
 }
 
 /// No group has signed two headers for one height, whenever and wherever they were seen.

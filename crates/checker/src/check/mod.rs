@@ -1,9 +1,11 @@
 //! Holds a record against each promise.
 
 mod answers;
+mod at_once;
 mod calm;
 mod claims;
 mod contests;
+mod countersigned;
 mod fills;
 mod gone;
 mod guards;
@@ -13,8 +15,12 @@ mod orders;
 mod outages;
 mod priority;
 mod reads;
+mod refusals;
 mod restarts;
+mod retries;
 mod shelter;
+mod stops;
+mod succession;
 mod summary;
 mod timeline;
 mod timers;
@@ -61,11 +67,17 @@ enum Arises {
 }
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check, Arises); 34] = [
+const CHECKS: [(&str, Check, Arises); 44] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
     ("answers outlive restarts", restarts::answers_kept, Sometimes),
+    ("a retry runs once", retries::run_once, Always),
+    ("refusals change nothing", refusals::change_nothing, Always),
+    ("answers tell all", refusals::tell_all, Always),
+    ("nobody pays nobody", refusals::pay_somebody, Always),
+    ("true at once", at_once::holds_at_once, Always),
+    ("countersigning holds", countersigned::hold, Sometimes),
     ("no receipt lost", orders::no_receipt_lost, Always),
     ("offers stay fillable", orders::stay_fillable, Always),
     ("gone means gone", gone::truly_gone, Sometimes),
@@ -77,6 +89,7 @@ const CHECKS: [(&str, Check, Arises); 34] = [
     ("no fill undone", fills::none_undone, Always),
     ("nothing after a cancel", orders::nothing_after_cancel, Always),
     ("cancel-all closes all", guards::cancel_all_waits, Always),
+    ("stop means stop", stops::stop_means_stop, Always),
     ("offers expire", timers::offers_expire, Sometimes),
     ("revoked means revoked", guards::revoked_for_good, Always),
     ("the switch fires", guards::switch_fires, Always),
@@ -94,6 +107,9 @@ const CHECKS: [(&str, Check, Arises); 34] = [
     ("no lasting doubt", timing::doubt, Always),
     ("crossed books clear", timing::crosses_clear, Always),
     ("time is not ahead", timing::not_ahead, Always),
+    ("history is whole", succession::history_is_whole, Alone),
+    ("handovers as approved", succession::as_approved, Sometimes),
+    ("retired keys mislead none", succession::retired_deceive_nobody, Sometimes),
     ("groups keep working", liveness::groups_work, Always),
     ("the network recovers", liveness::recovers, Always),
 ];
@@ -133,7 +149,7 @@ impl fmt::Display for Report {
                 (_, 0) => "ok".into(),
                 (_, times) => format!("BROKEN {times} times"),
             };
-            writeln!(f, "{name:<24} {checked:>9} checked  {verdict}")?;
+            writeln!(f, "{name:<25} {checked:>9} checked  {verdict}")?;
             breaches.iter().take(SHOWN).try_for_each(|breach| writeln!(f, "    {breach}"))?;
         }
         Ok(())

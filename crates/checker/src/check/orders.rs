@@ -30,7 +30,7 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
         match act.close().map(|it| (it.time, &it.record)) {
             Some((time, &Record::Closed { cause, filled, released, .. })) => {
                 let whole = filled.checked_add(released) == Some(order.limit.lots);
-                let caused = enders.explain(*id, act, order, cause, time);
+                let caused = enders.explain(*id, act, &order, cause, time);
                 require!(
                     tally,
                     whole && caused,

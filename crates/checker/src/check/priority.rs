@@ -81,7 +81,7 @@ fn books<'a>(view: &'a View) -> BTreeMap<(u16, Side), Vec<Rung<'a>>> {
     let mut books = BTreeMap::<_, Vec<_>>::new();
     for (&id, &claims) in &view.claims {
         let Some(act) = view.acts.get(&id) else { continue };
-        let (Some(&Order { limit, .. }), Some(receipt)) = (act.resting(), act.receipt()) else {
+        let (Some(Order { limit, .. }), Some(receipt)) = (act.resting(), act.receipt()) else {
             continue;
         };
         let other = limit.side.opposite();

@@ -37,14 +37,11 @@ pub fn balances<'a>(
 
 /// A reading has the nonce and query, is above every commit that any client had seen, and agrees with the history.
 pub fn current(view: &View, tally: &mut Tally) {
-    let heights = heights_seen(view);
+    let heights = Heights::of(view);
     for event in view.events {
         let Event::Read { group, nonce, query, call } = event else { continue };
         let Reply::Answer(records) = &call.reply else { continue };
-        let seen = heights.get(group).map_or(&[][..], Vec::as_slice);
-        let known = seen[..seen.partition_point(|(time, _)| *time < call.sent_us)]
-            .last()
-            .map_or(0, |it| it.1);
+        let known = heights.before(*group, call.sent_us);
         let fresh = records.iter().any(|found| {
             matches!(&found.record, Record::Reading { id, query: asked, .. } | Record::Provisional { id, query: asked, .. }
                 if id.tag == *nonce && asked == query)
@@ -81,18 +78,27 @@ pub fn current(view: &View, tally: &mut Tally) {
 }
 
 /// For each group, the greatest height that a client had verified by each time.
-fn heights_seen(view: &View) -> HashMap<u16, Vec<(u64, u64)>> {
-    let mut heights = HashMap::<_, Vec<_>>::new();
-    for call in view.calls() {
-        call.records().iter().for_each(|it| {
-            heights.entry(it.at.group).or_default().push((call.back_us, it.at.height))
-        });
+pub struct Heights(HashMap<u16, Vec<(u64, u64)>>);
+
+impl Heights {
+    pub fn before(&self, group: u16, time_us: u64) -> u64 {
+        let seen = self.0.get(&group).map_or(&[][..], Vec::as_slice);
+        seen[..seen.partition_point(|(time, _)| *time < time_us)].last().map_or(0, |it| it.1)
     }
-    for seen in heights.values_mut() {
-        seen.sort_unstable();
-        (1..seen.len()).for_each(|i| seen[i].1 = seen[i].1.max(seen[i - 1].1));
+
+    pub fn of(view: &View) -> Self {
+        let mut heights = HashMap::<_, Vec<_>>::new();
+        for call in view.calls() {
+            call.records().iter().for_each(|it| {
+                heights.entry(it.at.group).or_default().push((call.back_us, it.at.height))
+            });
+        }
+        for seen in heights.values_mut() {
+            seen.sort_unstable();
+            (1..seen.len()).for_each(|i| seen[i].1 = seen[i].1.max(seen[i - 1].1));
+        }
+        Self(heights)
     }
-    heights
 }
 
 /// Whether this is exactly the account's statement as of the commit at `height`.

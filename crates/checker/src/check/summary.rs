@@ -14,6 +14,7 @@ pub fn of(view: &View) -> String {
         waits.extend(first.map(|(call, _)| (call.back_us - act.sent_us()) / 1000));
         let outcome = match first.map(|(_, found)| &found.record) {
             Some(Record::Refused { reason, .. }) => format!("{reason:?}"),
+            Some(Record::Duplicate { .. }) => "duplicate".into(),
             Some(_) => "ran".into(),
             None if gone::refused_early(act) => "refused early".into(),
             None if act.never_ran(*id) => "never ran".into(),

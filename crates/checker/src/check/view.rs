@@ -2,10 +2,11 @@
 
 use super::timeline::Timeline;
 use crate::evidence::Certified;
-use crate::log::{Call, Event};
-use crate::signing::action_id;
+use crate::log::{Call, Event, Reply};
+use crate::signing::{action_id, encode, hash};
 use crate::wire::{
-    Action, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Request, Tif, Trade,
+    Action, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Replaced,
+    Request, Tif, Trade,
 };
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -15,6 +16,9 @@ pub struct Act<'a> {
     pub request: &'a Request,
     pub action: &'a Action,
     pub calls: Vec<&'a Call>,
+    /// The positions in the record at which it was signed, and first answered.
+    pub signed: usize,
+    pub answered: Option<usize>,
     /// The records of its own group's final history that are about it, oldest first.
     pub story: Vec<&'a Certified>,
     /// The same for the returns of its escrow.
@@ -36,6 +40,7 @@ pub struct Payment<'a> {
 pub struct View<'a> {
     pub events: &'a [Event],
     pub genesis: &'a Genesis,
+    pub network: Digest,
     pub accounts: HashSet<Key>,
     pub funder: Key,
     pub alone: bool,
@@ -112,10 +117,41 @@ impl<'a> Act<'a> {
         self.trades.iter().map(|paid| paid.did.lots).sum()
     }
 
-    /// The order, if it is of a kind that rests.
-    pub fn resting(&self) -> Option<&'a Order> {
+    /// What its answer said of the order that it replaced, and the own offers that it cancelled.
+    pub fn effects(&self) -> Option<(Option<Replaced>, &'a [Id])> {
+        let id = action_id(self.request);
+        self.calls.iter().flat_map(|call| call.records()).find_map(|found| match &found.record {
+            Record::Effects { id: of, replaced, own_offers, .. } if *of == id => {
+                Some((*replaced, own_offers.as_slice()))
+            }
+            _ => None,
+        })
+    }
+
+    /// The lots that a replacement's size counts as filled already. If no client got its answer, the receipt shows them.
+    fn counted(&self) -> u64 {
+        let Action::Place(Order { replaces: Some(_), limit, .. }) = self.action else { return 0 };
+        let by_receipt = || match self.receipt()?.record {
+            Record::Escrowed { offer: Some(offer), .. } if self.answered.is_none() => {
+                limit.lots.checked_sub(offer.lots)
+            }
+            _ => None,
+        };
+        let told = self.effects().and_then(|(replaced, _)| Some(replaced?.counted));
+        told.or_else(by_receipt).filter(|_| self.request.counts_fills()).unwrap_or_default()
+    }
+
+    /// The most that an order may fill.
+    pub fn size(&self) -> Option<u64> {
+        self.legs().first().map(|(limit, _)| limit.lots)
+    }
+
+    /// The order with that size, if it is of a kind that rests.
+    pub fn resting(&self) -> Option<Order> {
         match self.action {
-            Action::Place(order) if matches!(order.tif, Tif::Gtc | Tif::PostOnly) => Some(order),
+            Action::Place(order) if matches!(order.tif, Tif::Gtc | Tif::PostOnly) => {
+                Some(Order { limit: Limit { lots: self.size()?, ..order.limit }, ..*order })
+            }
             _ => None,
         }
     }
@@ -128,7 +164,12 @@ impl<'a> Act<'a> {
     /// Each limit that was signed, with the offers that it is confined to.
     pub fn legs(&self) -> Vec<(Limit, &'a [Id])> {
         match self.action {
-            Action::Place(order) => vec![(order.limit, &[])],
+            Action::Place(order) => {
+                vec![(
+                    Limit { lots: order.limit.lots.saturating_sub(self.counted()), ..order.limit },
+                    &[],
+                )]
+            }
             Action::Take { limit, offer, .. } => vec![(*limit, std::slice::from_ref(offer))],
             Action::Sweep { legs, .. } => {
                 legs.iter().map(|(limit, offers)| (*limit, offers.as_slice())).collect()
@@ -166,6 +207,7 @@ impl<'a> View<'a> {
         let mut view = Self {
             events,
             genesis,
+            network: hash(&encode(genesis)),
             accounts,
             funder,
             alone,
@@ -176,22 +218,27 @@ impl<'a> View<'a> {
             settled,
             timeline: Timeline::of(events),
         };
-        events.iter().for_each(|event| view.add(event));
+        events.iter().enumerate().for_each(|(position, event)| view.add(position, event));
         view.last.clone().into_values().for_each(|found| view.attribute(found));
         Ok(view)
     }
 
-    fn add(&mut self, event: &'a Event) {
+    fn add(&mut self, position: usize, event: &'a Event) {
         match event {
             Event::Signed(request) => {
-                let (calls, story, releases, trades) = Default::default();
+                let (calls, answered, story, releases, trades) = Default::default();
+                let (action, signed) = (&request.actions[0].1, position);
                 self.acts.insert(
                     action_id(request),
-                    Act { request, action: &request.actions[0].1, calls, story, releases, trades },
+                    Act { request, action, calls, signed, answered, story, releases, trades },
                 );
             }
             Event::Posted { id, call, .. } => {
-                self.acts.get_mut(id).into_iter().for_each(|act| act.calls.push(call))
+                let Some(act) = self.acts.get_mut(id) else { return };
+                act.calls.push(call);
+                if let Reply::Answer(_) = call.reply {
+                    act.answered.get_or_insert(position);
+                }
             }
             Event::History { account, group, records } => {
                 self.histories.insert((*account, *group), records);

@@ -1,20 +1,24 @@
 //! Calls to the brokers' HTTP API. Only verified evidence is believed.
 
+use super::pen::{Form, Pen};
 use crate::evidence::{Certified, Verifier};
 use crate::http::{Http, RETRY_GAP, persist};
 use crate::log::{Call, Event, Log, Reply, now_ms, now_us};
 use crate::signing::{Domain, Signer, action_id, encode, message};
-use crate::wire::{Action, Bytes, Genesis, Id, Key, Query, Reading, Record, Request, Side};
+use crate::wire::{
+    Action, Bytes, Digest, Extract, Genesis, Id, Key, Query, Reading, Record, Request, Side,
+};
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use std::thread::sleep;
+use std::{sync::Mutex, thread::sleep};
 
 const ADMIT_WITHIN_MS: u64 = 15_000;
 /// How long after its admit-by time a group still knows that an action never ran, and a little more.
 const FATE_KEPT_MS: u64 = 25_000;
 
 /// A signed action, ready to post any number of times.
+#[derive(Clone)]
 pub struct Signed {
     pub id: Id,
     body: String,
@@ -26,6 +30,9 @@ pub struct Brokers<'a> {
     pub log: &'a Log,
     pub http: Http,
     urls: Vec<String>,
+    pen: Pen,
+    /// What has had only a countersigned answer.
+    countersigned: Mutex<Vec<Signed>>,
 }
 
 impl<'a> Brokers<'a> {
@@ -40,7 +47,8 @@ impl<'a> Brokers<'a> {
             let (host, port) = member.address.rsplit_once(':').context("an address has no port")?;
             urls.push(format!("http://{host}:{}", port.parse::<u16>()?.wrapping_sub(1)));
         }
-        Ok(Self { verifier: Verifier::new(genesis), log, http, urls })
+        let (pen, countersigned) = Default::default();
+        Ok(Self { verifier: Verifier::new(genesis), log, http, urls, pen, countersigned })
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -60,15 +68,21 @@ impl<'a> Brokers<'a> {
             Ok(json) => (self.judge(&json), json),
             Err(error) => (Reply::Unknown(error.to_string()), Value::Null),
         };
-        (Call { broker, sent_us, back_us, reply }, json)
+        let call = Call { broker, sent_us, back_us, reply };
+        self.pen.learn(call.records());
+        (call, json)
+    }
+
+    /// The extracts that a random broker gives, verified but not decoded, each with its header's digest.
+    pub fn extracts(&self, path: &str) -> Result<Vec<(Extract, Digest)>> {
+        let url = &self.urls[rand::random_range(0..self.urls.len())];
+        let json = serde_json::from_str(&self.http.text(&format!("{url}{path}"), None, 20)?)?;
+        evidence(&json).map(|bytes| self.verifier.verify(&bytes?)).collect()
     }
 
     fn judge(&self, json: &Value) -> Reply {
-        let open = |item: &Value| {
-            self.verifier.open(&BASE64_STANDARD.decode(item.as_str().unwrap_or_default())?)
-        };
         let extracts: Result<Vec<_>> =
-            json["evidence"].as_array().into_iter().flatten().map(open).collect();
+            evidence(json).map(|bytes| self.verifier.open(&bytes?)).collect();
         match extracts {
             Err(error) => Reply::False(format!("{error:#}")),
             Ok(_) if json["answers"][0]["status"] == "unknown" => {
@@ -80,18 +94,38 @@ impl<'a> Brokers<'a> {
             Ok(_) if json["answers"].is_array() && json["missing"][0].is_string() => {
                 Reply::Unknown(format!("missing {}", json["missing"]))
             }
+            Ok(extracts) if extracts.iter().flatten().any(|it| it.at.is_countersigned()) => {
+                Reply::Countersigned(extracts.concat())
+            }
             Ok(extracts) => Reply::Answer(extracts.concat()),
         }
     }
 
     /// Signs an action of `owner`, with its own key or a trading key.
     pub fn sign(&self, owner: Key, signer: &Signer, group: u16, action: Action) -> Signed {
+        self.sign_as(owner, signer, group, action, Form::any())
+    }
+
+    pub fn sign_as(
+        &self,
+        owner: Key,
+        signer: &Signer,
+        group: u16,
+        action: Action,
+        form: Form,
+    ) -> Signed {
+        let (stamp, extras) = match form {
+            Form::Unstamped => (None, Vec::new()),
+            Form::Stamped { session, extras } => (Some(self.pen.stamp(group, session)), extras),
+        };
         let request = Request {
             owner,
             signer: (signer.key != owner).then_some(signer.key),
             group,
             admit_by: now_ms() + ADMIT_WITHIN_MS,
             actions: vec![(rand::random(), action)],
+            stamp,
+            extras: extras.into_iter().map(|extra| (0, extra)).collect(),
         };
         let signature = signer.sign(&message(Domain::Request, self.verifier.network, &request));
         let body = json!({"request": BASE64_STANDARD.encode(encode(&request)), "signature": hex::encode(signature.0)});
@@ -106,22 +140,38 @@ impl<'a> Brokers<'a> {
         self.post_as(signed, rand::random())
     }
 
-    /// Posts, and allows an early refusal or not.
+    /// Posts, and allows an early refusal or not. Half of all posts allow a countersigned answer.
     pub fn post_as(&self, signed: &Signed, early: bool) -> Option<Record> {
+        self.post_for(signed, early, rand::random())
+    }
+
+    pub fn post_for(&self, signed: &Signed, early: bool, countersigned: bool) -> Option<Record> {
         let id = signed.id;
-        let path = format!("/v1/requests?wait_ms=2500{}", if early { "&early=true" } else { "" });
+        let path = format!("/v1/requests?wait_ms=2500&early={early}&countersigned={countersigned}");
         loop {
-            let (call, _) = self.call(&path, Some(&signed.body), 3);
-            let answer =
-                call.records().iter().find(|found| found.record.answers() == Some(id)).cloned();
-            let over =
-                matches!(call.reply, Reply::Answer(_)) || now_ms() > id.admit_by + FATE_KEPT_MS;
+            let (mut call, _) = self.call(&path, Some(&signed.body), 3);
+            if let Reply::Countersigned(_) = call.reply {
+                match countersigned {
+                    true => self.countersigned.lock().unwrap().push(signed.clone()),
+                    false => call.reply = Reply::False("a countersigned answer, unasked".into()),
+                }
+            }
+            let answer = match &call.reply {
+                Reply::Answer(records) | Reply::Countersigned(records) => {
+                    Some(records.iter().find(|found| found.record.answers() == Some(id)).cloned())
+                }
+                _ => None,
+            };
             self.log.write(&Event::Posted { id, early, call });
-            if over {
-                return answer.map(|found| found.record);
+            if answer.is_some() || now_ms() > id.admit_by + FATE_KEPT_MS {
+                return answer.flatten().map(|found| found.record);
             }
             sleep(RETRY_GAP);
         }
+    }
+
+    pub fn take_countersigned(&self) -> Vec<Signed> {
+        std::mem::take(&mut self.countersigned.lock().unwrap())
     }
 
     /// One certified read, under a fresh nonce.
@@ -133,6 +183,9 @@ impl<'a> Brokers<'a> {
                 format!("/v1/balances?assets={symbol}&accounts={:?}&", keys[0])
             }
             Query::Fate(id) => format!("/v1/actions/{id:?}?"),
+            Query::OpenOrders { owner, after: None, limit } => {
+                format!("/v1/accounts/{owner:?}/orders?asset={symbol}&limit={limit}&")
+            }
             other => bail!("the checker does not read {other:?}"),
         };
         let (call, _) = self.call(&format!("{path}nonce={nonce:?}"), None, 6);
@@ -151,6 +204,11 @@ impl<'a> Brokers<'a> {
         };
         Ok(best(Side::Buy)?.zip(best(Side::Sell)?).map(|(bid, ask)| bid.midpoint(ask)))
     }
+}
+
+fn evidence(json: &Value) -> impl Iterator<Item = Result<Vec<u8>>> {
+    let items = json["evidence"].as_array().into_iter().flatten();
+    items.map(|item| Ok(BASE64_STANDARD.decode(item.as_str().unwrap_or_default())?))
 }
 
 fn reading(call: &Call, group: u16) -> Result<&Reading> {

@@ -18,6 +18,10 @@ pub struct Cast {
     pub paupers: Vec<Signer>,
     /// Accounts whose sweeps are meant to fail.
     pub raiders: Vec<Signer>,
+    /// Accounts that spend at once what they buy, and have nothing else.
+    pub flippers: Vec<Signer>,
+    /// Accounts that cancel all.
+    pub bots: Vec<Signer>,
     /// The account that arms a dead man's switch.
     pub sentry: Signer,
     /// The market that is kept for sieges. A replay's network has none.
@@ -50,11 +54,27 @@ impl Cast {
         ensure!(!markets.is_empty(), "the first {groups} assets have no market between them");
         let (traders, paupers) = (signers("trader", load.traders), signers("pauper", 8));
         let (sentry, groups) = (Signer::named(&format!("{run} sentry")), (0..groups).collect());
-        Ok(Self { traders, paupers, raiders, sentry, quiet, ladder, groups, markets })
+        let (flippers, bots) = (signers("flipper", 3), signers("bot", 2));
+        Ok(Self {
+            traders,
+            paupers,
+            raiders,
+            flippers,
+            bots,
+            sentry,
+            quiet,
+            ladder,
+            groups,
+            markets,
+        })
     }
 
     pub fn everyone(&self) -> impl Iterator<Item = &Signer> {
-        self.traders.iter().chain(&self.paupers).chain(&self.raiders).chain([&self.sentry])
+        self.funded().chain(&self.paupers).chain(&self.flippers)
+    }
+
+    fn funded(&self) -> impl Iterator<Item = &Signer> {
+        self.traders.iter().chain(&self.raiders).chain(&self.bots).chain([&self.sentry])
     }
 }
 
@@ -66,15 +86,10 @@ pub fn demo_trader(brokers: &Brokers, url: &str) -> Result<Signer> {
     Ok(Signer::from_seed(serde_json::from_value(seed.take())?))
 }
 
-/// Gives a stake in each group to all but the paupers.
+/// Gives a stake in each group to all but the paupers and flippers.
 pub fn fund(brokers: &Brokers, cast: &Cast, funder: &Signer) -> Result<()> {
-    let gifts: Vec<_> = cast
-        .traders
-        .iter()
-        .chain(&cast.raiders)
-        .chain([&cast.sentry])
-        .flat_map(|one| cast.groups.iter().map(|group| (one.key, *group)))
-        .collect();
+    let gifts: Vec<_> =
+        cast.funded().flat_map(|one| cast.groups.iter().map(|group| (one.key, *group))).collect();
     let failure = Mutex::new(Ok(()));
     together(&gifts, 64, |&(to, group)| {
         let give = || {

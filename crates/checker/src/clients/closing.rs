@@ -3,9 +3,9 @@
 use super::{Brokers, Cast, together};
 use crate::evidence::Certified;
 use crate::http::persist;
-use crate::log::{Event, Reply};
+use crate::log::{Event, Link, Reply};
 use crate::signing::Signer;
-use crate::wire::{Action, Id, Key, Query, Reading, Record};
+use crate::wire::{Action, Extract, Id, Key, Query, Reading, Record};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -41,6 +41,41 @@ pub fn close(brokers: &Brokers, cast: &Cast) {
     together(&traded, WIDTH, |&(offer, height)| {
         ask(offer.group, &|| claims(brokers, offer, height))
     });
+}
+
+/// Writes each group's whole chain of commits.
+pub fn fetch_chains(brokers: &Brokers, cast: &Cast) {
+    together(&cast.groups, WIDTH, |&group| {
+        let problem = |error| Event::Problem(format!("the history of group {group}: {error:#}"));
+        brokers.log.write(&chain(brokers, group).unwrap_or_else(problem));
+    });
+}
+
+fn chain(brokers: &Brokers, group: u16) -> Result<Event> {
+    let symbol = brokers.symbol(group);
+    let head = persist(PATIENCE_S, || {
+        let extracts = brokers.extracts(&format!("/v1/groups?assets={symbol}"))?;
+        Ok(extracts.first().context("no reading")?.0.header.height)
+    })?;
+    let (mut links, mut newcomers, mut next) = (Vec::new(), Vec::new(), 1);
+    while next <= head {
+        let path = format!("/v1/commits?asset={symbol}&height={next}&limit=1000&records=false");
+        let page = persist(PATIENCE_S, || {
+            let mut page = brokers.extracts(&path)?;
+            page.retain(|(it, _)| it.header.group == group && it.header.height >= next);
+            ensure!(!page.is_empty(), "no broker serves commit {next}");
+            Ok(page)
+        })?;
+        for (Extract { header, lineage, .. }, digest) in page {
+            // A large commit comes in parts.
+            if header.height >= next {
+                links.push(Link { height: header.height, digest, previous: header.previous });
+                newcomers = lineage.into_iter().map(|it| it.replacement.member).collect();
+                next = header.height + 1;
+            }
+        }
+    }
+    Ok(Event::Chain { group, links, newcomers })
 }
 
 fn cancel_all(brokers: &Brokers, one: &Signer, group: u16) -> Result<()> {

@@ -1,9 +1,11 @@
 //! An account tries its own safeguards: it revokes a trading key, and lets its dead man's switch fire.
 
+use super::pen::Form;
 use super::scene::{OUT_OF_REACH, Scene, order};
+use super::stops::APART;
 use crate::log::now_ms;
 use crate::signing::Signer;
-use crate::wire::{Action, Limit, Query, Record, Tif};
+use crate::wire::{Action, Limit, Record, Tif};
 use std::{thread::sleep, time::Duration};
 
 const SWITCH_MS: u64 = 500;
@@ -18,27 +20,35 @@ impl Scene<'_> {
         }
     }
 
-    /// A new key is granted and revoked, and then places an order.
+    /// A new key is granted and revoked, and then places an order. Half of the grants are held up until after the revocation.
     fn revoke(&self, limit: Limit) {
-        let owner = &self.cast.sentry;
+        let (owner, brokers, group) = (&self.cast.sentry, self.brokers, self.payer(limit));
         let agent = &Signer::named(&format!("agent {}", rand::random::<u64>()));
-        let by = |signer, action| {
-            self.brokers.post(&self.brokers.sign(owner.key, signer, self.payer(limit), action))
-        };
-        by(owner, Action::GrantKey { key: agent.key });
-        if let Some(Record::Acknowledged { .. }) = by(owner, Action::RevokeKey { key: agent.key }) {
-            by(agent, Action::Place(order(limit, Tif::Gtc)));
+        let sign =
+            |signer, action| brokers.sign_as(owner.key, signer, group, action, Form::fresh());
+        let grant = sign(owner, Action::GrantKey { key: agent.key });
+        if rand::random() {
+            brokers.post(&grant);
+        }
+        sleep(APART);
+        let revoked = brokers.post(&sign(owner, Action::RevokeKey { key: agent.key }));
+        if let Some(Record::Acknowledged { .. }) = revoked {
+            brokers.post(&grant);
+            brokers.post(&sign(agent, Action::Place(order(limit, Tif::Gtc))));
         }
     }
 
-    /// The switch is armed over an offer. A read then marks the group's time, and a cancel should find nothing.
+    /// The switch is armed over an offer, and an order that is held up. A read then marks the group's time, and a cancel
+    /// should find nothing.
     fn fall_silent(&self, limit: Limit) {
         let (owner, group) = (&self.cast.sentry, self.payer(limit));
         let offer = self.place(owner, order(limit, Tif::Gtc));
+        let held = self.sign_as(owner, Action::Place(order(limit, Tif::Gtc)), Form::fresh());
         let arm = Action::CancelAllAfter { after_ms: Some(SWITCH_MS) };
         self.brokers.post(&self.brokers.sign(owner.key, owner, group, arm));
         sleep(Duration::from_millis(2 * SWITCH_MS));
-        let _ = self.brokers.read(group, Query::Balances(vec![owner.key]));
+        self.look(owner, group);
+        self.brokers.post(&held);
         if let Some(offer) = offer {
             self.act(owner, Action::Cancel { order: offer.id });
         }

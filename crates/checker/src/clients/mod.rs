@@ -4,19 +4,23 @@ mod brokers;
 mod cast;
 mod closing;
 mod contests;
+mod flips;
 mod guards;
 mod ladder;
 mod nibbles;
+mod pen;
 mod repeats;
 mod scene;
 mod schedule;
 mod siege;
+mod slips;
+mod stops;
 mod trading;
 
-use crate::http::persist;
+use crate::http::{RETRY_GAP, persist};
 use crate::log::{Event, Log, now_us};
 use crate::signing::Signer;
-use crate::wire::Query;
+use crate::wire::{Key, Query};
 use anyhow::Result;
 use brokers::{Brokers, Signed};
 use cast::{Cast, demo_trader, fund};
@@ -64,8 +68,9 @@ fn together<T: Sync>(items: &[T], width: usize, work: impl Fn(&T) + Sync) {
     });
 }
 
-/// Records a whole run against the network of the broker at `url`. `trouble` runs beside the trading.
-pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce() + Send) -> Result<()> {
+/// Records a whole run against the network of the broker at `url`. `trouble` runs beside the trading, and is
+/// given an account whose balances keep changing.
+pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce(Key) + Send) -> Result<()> {
     let brokers = &Brokers::discover(url, log)?;
     let funder = if load.beside_replay { demo_trader(brokers, url)? } else { Signer::funder() };
     let cast = &Cast::new(brokers, load)?;
@@ -91,15 +96,33 @@ pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce() + Send) 
         for &group in &cast.groups {
             threads.spawn(move || watch(brokers, group, over));
         }
-        schedule::trade(brokers, cast, load, trouble);
+        threads.spawn(move || confirm(brokers, over));
+        schedule::trade(brokers, cast, load, || trouble(cast.traders[0].key));
         over.store(true, Relaxed);
     });
     eprintln!("fetching the final state from {}", now_us() / 1_000_000);
     closing::close(brokers, cast);
+    if !load.beside_replay {
+        closing::fetch_chains(brokers, cast);
+    }
     log.write(
         &read_funder().map_or_else(|error| Event::Problem(format!("{error:#}")), |()| Event::End),
     );
     Ok(())
+}
+
+/// Posts again whatever got a countersigned answer, so that no scene has to wait for the commit.
+fn confirm(brokers: &Brokers, over: &AtomicBool) {
+    scope(|threads| {
+        let mut is_last = false;
+        while !is_last {
+            sleep(RETRY_GAP);
+            is_last = over.load(Relaxed);
+            for signed in brokers.take_countersigned() {
+                threads.spawn(move || drop(brokers.post_for(&signed, false, false)));
+            }
+        }
+    });
 }
 
 /// Asks a group twice a second which fills are in doubt. A slow broker does not hold up the next question.

@@ -1,11 +1,12 @@
 //! What every scene has at hand.
 
+use super::pen::Form;
 use super::{Brokers, Cast, Signed, together};
 use crate::signing::Signer;
-use crate::wire::{Action, Id, Limit, Order, Record, Side, Tif};
+use crate::wire::{Action, Id, Limit, Order, Query, Record, Side, Tif};
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use std::{ops::Range, sync::Mutex};
+use std::{ops::Range, sync::Mutex, thread::sleep, time::Duration};
 
 /// Ticks behind the middle, further than any book claim reaches.
 pub const OUT_OF_REACH: Range<i64> = 400..500;
@@ -55,19 +56,37 @@ impl<'a> Scene<'a> {
         Limit { market, side, price, lots: self.rng.random_range(1..12) }
     }
 
+    /// The same in a given market and side.
+    pub fn limit_in(&mut self, market: u16, side: Side, behind: Range<i64>) -> Limit {
+        let mut limits = std::iter::repeat_with(|| self.limit(behind.clone()));
+        limits.find(|it| (it.market, it.side) == (market, side)).expect("it is endless")
+    }
+
+    pub fn nap(&mut self, up_to_ms: u64) {
+        sleep(Duration::from_millis(self.rng.random_range(0..up_to_ms)));
+    }
+
+    pub fn look(&self, trader: &Signer, group: u16) {
+        let _ = self.brokers.read(group, Query::Balances(vec![trader.key]));
+    }
+
     pub fn payer(&self, limit: Limit) -> u16 {
         self.brokers.genesis().payer(limit.market, limit.side)
     }
 
     /// Signs an action that implies its group.
     pub fn sign(&self, trader: &Signer, action: Action) -> Signed {
+        self.sign_as(trader, action, Form::any())
+    }
+
+    pub fn sign_as(&self, trader: &Signer, action: Action, form: Form) -> Signed {
         let group = match &action {
             Action::Place(Order { limit, .. }) | Action::Take { limit, .. } => self.payer(*limit),
             Action::Sweep { legs, .. } => self.payer(legs[0].0),
             Action::Cancel { order } => order.group,
             other => unreachable!("{other:?} implies no group"),
         };
-        self.brokers.sign(trader.key, trader, group, action)
+        self.brokers.sign_as(trader.key, trader, group, action, form)
     }
 
     pub fn act(&self, trader: &Signer, action: Action) -> Option<Record> {

@@ -17,6 +17,27 @@ const BEAT: Duration = Duration::from_millis(300);
 /// How many of the offers left resting are taken at the end, to show that they still fill.
 const LAST_TAKES: usize = 200;
 
+/// Plays flips, stops and slips.
+fn play_hasty_scenes<'a>(cast: &Cast, mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
+    scope(|threads| {
+        for flipper in &cast.flippers {
+            let scene = scene();
+            threads.spawn(move || scene.keep_flipping(flipper, until_ms));
+        }
+        for bot in &cast.bots {
+            let scene = scene();
+            threads.spawn(move || scene.keep_stopping(bot, until_ms));
+        }
+        while now_ms() < until_ms {
+            for play in [Scene::retry, Scene::edit, Scene::pay_nobody] {
+                let mut scene = scene();
+                threads.spawn(move || play(&mut scene));
+            }
+            sleep(BEAT);
+        }
+    });
+}
+
 /// Plays ladders, safeguards, contests and repeats.
 fn play_steady_scenes<'a>(mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
     scope(|threads| {
@@ -40,7 +61,7 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
         seeds.set_stream(stream);
         move || Scene { brokers, cast, left, rng: ChaCha8Rng::seed_from_u64(seeds.random()) }
     };
-    // The steady scenes and the nibblers draw from their own streams, and change no other scene's choices.
+    // The steady and hasty scenes and the nibblers draw from their own streams, and change no other scene's choices.
     let (mut scene, steady) = (scenes(0), scenes(u64::MAX));
     let until_ms = now_ms() + load.seconds * 1000;
     scope(|threads| {
@@ -48,6 +69,7 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
         let besieger = scene();
         threads.spawn(move || besieger.besiege(until_ms));
         threads.spawn(move || play_steady_scenes(steady, until_ms));
+        threads.spawn(move || play_hasty_scenes(cast, scenes(u64::MAX - 2), until_ms));
         for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
             threads.spawn(move || nibbler.nibble(until_ms));
         }

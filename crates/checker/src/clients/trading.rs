@@ -34,20 +34,12 @@ impl<'a> Scene<'a> {
             .then(|| Fee { to: self.trader().key, ppm: self.rng.random_range(1..50_000) })
     }
 
-    fn nap(&mut self, up_to_ms: u64) {
-        sleep(Duration::from_millis(self.rng.random_range(0..up_to_ms)));
-    }
-
     /// An offer too far from the middle for anything but a named claim.
-    fn distant_offer(&mut self) -> Option<(&'a Signer, Offer)> {
+    pub fn distant_offer(&mut self) -> Option<(&'a Signer, Offer)> {
         let (maker, limit) = (self.trader(), self.limit(200..300));
         let offer = self.place(maker, order(limit, Tif::Gtc))?;
         self.left.lock().unwrap().push(offer);
         Some((maker, offer))
-    }
-
-    fn look(&self, trader: &Signer, group: u16) {
-        let _ = self.brokers.read(group, Query::Balances(vec![trader.key]));
     }
 
     fn quote(&mut self) {
@@ -70,7 +62,8 @@ impl<'a> Scene<'a> {
         let (taker, limit, fee) = (self.trader(), self.limit(-5..0), self.fee());
         let tif = [Tif::Ioc, Tif::Ioc, Tif::Fok, Tif::Gtc][self.rng.random_range(0..4)];
         self.act(taker, Action::Place(Order { fee, ..order(limit, tif) }));
-        self.look(taker, self.payer(limit));
+        let sides = [limit.side, limit.side.opposite()];
+        together(&sides, 2, |&side| self.look(taker, self.payer(Limit { side, ..limit })));
     }
 
     /// Many takers want more than one offer has, and its owner may cancel among them.

@@ -1,10 +1,14 @@
 //! Founds a network with the operator's commands. Every host that has the same plan gets the same genesis file.
 
 use crate::signing::Signer;
+use crate::wire::{Genesis, Member};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fs, process::Command};
+
+const ROSTER: &str = "genesis.roster.json";
 
 /// What to found, and with which program.
 #[derive(clap::Args, Clone)]
@@ -18,18 +22,30 @@ pub struct Plan {
     /// Assets. The network has four peers for each
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(4..=200))]
     pub assets: u16,
-    /// The first port. Each peer takes two
+    /// The first port. Each peer takes two, and a newcomer two more for each peer above those
     #[arg(long, default_value_t = 12000, value_parser = clap::value_parser!(u16).range(1024..60000))]
     pub port: u16,
     /// Make a checkpoint after so many KiB of log. A light run makes none with the peers' default
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub checkpoint_kib: Option<u32>,
+    /// Have every group countersign, as if it were spread over distant sites
+    #[arg(long)]
+    pub countersign: bool,
 }
 
 /// A plan, laid out over hosts. Peer `p` is on host `p mod hosts`.
 pub struct Layout {
     pub plan: Plan,
     pub hosts: Vec<String>,
+    /// How often each peer's seat has changed hands.
+    generations: Vec<AtomicUsize>,
+}
+
+/// One of the members that have held a peer's seat, from 0.
+#[derive(Clone, Copy)]
+pub struct Holder {
+    pub peer: usize,
+    generation: usize,
 }
 
 /// Runs a command, and fails with its output if it fails.
@@ -38,9 +54,17 @@ pub fn run(command: &mut Command) -> Result<()> {
     ensure!(
         output.status.success(),
         "{command:?} failed: {}",
-        String::from_utf8_lossy(&output.stderr).trim()
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim()
     );
     Ok(())
+}
+
+/// Adds settings to one of the tuning tables in a peer's config.
+fn tune(folder: &Path, table: &str, settings: &str) -> Result<()> {
+    let (path, table) = (folder.join("node.toml"), format!("[tuning.{table}]\n"));
+    let config = fs::read_to_string(&path)?;
+    ensure!(config.contains(&table), "{} has no {table}", path.display());
+    Ok(fs::write(path, config.replace(&table, &format!("{table}{settings}\n")))?)
 }
 
 impl Plan {
@@ -50,8 +74,27 @@ impl Plan {
 }
 
 impl Layout {
+    pub fn new(plan: Plan, hosts: Vec<String>) -> Self {
+        Self { generations: (0..plan.peers()).map(|_| AtomicUsize::new(0)).collect(), plan, hosts }
+    }
+
+    /// The present member.
+    pub fn holder(&self, peer: usize) -> Holder {
+        Holder { peer, generation: self.generations[peer].load(Relaxed) }
+    }
+
     pub fn folder(&self, peer: usize) -> PathBuf {
-        self.plan.dir.join(format!("peer{peer}"))
+        self.folder_of(self.holder(peer))
+    }
+
+    pub fn folder_of(&self, Holder { peer, generation }: Holder) -> PathBuf {
+        let suffix = if generation == 0 { String::new() } else { format!("-{generation}") };
+        self.plan.dir.join(format!("peer{peer}{suffix}"))
+    }
+
+    /// Where a member serves HTTP while another holds its seat. Its successor's peer port may be the next.
+    fn spare_port(&self, holder: Holder) -> usize {
+        self.http_port(holder.peer + (holder.generation + 1) * self.plan.peers())
     }
 
     fn http_port(&self, peer: usize) -> usize {
@@ -84,7 +127,23 @@ impl Layout {
             .arg("--spec")
             .arg(dir.join("network.toml"));
         run(assemble.arg("--balances").arg(dir.join("balances.csv")).args(descriptors))?;
-        own.iter().try_for_each(|peer| self.configure(*peer))
+        own.iter().try_for_each(|peer| self.configure(self.holder(*peer), self.http_port(*peer)))
+    }
+
+    /// Each firm and trader has its own copy, so that none learns of a handover from another's roster file.
+    pub fn hand_out_genesis(&self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder)?;
+        for name in ["genesis.json", "opening.bin"] {
+            fs::copy(self.plan.dir.join(name), folder.join(name))?;
+        }
+        Ok(())
+    }
+
+    /// Runs `harbourline audit` through a broker.
+    pub fn audit(&self) -> Result<()> {
+        let mut audit = Command::new(&self.plan.binary);
+        audit.args(["audit", "--from", &self.url(0), "--genesis"]);
+        run(audit.arg(self.plan.dir.join("genesis.json")))
     }
 
     /// Stands in for `member new`, whose keys are random.
@@ -123,27 +182,33 @@ impl Layout {
         (spec, balances)
     }
 
-    fn configure(&self, peer: usize) -> Result<()> {
-        let _ = fs::remove_file(self.folder(peer).join("node.toml"));
-        let listen = if self.host(peer).starts_with("127.") { self.host(peer) } else { "0.0.0.0" };
+    fn configure(&self, holder: Holder, http_port: usize) -> Result<()> {
+        let (folder, host) = (self.folder_of(holder), self.host(holder.peer));
+        let _ = fs::remove_file(folder.join("node.toml"));
+        self.hand_out_genesis(&folder)?;
+        let listen = if host.starts_with("127.") { host } else { "0.0.0.0" };
         let mut config = Command::new(&self.plan.binary);
         config
             .args(["member", "config"])
-            .arg(self.folder(peer))
+            .arg(&folder)
             .arg("--genesis")
-            .arg(self.plan.dir.join("genesis.json"));
-        run(config.arg("--http").arg(format!("{listen}:{}", self.http_port(peer))))?;
-        self.plan.checkpoint_kib.map_or(Ok(()), |kib| self.hasten_checkpoints(peer, kib))
-    }
-
-    fn hasten_checkpoints(&self, peer: usize, kib: u32) -> Result<()> {
-        const TABLE: &str = "[tuning.ordering]\n";
-        let path = self.folder(peer).join("node.toml");
-        let config = fs::read_to_string(&path)?;
-        ensure!(config.contains(TABLE), "{} has no {TABLE}", path.display());
-        let bytes = u64::from(kib) << 10;
-        let table = format!("{TABLE}checkpoint_bytes = {bytes}\ncheckpoint_ratio = 1\n");
-        Ok(fs::write(path, config.replace(TABLE, &table))?)
+            .arg(folder.join("genesis.json"));
+        if holder.generation > 0 {
+            config.args(["--seat", &self.seat_name(holder.peer)?]);
+        }
+        run(config.arg("--http").arg(format!("{listen}:{http_port}")))?;
+        if let Some(kib) = self.plan.checkpoint_kib {
+            let bytes = u64::from(kib) << 10;
+            tune(
+                &folder,
+                "ordering",
+                &format!("checkpoint_bytes = {bytes}\ncheckpoint_ratio = 1"),
+            )?;
+        }
+        if self.plan.countersign {
+            tune(&folder, "links", "far_us = 0")?;
+        }
+        Ok(())
     }
 
     pub fn has_checkpoint(&self, peer: usize) -> bool {
@@ -152,8 +217,8 @@ impl Layout {
     }
 
     /// The command that runs a peer, after the words of `prefix`. Its log goes to node.log in its folder.
-    pub fn node(&self, peer: usize, prefix: &[String]) -> Result<Command> {
-        let folder = self.folder(peer);
+    pub fn node(&self, holder: Holder, prefix: &[String]) -> Result<Command> {
+        let folder = self.folder_of(holder);
         let mut command = Command::new("env");
         command
             .args(prefix)
@@ -163,5 +228,73 @@ impl Layout {
         let log = fs::File::options().create(true).append(true).open(folder.join("node.log"))?;
         command.stdin(std::process::Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
+    }
+}
+
+/// Members that come and go.
+impl Layout {
+    pub fn member(&self, holder: Holder) -> Result<Member> {
+        Ok(serde_json::from_slice(&fs::read(self.folder_of(holder).join("member.json"))?)?)
+    }
+
+    /// Such as `A2/1`. The genesis file does not keep the order of the descriptors.
+    pub fn seat_name(&self, peer: usize) -> Result<String> {
+        let genesis: Genesis =
+            serde_json::from_slice(&fs::read(self.plan.dir.join("genesis.json"))?)?;
+        let (asset, first) =
+            (&genesis.assets[peer / 4], self.member(Holder { peer, generation: 0 })?);
+        let seat = asset.members.iter().position(|member| member.key == first.key);
+        Ok(format!("{}/{}", asset.symbol, seat.context("the peer has no seat")?))
+    }
+
+    /// An address that no member has had.
+    pub fn next_address(&self, peer: usize) -> String {
+        format!("{}:{}", self.host(peer), self.spare_port(self.holder(peer)) + 1)
+    }
+
+    pub fn spare_url(&self, holder: Holder) -> String {
+        format!("http://{}:{}", self.host(holder.peer), self.spare_port(holder))
+    }
+
+    /// Makes the key and config of a seat's next member. It is given the roster file of the one that it replaces.
+    pub fn successor(&self, peer: usize, address: &str) -> Result<Holder> {
+        let next = Holder { peer, generation: self.holder(peer).generation + 1 };
+        let mut new = Command::new(&self.plan.binary);
+        new.args(["member", "new"]).arg(self.folder_of(next)).args(["--address", address]);
+        run(new.args([
+            "--firm",
+            &format!("firm {}", peer % 4),
+            "--asset",
+            &format!("A{}", peer / 4),
+        ]))?;
+        if self.folder(peer).join(ROSTER).exists() {
+            fs::copy(self.folder(peer).join(ROSTER), self.folder_of(next).join(ROSTER))?;
+        }
+        self.configure(next, self.spare_port(next))?;
+        Ok(next)
+    }
+
+    /// Makes a stopped member the one that the clients call and the faults hit.
+    pub fn seat(&self, holder: Holder) -> Result<()> {
+        self.configure(holder, self.http_port(holder.peer))?;
+        self.generations[holder.peer].store(holder.generation, Relaxed);
+        Ok(())
+    }
+
+    /// Puts a stopped member back as it was before any handover, but for its HTTP port.
+    pub fn retire(&self, holder: Holder) -> Result<()> {
+        let _ = fs::remove_file(self.folder_of(holder).join(ROSTER));
+        self.lose_disk(holder)?;
+        self.configure(holder, self.spare_port(holder))
+    }
+
+    /// Throws a stopped member's disk away. The copy that was backed up, if any, takes its place.
+    pub fn lose_disk(&self, holder: Holder) -> Result<()> {
+        let folder = self.folder_of(holder);
+        fs::remove_dir_all(folder.join("data"))?;
+        if folder.join("old").exists() {
+            fs::rename(folder.join("old"), folder.join("data"))?;
+        }
+        Ok(())
     }
 }

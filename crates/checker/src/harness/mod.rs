@@ -1,6 +1,7 @@
 //! Runs real peers for the clients to trade with: all on this machine with faults, or one host's share.
 
 mod faults;
+mod handovers;
 mod layout;
 mod peers;
 mod wiring;
@@ -53,21 +54,23 @@ pub fn run(
     } else {
         vec!["127.0.0.1".to_owned()]
     };
-    let peers = &peers::Peers::launch(Layout { plan, hosts }, wired)?;
+    let peers = &peers::Peers::launch(Layout::new(plan, hosts), wired, severity.delay_ms)?;
     let log = &Log::create(record)?;
-    clients::record(&peers.layout.url(0), &load, log, || {
+    clients::record(&peers.layout.url(0), &load, log, |busy_account| {
         if !severity.calm {
             faults::Trouble {
                 peers,
                 log,
                 severity,
+                busy_account,
                 seed: load.seed,
                 until_ms: now_ms() + load.seconds * 1000,
             }
             .make();
         }
     })?;
-    for error in (0..count).filter_map(|peer| peers.kill(peer).err()) {
+    let audit = peers.layout.audit().err();
+    for error in audit.into_iter().chain((0..count).filter_map(|peer| peers.kill(peer).err())) {
         log.write(&Event::Problem(error.to_string()));
     }
     Ok(())
@@ -80,11 +83,11 @@ pub fn host(plan: Plan, hosts: Vec<String>, index: usize) -> Result<()> {
         "give 4 hosts or more, and an index among them"
     );
     let own: Vec<_> = (index..plan.peers()).step_by(hosts.len()).collect();
-    let layout = Layout { plan, hosts };
+    let layout = Layout::new(plan, hosts);
     layout.found(&own)?;
     // A power cut must not take the folders that hold the peers' data.
     rustix::fs::syncfs(fs::File::open(&layout.plan.dir)?)?;
-    let start = |peer: &usize| Ok(layout.node(*peer, &[])?.spawn()?);
+    let start = |peer: &usize| Ok(layout.node(layout.holder(*peer), &[])?.spawn()?);
     let children = own.iter().map(start).collect::<Result<Vec<_>>>()?;
     // Time for a peer to find that its port or its disk is taken.
     sleep(Duration::from_millis(500));

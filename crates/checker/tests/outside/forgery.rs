@@ -1,4 +1,4 @@
-//! Ways to doctor the record of one calm run.
+//! Ways to doctor the record of a run.
 
 use crate::runs::run;
 use harbourline_checker::check::check;
@@ -14,6 +14,14 @@ impl Forgery {
     pub fn new() -> Self {
         static SOUND: LazyLock<Vec<Event>> =
             LazyLock::new(|| run("--seed 2 --seconds 10 --rate 20 --calm"));
+        Self(SOUND.clone())
+    }
+
+    /// A record that passed, in which members were replaced and answers countersigned.
+    pub fn eventful() -> Self {
+        static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
+            run("--seed 4 --seconds 20 --rate 8 --operators --countersign --delay-ms 10")
+        });
         Self(SOUND.clone())
     }
 
@@ -102,6 +110,12 @@ impl Forgery {
         self.0.iter_mut().filter_map(|event| {
             if let Event::Signed(request) = event { Some(request) } else { None }
         })
+    }
+
+    /// Changes the first event that `edit` accepts.
+    pub fn edit_event(mut self, edit: impl Fn(&mut Event) -> bool) -> Self {
+        assert!(self.0.iter_mut().any(edit), "none fits");
+        self
     }
 
     pub fn with(mut self, event: Event) -> Self {

@@ -10,7 +10,8 @@ use rustix::process::Signal;
 use serde_json::json;
 use std::{thread, time::Duration};
 
-const LIES: [&str; 7] = ["equivocate", "censor", "delay", "forge", "replay", "stale-book", "flood"];
+const LIES: [&str; 8] =
+    ["equivocate", "censor", "delay", "forge", "replay", "stale-book", "flood", "bloat"];
 
 #[derive(Clone, Copy, Debug)]
 pub enum OfMember {
@@ -23,16 +24,22 @@ pub enum OfMember {
     Cut,
     OneWayCut,
     PartialCut,
+    NewKey,
+    NewMember,
+    EachDiskLost,
 }
 
 impl OfMember {
     /// Every kind that can be applied, with kills twice.
-    pub fn deck(wired: bool) -> Vec<Self> {
+    pub fn deck(wired: bool, operators: bool) -> Vec<Self> {
         use OfMember::*;
         let mut kinds = vec![Kill, Kill, Pause, LostDisk, OldDisk, ClockJump];
         kinds.extend(LIES.map(Lie));
         if wired {
             kinds.extend([Cut, OneWayCut, PartialCut]);
+        }
+        if operators {
+            kinds.extend([NewKey, NewMember, EachDiskLost].repeat(2));
         }
         kinds
     }
@@ -44,24 +51,29 @@ impl Trouble<'_> {
         let mut rng = self.rng(group + 3);
         let mut seats = members(group);
         seats.shuffle(&mut rng);
+        let is_succeeded = self.severity.operators && self.seed as usize % self.groups() == group;
+        if is_succeeded && !self.succession(group, &mut rng) {
+            return;
+        }
         loop {
             thread::sleep(Duration::from_millis(rng.random_range(1000..3000)));
             if now_ms() >= self.until_ms {
                 return;
             }
-            let (kind, from_ms) = (draw(), now_ms());
-            // A new disk does not fetch old history. Two seats keep theirs, so every quorum has one that does.
-            let choice = if matches!(kind, OfMember::LostDisk | OfMember::OldDisk) { 2 } else { 4 };
-            let drawn = rng.random_range(0..choice);
+            let (kind, drawn) = (draw(), rng.random_range(0..4));
             let fixed = self.severity.one_liar
                 && matches!(kind, OfMember::Lie(_) | OfMember::LostDisk | OfMember::OldDisk);
-            let peer = seats[if fixed { 0 } else { drawn }];
-            let result =
-                self.hit_member(kind, peer, &mut rng).and_then(|()| self.peers.await_ready(peer));
-            if !self.note(format!("{kind:?}"), vec![peer], from_ms, result) {
+            if !self.fail_member(kind, seats[if fixed { 0 } else { drawn }], &mut rng) {
                 return;
             }
         }
+    }
+
+    /// Applies a fault, logs it, and says whether the peer came out of it.
+    pub(super) fn fail_member(&self, kind: OfMember, peer: usize, rng: &mut ChaCha8Rng) -> bool {
+        let from_ms = now_ms();
+        let result = self.hit_member(kind, peer, rng).and_then(|()| self.peers.await_ready(peer));
+        self.note(format!("{kind:?}"), vec![peer], from_ms, result)
     }
 
     fn hit_member(&self, kind: OfMember, peer: usize, rng: &mut ChaCha8Rng) -> Result<()> {
@@ -71,6 +83,12 @@ impl Trouble<'_> {
             OfMember::Kill | OfMember::LostDisk | OfMember::OldDisk => {
                 self.restart(kind, peer, length / 2)
             }
+            OfMember::EachDiskLost => members(peer / 4).into_iter().try_for_each(|peer| {
+                self.restart(OfMember::LostDisk, peer, Duration::ZERO)?;
+                peers.await_ready(peer)
+            }),
+            OfMember::NewKey => self.replace(peer, false, rng),
+            OfMember::NewMember => self.replace(peer, true, rng),
             OfMember::Pause => {
                 peers.signal(peer, Signal::STOP)?;
                 thread::sleep(length);
@@ -105,7 +123,7 @@ impl Trouble<'_> {
         }
         self.peers.kill(peer)?;
         if !matches!(kind, OfMember::Kill) {
-            self.peers.lose_disk(peer)?;
+            self.peers.layout.lose_disk(self.peers.layout.holder(peer))?;
         }
         thread::sleep(down);
         self.peers.start(peer)

@@ -3,10 +3,12 @@
 mod clocks;
 mod groups;
 mod members;
+mod operators;
 
 use super::{peers::Peers, wiring::Cut};
 use crate::clients::Load;
 use crate::log::{Event, Log, now_ms};
+use crate::wire::Key;
 use anyhow::{Result, ensure};
 use groups::OfGroup;
 use members::OfMember;
@@ -37,6 +39,12 @@ pub struct Severity {
     /// Only one member of each group ever lies or loses its disk. Without this, members take turns
     #[arg(long, conflicts_with = "calm")]
     pub one_liar: bool,
+    /// Mix in what operators do: new keys and members, each disk emptied in turn, and one group replaced whole
+    #[arg(long, conflicts_with = "calm")]
+    pub operators: bool,
+    /// Hold each frame between peers this long
+    #[arg(long, default_value_t = 0)]
+    pub delay_ms: u64,
     /// Fail whole groups in this way only. A step of the clocks comes with no other fault
     #[arg(long, conflicts_with = "calm")]
     pub group_fault: Option<OfGroup>,
@@ -66,6 +74,8 @@ pub struct Trouble<'a> {
     pub seed: u64,
     pub until_ms: u64,
     pub severity: Severity,
+    /// An account whose balances keep changing.
+    pub busy_account: Key,
 }
 
 impl Trouble<'_> {
@@ -76,7 +86,10 @@ impl Trouble<'_> {
         {
             return self.harry_clocks(kind, step);
         }
-        let deck = &Mutex::new(deal(OfMember::deck(self.peers.wired), self.rng(0)));
+        let deck = &Mutex::new(deal(
+            OfMember::deck(self.peers.wired, self.severity.operators),
+            self.rng(0),
+        ));
         thread::scope(|threads| {
             for group in 0..self.groups() {
                 threads.spawn(move || {

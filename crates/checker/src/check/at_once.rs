@@ -1,0 +1,85 @@
+//! What a certificate says holds for whatever the client does next, through any broker (S1, S2).
+
+use super::calm::Troubles;
+use super::view::View;
+use super::{Tally, require};
+use crate::log::{Event, Reply};
+use crate::wire::{FillId, Key, Query, Reason, Record};
+use std::collections::HashMap;
+
+/// Proceeds can be spent, and a read shows them.
+pub fn holds_at_once(view: &View, tally: &mut Tally) {
+    can_be_spent(view, tally);
+    can_be_read(view, tally);
+}
+
+/// Only a fault can leave a fill in doubt.
+fn can_be_spent(view: &View, tally: &mut Tally) {
+    let troubles = Troubles::of(view);
+    for event in view.events {
+        let Event::Covered(id) = event else { continue };
+        let Some(act) = view.acts.get(id) else { continue };
+        let Some((call, answer)) = act.answers(*id).next() else { continue };
+        let short = match answer.record {
+            Record::Refused { reason: Reason::InsufficientFunds, .. } => true,
+            Record::Refused { reason: Reason::InDoubt, .. } => {
+                troubles.is_calm(act.sent_us() / 1000, call.back_us / 1000)
+            }
+            _ => false,
+        };
+        require!(
+            tally,
+            !short,
+            "{id:?} spent what a certificate gave, and got {:?}",
+            answer.record
+        );
+    }
+}
+
+/// When a client first had each fill's certificate.
+fn certified_us(view: &View) -> HashMap<FillId, u64> {
+    let mut first = HashMap::new();
+    for call in view.calls() {
+        let (Reply::Answer(records) | Reply::Countersigned(records)) = &call.reply else {
+            continue;
+        };
+        for found in records {
+            if let Record::Filled { terms, .. } = &found.record {
+                let known = first.entry(terms.fill).or_insert(call.back_us);
+                *known = call.back_us.min(*known);
+            }
+        }
+    }
+    first
+}
+
+/// No fill is settled after a reading that was asked for after its certificate, unless the reading names it as in doubt.
+fn can_be_read(view: &View, tally: &mut Tally) {
+    /// A provisional reading names no more fills than this.
+    const MOST_NAMED: usize = 16;
+    let certified = certified_us(view);
+    let later_fills = |account: Key, group: u16, height: u64| {
+        let history = view.histories.get(&(account, group)).copied().unwrap_or_default();
+        let later = &history[history.partition_point(|found| found.at.height <= height)..];
+        later.iter().filter_map(|found| Some(found.record.settlement()?.0))
+    };
+    for event in view.events {
+        let Event::Read { group, query: Query::Balances(keys), call, .. } = event else { continue };
+        for found in call.records() {
+            let in_doubt = match &found.record {
+                Record::Reading { .. } => &[][..],
+                Record::Provisional { in_doubt, .. } if in_doubt.len() < MOST_NAMED => in_doubt,
+                _ => continue,
+            };
+            let missed = later_fills(keys[0], *group, found.at.height).find(|fill| {
+                certified.get(fill).is_some_and(|us| *us < call.sent_us) && !in_doubt.contains(fill)
+            });
+            require!(
+                tally,
+                missed.is_none(),
+                "{:?} leaves out the certified fill {missed:?}",
+                found.at
+            );
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A refusal changes nothing, an answer tells all that its action did, and no money goes to nobody (O3, O10, O12).
+
+use super::view::View;
+use super::{Tally, require};
+use crate::signing::is_usable;
+use crate::wire::{Action, Cause, Id, Order, Record};
+
+fn closed_by(view: &View, order: Id) -> Option<Cause> {
+    match view.acts.get(&order)?.close()?.record {
+        Record::Closed { cause, .. } => Some(cause),
+        _ => None,
+    }
+}
+
+/// A refused action has paid nothing, has all its escrow back, and has left the order that it was to replace.
+pub fn change_nothing(view: &View, tally: &mut Tally) {
+    for (id, act) in &view.acts {
+        let Some((_, answer)) = act.answers(*id).next() else { continue };
+        let Record::Refused { reason, .. } = answer.record else { continue };
+        let kept: i128 = (act.story.iter().chain(&act.releases))
+            .map(|found| match found.record {
+                Record::Escrowed { amount, .. } | Record::Transferred { amount, .. } => {
+                    amount.into()
+                }
+                Record::Released { amount, .. } => -i128::from(amount),
+                _ => 0,
+            })
+            .sum();
+        require!(tally, kept == 0, "{id:?} was refused as {reason:?}, and is out by {kept}");
+        // The clients replace an order once at most.
+        if let Action::Place(Order { replaces: Some(old), .. }) = act.action {
+            let ended = closed_by(view, *old) == Some(Cause::Replaced);
+            require!(tally, !ended, "{id:?} was refused as {reason:?}, and replaced {old:?}");
+        }
+    }
+}
+
+/// A replacement's answer says what the old order had filled, and its size counts that. The own offers that an answer lists were cancelled.
+pub fn tell_all(view: &View, tally: &mut Tally) {
+    for (id, act) in view.acts.iter().filter(|(_, act)| act.request.stamp.is_some()) {
+        let effects = act.effects();
+        for offer in effects.into_iter().flat_map(|(_, own_offers)| own_offers) {
+            let cause = closed_by(view, *offer);
+            require!(
+                tally,
+                cause.is_some(),
+                "{id:?} lists {offer:?} as cancelled, and it never was"
+            );
+        }
+        let Action::Place(Order { replaces: Some(old), limit, .. }) = act.action else { continue };
+        let is_answered = act.answers(*id).next().is_some();
+        if !is_answered || closed_by(view, *old) != Some(Cause::Replaced) {
+            continue;
+        }
+        let filled = view.acts[old].filled();
+        let told = effects.and_then(|(replaced, _)| replaced).filter(|it| it.order == *old);
+        let (least, most) = told.map_or((0, 0), |it| (it.filled, it.filled + it.reserved));
+        require!(
+            tally,
+            (least..=most).contains(&filled),
+            "{id:?} was told {told:?}, and the old order filled {filled}"
+        );
+        if act.request.counts_fills() {
+            let total = filled + act.size().unwrap_or_default();
+            require!(
+                tally,
+                total <= limit.lots,
+                "{id:?} and the order that it replaced may fill {total} of {}",
+                limit.lots
+            );
+        }
+    }
+}
+
+/// No transfer or fee is paid to an account for which no secret key can exist.
+pub fn pay_somebody(view: &View, tally: &mut Tally) {
+    for (id, act) in &view.acts {
+        let payee = match act.action {
+            Action::Transfer { to, .. } => Some(*to),
+            _ => act.fee().map(|fee| fee.to),
+        };
+        if payee.is_some_and(|key| !view.accounts.contains(&key) && !is_usable(key)) {
+            require!(tally, act.story.is_empty(), "{id:?} ran, and pays {payee:?}");
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Of the actions under one client id, one runs (O9).
+
+use super::view::{Act, View};
+use super::{Tally, require};
+use crate::wire::{Id, Record};
+use std::collections::BTreeMap;
+
+/// How long an id holds after its action has ended.
+const HOLDS_MS: u64 = 60_000;
+
+/// No two of them run within a minute. A retry is told the first one's answer, and another action that the id is used.
+pub fn run_once(view: &View, tally: &mut Tally) {
+    let mut named = BTreeMap::<_, Vec<(Id, &Act)>>::new();
+    for (id, act) in &view.acts {
+        if let Some(name) = act.request.client_id() {
+            let key = (act.request.owner, act.request.signer, id.group, name);
+            named.entry(key).or_default().push((*id, act));
+        }
+    }
+    for copies in named.values() {
+        let answers =
+            copies.iter().filter_map(|(id, act)| act.find(|it| it.answers() == Some(*id)));
+        let ran = answers
+            .filter(|it| !matches!(it.record, Record::Refused { .. } | Record::Duplicate { .. }));
+        let mut runs: Vec<_> = ran.map(|it| (it.time, it.at)).collect();
+        runs.sort_unstable();
+        let once = runs.windows(2).all(|pair| pair[1].0 - pair[0].0 > HOLDS_MS);
+        require!(tally, once, "one client id ran at {runs:?}");
+        for (id, act) in copies {
+            for (call, answer) in act.answers(*id) {
+                let Record::Duplicate { first, same, .. } = answer.record else { continue };
+                let original = copies.iter().find(|copy| copy.0 == first && first != *id);
+                let is_true = original.is_some_and(|(_, it)| same == (it.action == act.action));
+                let is_told =
+                    !same || call.records().iter().any(|it| it.record.answers() == Some(first));
+                require!(
+                    tally,
+                    is_true && is_told,
+                    "{id:?} got {:?}; with the first answer: {is_told}",
+                    answer.record
+                );
+            }
+        }
+    }
+}

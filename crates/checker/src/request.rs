@@ -1,0 +1,96 @@
+//! A request, in either of its two forms.
+
+use crate::wire::{Action, Bytes, Key};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::fmt;
+
+/// The fields of the second form, with its leading zero.
+const MOST_FIELDS: usize = 8;
+
+/// One with no stamp has the first release's form, and no extras.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub owner: Key,
+    pub signer: Option<Key>,
+    pub group: u16,
+    pub admit_by: u64,
+    pub actions: Vec<(u64, Action)>,
+    pub stamp: Option<Stamp>,
+    pub extras: Vec<(u8, Extra)>,
+}
+
+/// When a request was signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub time: u64,
+    pub session: u32,
+    pub sequence: u64,
+}
+
+/// An option of one action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extra {
+    ClientId(String),
+    FullSize,
+}
+
+impl Request {
+    pub fn client_id(&self) -> Option<&str> {
+        self.extras.iter().find_map(|(_, extra)| match extra {
+            Extra::ClientId(id) => Some(id.as_str()),
+            Extra::FullSize => None,
+        })
+    }
+
+    /// Whether a replacement's size counts what the old order filled.
+    pub fn counts_fills(&self) -> bool {
+        self.stamp.is_some() && !self.extras.contains(&(0, Extra::FullSize))
+    }
+}
+
+impl Serialize for Request {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let common = (self.owner, self.signer, self.group, self.admit_by, &self.actions);
+        match self.stamp {
+            Some(stamp) => (0u8, common, stamp, &self.extras).serialize(to),
+            None => common.serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Request {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(MOST_FIELDS, EitherForm)
+    }
+}
+
+struct EitherForm;
+
+fn field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("the request is short"))
+}
+
+impl<'de> Visitor<'de> for EitherForm {
+    type Value = Request;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a request")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
+        // The second form's zero reads as an owner of no bytes.
+        let first: Vec<u8> = field(&mut fields)?;
+        let stamped = first.is_empty();
+        let owner = match stamped {
+            true => field(&mut fields)?,
+            false => Bytes(first.try_into().map_err(|_| A::Error::custom("wrong length"))?),
+        };
+        let (signer, group, admit_by, actions) = field(&mut fields)?;
+        let (stamp, extras) = match stamped {
+            true => (Some(field(&mut fields)?), field(&mut fields)?),
+            false => (None, Vec::new()),
+        };
+        Ok(Request { owner, signer, group, admit_by, actions, stamp, extras })
+    }
+}
