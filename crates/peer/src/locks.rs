@@ -2,6 +2,7 @@
 
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
+use crate::routing::pairing::usual_seat;
 use crate::wire::PeerMessage;
 use harbourline_types::{GroupId, PeerId, SignedLocks};
 
@@ -16,12 +17,13 @@ impl Peer {
     }
 
     pub(crate) fn tell_locks(&mut self, to: PeerId, group: GroupId) {
+        let (ours, seat) = (self.cx.group(), self.cx.id.seat());
+        let is_detour = group != ours && usual_seat(ours, group) != seat;
         if let Some(signed) = self.broker.seals.locks(group) {
             self.cx.send(to, Priority::Now, &PeerMessage::Locks(Box::new(signed.clone())));
-        } else if self.cx.is_mate(to) && group != self.cx.group() && self.broker.seals.lacks(group)
-        {
+        } else if self.cx.is_mate(to) && is_detour && self.broker.seals.lacks(group) {
             // This peer's usual route may be the one that withholds them.
-            let counterpart = PeerId::new(group, self.cx.id.seat());
+            let counterpart = PeerId::new(group, seat);
             self.cx.send(counterpart, Priority::Now, &PeerMessage::WantLocks(group));
         }
     }
