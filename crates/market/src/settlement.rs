@@ -175,7 +175,7 @@ impl Exchange {
                 self.after_attempt(order, aborted, hold.brimming, out);
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
-            (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),
+            (None, Some(slot)) => self.after_claim(slot, aborted, hold.brimming, out),
             (None, None) if fill.home == self.group => self.after_match(fill, &hold, aborted, out),
             (None, None) => {}
         }

@@ -25,7 +25,13 @@ pub struct Settings {
     /// No grant that was signed before this takes effect. It stands for entries that were dropped.
     #[serde(deserialize_with = "version::added_in_2")]
     pub no_grants_before: Millis,
+    /// The latest that the switch's setting can have been signed.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub switch_signed_by: Millis,
 }
+
+/// How far a signer's idea of the group's time may trail, since it comes from headers in transit.
+const STAMP_LAG_MS: Millis = 500;
 
 /// Changes of keys remembered one by one, and the same for an account that holds less than a bond.
 /// Past this, the oldest bars all grants as old as it.
@@ -51,17 +57,30 @@ impl Signed {
         let stamp = self.stamp.unwrap_or(Stamp { time: self.now, session: 0, sequence: 0 });
         Stamp { time: stamp.time_seen_at(self.now), ..stamp }
     }
+
+    /// The same, as late as it can have been signed.
+    pub fn at_the_latest(self) -> Signed {
+        let latest = |time: Millis| time.saturating_add(STAMP_LAG_MS).min(self.now).max(time);
+        Signed { stamp: self.stamp.map(|it| Stamp { time: latest(it.time), ..it }), ..self }
+    }
 }
 
 impl Settings {
-    /// Notes a setting of the switch, unless one that was signed later has run.
-    pub fn order_switch(&mut self, signed: Signed) -> bool {
+    /// Notes a setting of the switch, unless one that was signed later has run. One that would
+    /// turn the switch on or off must be later for certain.
+    pub fn order_switch(&mut self, arms: bool, signed: Signed) -> bool {
+        let reverses = arms != self.switch.is_some();
+        let last = self.switch_signed.map(|last| match reverses {
+            true => Stamp { time: self.switch_signed_by, ..last },
+            false => last,
+        });
         let is_superseded = match signed.stamp {
-            Some(stamp) => self.switch_signed.is_some_and(|last| stamp.precedes(&last)),
+            Some(stamp) => last.is_some_and(|last| stamp.precedes(&last)),
             None => signed.admit_by < self.switch_as_of,
         };
         if !is_superseded {
             (self.switch_as_of, self.switch_signed) = (signed.admit_by, Some(signed.as_kept()));
+            self.switch_signed_by = signed.at_the_latest().as_kept().time;
         }
         !is_superseded
     }

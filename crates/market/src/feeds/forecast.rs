@@ -46,8 +46,8 @@ impl Exchange {
                 (vec![self.certify_ahead(terms, *theirs, &mut out)], filled)
             }
             Err(_) if hold.is_all_or_none() && !notes.is_empty() => return None,
-            Err(_) if rests.is_some() => (Vec::new(), 0),
             Err(Reason::Contended | Reason::FillAborted) => return None,
+            Err(_) if rests.is_some() => (Vec::new(), 0),
             Err(Reason::NotEnoughOffered) if is_ioc(hold) => (Vec::new(), 0),
             Err(_) if effects.is_change() => (Vec::new(), 0),
             &Err(reason) => return Some(vec![Record::Refused { id, owner, reason }]),

@@ -6,7 +6,7 @@ use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Open, Order,
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Lots, Open, Order,
     Output, Party, Reason, Record, Replaced, Rule, TimeInForce,
 };
 
@@ -189,17 +189,40 @@ impl Exchange {
         }
     }
 
+    /// Goes on with an arriving offer whose fill has ended. One that was closed and gave the fill
+    /// up is not said to rest. After any other end, members may have countersigned that it does.
+    pub(crate) fn after_claim(
+        &mut self,
+        slot: Slot,
+        aborted: Option<Reason>,
+        more: bool,
+        out: &mut Output,
+    ) {
+        let activity = self.offers[slot].activity();
+        let is_over = activity.closing.is_some() && activity.reserved == 0;
+        match aborted {
+            Some(Reason::FillAborted) if is_over && out.rules().has(Rule::Stops) => {
+                self.complete_arrival(slot, 0, out)
+            }
+            _ => self.continue_arrival(slot, more, out),
+        }
+    }
+
     /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
-    pub(crate) fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
+    fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
         let offer = &self.offers[slot];
         let wants = more && offer.unreserved() > 0 && self.is_live(offer);
         if wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok() {
             return;
         }
+        self.complete_arrival(slot, self.offers[slot].remaining(), out);
+    }
+
+    fn complete_arrival(&mut self, slot: Slot, resting: Lots, out: &mut Output) {
         let (group, Party { order: id, owner }) = (self.group, self.party(slot));
         let effects = self.tell_effects(Party { order: id, owner }, out);
         self.offers.update(slot, |offer| {
-            let (receipt, resting) = (offer.receipt.record(group), offer.remaining());
+            let receipt = offer.receipt.record(group);
             let activity = offer.activity_mut();
             let (mut fills, filled) =
                 (activity.arriving.take().unwrap_or_default(), activity.filled);

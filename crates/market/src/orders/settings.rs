@@ -103,7 +103,9 @@ impl Exchange {
     ) -> Verdict {
         self.check_trading_key(party, key)?;
         let account = self.enter_for_setting(party, false, out)?;
-        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
+        // If it is unclear which of a grant and a revocation was signed later, the key loses.
+        let signed = self.signed(party, stamp).at_the_latest();
+        let settings = self.accounts.settings_mut(account);
         let was_granted = settings.keys.contains(key);
         if !settings.has_later_change(key, signed) {
             settings.revoke(*key, signed);
@@ -127,7 +129,7 @@ impl Exchange {
         let due = due.transpose()?;
         let account = self.enter_for_setting(party, false, out)?;
         let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
-        if !settings.order_switch(signed) {
+        if !settings.order_switch(due.is_some(), signed) {
             return Err(Reason::Superseded);
         }
         if let Some(old) = std::mem::replace(&mut settings.switch, due) {

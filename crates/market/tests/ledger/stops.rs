@@ -94,6 +94,7 @@ fn an_arriving_offer_does_not_take_after_its_switch_has_fired() {
     s.run_for(40);
     s.finish();
     assert_eq!((s.trades, s.closed(order)), (0, Some((CloseCause::DeadMansSwitch, 0, 1))));
+    assert!(matches!(s.answer(order), Record::Completed(Completed { resting: 0, .. })));
 }
 
 #[test]
@@ -191,6 +192,49 @@ fn of_two_settings_the_one_signed_later_holds() {
         assert_eq!(s.outcome(by_key).is_ok(), is_granted);
         s.finish();
         assert_eq!(s.closed(offer), None);
+    }
+}
+
+#[test]
+fn a_setting_that_ran_is_not_undone_by_an_earlier_one_whose_signer_knew_the_time_better() {
+    let key = account(1);
+    let disarm = Action::CancelAllAfter { after_ms: None };
+    for (earlier, later, first_runs_first) in [
+        (Action::GrantKey { key }, Action::RevokeKey { key }, false),
+        (Action::GrantKey { key }, Action::RevokeKey { key }, true),
+        (switch(60_000), disarm.clone(), false),
+        (disarm, switch(60_000), false),
+    ] {
+        let mut s = Script::new(2, 2);
+        let earlier = s.request(0, BASE, vec![earlier]);
+        if first_runs_first {
+            s.submit(0, &earlier);
+        }
+        s.run_for(20);
+        s.session = Some(2);
+        let mut later = s.request(0, BASE, vec![later]);
+        later.stamp.iter_mut().for_each(|stamp| stamp.time -= 200);
+        let later = s.submit(0, &later);
+        assert!(matches!(s.answer(later), Record::Acknowledged { .. }));
+        let earlier = s.submit(0, &earlier);
+        assert!(first_runs_first || s.outcome(earlier) == Err(Reason::Superseded));
+        let by_key = Request { signer: Some(key), ..s.request(0, BASE, vec![quote(9)]) };
+        let by_key = s.submit(1, &by_key);
+        assert_eq!(s.outcome(by_key), Err(Reason::NotAuthorised));
+    }
+}
+
+#[test]
+fn two_programs_may_keep_one_switch_armed_at_once() {
+    let mut s = Script::new(2, 1);
+    let both = [1, 2].map(|session| {
+        s.session = Some(session);
+        s.request(0, BASE, vec![switch(60_000)])
+    });
+    s.run_for(50);
+    for request in both {
+        let arming = s.submit(0, &request);
+        assert_eq!(s.outcome(arming), Ok(0));
     }
 }
 
