@@ -3,7 +3,7 @@
 use crate::error::{Error, Result};
 use crate::render::{merge, text};
 use crate::{app::App, bundle::Bundle, limits};
-use harbourline_client::{Answer, Error as Failure, Sent};
+use harbourline_client::{Answer, Error as Failure, Sent, Unserved};
 use harbourline_types::{ActionId, Fate, Query, Reading, Record, RecordRef};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -26,14 +26,22 @@ impl Outcome {
         let id = sent.id;
         let ended = timeout_at(deadline, sent.own_answer()).await;
         let ended = with_refusal(ended.unwrap_or(Err(Failure::Unresolved(id))));
-        let first = match ended.as_ref().map(|answer| &answer.record) {
-            Ok(Record::Duplicate(retry)) if retry.same => {
-                let first = timeout_at(deadline, app.gateway.first_answer(retry)).await;
-                first.ok().flatten().and_then(|first| with_refusal(first).ok())
-            }
-            _ => None,
+        let retry = match ended.as_ref().map(|answer| &answer.record) {
+            Ok(Record::Duplicate(retry)) if retry.same => retry,
+            _ => return Outcome { id, ended, first: None },
         };
-        Outcome { id, ended, first }
+        let first = timeout_at(deadline, app.gateway.first_answer(retry)).await;
+        match first.ok().flatten().map(with_refusal) {
+            Some(Ok(first)) => Outcome { id, ended, first: Some(first) },
+            Some(Err(Failure::Unserved(Unserved::NoSuchHistory))) => {
+                Outcome { id, ended, first: None }
+            }
+            // The outcome that the caller asks for is the first try's.
+            _ => {
+                let id = retry.first;
+                Outcome { id, ended: Err(Failure::Unresolved(id)), first: None }
+            }
+        }
     }
 
     pub fn are_light(all: &[Outcome]) -> bool {

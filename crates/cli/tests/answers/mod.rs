@@ -41,6 +41,19 @@ fn an_action_that_is_prepared_twice_under_one_client_id_runs_once() {
 }
 
 #[test]
+fn a_retry_is_unknown_for_as_long_as_its_first_try_is() {
+    let api = Api::start();
+    api.act(0, order("sell", "1", "60000", json!({})));
+    let buy = order("buy", "1", "60000", json!({ "client_id": "7", "tif": "ioc" }));
+    let copies = [(); 2].map(|()| api.sign(1, json!({ "owner": account(1), "actions": [buy] })));
+    (0..4).chain(8..12).for_each(|peer| api.signal(peer, rustix::process::Signal::STOP));
+    let answers = copies.map(|copy| api.call(5, "/v1/requests?wait_ms=1000", Some(&copy)));
+    for answer in answers.iter().map(|body| &body["answers"][0]) {
+        assert_eq!([&answer["status"], &answer["might_run"]], [&json!("unknown"), &json!(true)]);
+    }
+}
+
+#[test]
 fn trades_have_ids_and_fees_that_add_up_to_the_balances() {
     let api = Api::start();
     let fee = json!({ "to": account(8), "ppm": 2000 });

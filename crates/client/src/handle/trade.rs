@@ -1,7 +1,7 @@
 //! The calls that a trader signs.
 
 use super::{Client, Error};
-use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, admitting_group};
+use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, Unserved, admitting_group};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis, OpenOrder,
     Order, OrderDetail, PublicKey, Record, SignedRequest, Stamp, SweepLeg, Ticks, TimeInForce,
@@ -32,11 +32,7 @@ impl Sent {
         match (&answer.record, &answer.facts.effect) {
             (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
                 match client.first_answer(duplicate.first, duplicate.fate.clone()).await {
-                    Err(Error::Unresolved(_))
-                        if matches!(duplicate.fate, Fate::Answered { .. }) =>
-                    {
-                        Ok(answer)
-                    }
+                    Err(Error::Unserved(Unserved::NoSuchHistory)) => Ok(answer),
                     first => first,
                 }
             }
@@ -103,9 +99,13 @@ impl Client {
                 fate = self.fate_alone(first).await.ok()?.value;
             }
             let Fate::Answered { answer, .. } = fate else { return None };
-            self.answer_at(first, answer).await.ok()
+            Some(self.answer_at(first, answer).await)
         };
-        let answer = found.await.ok_or(Error::Unresolved(first))?;
+        let answer = match found.await {
+            Some(Ok(answer)) => answer,
+            Some(Err(pruned @ Error::Unserved(Unserved::NoSuchHistory))) => return Err(pruned),
+            _ => return Err(Error::Unresolved(first)),
+        };
         unless_refused(Answer { is_repeat: true, ..answer })
     }
 
