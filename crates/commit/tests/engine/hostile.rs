@@ -94,13 +94,16 @@ fn a_sweep_that_the_trader_did_not_sign_is_not_funded() {
         (Reason::Malformed, |open| open.legs[1].limit.lots += 1),
         (Reason::Malformed, |open| open.kind = FillKind::Match),
         (Reason::BadSignature, |open| {
-            let FillKind::Star(request) = &mut open.kind else { panic!() };
+            let (FillKind::Star(request) | FillKind::Sweep(request)) = &mut open.kind else {
+                panic!()
+            };
             Arc::make_mut(request).signature.0[40] ^= 1;
         }),
     ];
-    for (reason, cheat) in cheats {
+    for ((reason, cheat), is_mesh) in cheats.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut network = Network::new(3, 0);
-        let mut open = samples::sweep(&network.genesis, &[(1, 2), (0, 1)], 5);
+        let star = samples::sweep(&network.genesis, &[(1, 2), (0, 1)], 5);
+        let mut open = if is_mesh { samples::as_mesh(star) } else { star };
         cheat(&mut open);
         let open = vec![Message::Fill(fill(1, 1), Step::Open(Arc::new(open)))];
         let records = network.ledgers[0].commit(0, &[forged(&network.genesis, 1, 1, open)]);

@@ -200,7 +200,7 @@ fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
     let dead = warm(&mut net);
     // The first claims' fills leave acknowledgements to commit.
     net.run(1_500);
-    let broker = PeerId(9);
+    let (broker, before) = (PeerId(9), heights(&net));
     let session = net.connect(broker);
     let signed = signed(&net, 1, take(dead));
     net.say(broker, session, &[ClientMessage::Claim(signed)]);
@@ -210,6 +210,10 @@ fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
     // The broker does not go on to try another route.
     net.run(3_000);
     assert_eq!(counter(&net, broker, "resent"), 0);
+    // The seal hides the claim until it is ordered, so it runs, but only once.
+    let commits: Vec<_> = heights(&net).iter().zip(before).map(|(now, then)| now - then).collect();
+    let most = [[2; 4], [4; 4], [0; 4]].concat();
+    assert!(commits.iter().zip(most).all(|(made, most)| *made <= most), "{commits:?}");
 }
 
 #[test]

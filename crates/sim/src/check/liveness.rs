@@ -31,9 +31,10 @@ pub fn settle(world: &mut World) -> Result<()> {
     wait(world, deadline, |world| Ok(laggard(world, &heights)))?;
     wait(world, deadline, |world| Ok(history_gap(world)))?;
     copies_agree(world)?;
+    let left = deadline.saturating_sub(world.now);
     rebuild_groups(world)?;
     // Lets the last commits reach every disk.
-    wait(world, deadline.max(world.now + SECOND), |world| {
+    wait(world, world.now + left, |world| {
         let before = disk_heights(world);
         world.run_until(world.now + 100 * MILLISECOND)?;
         let busy = before != disk_heights(world) && world.plan.over_faulted.is_none();
