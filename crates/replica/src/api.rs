@@ -55,7 +55,7 @@ impl Default for Settings {
         Self {
             pacing: Pacing::default(),
             max_queue_bytes: 16 << 20,
-            large_commit_bytes: 12 << 10,
+            large_commit_bytes: 64 << 10,
             block_bytes: 128 << 10,
             checkpoint_bytes: 16 << 20,
             share_checks: true,
