@@ -4,6 +4,7 @@ use crate::error::{Error, Result};
 use crate::{app::App, bundle::Bundle, gateway::Read, limits};
 use harbourline_client::chain::{Cursor, Delta, End, end_of, end_query, weight};
 use harbourline_client::{AccountCommit, Proven};
+use harbourline_flow::Generations;
 use harbourline_types::{MarketId, RecordRef, Tag, Topic};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -20,12 +21,12 @@ pub struct Head {
 
 /// Everyone wants the same recent deltas.
 #[derive(Default)]
-pub struct DeltaCache(Mutex<Generations>);
+pub struct DeltaCache(Mutex<Generations<Deltas>>);
 
 #[derive(Default)]
-struct Generations {
-    maps: [HashMap<RecordRef, Arc<Proven>>; 2],
-    newer_bytes: usize,
+struct Deltas {
+    by_place: HashMap<RecordRef, Arc<Proven>>,
+    bytes: usize,
 }
 
 /// How many of `extracts` make a page: at least one, if there is one.
@@ -42,19 +43,14 @@ pub fn page_length<'a>(extracts: impl Iterator<Item = &'a Arc<Proven>>) -> usize
 impl DeltaCache {
     fn get(&self, at: RecordRef) -> Option<Arc<Proven>> {
         let cache = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        cache.maps.iter().find_map(|map| map.get(&at).cloned())
+        cache.iter().find_map(|deltas| deltas.by_place.get(&at).cloned())
     }
 
     fn put(&self, at: RecordRef, proven: &Arc<Proven>) {
         let mut cache = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if cache.newer_bytes > CACHED_BYTES {
-            *cache = Generations {
-                maps: [HashMap::new(), std::mem::take(&mut cache.maps[0])],
-                newer_bytes: 0,
-            };
-        }
-        if cache.maps[0].insert(at, proven.clone()).is_none() {
-            cache.newer_bytes += weight(proven);
+        let newer = cache.with_room(|newer| newer.bytes > CACHED_BYTES);
+        if newer.by_place.insert(at, proven.clone()).is_none() {
+            newer.bytes += weight(proven);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Budgets for the work that a member's messages cause to no purpose.
 
 use bytes::Bytes;
+use harbourline_flow::RateLimiter;
 use harbourline_types::{Height, Micros};
 
 use crate::block::{Entry, EpochRound};
@@ -24,7 +25,7 @@ const FRESH_STARTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waste {
-    paid_off_at: Micros,
+    debt: RateLimiter,
 }
 
 impl Waste {
@@ -33,12 +34,12 @@ impl Waste {
     }
 
     fn charge_many(&mut self, checks: usize, now: Micros) {
-        self.paid_off_at = self.paid_off_at.max(now) + checks as Micros * PRICE;
+        self.debt.charge(now, checks as Micros * PRICE);
     }
 
     /// When it is back in budget.
     pub fn exhausted_until(self) -> Micros {
-        self.paid_off_at.saturating_sub(CREDIT)
+        self.debt.paid_off_at().saturating_sub(CREDIT)
     }
 
     pub fn is_exhausted(self, now: Micros) -> bool {

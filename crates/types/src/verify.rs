@@ -5,6 +5,7 @@ use crate::{
     SignedHeader, SignedRequest, group_of,
 };
 use foldhash::fast::RandomState;
+use harbourline_flow::Generations;
 use hashbrown::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -39,7 +40,7 @@ pub trait Verifiable {
 pub struct Verifier {
     genesis: Arc<Genesis>,
     latest: HashMap<GroupId, Arc<Committee>, RandomState>,
-    headers: [HashSet<Arc<SignedHeader>, RandomState>; 2],
+    headers: Generations<HashSet<Arc<SignedHeader>, RandomState>>,
 }
 
 /// The signatures of one batch.
@@ -87,11 +88,7 @@ impl Verifier {
             return false;
         }
         let fresh = checks.headers;
-        if self.headers[0].len() >= CACHED_HEADERS {
-            self.headers.swap(0, 1);
-            self.headers[0].clear();
-        }
-        self.headers[0].extend(fresh);
+        self.headers.with_room(|newer| newer.len() >= CACHED_HEADERS).extend(fresh);
         true
     }
 

@@ -1,6 +1,7 @@
 //! Proof that a claim's offers are gone, and that it had none of them (M5).
 
 use crate::{Evidence, Proven};
+use harbourline_flow::Generations;
 use harbourline_types::{Action, ActionId, GoneOffer, Micros, Millis, RecordRef};
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -22,13 +23,17 @@ const MAX_BYTES: usize = 4 << 20;
 /// An offer, with its record and the extract that holds it.
 type Entry = (GoneOffer, RecordRef, Arc<Proven>);
 
+#[derive(Default)]
+struct Known {
+    offers: HashMap<ActionId, Entry>,
+    bytes: usize,
+}
+
 /// The offers that recent proofs show to be gone, in two generations. A proof lists other offers
 /// beside the one that was claimed, and a later claim on any of them need not even be signed.
 #[derive(Default)]
 pub struct GoneOffers {
-    offers: [HashMap<ActionId, Entry>; 2],
-    started: Micros,
-    bytes: usize,
+    generations: Generations<Known>,
 }
 
 impl GoneOffers {
@@ -40,23 +45,18 @@ impl GoneOffers {
         if listed.peek().is_none() {
             return;
         }
-        if now >= self.started + GENERATION
-            || self.offers[0].len() >= MAX_OFFERS
-            || self.bytes >= MAX_BYTES
-        {
-            self.offers[1] = std::mem::take(&mut self.offers[0]);
-            (self.started, self.bytes) = (now, 0);
-        }
-        self.bytes += proven.extract().records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
-        self.offers[0].extend(listed.map(|(gone, at)| (gone.offer, (gone, at, proven.clone()))));
+        let is_full = |known: &Known| known.offers.len() >= MAX_OFFERS || known.bytes >= MAX_BYTES;
+        let known = self.generations.at(now, GENERATION, is_full);
+        known.bytes += proven.extract().records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        known.offers.extend(listed.map(|(gone, at)| (gone.offer, (gone, at, proven.clone()))));
     }
 
     /// The proof that `action`, signed with this admit-by time, has not filled and cannot.
     pub fn doom(&self, action: &Action, admit_by: Millis) -> Option<GoneProof> {
         let prove = |offer: &_| {
-            self.offers
+            self.generations
                 .iter()
-                .find_map(|offers| offers.get(offer))
+                .find_map(|known| known.offers.get(offer))
                 .filter(|(gone, ..)| gone.excludes(admit_by))
         };
         let mut proof = GoneProof { records: Vec::new(), evidence: Evidence::default() };
