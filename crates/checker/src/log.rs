@@ -157,6 +157,16 @@ pub enum Event {
         free: u64,
         escrowed: u64,
     },
+    /// The command line made a proof or a statement at the end, and verified it.
+    Proved {
+        what: String,
+        problem: Option<String>,
+    },
+    /// An account's balances were read in all groups at once, and the broker said that they show no fill by halves.
+    Whole {
+        account: Key,
+        call: Call,
+    },
 }
 
 /// Appends events to a file, from any thread.

@@ -83,3 +83,26 @@ fn can_be_read(view: &View, tally: &mut Tally) {
         }
     }
 }
+
+/// Balances that are called whole show each fill in all of the account's assets or in none (S4).
+pub fn no_halves(view: &View, tally: &mut Tally) {
+    for event in view.events {
+        let Event::Whole { account, call } = event else { continue };
+        // The evidence may also have the broker's earlier rounds.
+        let mut heights = HashMap::new();
+        for found in call.records() {
+            let height = heights.entry(found.at.group).or_default();
+            *height = found.at.height.max(*height);
+        }
+        let mut shown = HashMap::new();
+        let mut steps = heights.iter().flat_map(|(group, height)| {
+            let history = view.histories.get(&(*account, *group)).copied().unwrap_or_default();
+            history
+                .iter()
+                .filter_map(move |it| Some((it.record.settlement()?.0, it.at.height <= *height)))
+        });
+        let half =
+            steps.find(|(fill, is_shown)| shown.entry(*fill).or_insert(*is_shown) != is_shown);
+        require!(tally, half.is_none(), "{account:?} at {heights:?} shows half of {half:?}");
+    }
+}

@@ -67,7 +67,7 @@ enum Arises {
 }
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check, Arises); 44] = [
+const CHECKS: [(&str, Check, Arises); 46] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -77,6 +77,7 @@ const CHECKS: [(&str, Check, Arises); 44] = [
     ("answers tell all", refusals::tell_all, Always),
     ("nobody pays nobody", refusals::pay_somebody, Always),
     ("true at once", at_once::holds_at_once, Always),
+    ("whole means whole", at_once::no_halves, Always),
     ("countersigning holds", countersigned::hold, Sometimes),
     ("no receipt lost", orders::no_receipt_lost, Always),
     ("offers stay fillable", orders::stay_fillable, Always),
@@ -108,6 +109,7 @@ const CHECKS: [(&str, Check, Arises); 44] = [
     ("crossed books clear", timing::crosses_clear, Always),
     ("time is not ahead", timing::not_ahead, Always),
     ("history is whole", succession::history_is_whole, Alone),
+    ("disputes can be proved", succession::can_be_proved, Sometimes),
     ("handovers as approved", succession::as_approved, Sometimes),
     ("retired keys mislead none", succession::retired_deceive_nobody, Sometimes),
     ("groups keep working", liveness::groups_work, Always),

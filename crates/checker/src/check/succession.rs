@@ -67,3 +67,12 @@ pub fn retired_deceive_nobody(view: &View, tally: &mut Tally) {
         );
     }
 }
+
+/// Proofs and statements can be made and verified at the end, whatever became of the disks and keys.
+pub fn can_be_proved(view: &View, tally: &mut Tally) {
+    for event in view.events {
+        if let Event::Proved { what, problem } = event {
+            require!(tally, problem.is_none(), "{what}: {problem:?}");
+        }
+    }
+}

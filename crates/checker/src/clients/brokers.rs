@@ -194,6 +194,16 @@ impl<'a> Brokers<'a> {
         reading
     }
 
+    /// Reads an account's balances in several groups at once.
+    pub fn read_all(&self, account: Key, groups: &[u16]) {
+        let assets = groups.iter().map(|group| self.symbol(*group)).collect::<Vec<_>>().join(",");
+        let (call, json) =
+            self.call(&format!("/v1/balances?assets={assets}&accounts={account:?}"), None, 12);
+        if json["whole"] == true {
+            self.log.write(&Event::Whole { account, call });
+        }
+    }
+
     /// A price in the middle of a market's book, if it has one.
     pub fn middle(&self, market: u16) -> Result<Option<u64>> {
         let name = &self.genesis().markets[usize::from(market)].name;

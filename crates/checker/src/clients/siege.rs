@@ -3,8 +3,8 @@
 use super::scene::{Scene, order};
 use super::{Signed, together};
 use crate::log::{Event, now_ms};
-use crate::wire::{Action, Id, Limit, Side, Tif};
-use rand::seq::IndexedRandom;
+use crate::wire::{Action, Bytes, Id, Limit, Side, Tif};
+use rand::seq::{IndexedRandom, SliceRandom};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -49,11 +49,13 @@ impl Scene<'_> {
     fn siege(&mut self, limit: Limit) {
         let (maker, taker) = (&self.cast.traders[0], &self.cast.traders[1]);
         let Some(offer) = self.place(maker, order(limit, Tif::Gtc)) else { return };
-        let legs = vec![(offer.against(1), vec![offer.id]), self.hopeless_leg(offer.id)];
         let (over, scene) = (&AtomicBool::new(false), &*self);
         let raid = || -> Signed {
             let raider = scene.cast.raiders.choose(&mut rand::rng()).expect("there are raiders");
-            scene.sign(raider, Action::Sweep { legs: legs.clone(), fee: None })
+            let mut legs = vec![(offer.against(1), vec![offer.id]), scene.hopeless_leg(offer.id)];
+            // Sweeps of one home wait in line there (C8), so these have two.
+            legs.shuffle(&mut rand::rng());
+            scene.sign(raider, Action::Sweep { legs, fee: None })
         };
         scope(|threads| {
             threads.spawn(|| {
@@ -74,10 +76,13 @@ impl Scene<'_> {
         self.act(maker, Action::Cancel { order: offer.id });
     }
 
-    /// A leg between two other groups, for an offer that never existed.
+    /// A leg between two other groups, for an offer that never existed. Each is new, so that no home knows it.
     fn hopeless_leg(&self, like: Id) -> (Limit, Vec<Id>) {
         let market = 1;
         let group = self.brokers.genesis().payer(market, Side::Sell);
-        (Limit { market, side: Side::Buy, price: 1, lots: 1 }, vec![Id { group, ..like }])
+        (
+            Limit { market, side: Side::Buy, price: 1, lots: 1 },
+            vec![Id { group, tag: Bytes(rand::random()), ..like }],
+        )
     }
 }

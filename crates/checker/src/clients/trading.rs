@@ -111,7 +111,11 @@ impl<'a> Scene<'a> {
             })),
             _ => {}
         }
-        self.post_all(&actions);
+        let (brokers, groups) = (self.brokers, &self.cast.groups);
+        std::thread::scope(|threads| {
+            threads.spawn(|| (0..3).for_each(|_| brokers.read_all(maker.key, groups)));
+            self.post_all(&actions);
+        });
     }
 
     /// A pauper gets the price of one take, and spends it four ways at once.

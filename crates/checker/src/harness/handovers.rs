@@ -1,6 +1,6 @@
 //! Gives a seat to a new member, with the operators' commands, and brings retired members back.
 
-use super::layout::{Holder, run};
+use super::layout::{Holder, output, run};
 use super::peers::{Peers, Process};
 use crate::http::{Http, persist};
 use crate::wire::{Key, Member};
@@ -72,11 +72,9 @@ impl Peers {
             "--broker",
             &self.layout.seat_name(peer)?,
         ]);
-        let output = balances.arg("--genesis").arg(folder.join("genesis.json")).output()?;
-        let shown: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        balances.arg("--genesis").arg(folder.join("genesis.json"));
+        let shown: Value = serde_json::from_slice(&output(&mut balances)?)?;
         let amount = |name| shown[0][name].as_str()?.parse().ok();
-        amount("free")
-            .zip(amount("escrowed"))
-            .with_context(|| format!("{balances:?} gave {output:?}"))
+        amount("free").zip(amount("escrowed")).with_context(|| format!("{balances:?} gave {shown}"))
     }
 }

@@ -50,13 +50,18 @@ pub struct Holder {
 
 /// Runs a command, and fails with its output if it fails.
 pub fn run(command: &mut Command) -> Result<()> {
+    output(command).map(drop)
+}
+
+/// The same, and gives what it printed.
+pub fn output(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(
         output.status.success(),
         "{command:?} failed: {}",
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim()
     );
-    Ok(())
+    Ok(output.stdout)
 }
 
 /// Adds settings to one of the tuning tables in a peer's config.

@@ -1,5 +1,6 @@
 //! Runs real peers for the clients to trade with: all on this machine with faults, or one host's share.
 
+mod disputes;
 mod faults;
 mod handovers;
 mod layout;
@@ -69,6 +70,7 @@ pub fn run(
             .make();
         }
     })?;
+    disputes::prove(&peers.layout, &crate::log::read(record)?, log)?;
     let audit = peers.layout.audit().err();
     for error in audit.into_iter().chain((0..count).filter_map(|peer| peers.kill(peer).err())) {
         log.write(&Event::Problem(error.to_string()));

@@ -2,7 +2,7 @@
 
 use crate::forgery::{Forgery, change};
 use harbourline_checker::evidence::Certified;
-use harbourline_checker::log::Event;
+use harbourline_checker::log::{Event, Reply};
 use harbourline_checker::request::Extra;
 use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::{Action, Id, Key, Order, Reason, Record, Request};
@@ -50,6 +50,19 @@ fn a_read_that_leaves_out_a_certified_fill_is_caught() {
     let readings = forgery.answers().filter(|it| matches!(it.record, Record::Reading { .. }));
     readings.for_each(|it| it.at.height = 1);
     assert!(forgery.breaks("true at once"));
+}
+
+#[test]
+fn whole_balances_that_show_half_a_fill_are_caught() {
+    let mut forgery = Forgery::new();
+    for event in &mut forgery.0 {
+        if let Event::Whole { call, .. } = event
+            && let Reply::Answer(readings) = &mut call.reply
+        {
+            readings.iter_mut().filter(|it| it.at.group == 0).for_each(|it| it.at.height = 1);
+        }
+    }
+    assert!(forgery.breaks("whole means whole"));
 }
 
 #[test]

@@ -57,3 +57,9 @@ fn a_countersigned_answer_that_the_commit_denies_is_caught() {
         _ => {}
     }));
 }
+
+#[test]
+fn a_proof_that_cannot_be_made_is_caught() {
+    let failed = change!(Event::Proved { problem, .. } => *problem = Some("not found".into()));
+    assert!(Forgery::new().edit_event(failed).breaks("disputes can be proved"));
+}
