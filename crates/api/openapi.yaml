@@ -68,7 +68,7 @@ paths:
         status 200. After an error or an `unknown`, a copy of the request may still run: post it
         again, or read its fate.
       parameters:
-        - {name: wait_ms, in: query, description: How long to wait before answering `unknown`., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
+        - {name: wait_ms, in: query, description: How long to wait before answering `unknown`. Without it a group that is out of reach ends the wait at 9 s., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
         - {name: countersigned, in: query, description: "Lets a taker be answered a commit sooner, where its group is spread over sites. The facts are the same, but the records are in no history, so their `at` cannot be looked up.", schema: {type: boolean, default: false}}
         - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
@@ -654,7 +654,7 @@ components:
           type: string
           enum: [malformed, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
             method_not_allowed, too_large, too_slow, rate_limited, too_many_subscriptions, resume_too_old,
-            overloaded, catching_up, unavailable, timeout, conflict, forgotten, upgrade]
+            overloaded, catching_up, unavailable, timeout, group_unreachable, in_doubt, conflict, forgotten, upgrade]
         message: {type: string, description: For people. It may change.}
     Reason:
       description: Why the ledger refused an action or a claim.

@@ -147,6 +147,21 @@ async def test_the_fills_that_an_answer_leaves_out_are_fetched(
     assert [trade.amount for trade in order.trades] == [D("0.1")]
 
 
+async def test_a_group_that_is_cut_off_is_named_as_the_cause(dev: Dev, trader: NewTrader) -> None:
+    client, to = await trader(dev.urls[4:8]), hl.Key.generate().public
+    await client.transfer("BTC", 1, to)
+    for peer in range(4):
+        dev.signal(peer, signal.SIGSTOP)
+    try:
+        with pytest.raises(hl.CutOff, match="cannot reach") as unknown:
+            await client.transfer("BTC", 1, to)
+    finally:
+        for peer in range(4):
+            dev.signal(peer, signal.SIGCONT)
+    (outcome,) = await client.submit(unknown.value.request)
+    assert not isinstance(outcome, hl.OutcomeUnknown)
+
+
 async def test_orders_run_once_while_brokers_stall_and_die(dev: Dev, trader: NewTrader) -> None:
     """This is last, since peer 0 stays dead."""
     urls = [dev.urls[0], dev.urls[4], dev.urls[9]]

@@ -2,7 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use harbourline_client::{SubmitError, Unserved, chain::ChainError};
+use harbourline_client::{Delay, SubmitError, Unserved, chain::ChainError};
 use harbourline_types::{DecimalError, Reason, UnknownName};
 use serde::Serialize;
 use serde_json::json;
@@ -29,6 +29,8 @@ pub enum Code {
     CatchingUp,
     Unavailable,
     Timeout,
+    GroupUnreachable,
+    InDoubt,
     Conflict,
     Forgotten,
     Upgrade,
@@ -60,7 +62,7 @@ impl Code {
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             RateLimited | TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
             Overloaded | CatchingUp | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            Timeout => StatusCode::GATEWAY_TIMEOUT,
+            Timeout | GroupUnreachable | InDoubt => StatusCode::GATEWAY_TIMEOUT,
         }
     }
 }
@@ -121,6 +123,9 @@ impl From<harbourline_client::Error> for Error {
             Nonsense => Error::senseless(),
             Timeout => Code::Timeout.because("the group did not answer in time"),
             Unresolved(_) => Code::Timeout.because(error),
+            Delayed { delay: Delay::NoBroker, .. } => Code::Unavailable.because(error),
+            Delayed { delay: Delay::InDoubt, .. } => Code::InDoubt.because(error),
+            Delayed { .. } | GroupUnreachable { .. } => Code::GroupUnreachable.because(error),
             Forgotten(_) => Code::Forgotten.because(error),
             Overloaded { .. } => Code::Overloaded.because(error),
             TooFarBehind => Code::ResumeTooOld.because(format!("{error}; subscribe afresh")),
@@ -144,6 +149,7 @@ impl From<Unserved> for Error {
         };
         let code = match reason {
             Reason::Overloaded => Code::Overloaded,
+            Reason::GroupUnreachable => Code::GroupUnreachable,
             Reason::RateLimited => Code::RateLimited,
             Reason::CatchingUp => Code::CatchingUp,
             Reason::Malformed => Code::Malformed,

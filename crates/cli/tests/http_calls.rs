@@ -5,6 +5,7 @@ mod calling;
 mod door;
 
 use calling::{Api, account, column, items, once, order};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 const NONCE: &str = "nonce=000102030405060708090a0b0c0d0e0f";
@@ -303,4 +304,37 @@ fn between_sites_a_taker_may_be_answered_by_countersignatures() {
     assert!(!is_countersigned(committed) && !is_countersigned(&api.submit(4, &buy())[0]));
     let trades = |answer: &Value| answer["fills"][0]["trades"].clone();
     assert_eq!((items(&trades(&ahead)).len(), trades(&ahead)), (1, trades(committed)));
+}
+
+/// With BTC and GOLD stopped, an order that pays BTC reaches no group, and one that pays EUR is
+/// admitted by a group that reaches neither its partner nor a quorum.
+#[test]
+fn a_trader_whose_group_is_cut_off_is_told_the_cause() {
+    let api = Api::start();
+    let signed = |side| {
+        let actions = [order(side, "1", "60000", json!({ "tif": "ioc" }))];
+        api.sign(0, json!({ "owner": account(0), "actions": actions }))
+    };
+    let (sell, buy) = (signed("sell"), signed("buy"));
+    let away = || (0..4).chain(8..12);
+    away().for_each(|peer| api.signal(peer, Signal::STOP));
+    let posted = |signed| {
+        let answer = api.submit(5, signed)[0].take();
+        json!([answer["status"], answer["error"]["code"], answer["might_run"]])
+    };
+    let commanded = || {
+        let line = "sell BTC/EUR 1 60000 --genesis net/genesis.json --key net/setup/bob.key --broker EUR/0";
+        String::from_utf8(api.command(&line.split(' ').collect::<Vec<_>>()).stderr).unwrap()
+    };
+    std::thread::scope(|scope| {
+        let (unheard, unsent) = (scope.spawn(|| posted(&sell)), scope.spawn(commanded));
+        assert_eq!(posted(&buy), json!(["unknown", "in_doubt", true]));
+        assert_eq!(unheard.join().unwrap(), json!(["unknown", "group_unreachable", true]));
+        let said = unsent.join().unwrap();
+        assert!(said.contains("none reaches the BTC group; nothing was sent"), "{said}");
+    });
+    away().for_each(|peer| api.signal(peer, Signal::CONT));
+    for signed in [&sell, &buy] {
+        once(|| (posted(signed)[2] == false).then_some(()));
+    }
 }

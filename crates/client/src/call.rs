@@ -197,6 +197,19 @@ pub enum Outcome {
     OfferGone(GoneProof),
 }
 
+/// Why an action has no outcome yet. In no case is it safe to sign anew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delay {
+    /// No broker is connected and ready.
+    NoBroker,
+    /// Brokers answer, but have brought nothing new from its group for seconds.
+    GroupUnreachable,
+    /// Certified: it was admitted, and its group cannot learn how its fill ended (P1).
+    InDoubt,
+    /// Certified: it has run. Part of the proof is with a group that is out of reach.
+    Unproven,
+}
+
 /// Why brokers did not serve a read, a match or a fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unserved {

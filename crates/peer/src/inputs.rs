@@ -60,12 +60,10 @@ impl Peer {
         while let Some(mut batch) = self.shared.admission.take_batch() {
             let cx = &mut self.cx;
             batch.retain(|(from, input)| {
-                let fits = !is_ours_to_order(cx, *from, input)
-                    || self.member.has_room_for(cx, *from, input);
-                if !fits {
-                    self.shared.turn_away(cx, *from, input, Reason::Overloaded);
-                }
-                fits
+                !is_ours_to_order(cx, *from, input)
+                    || (self.member.room_for(cx, *from, input))
+                        .inspect_err(|reason| self.shared.turn_away(cx, *from, input, *reason))
+                        .is_ok()
             });
             for (from, checked) in
                 self.shared.admission.check(cx, self.member.replica.verifier(), batch)

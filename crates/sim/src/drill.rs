@@ -28,6 +28,7 @@ struct Taker {
     wait: Micros,
     filled: bool,
     forgotten: bool,
+    overloaded: bool,
 }
 
 fn drill(hop: Micros, faults: Vec<Fault>, lasting: Micros) -> Vec<Taker> {
@@ -72,6 +73,7 @@ fn trade(
         let forgotten = matches!(outcome, Outcome::Forgotten);
         Taker {
             forgotten,
+            overloaded: matches!(outcome, Outcome::Overloaded { .. }),
             at: sent.at,
             hot,
             broker: sent.act.broker,
@@ -196,7 +198,15 @@ fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
         apart(&sound)
     );
     assert!(apart(&takers)[1] <= 2 * apart(&sound)[1]);
-    assert!(cleared < 2 * SECOND);
+    assert!(cleared < SECOND);
+}
+
+#[test]
+fn a_group_without_a_quorum_is_not_called_overloaded() {
+    let inside = members(GroupId(0))[..2].to_vec();
+    let cut = Cut { inside, outside: None, blocks_in: true, blocks_out: true };
+    let takers = trade(3_000, vec![Fault::Cut(cut)], 10 * SECOND, 0, 2 * MILLISECOND);
+    assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
 }
 
 #[test]

@@ -86,5 +86,9 @@ class OutcomeUnknown(HarbourlineError):
         self.id, self.request = id, request
 
 
+class CutOff(OutcomeUnknown):
+    """Brokers say that its group is out of reach, or cannot learn how its fill ended."""
+
+
 class Conflict(OutcomeUnknown):
     """The group certified an answer that does not fit what was signed."""

@@ -4,6 +4,7 @@ import asyncio
 import base64
 from collections.abc import Collection
 from contextlib import suppress
+from typing import Any
 
 from . import records as r
 from .answers import (
@@ -18,7 +19,7 @@ from .answers import (
 from .brokers import Brokers
 from .chains import AccountChain
 from .clock import Instant
-from .errors import Forgotten, OutcomeUnknown, Unavailable
+from .errors import CutOff, Forgotten, OutcomeUnknown, Unavailable
 from .evidence import Evidence
 from .postcard import encode
 from .transport import BrokerError, Query
@@ -27,6 +28,20 @@ from .wire import Id, Ref, SignedRequest
 _FETCHES_AT_ONCE = 4
 # From a retry to its first answer, to the last record that that lists, and to the others.
 _REFERENCE_DEPTH = 3
+# With the second broker's later start, its word comes within 10 s.
+_LONGEST_WAIT_MS = 7_000
+_PARTITIONS = {
+    "group_unreachable": "brokers cannot reach a group that it needs",
+    "in_doubt": "its group has admitted it, but is cut off from the others in its fill",
+}
+
+
+def _partition_in(answer: Any) -> str | None:
+    """The broker's word on why an action has no outcome, if that is a partition."""
+    with suppress(LookupError, TypeError, AttributeError):
+        codes = ((each.get("error") or {}).get("code") for each in answer["answers"])
+        return next((code for code in codes if code in _PARTITIONS), None)
+    return None
 
 
 class Submission:
@@ -38,17 +53,20 @@ class Submission:
         self._ids = list(actions_by_id(signed.request))
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
+        self._causes: dict[str, str] = {}
 
     async def run(self) -> list[Outcome]:
-        why = ""
+        why, unknown = "", OutcomeUnknown
         try:
             await self._brokers.race(self._attempt)
+            if self._open():
+                why, unknown = _PARTITIONS[max(self._causes.values())], CutOff
             if sought := self._forgotten - self._found.keys():
                 await self._search_history(sought)
         except Unavailable as error:
             self._brokers.clocks.forget(self._group)
             why = str(error)
-        return [self._found.get(i) or OutcomeUnknown(str(i), self._signed, why) for i in self._ids]
+        return [self._found.get(i) or unknown(str(i), self._signed, why) for i in self._ids]
 
     def _open(self) -> list[Id]:
         return [id for id in self._ids if id not in self._found and id not in self._forgotten]
@@ -58,7 +76,7 @@ class Submission:
         request = base64.b64encode(encode(signed.request)).decode()
         body = {"request": request, "signature": signed.signature.hex()}
         # A broker that is out of time still returns the answers that it has.
-        wait_ms = max(1, min(15_000, int(brokers.timeout * 400)))
+        wait_ms = max(1, min(_LONGEST_WAIT_MS, int(brokers.timeout * 400)))
         query: Query = {
             "wait_ms": wait_ms,
             "records": "false",
@@ -69,6 +87,11 @@ class Submission:
         evidence = await brokers.verify(answer)
         self._learn_time(evidence)
         await self._take(url, evidence)
+        if self._open() and (cause := _partition_in(answer)):
+            self._causes[url] = cause
+            if len(self._causes) >= min(2, len(brokers.urls)):
+                return
+            raise BrokerError(cause)
         for id in self._open():
             if not await self._ask_fate(url, id, evidence):
                 raise BrokerError("it proved no outcome")

@@ -11,14 +11,14 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
 use futures_util::future::join_all;
-use harbourline_client::Options;
+use harbourline_client::{EXPLAIN_AFTER, Options};
 use harbourline_types::{ActionId, Fate, Query, Reading, Signature, SignedRequest, codec};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const DEFAULT_WAIT_MS: u64 = 15_000;
+const DEFAULT_WAIT: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,7 +42,7 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
 }
 
 pub async fn submit(call: Call, body: Body) -> Result<Response> {
-    let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.unwrap_or(DEFAULT_WAIT_MS);
+    let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.map(Duration::from_millis);
     let early = call.optional("early")?.unwrap_or(false);
     let committed = !call.optional("countersigned")?.unwrap_or(false);
     let options = Options { always_order: !early, committed, ..Options::default() };
@@ -50,8 +50,11 @@ pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let Posted { request, signature } = json_body(body).await?;
     let bytes = BASE64_STANDARD.decode(request).map_err(|e| malformed(format!("request: {e}")))?;
     let signed = SignedRequest { request: codec::decode(&bytes).map_err(malformed)?, signature };
-    let (app, deadline) = (&*call.app, Instant::now() + Duration::from_millis(wait));
+    let [deadline, explain_at] =
+        [DEFAULT_WAIT, EXPLAIN_AFTER].map(|usual| Instant::now() + wait.unwrap_or(usual));
+    let app = &*call.app;
     let outcomes = app.gateway.submit(signed, options).await?.into_iter();
+    let outcomes = outcomes.map(|sent| sent.explained_from(explain_at));
     let outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
     let (is_light, slow_lane) = (Outcome::are_light(&outcomes), app.slow_lane.clone());
     let answer = async move {

@@ -70,7 +70,7 @@ pub struct Online {
     /// Any running peer, to learn from it where the members are now
     #[arg(long, value_name = "HOST:PORT", env = "HARBOURLINE_PEER", value_delimiter = ',', help_heading = HEADING)]
     peer: Vec<String>,
-    /// How long to wait for each answer [default: 10s for a read, 30s for an action]
+    /// How long to wait for each answer [default: 10s for a read, 30s for an action, or 9s if a group is cut off]
     #[arg(long, value_name = "DURATION", value_parser = duration, help_heading = HEADING)]
     timeout: Option<Duration>,
 }

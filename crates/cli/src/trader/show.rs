@@ -3,7 +3,8 @@
 use super::report::Report;
 use harbourline_client::statement::Statement;
 use harbourline_client::{
-    Answer, Effect, Error, Facts, OrderFacts, OwnTrade, Proved, Signed, Standing, Status, time_text,
+    Answer, Delay, Effect, Error, Facts, OrderFacts, OwnTrade, Proved, Signed, Standing, Status,
+    time_text,
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fate, Genesis, GroupId, Limit, Lots, MarketId, MarketScales,
@@ -258,6 +259,8 @@ pub fn unanswered(error: &Error) -> Report {
         Error::Conflict(id) => ("conflict", Some(id), true),
         Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
         Error::Unresolved(id) => ("unresolved", Some(id), true),
+        Error::Delayed { id, delay: Delay::InDoubt } => ("in_doubt", Some(id), true),
+        Error::Delayed { id, .. } => ("unreachable", Some(id), true),
         _ => ("not_sent", None, false),
     };
     Report::new(

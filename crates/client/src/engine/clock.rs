@@ -21,6 +21,8 @@ pub struct GroupClock {
     offset: Option<i128>,
     /// When the group last answered.
     synced: Option<Now>,
+    /// The latest time in any of its headers, and when that came.
+    latest: (Millis, Micros),
 }
 
 fn offset(time: Millis, at: Micros) -> i128 {
@@ -31,6 +33,14 @@ impl GroupClock {
     /// The group had reached `time` by `now`.
     pub fn reached(&mut self, time: Millis, now: Micros) {
         self.offset = self.offset.max(Some(offset(time, now)));
+        if time > self.latest.0 {
+            self.latest = (time, now);
+        }
+    }
+
+    /// When the group was last seen to go on.
+    pub fn advanced_at(&self) -> Micros {
+        self.latest.1
     }
 
     /// The group said `time` in answer to a question that was first sent at `asked`.

@@ -1,10 +1,10 @@
 //! Learns from each answer how long answers take, and which brokers have failed.
 
 use super::Core;
-use super::jobs::{Attempt, Job, Purpose, Subject, Work};
+use super::jobs::{Attempt, Job, Purpose, Subject, Wait, Work};
 use super::pace::SECOND;
 use super::retry::LONGEST_GAP;
-use harbourline_types::{Micros, PeerId};
+use harbourline_types::{GroupId, Micros, PeerId};
 use std::cmp::Reverse;
 
 /// A job that took longer met an outage, which says nothing of one broker or of the usual wait.
@@ -19,7 +19,7 @@ impl Core {
         let budget = self.jobs.budgets.entry(job.group).or_default();
         let Some(winner) = job.attempts.iter().position(|a| a.peer == by) else { return Some(job) };
         let (asked, age) = (job.attempts[winner].at, now - job.first_sent);
-        budget.heard(asked, now);
+        let is_back = budget.heard(asked, now);
         if now <= asked + patience {
             if job.sends == 1 {
                 budget.answered();
@@ -27,6 +27,9 @@ impl Core {
             if let Some(broker) = self.pool.get_mut(by) {
                 broker.served(asked, now);
             }
+        }
+        if is_back {
+            self.hasten(job.group);
         }
         if age < OUTAGE {
             match job.work {
@@ -40,6 +43,18 @@ impl Core {
             job.attempts[..winner].iter().for_each(|loser| self.outdone(loser, subject, patience));
         }
         Some(job)
+    }
+
+    /// Cuts short the long gaps that jobs for `group` have come to in its silence.
+    fn hasten(&mut self, group: GroupId) {
+        let (now, jobs) = (self.now.monotonic, &mut self.jobs);
+        for (number, job) in jobs.table.iter_mut().filter(|(_, job)| job.group == group) {
+            if let (Wait::Until(due), Some(last)) = (job.wait, job.attempts.last()) {
+                let due = due.min(now.max(last.at + jobs.patience.of(job.work.effort())));
+                job.wait = Wait::Until(due);
+                jobs.timers.push(Reverse((due, *number)));
+            }
+        }
     }
 
     /// A broker that was asked later has answered first. If all are slow they answer together, so

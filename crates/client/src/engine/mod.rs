@@ -3,6 +3,7 @@
 
 mod broker;
 mod clock;
+mod delay;
 mod feeds;
 mod jobs;
 mod judge;
@@ -20,6 +21,7 @@ mod submit;
 mod survey;
 mod vouching;
 
+pub(crate) use delay::OUT_OF_REACH;
 pub use submit::admitting_group;
 
 use crate::GoneOffers;

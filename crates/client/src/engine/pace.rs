@@ -124,12 +124,14 @@ impl Budget {
         self.credit += COPY / 10;
     }
 
-    /// The group has answered a copy that was sent at `asked`.
-    pub fn heard(&mut self, asked: Micros, now: Micros) {
-        if now >= std::mem::replace(&mut self.heard_at, now) + SILENCE {
+    /// The group has answered a copy that was sent at `asked`. Returns whether that ends a silence.
+    pub fn heard(&mut self, asked: Micros, now: Micros) -> bool {
+        let is_back = now >= std::mem::replace(&mut self.heard_at, now) + SILENCE;
+        if is_back {
             self.back_at = now;
         }
         self.heard_since = self.heard_since.max(asked);
+        is_back
     }
 
     /// Whether job `number`, last sent at `sent`, may go again for free because it is lost. Each answer

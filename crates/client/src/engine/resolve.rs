@@ -44,6 +44,8 @@ pub struct Pending {
     tag: u64,
     /// Its id was drawn here, so nobody has sent it before.
     pub is_new: bool,
+    /// Its group has said that its fill is in doubt.
+    pub is_in_doubt: bool,
     wants_commit: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     stage: Stage,
@@ -57,6 +59,7 @@ impl Pending {
         Pending {
             tag,
             is_new,
+            is_in_doubt: false,
             wants_commit,
             request: None,
             stage: Stage::Unsigned,
@@ -141,7 +144,9 @@ impl Core {
             }
             // We think the group's time is later than it is.
             Fate::NotYet => self.sync_clock(id.group),
-            Fate::Pending { .. } => {}
+            Fate::Pending { in_doubt } => {
+                self.actions.entry(id).and_modify(|pending| pending.is_in_doubt = *in_doubt);
+            }
         }
     }
 

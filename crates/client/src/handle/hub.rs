@@ -73,7 +73,7 @@ impl Hub {
         awaited.deadline = awaited.deadline.max(deadline);
         awaited.waiters.retain(|waiter| !waiter.is_closed());
         awaited.waiters.push(sender);
-        Sent { id, outcome, _client: client }
+        Sent { id, outcome, explain_at: Instant::now() + client.explain_after, client }
     }
 
     /// Whether the action `id` of this very request is under way.

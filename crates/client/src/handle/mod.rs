@@ -1,6 +1,7 @@
 //! The async client: a cheap handle to a task that drives a [`crate::Core`].
 
 mod account;
+mod delay;
 mod follower;
 mod hub;
 mod past;
@@ -28,6 +29,9 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 
 /// Keeps deadlines from overflowing.
 const LONGEST_WAIT: Duration = Duration::from_secs(365 * 86_400);
+
+/// How long a trader waits by default before it is told of a partition.
+pub const EXPLAIN_AFTER: Duration = Duration::from_secs(9);
 
 /// Why a call has no result.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -63,6 +67,14 @@ pub enum Error {
     /// Not a failure: the action may have run, or may yet. Ask for its fate.
     #[error("{0} has no certified answer yet and may still run; ask for its fate")]
     Unresolved(ActionId),
+    /// Not a failure. The client goes on trying, and sending the same signed request is harmless.
+    #[error("{}", delay::describe(*.id, *.delay))]
+    Delayed { id: ActionId, delay: crate::Delay },
+    /// The group's time was needed first, so nothing was signed.
+    #[error(
+        "brokers answer, but none reaches the {asset} group; nothing was sent, so it is safe to try again"
+    )]
+    GroupUnreachable { asset: String },
     #[error(transparent)]
     Unserved(#[from] Unserved),
     #[error("the history that its group keeps gives no proof")]
@@ -132,6 +144,8 @@ pub struct Client {
     valid_for: Duration,
     read_timeout: Duration,
     action_timeout: Duration,
+    /// From when on a wait for an action ends with what holds it up.
+    explain_after: Duration,
     observer: Option<Arc<dyn Fn(ActionId) + Send + Sync>>,
 }
 
@@ -152,15 +166,17 @@ impl Client {
             valid_for,
             read_timeout,
             action_timeout,
+            explain_after: EXPLAIN_AFTER,
             observer: None,
         })
     }
 
     /// A handle whose calls give up after `timeout`. By default a read waits 10 s, and an action
-    /// until 15 s past its admit-by time.
+    /// until 15 s past its admit-by time, or 9 s if a group is out of reach.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         let timeout = timeout.min(LONGEST_WAIT);
-        Client { read_timeout: timeout, action_timeout: timeout, ..self.clone() }
+        let (read_timeout, action_timeout, explain_after) = (timeout, timeout, timeout);
+        Client { read_timeout, action_timeout, explain_after, ..self.clone() }
     }
 
     /// A handle that gives `observer` the id of each action that it signs, before that is sent. A

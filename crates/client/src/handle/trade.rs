@@ -18,8 +18,9 @@ const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
 pub struct Sent {
     pub id: ActionId,
     pub(super) outcome: oneshot::Receiver<Outcome>,
+    pub(super) explain_at: tokio::time::Instant,
     /// Keeps the connection open.
-    pub(super) _client: Client,
+    pub(super) client: Client,
 }
 
 impl Sent {
@@ -27,7 +28,7 @@ impl Sent {
     /// under a client id gets the answer to the first try, which has that one's id. If history no
     /// longer has that, it gets an [`Effect::Duplicate`] that names the first.
     pub async fn answer(self) -> Result<Answer, Error> {
-        let client = self._client.clone();
+        let client = self.client.clone();
         let answer = self.own_answer().await?;
         match (&answer.record, &answer.facts.effect) {
             (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
@@ -46,7 +47,7 @@ impl Sent {
     /// The same, but a used client id gives the group's word on that, whatever the first try did.
     pub async fn own_answer(self) -> Result<Answer, Error> {
         let id = self.id;
-        match self.outcome.await.map_err(|_| Error::Unresolved(id))? {
+        match self.outcome().await? {
             Outcome::Answered(answer) => unless_refused(*answer),
             Outcome::NeverRan { proof, hint } => Err(Error::NeverRan { id, proof, hint }),
             Outcome::Forgotten => Err(Error::Forgotten(id)),
@@ -149,7 +150,7 @@ impl Client {
         let mut reads = JoinSet::new();
         for group in unknown.await? {
             let client = self.clone();
-            reads.spawn(async move { client.health(group).await.map(drop) });
+            reads.spawn(async move { client.learn_time(group).await });
         }
         reads.join_all().await.into_iter().collect()
     }

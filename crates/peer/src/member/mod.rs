@@ -137,9 +137,14 @@ impl Member {
     }
 
     fn is_cut_off(&self, now: Micros) -> bool {
+        self.waits_alone(now, CUT_OFF_AFTER)
+    }
+
+    /// Whether its inputs have waited for `span`, in which it has not heard from two others.
+    fn waits_alone(&self, now: Micros, span: Micros) -> bool {
         let heard_lately =
-            |seat: &Seat| self.replica.last_heard(*seat).is_some_and(|at| now < at + CUT_OFF_AFTER);
-        self.replica.backlog().age_micros > CUT_OFF_AFTER
+            |seat: &Seat| self.replica.last_heard(*seat).is_some_and(|at| now < at + span);
+        self.replica.backlog().age_micros > span
             && Seat::ALL.into_iter().filter(heard_lately).count() < 2
     }
 
@@ -164,15 +169,23 @@ impl Member {
 
     /// This comes before the check of signatures, so that a refusal costs next to nothing.
     /// Streams finish work that is already under way, so load never turns them away.
-    pub fn has_room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> bool {
+    pub fn room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> Result<(), Reason> {
         let pressure = self.pressure(cx);
         // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
         let has_funds = |owner: &_| {
             let balance = || self.replica.machine().balance(owner);
             self.replica.is_executing() || balance().free > 0 || balance().escrowed > 0
         };
-        matches!(input, Input::Stream(_))
-            || self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds)
+        let fits = matches!(input, Input::Stream(_))
+            || self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds);
+        if fits { Ok(()) } else { Err(self.reason_for_queue(cx)) }
+    }
+
+    /// The members of an overloaded group still hear each other.
+    fn reason_for_queue(&self, cx: &Context) -> Reason {
+        let is_alone =
+            self.waits_alone(cx.now.monotonic, cx.tuning.limits.overload_after_ms * 1000);
+        if is_alone { Reason::GroupUnreachable } else { Reason::Overloaded }
     }
 
     fn pressure(&mut self, cx: &Context) -> u64 {
@@ -234,7 +247,7 @@ impl Member {
         if self.replica.submit(input, urgency, cx.now).is_err()
             && let Some(input) = copy
         {
-            shared.turn_away(cx, from, &input, Reason::Overloaded);
+            shared.turn_away(cx, from, &input, self.reason_for_queue(cx));
         }
     }
 

@@ -1,0 +1,38 @@
+//! Finds why an action has no outcome yet.
+
+use super::Core;
+use super::jobs::{Job, Purpose, Work};
+use super::pace::MS;
+use crate::Delay;
+use harbourline_types::{ActionId, Micros, io::Now};
+
+/// A group that has been asked for this long, and has certified nothing, is out of reach. It is
+/// longer than any gap between two copies of a job.
+pub const OUT_OF_REACH: Micros = 3_500 * MS;
+
+impl Core {
+    /// What holds up `id`, if it is more than slowness.
+    pub fn delay(&self, now: Now, id: ActionId) -> Option<Delay> {
+        let pending = self.actions.get(&id)?;
+        let is_silent = |job: &Job| {
+            let since = job.first_sent.max(self.clocks[job.group.index()].advanced_at());
+            now.monotonic >= since + OUT_OF_REACH
+        };
+        let backs_it =
+            |job: &&Job| matches!(job.work, Work::Fetch(_, Purpose::Answer(of)) if of == id);
+        match pending.job() {
+            None => {
+                self.jobs.table.values().filter(backs_it).any(is_silent).then_some(Delay::Unproven)
+            }
+            Some(_) if pending.is_in_doubt => Some(Delay::InDoubt),
+            Some(job) if !is_silent(self.jobs.table.get(&job)?) => None,
+            Some(_) if self.has_broker() => Some(Delay::GroupUnreachable),
+            Some(_) => Some(Delay::NoBroker),
+        }
+    }
+
+    /// Whether any broker is connected and ready.
+    pub fn has_broker(&self) -> bool {
+        self.pool.iter().any(|(_, broker)| broker.is_ready())
+    }
+}

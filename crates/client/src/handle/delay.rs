@@ -1,0 +1,84 @@
+//! Ends a wait with its cause when a group is out of reach.
+
+use super::{Client, Error, Sent};
+use crate::{Delay, OUT_OF_REACH, Outcome, Unserved, time_text};
+use harbourline_types::{ActionId, GroupId, Reason};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// The cause is sought this long before it is due, so that it comes ahead of a plain timeout.
+const LEAD: Duration = Duration::from_millis(100);
+/// How long the action's group has to say what it knows, and the gap until it is asked again.
+const INQUIRY: Duration = Duration::from_secs(1);
+
+pub(super) fn describe(id: ActionId, delay: Delay) -> String {
+    let may_run = || {
+        let until = time_text(id.admit_by);
+        format!("it may have run, or may until {until}, so sign anew only once its fate is never")
+    };
+    match delay {
+        Delay::NoBroker => format!("no broker is in reach for {id}; {}", may_run()),
+        Delay::GroupUnreachable => format!("no broker reaches the group of {id}; {}", may_run()),
+        Delay::InDoubt => format!(
+            "{id} was admitted, but its group is cut off from the others in its fill; its funds stay \
+             locked until it reaches them or a quorum of all groups, so do not sign anew"
+        ),
+        Delay::Unproven => {
+            format!(
+                "{id} has run, but a group with part of its proof is out of reach; do not sign anew"
+            )
+        }
+    }
+}
+
+impl Sent {
+    /// Has the wait end from `time` on, if a group is then out of reach.
+    pub fn explained_from(self, time: Instant) -> Sent {
+        Sent { explain_at: time, ..self }
+    }
+
+    pub(super) async fn outcome(mut self) -> Result<Outcome, Error> {
+        tokio::select! {
+            biased;
+            ended = &mut self.outcome => ended.map_err(|_| Error::Unresolved(self.id)),
+            delay = self.client.find_delay(self.id, self.explain_at) => Err(Error::Delayed { id: self.id, delay }),
+        }
+    }
+}
+
+impl Client {
+    /// Gives what holds up `id`, at `due` or as soon after as anything but slowness does.
+    async fn find_delay(&self, id: ActionId, due: Instant) -> Delay {
+        let mut look_at = due - LEAD;
+        loop {
+            // No group has been silent for long enough before this.
+            sleep_until((look_at - INQUIRY).max(Instant::now() + INQUIRY)).await;
+            // A group is silent about a repeat of a pending action. The core sees this answer too.
+            let _ = timeout_at(look_at, self.fate_alone(id)).await;
+            sleep_until(look_at).await;
+            let delay = self.call(move |hub| {
+                let now = hub.driver.now();
+                hub.driver.core().delay(now, id)
+            });
+            if let Ok(Some(delay)) = delay.await {
+                return delay;
+            }
+            look_at = Instant::now() + 2 * INQUIRY;
+        }
+    }
+
+    /// Reads a group's time, before an action for it is signed.
+    pub(super) async fn learn_time(&self, group: GroupId) -> Result<(), Error> {
+        let timeout = self.read_timeout.min(self.explain_after);
+        let Err(error) = self.with_timeout(timeout).health(group).await else { return Ok(()) };
+        let is_cut_off = match error {
+            Error::Unserved(Unserved::Rejected(Reason::GroupUnreachable)) => true,
+            Error::Timeout if timeout >= Duration::from_micros(OUT_OF_REACH) => {
+                self.call(|hub| hub.driver.core().has_broker()).await?
+            }
+            _ => false,
+        };
+        let asset = self.genesis.asset(group).filter(|_| is_cut_off);
+        Err(asset.map_or(error, |asset| Error::GroupUnreachable { asset: asset.symbol.clone() }))
+    }
+}
