@@ -92,9 +92,20 @@ class Market:
 class Network:
     """The one thing that a client trusts. Compare `id` with the hash that the founders gave."""
 
-    def __init__(self, genesis: wire.Genesis, roster_file: Path | None = None) -> None:
-        self.genesis = genesis
-        self.id = blake3(encode(genesis)).hexdigest()
+    def __init__(
+        self,
+        genesis: wire.Genesis,
+        roster_file: Path | None = None,
+        cancel_delays: Mapping[str, int] | None = None,
+    ) -> None:
+        # In milliseconds, by market (J7). A network with none has the id that it had without them.
+        self.genesis, self.cancel_delays = genesis, dict(sorted((cancel_delays or {}).items()))
+        delays = (
+            encode(self.cancel_delays.items(), tuple[tuple[str, int], ...])
+            if cancel_delays
+            else b""
+        )
+        self.id = blake3(encode(genesis) + delays).hexdigest()
         # Where the handovers that have been seen are kept.
         self.roster_file = roster_file or (None if genesis.test_network else _users_roster(self.id))
         self.assets = [Asset(*numbered) for numbered in enumerate(genesis.assets)]
@@ -106,11 +117,13 @@ class Network:
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a genesis.json."""
         try:
-            return cls(
-                _genesis(json.loads(Path(path).read_bytes())),
+            fields = json.loads(Path(path).read_bytes())
+            delays, roster = (
+                fields.pop("cancel_delays", None),
                 Path(path).absolute().with_suffix(".roster.json"),
             )
-        except (ValueError, LookupError, TypeError, ArithmeticError) as error:
+            return cls(_genesis(fields), roster, delays)
+        except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError) as error:
             raise BadRequest(f"{path} is not a genesis file: {error!r}") from error
 
     def asset(self, symbol: str) -> Asset:
