@@ -26,6 +26,8 @@ enum Command {
     Node(harbourline_node::Args),
     #[command(flatten)]
     Operator(harbourline_operator::Command),
+    /// Run a FIX 4.4 gateway
+    Fix(harbourline_fix::Args),
     /// Start a small funded network on this machine
     Dev(harbourline_testbed::dev::Args),
     /// Run a workload on real peers, with its faults, and audit the result
@@ -43,6 +45,7 @@ fn main() -> ExitCode {
         Command::Trader(command) => trader::run(*command),
         Command::Node(args) => return harbourline_node::run(args),
         Command::Operator(command) => harbourline_operator::run(command),
+        Command::Fix(args) => harbourline_fix::run(args),
         Command::Dev(args) => harbourline_testbed::dev::run(args),
         Command::Replay(args) => harbourline_testbed::replay::run(args),
         Command::Trace(args) => harbourline_trace::run(args),

@@ -1,7 +1,7 @@
 //! `harbourline dev`: a small funded network on this machine.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::Context;
 use harbourline_client::{SavedCertificate, Trader};
+use harbourline_fix::{Gateway, SessionConfig};
 use harbourline_link::keyfile;
 use harbourline_trace::Reader;
 use harbourline_types::{
@@ -16,7 +17,7 @@ use harbourline_types::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::network::{self, GENESIS_FILE, Network, Settings, Sites, URLS_FILE, ports};
+use crate::network::{self, FIX_FILE, GENESIS_FILE, Network, Settings, Sites, URLS_FILE, ports};
 use crate::visitor::Visitor;
 
 const SETUP: &str = include_str!("dev.jsonl");
@@ -67,6 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         keyfile::save(&key_file(&dir, name), &fixture::trader_key(number))?;
     }
     network.wait_until_ready(PATIENCE)?;
+    let fix = start_fix_gateway(&dir)?;
     network::publish_urls(&dir, &urls)?;
     let symbols: Vec<&str> = setup.assets.iter().map(|asset| &*asset.symbol).collect();
     println!("{} peers are running, four for each of {}.\n", setup.peers(), symbols.join(", "));
@@ -74,13 +76,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.demo {
         demonstrate(&genesis, args.dir.map(|_| dir.join("setup/fill.json")))?;
     } else {
-        explain(&dir, &genesis, ports[0].number);
+        explain(&dir, &genesis, ports[0].number, fix);
         runtime.block_on(async {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         });
     }
     network.stop();
     Ok(())
+}
+
+/// The gateway runs on a thread of this process, and ends with it.
+fn start_fix_gateway(dir: &Path) -> anyhow::Result<SocketAddr> {
+    let session = |name: &&str| {
+        (name.to_string(), SessionConfig { key: Some(key_file(dir, name)), ..Default::default() })
+    };
+    let gateway = Gateway::open(harbourline_fix::Config {
+        genesis: dir.join(GENESIS_FILE),
+        listen: (LOOPBACK, 0).into(),
+        data_dir: dir.join("setup/fix"),
+        comp_id: harbourline_fix::Config::default_comp_id(),
+        sessions: TRADERS[..2].iter().map(session).collect(),
+    })?;
+    let address = gateway.address()?;
+    std::thread::spawn(|| gateway.serve().map_err(|error| eprintln!("FIX gateway: {error:#}")));
+    network::publish(dir, FIX_FILE, &format!("{address}\n"))?;
+    Ok(address)
 }
 
 fn key_file(dir: &Path, trader: &str) -> PathBuf {
@@ -92,12 +112,13 @@ fn name(account: Account) -> anyhow::Result<&'static str> {
     Ok((0..).zip(TRADERS).find(owns).context("a stranger took part in the trade")?.1)
 }
 
-fn explain(dir: &Path, genesis: &Genesis, http_port: u16) {
+fn explain(dir: &Path, genesis: &Genesis, http_port: u16, fix: SocketAddr) {
     let markets: Vec<&str> = genesis.markets.iter().map(|market| &*market.name).collect();
     let program = std::env::args().next().unwrap_or_default();
     let [alice, bob] = [TRADERS[0], TRADERS[1]].map(|name| key_file(dir, name));
     println!("Web page and API  http://{LOOPBACK}:{http_port}");
     println!("Every peer's API  listed in {}", dir.join(URLS_FILE).display());
+    println!("FIX 4.4 gateway   {fix}, as HARBOURLINE, for alice and bob");
     println!("First broker      {}", genesis.assets[0].members[0].address);
     println!("Markets           {}", markets.join(", "));
     println!("Funded traders    {} (anyone can derive their keys)", TRADERS.join(", "));

@@ -14,6 +14,8 @@ use rayon::prelude::*;
 pub const GENESIS_FILE: &str = "genesis.json";
 /// Lists every peer's HTTP API, once all this machine's peers are ready.
 pub const URLS_FILE: &str = "http.txt";
+/// Has the FIX gateway's address.
+pub const FIX_FILE: &str = "fix.txt";
 /// What a test network puts in its folder, beside the genesis file.
 const FOLDERS: [&str; 3] = ["peers", "setup", "old-disks"];
 
@@ -33,18 +35,27 @@ pub fn clear_folder(dir: &Path) -> anyhow::Result<(PathBuf, fs::File)> {
     for folder in FOLDERS.map(|name| dir.join(name)).iter().filter(|folder| folder.exists()) {
         fs::remove_dir_all(folder)?;
     }
-    if is_ours && dir.join(URLS_FILE).exists() {
-        fs::remove_file(dir.join(URLS_FILE))?;
+    for file in [URLS_FILE, FIX_FILE]
+        .map(|name| dir.join(name))
+        .iter()
+        .filter(|file| is_ours && file.exists())
+    {
+        fs::remove_file(file)?;
     }
     Ok((dir.canonicalize()?, lock))
 }
 
 /// Writes [`URLS_FILE`] in one step, since scripts take its presence to mean that all is ready.
 pub fn publish_urls(dir: &Path, urls: &str) -> std::io::Result<()> {
-    let draft = dir.join("setup").join(URLS_FILE);
+    publish(dir, URLS_FILE, urls)
+}
+
+/// Writes any file of the folder in one step.
+pub fn publish(dir: &Path, name: &str, text: &str) -> std::io::Result<()> {
+    let draft = dir.join("setup").join(name);
     fs::create_dir_all(dir.join("setup"))?;
-    fs::write(&draft, urls)?;
-    fs::rename(draft, dir.join(URLS_FILE))
+    fs::write(&draft, text)?;
+    fs::rename(draft, dir.join(name))
 }
 
 /// Derives every trader's key.

@@ -21,7 +21,9 @@ use harbourline_peer::sampling::Sighting;
 use harbourline_trace::site_of;
 use harbourline_types::PeerId;
 
-pub use founding::{GENESIS_FILE, URLS_FILE, clear_folder, found, opening, publish_urls};
+pub use founding::{
+    FIX_FILE, GENESIS_FILE, URLS_FILE, clear_folder, found, opening, publish, publish_urls,
+};
 use peer::Peer;
 pub use peer::{Conditions, PeerReport};
 pub use process::Usage;

@@ -1,0 +1,221 @@
+//! The FIX gateway, between QuickFIX and real peers.
+
+mod quickfix;
+
+use quickfix::QuickFix;
+use serde_json::Value;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+const BUY: u8 = 1;
+const SELL: u8 = 2;
+const WHEN: &str = "60=20270101-00:00:00";
+
+struct Network {
+    dir: tempfile::TempDir,
+    dev: Child,
+    gateway: Option<Child>,
+}
+
+impl Network {
+    fn start() -> Network {
+        let dir = tempfile::tempdir().unwrap();
+        let dev = harbourline(&dir, "dev --dir net").stdout(Stdio::null()).spawn().unwrap();
+        let (network, started) = (Network { dir, dev, gateway: None }, Instant::now());
+        while !network.dir.path().join("net/http.txt").exists() {
+            assert!(started.elapsed() < Duration::from_secs(90), "the network did not start");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        network
+    }
+
+    fn log_on(&self, name: &str) -> QuickFix {
+        let own = self.dir.path().join("address");
+        let file = if own.exists() { own } else { self.dir.path().join("net/fix.txt") };
+        QuickFix::log_on(self.dir.path(), &fs::read_to_string(file).unwrap(), name)
+    }
+
+    /// Kills the gateway of its own, if it has one, and starts one on the same port.
+    fn restart_gateway(&mut self, sessions: &str) {
+        if let Some(mut old) = self.gateway.take() {
+            old.kill().unwrap();
+            old.wait().unwrap();
+        }
+        let file = |name| self.dir.path().join(name);
+        // The host is this test's own, so no other program takes the port between two runs.
+        let listen = fs::read_to_string(file("address")).unwrap_or("127.0.44.1:0".into());
+        let config =
+            format!("genesis = 'net/genesis.json'\ndata_dir = 'fix'\nlisten = '{listen}'\n");
+        fs::write(file("fix.toml"), config + sessions).unwrap();
+        let command =
+            harbourline(&self.dir, "fix --config fix.toml").stdout(Stdio::piped()).spawn();
+        let output = self.gateway.insert(command.unwrap()).stdout.take().unwrap();
+        let line = BufReader::new(output).lines().next().unwrap().unwrap();
+        fs::write(file("address"), line.rsplit(' ').next().unwrap()).unwrap();
+    }
+
+    fn ask(&self, command: &str, trader: &str) -> Value {
+        let line =
+            format!("{command} --json --genesis net/genesis.json --key net/setup/{trader}.key");
+        serde_json::from_slice(&harbourline(&self.dir, &line).output().unwrap().stdout).unwrap()
+    }
+
+    /// BTC and EUR, in atoms.
+    fn totals(&self, trader: &str) -> [i128; 2] {
+        let balances = self.ask("balances", trader);
+        let rows = balances.get("balances").unwrap_or(&balances);
+        let part = |row: usize, name: &str| scaled(rows[row][name].as_str().unwrap(), [8, 2][row]);
+        [0, 1].map(|row| part(row, "free") + part(row, "escrowed"))
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.gateway.iter_mut().for_each(|gateway| _ = (gateway.kill(), gateway.wait()));
+        _ = Command::new("kill").arg(self.dev.id().to_string()).status();
+        _ = self.dev.wait();
+    }
+}
+
+fn harbourline(dir: &tempfile::TempDir, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_harbourline"));
+    command.args(line.split(' ')).current_dir(dir);
+    command
+}
+
+fn scaled(decimal: &str, places: usize) -> i128 {
+    let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));
+    format!("{whole}{fraction:0<places$}").parse().unwrap()
+}
+
+fn terms(name: &str, side: u8, size: &str, price: u32) -> String {
+    format!("11={name}|55=BTC/EUR|54={side}|{WHEN}|38={size}|40=2|44={price}")
+}
+
+fn order(name: &str, side: u8, size: &str, price: u32) -> String {
+    format!("35=D|{}", terms(name, side, size, price))
+}
+
+fn cancel(name: &str, old: &str) -> String {
+    format!("35=F|41={old}|11={name}|55=BTC/EUR|54={SELL}|{WHEN}")
+}
+
+#[test]
+fn each_request_gets_the_reports_that_the_dictionary_allows() {
+    let network = Network::start();
+    let [mut alice, mut bob] = ["alice", "bob"].map(|name| network.log_on(name));
+    alice.send(&order("a", SELL, "1", 60000));
+    let id = alice.expect("35=8|11=a|150=0|39=0|151=1.000").get(37).to_owned();
+    bob.send(&(order("b", BUY, "0.4", 60100) + "|59=3"));
+    bob.expect("150=0");
+    let trade = bob.expect("150=F|39=2|32=0.400|31=60000|14=0.400|151=0.000|6=60000|851=2");
+    assert_eq!(alice.expect("150=F|39=1|151=0.600|851=1").get(17), trade.get(17));
+
+    alice.send(&format!("35=G|41=a|{}", terms("a2", SELL, "1", 60010)));
+    alice.expect(&format!("150=5|39=1|37={id}|11=a2|41=a|14=0.400|151=0.600|44=60010"));
+    bob.send("35=V|262=m|263=1|264=5|265=0|267=2|269=0|269=1|146=1|55=BTC/EUR");
+    bob.expect("35=W|262=m|268=1|269=1|270=60010|271=0.600");
+    alice.send(&format!("35=G|41=a2|{}", terms("a3", SELL, "0.4", 60010)));
+    alice.expect("35=9|11=a3|41=a2|434=2|39=1");
+    network.ask("buy BTC/EUR 0.2 60010", "carol");
+    alice.expect("150=F|11=a2|14=0.600|6=60003.3333333");
+    bob.expect("35=W|271=0.400");
+    bob.send("35=V|262=m|263=2|264=5|267=1|269=0|146=1|55=BTC/EUR");
+    bob.send(&(order("fok", BUY, "1", 60100) + "|59=4"));
+    bob.until("11=fok|150=4|39=4|14=0.000");
+    bob.send(&(order("maker", BUY, "1", 60100) + "|18=6"));
+    bob.expect("11=maker|150=8");
+
+    alice.send(&cancel("a4", "a2"));
+    alice.expect("150=4|39=4|11=a4|41=a2|14=0.600|151=0.000");
+    alice.send(&cancel("a5", "a4"));
+    alice.expect("35=9|102=0|39=4");
+    alice.send(&cancel("a6", "nothing"));
+    alice.expect("35=9|102=1");
+    alice.send("35=H|11=a4|55=BTC/EUR|54=2");
+    alice.expect("150=I|39=4|14=0.600");
+    for bad in
+        [order("a4", SELL, "1", 10), order("x", SELL, "0.0001", 10), order("y", SELL, "999999", 10)]
+    {
+        alice.send(&bad);
+        alice.expect("35=8|150=8|39=8");
+    }
+    alice.send("35=D|55=BTC/EUR");
+    alice.expect("35=3|371=11|373=1");
+    alice.send("35=R|131=q|146=1|55=BTC/EUR");
+    alice.expect("35=j|372=R");
+
+    for n in 0..50 {
+        alice.send(&order(&format!("q{n}"), SELL, "0.001", 70000));
+        if n % 2 == 0 {
+            alice.send(&cancel(&format!("c{n}"), &format!("q{n}")));
+        }
+    }
+    let before = alice.reports("150=4").len();
+    alice.send(&format!("35=q|11=all|530=7|{WHEN}"));
+    alice.until("35=r|11=all|531=7");
+    while alice.reports("150=4").len() < before + 50 {
+        alice.next();
+    }
+}
+
+#[test]
+fn no_fill_is_lost_or_reported_twice_when_either_side_is_killed() {
+    const TRADES: usize = 600;
+    let mut network = Network::start();
+    let alices = harbourline_types::fixture::trader_key(0).public();
+    let sessions = format!(
+        "sessions.alice.key = 'net/setup/alice.key'\nsessions.copy.account = '{alices}'\n\
+         sessions.bob.key = 'net/setup/bob.key'\n\
+         sessions.carol = {{ key = 'net/setup/carol.key', cancel_on_disconnect = true }}"
+    );
+    network.restart_gateway(&sessions);
+    let before = ["alice", "bob"].map(|name| network.totals(name));
+    let [mut copy, mut alice, mut bob] = ["copy", "alice", "bob"].map(|name| network.log_on(name));
+    alice.send(&order("quote", SELL, "1", 60010));
+    alice.expect("150=0");
+
+    for n in 0..TRADES {
+        bob.send(&(order(&n.to_string(), BUY, "0.001", 60010) + "|59=3"));
+        match n {
+            100 | 350 | 550 => {
+                bob.until("150=F");
+                network.restart_gateway(&sessions);
+                bob.until("35=A");
+            }
+            200 => alice.kill(),
+            400 => alice.restart(),
+            // QuickFIX itself loses what it has yet to read from the pipe.
+            450 => {
+                bob.until("11=450");
+                bob.kill();
+                bob.restart();
+            }
+            _ => std::thread::sleep(Duration::from_millis(2)),
+        }
+    }
+    for (client, fill) in [(&mut alice, "150=F"), (&mut bob, "150=F"), (&mut copy, "35=AE")] {
+        while client.reports(fill).len() < TRADES {
+            client.next();
+        }
+    }
+    for ((client, name), (sign, before)) in
+        [(&alice, "alice"), (&bob, "bob")].into_iter().zip([-1, 1].into_iter().zip(before))
+    {
+        let booked = client.reports("150=F").values().fold(before, |[btc, eur], fill| {
+            let size = sign * scaled(fill.get(32), 8);
+            [btc + size, eur - size * scaled(fill.get(31), 2) / 100_000_000]
+        });
+        assert_eq!(booked, network.totals(name));
+    }
+    assert!(copy.reports("35=AE").keys().all(|id| alice.reports("150=F").contains_key(id)));
+
+    let mut carol = network.log_on("carol");
+    carol.send(&order("left", SELL, "1", 90000));
+    carol.expect("150=0");
+    carol.kill();
+    carol.restart();
+    carol.until("11=left|150=4");
+}

@@ -1,0 +1,36 @@
+//! A FIX 4.4 gateway, which a firm runs beside its own trading keys.
+//!
+//! Each session keeps one journal. A batch of events changes its sequence numbers, its orders and
+//! its place in the account's history in one synced write, and only then is anything sent. So a
+//! kill at any moment neither loses a fill nor reports one twice.
+
+mod config;
+mod entry;
+mod journal;
+mod market_data;
+mod message;
+mod orders;
+mod reports;
+mod server;
+mod session;
+mod state;
+mod tags;
+mod trading;
+
+pub use config::{Config, SessionConfig};
+pub use server::Gateway;
+
+/// Runs a FIX 4.4 gateway.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The gateway's config file
+    #[arg(long, value_name = "FILE")]
+    config: std::path::PathBuf,
+}
+
+/// Runs the `fix` command until it is killed, or a journal cannot be written.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let gateway = Gateway::open(Config::load(&args.config)?)?;
+    println!("The FIX gateway listens on {}", gateway.address()?);
+    gateway.serve()
+}
