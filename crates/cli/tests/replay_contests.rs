@@ -37,3 +37,15 @@ fn with_a_member_of_each_group_lying() {
         assert_exact_counts(&format!("seed={seed},fault=lie,how={how},window-at=1,window=6"));
     }
 }
+
+#[test]
+fn a_few_firms_sweep_steadily_and_none_pays_for_being_stale() {
+    let sweeps = "sweep-rate=30,sweep-firms=4,sweep-mix=20+30+50,retail-markets=3";
+    let run = Run::of(&format!("gen:seed=5,rate=100,traders=500,seconds=10,{sweeps}"));
+    println!("{:#}", run.json("report")["tags"]);
+    let [alone, rival] = ["alone", "rival"]
+        .map(|kind| ["sent", "filled"].map(|it| run.count(&format!("/tags/sweep-{kind}/{it}"))));
+    assert!(alone[0] > 30 && rival[0] > 30);
+    assert_eq!((alone[1], 4 * rival[1]), (alone[0], rival[0]));
+    assert_eq!(run.count("/tags/sweep-stale/filled"), 0);
+}

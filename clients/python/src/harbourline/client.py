@@ -218,7 +218,7 @@ class Client(Reader):
             raise BadRequest(f"a sweep has from 1 to {_MOST_LEGS} legs")
         parts = [wire.SweepLeg(self._limit(x), tuple(map(self._action_id, x.offers))) for x in legs]
         sweep = wire.Sweep(tuple(parts), _fee(fee))
-        answer = await self._one(self._payer(parts[0].limit), sweep, client_id)
+        answer = await self._one(self._home(parts), sweep, client_id)
         return views.answered_trades(self.network, answer, sweep.fee)
 
     async def transfer(
@@ -275,6 +275,12 @@ class Client(Reader):
 
     def _payer(self, limit: wire.Limit) -> int:
         return self.network.markets[limit.market].payer(limit.side)
+
+    def _home(self, legs: Sequence[wire.SweepLeg]) -> int:
+        """The payer that shares most legs. Every client picks this one, so rivals meet there."""
+        markets = [self.network.markets[leg.limit.market] for leg in legs]
+        groups = [asset.group for market in markets for asset in (market.base, market.quote)]
+        return max(sorted({self._payer(leg.limit) for leg in legs}), key=groups.count)
 
     def _limit(self, order: OrderRequest | Leg) -> wire.Limit:
         market = self.network.market(order.symbol)
