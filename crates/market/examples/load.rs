@@ -3,7 +3,7 @@
 //!     cargo run --release -p harbourline-market --example load -- assets=60,rate=40000,seconds=20
 //!
 //! Groups commit every 20 ms, and every input travels for 5 to 25 ms of made-up time. A second
-//! argument multiplies those times.
+//! argument multiplies those times, and a third, `first`, runs the first rules.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/harness/mod.rs"]
@@ -11,7 +11,7 @@ mod harness;
 
 use harbourline_market::Exchange;
 use harbourline_trace::{WARMUP, generate::Generator};
-use harbourline_types::{ActionId, Machine, Millis};
+use harbourline_types::{ActionId, Machine, Millis, Record};
 use harness::{Conditions, Group, Net, Player};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -24,7 +24,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut generator = Generator::new(&spec)?;
     let slow: Millis = std::env::args().nth(2).map_or(Ok(1), |factor| factor.parse())?;
     let (commit_ms, delay_ms) = (20 * slow, (5 * slow, 25 * slow));
-    let conditions = Conditions { commit_ms, delay_ms, history: false, ..Conditions::CALM };
+    let revised = std::env::args().nth(3).is_none_or(|rules| rules != "first");
+    let conditions =
+        Conditions { commit_ms, delay_ms, revised, history: false, ..Conditions::CALM };
     let mut player = Player::new(generator.setup(), conditions, 1);
     let mut sent = BTreeMap::<_, Vec<_>>::new();
     let (mut began, mut frozen) = (None, (0, Vec::new()));
@@ -36,7 +38,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             net.groups
                 .iter_mut()
                 .for_each(|group| (group.applied, group.actions) = (Vec::new(), 0));
-            (net.messages, net.tops) = (0, 0);
+            (net.messages, net.tops, net.extracts) = (0, 0, 0);
             net.now
         });
         if net.now >= frozen.0 {
@@ -49,6 +51,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     net.run_for(5_000);
     println!("fills: {} of the instant exchange's {}", net.trades, generator.instant_fills());
     println!("messages between groups: {}, of which {} tops", net.messages, net.tops);
+    println!("extracts that carried them: {}", net.extracts);
     sent.iter().for_each(|(tag, sent)| report_waits(net, tag, sent));
     let busiest = net.groups.iter_mut().max_by_key(|group| group.actions).ok_or("no groups")?;
     report_speed(busiest, seconds);
@@ -60,6 +63,13 @@ fn report_waits(net: &Net, tag: &str, sent: &[(ActionId, Millis)]) {
     waits.sort_unstable();
     let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
     println!("{tag}: {} actions, answered in {p50} ms at p50 and {p99} ms at p99", waits.len());
+    let mut refusals = BTreeMap::<_, u64>::new();
+    for (id, _) in sent {
+        if let Record::Refused { reason, .. } = net.answers[id].1 {
+            *refusals.entry(format!("{reason:?}")).or_default() += 1;
+        }
+    }
+    refusals.iter().for_each(|(reason, count)| println!("  {count} refused as {reason}"));
 }
 
 fn report_speed(group: &mut Group, seconds: f64) {

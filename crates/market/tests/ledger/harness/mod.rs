@@ -80,6 +80,8 @@ pub struct Net {
     pub trades: u64,
     pub messages: u64,
     pub tops: u64,
+    /// How many signed extracts have carried those messages.
+    pub extracts: u64,
     transit: BTreeMap<Millis, Vec<(GroupId, Input)>>,
 }
 
@@ -115,6 +117,7 @@ impl Net {
             trades: 0,
             messages: 0,
             tops: 0,
+            extracts: 0,
             transit: BTreeMap::new(),
             genesis,
             opening,
@@ -198,6 +201,7 @@ impl Net {
         let commit =
             fixture::certify(&self.genesis, place, previous.unwrap_or(Digest::ZERO), records);
         group.history.extend(self.conditions.history.then(|| commit.stored.clone()));
+        self.extracts += streams.len() as u64;
         for (to, indices) in streams {
             let is_cut = self.cut.contains(&id) || self.cut.contains(&to);
             if to != id && !is_cut && !self.rng.random_bool(self.conditions.losses) {

@@ -111,7 +111,10 @@ impl Player {
                     offers: leg.offers.iter().flatten().map(|id| self.offers[id].0).collect(),
                 };
                 let legs: Vec<_> = legs.iter().map(leg).collect();
-                (trader, payer(&legs[0].limit), Action::Sweep { legs, fee: None })
+                // The first asset shares every leg of a generated sweep, so clients would pick it.
+                let may_be_home = if self.net.conditions.revised { &legs[..] } else { &legs[..1] };
+                let home = may_be_home.iter().map(|leg| payer(&leg.limit)).min().unwrap();
+                (trader, home, Action::Sweep { legs, fee: None })
             }
             Op::Transfer { trader, to, asset, amount, .. } => {
                 let to = self.net.opening.accounts[to as usize];
