@@ -184,7 +184,9 @@ impl Entry {
                 head.author.index() < SEATS
                     && (1..MAX_ROUND).contains(&head.round)
                     && payload.len() <= MAX_PAYLOAD
-                    && (head.has_work() || payload.is_empty())
+                    && (head.has_work()
+                        || payload.is_empty()
+                        || head.work.rules().has(harbourline_types::Rule::Sealing))
             }
             Entry::Certificate(..) => payload.is_empty(),
         };
@@ -251,11 +253,6 @@ impl Block {
 
     pub fn make_void(&mut self) {
         (self.inputs, self.valid) = (Vec::new(), Halves::NONE);
-    }
-
-    /// Whether it asks for a commit only to give out parts of keys, which ends a wave and starts none.
-    pub fn has_only_parts(&self) -> bool {
-        matches!(self.inputs[..], [Input::Unsealing(harbourline_types::Unsealing::Parts(_))])
     }
 
     /// Whether an unpacked block that is not yet ordered has had its inputs struck out.

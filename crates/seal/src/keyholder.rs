@@ -2,7 +2,8 @@
 
 use crate::cipher::{self, Secret};
 use crate::dealing::Dealing;
-use crate::sealing::{Sealing, part};
+use crate::opening::part;
+use crate::sealing::Sealing;
 use harbourline_flow::Generations;
 use harbourline_types::{
     Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, SignedRequest,
@@ -95,8 +96,7 @@ impl Keyholder {
 
     /// This member's parts of the key of `seal`, if it is of this epoch and the locks are fixed.
     pub fn parts(&mut self, seal: &Seal) -> Option<[Tag; SEATS - 1]> {
-        let is_ours = (seal.group, seal.epoch) == (self.committee.group(), self.epoch());
-        let locks = self.locks.as_ref().filter(|_| is_ours)?;
+        let locks = self.locks.as_ref().filter(|_| seal.is_for(&self.committee))?;
         let secrets = self.sealers.iter().find_map(|known| known.get(&seal.sealer)).copied();
         let secrets = secrets.unwrap_or_else(|| {
             locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer).unwrap_or_default())

@@ -1,6 +1,6 @@
 //! Four members and their ledger, with no ordering between them.
 
-use harbourline_seal::{Keyholder, Sealer, Sealing};
+use harbourline_seal::{Keyholder, Opening, Sealer, Sealing};
 use harbourline_types::*;
 use std::sync::Arc;
 
@@ -78,14 +78,27 @@ impl Group {
         Sealer::new(self.network(), signed.locks, &[7; 32]).unwrap().seal(request).unwrap()
     }
 
-    fn parts(&mut self, seat: u8, seals: &[&SignedSeal]) -> (Seat, Input) {
-        let member = &mut self.members[usize::from(seat)];
-        let parts = seals.iter().map(|s| (s.seal.name(), member.parts(&s.seal).unwrap()));
-        (Seat(seat), Input::Unsealing(Unsealing::Parts(parts.collect())))
+    /// What these members' true parts say of the seals among `inputs`.
+    fn opening(&mut self, inputs: &[(Seat, Input)], speakers: &[u8]) -> Opening {
+        let seal = |(_, input): &(Seat, Input)| match input {
+            Input::Sealed { seal, .. } => Some(seal.seal.clone()),
+            _ => None,
+        };
+        let seals: Vec<_> = inputs.iter().filter_map(seal).collect();
+        let mut opening = Opening::new(seals.iter().map(Seal::name));
+        for &seat in speakers {
+            let member = &mut self.members[usize::from(seat)];
+            let parts: Vec<_> =
+                seals.iter().map(|s| (s.name(), member.parts(s).unwrap())).collect();
+            opening.hear(Seat(seat), &parts);
+        }
+        opening
     }
 
-    fn all_parts(&mut self, seals: &[&SignedSeal]) -> [(Seat, Input); 3] {
-        [0, 1, 2].map(|seat| self.parts(seat, seals))
+    /// Commits `inputs` with the keys that three members' parts give.
+    fn open(&mut self, inputs: &[(Seat, Input)], speakers: [u8; 3]) -> Vec<u64> {
+        let keys = self.opening(inputs, &speakers).keys().expect("three members are enough");
+        self.commit(inputs.iter().cloned().chain([(Seat(0), Input::Unsealing(keys))]))
     }
 }
 
@@ -113,10 +126,8 @@ fn j2_any_three_members_deal_locks_that_all_sound_ones_hold_whatever_the_fourth_
         group.members = Seat::ALL.map(|seat| keyholder(group.verifier.genesis(), seat));
         assert!(group.members.iter_mut().all(|member| member.follow(&group.ledger).is_empty()));
         let seal = group.seal(&group.request(1));
-        assert_eq!(group.commit([sealed(0, &seal)]), [0; 0]);
-        let sound = Seat::ALL.into_iter().filter(|seat| *seat != liar);
-        let parts: Vec<_> = sound.map(|seat| group.parts(seat.0, &[&seal])).collect();
-        assert_eq!(group.commit(parts), [1], "{liar} {spoilt}");
+        let sound = [1, 2, 3].map(|step| (liar.0 + step) % 4);
+        assert_eq!(group.open(&[sealed(0, &seal)], sound), [1], "{liar} {spoilt}");
     }
 }
 
@@ -139,27 +150,31 @@ fn j1_a_spoilt_copy_does_not_verify() {
 }
 
 #[test]
-fn j3_false_parts_open_nothing_and_later_requests_wait_for_the_true_ones() {
+fn j3_false_parts_give_no_key_until_the_spare_has_spoken_and_then_the_true_one() {
     let mut group = Group::honest();
     let seal = group.seal(&group.request(1));
-    assert_eq!(group.commit([sealed(0, &seal), (Seat(1), group.plain(2))]), [2]);
-    let false_parts = Unsealing::Parts(vec![(seal.seal.name(), [Tag([0; 16]); 3])]);
-    let [first, _, third] = group.all_parts(&[&seal]);
-    let liar = [(Seat(1), Input::Unsealing(false_parts)), (Seat(1), group.plain(3))];
-    assert_eq!(group.commit(liar.into_iter().chain([first, third])), [0; 0]);
-    assert!(group.ledger.contradicting(Seat(0)).eq([Seat(1)]));
-    let spare = group.parts(3, &[&seal]);
-    assert_eq!(group.commit([(Seat(1), group.plain(4)), spare]), [1, 3, 4]);
-    assert_eq!((group.ledger.unopened().count(), group.ledger.oldest()), (0, None));
+    let (inputs, name) = ([sealed(0, &seal)], seal.seal.name());
+    let truth = group.opening(&inputs, &[0, 1, 2]).keys();
+    for (speakers, keys) in [(&[0, 2][..], None), (&[0, 2, 3], truth)] {
+        let mut opening = group.opening(&inputs, speakers);
+        assert!(opening.is_silent(Seat(1)) && opening.lacks(Seat(1), &name));
+        opening.hear(Seat(1), &[(name, [Tag([0; 16]); 3])]);
+        assert_eq!(opening.keys(), keys);
+        assert_eq!([1, 2].map(|seat| opening.differ(Seat(0), Seat(seat))), [true, false]);
+    }
 }
 
 #[test]
-fn j4_a_request_that_is_ordered_with_a_seals_parts_runs_after_it() {
+fn j3_no_block_can_bring_its_own_keys() {
+    let keys = Input::Unsealing(Unsealing::Keys(Default::default()));
+    assert!(!Group::honest().verifier.all_valid([&keys]));
+}
+
+#[test]
+fn j4_a_plain_request_runs_after_the_seals_of_its_round() {
     let mut group = Group::honest();
-    let seal = group.seal(&group.request(1));
-    let [first, second, third] = group.all_parts(&[&seal]);
-    assert_eq!(group.commit([(Seat(1), group.plain(2)), sealed(0, &seal), first]), [0; 0]);
-    assert_eq!(group.commit([second, third]), [1, 2]);
+    let inputs = [(Seat(1), group.plain(2)), sealed(0, &group.seal(&group.request(1)))];
+    assert_eq!(group.open(&inputs, [0, 1, 2]), [1, 2]);
 }
 
 #[test]
@@ -167,11 +182,10 @@ fn j4_a_seal_of_a_later_round_runs_later_even_in_the_same_commit() {
     let mut group = Group::honest();
     for heat in 0..20 {
         let [victim, liar] = [0, 1].map(|side| group.seal(&group.request(2 * heat + side)));
-        let (next, shown) = (Input::Unsealing(Unsealing::NextRound), group.parts(0, &[&victim]));
+        let next = Input::Unsealing(Unsealing::NextRound);
         assert!(!group.verifier.all_valid([&next]));
-        group.commit([sealed(0, &victim), (Seat(1), next), sealed(1, &liar), shown]);
-        let parts = group.all_parts(&[&victim, &liar]);
-        assert_eq!(group.commit(parts), [2 * heat, 2 * heat + 1]);
+        let inputs = [sealed(0, &victim), (Seat(1), next), sealed(1, &liar)];
+        assert_eq!(group.open(&inputs, [0, 1, 2]), [2 * heat, 2 * heat + 1]);
     }
 }
 
@@ -183,11 +197,9 @@ fn j3_a_seal_with_garbage_a_forgery_or_other_ids_in_it_is_dropped_and_holds_noth
     let forged = group.seal(&SignedRequest { signature: Signature([7; 64]), ..group.request(2) });
     let mut misnamed = group.seal(&group.request(3));
     misnamed.seal.ids[0].admit_by += 1;
-    let sound = group.seal(&group.request(4));
-    let seals = [&garbage, &forged, &misnamed, &sound, &sound];
-    assert_eq!(group.commit(seals.map(|seal| sealed(0, seal))), [0; 0]);
-    let parts = group.all_parts(&seals);
-    assert_eq!(group.commit(parts.into_iter().chain([(Seat(0), group.plain(5))])), [4, 5]);
+    let seals = [garbage, forged, misnamed, group.seal(&group.request(4))].map(|s| sealed(0, &s));
+    let inputs = [&seals[..], &[(Seat(0), group.plain(5))]].concat();
+    assert_eq!(group.open(&inputs, [0, 1, 2]), [4, 5]);
 }
 
 #[test]
@@ -197,9 +209,8 @@ fn j4_each_seat_wins_half_of_its_dead_heats() {
         let mut wins = 0;
         for heat in 0..1_000 {
             let seals = [0, 1].map(|side| group.seal(&group.request(2 * heat + side)));
-            group.commit([0, 1].map(|side| sealed(pair[side], &seals[side])));
-            let parts = group.all_parts(&seals.each_ref());
-            wins += u32::from(group.commit(parts)[0] == 2 * heat);
+            let inputs = [0, 1].map(|side| sealed(pair[side], &seals[side]));
+            wins += u32::from(group.open(&inputs, [0, 1, 2])[0] == 2 * heat);
         }
         assert!((450..=550).contains(&wins), "{pair:?}: {wins}");
     }

@@ -36,6 +36,10 @@ impl Seal {
         Digest::of(&[&self.sealer.0[..], &self.nonce.0].concat())
     }
 
+    pub fn is_for(&self, committee: &Committee) -> bool {
+        (self.group, self.epoch) == (committee.group(), committee.epoch())
+    }
+
     pub fn within_limits(&self) -> bool {
         (1..=limits::MAX_ACTIONS).contains(&self.ids.len())
             && self.ids.iter().all(|id| id.group == self.group)
@@ -100,6 +104,8 @@ pub enum Unsealing {
     /// No member says this, and a block that holds it is void. The replica puts it between the
     /// rounds of one commit, since a later round may know what an earlier one's seals hold (J4).
     NextRound,
+    /// Ends a commit with the keys of its seals, by name. No block may hold it either.
+    Keys(std::collections::BTreeMap<Digest, Digest>),
 }
 
 /// A secret for one lock, encrypted to each seat that may hold it.

@@ -169,7 +169,7 @@ impl Verifiable for Input {
             }
             Input::Membership(Membership::Lineage(lineage)) => group_of(lineage)
                 .is_some_and(|group| checks.verifier.committee(group, lineage).is_some()),
-            Input::Unsealing(crate::Unsealing::NextRound) => false,
+            Input::Unsealing(crate::Unsealing::NextRound | crate::Unsealing::Keys(_)) => false,
             // Reads and matches are unsigned. Who may approve or consent depends on the epoch, so
             // the ledger checks that, a few times at most.
             Input::Read(_)

@@ -4,9 +4,9 @@
 //! has a vote on its disk for every one of the blocks that the header names. Two honest votes for a
 //! block force every opinion (G2), so a header with three signatures is always the decided one.
 
-use harbourline_types::{Machine, Micros, Rule, Signature};
+use harbourline_types::{Input, Machine, Micros, Rule, Signature};
 
-use super::unsealing::Gathered;
+use super::unsealing::{Gathered, parts_in};
 use super::{LARGE_COMMIT, Replica};
 use crate::Event;
 use crate::execution::{Applied, Commit, Ledger};
@@ -37,7 +37,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn speculate(&mut self) {
         let next = (self.position.epoch(), self.position.frontier.decided + 1);
         let is_due = |(epoch, vote): &mut (u32, Vertex)| (*epoch, vote.id.round - 1) <= next;
-        if self.execution.is_full() {
+        if self.execution.is_full() || self.unsealer.pending.is_some() {
             return;
         }
         let Some((epoch, vote)) = self.speculation.vote.take_if(is_due) else { return };
@@ -72,16 +72,20 @@ impl<M: Machine> Replica<M> {
     fn guess(&mut self, slots: &[BlockRef]) {
         let mut position = self.position.clone();
         let (mut gathered, mut size) = (Gathered::default(), 0);
-        for id in position.advance(&self.epoch.dag, slots) {
+        let ordered = position.advance(&self.epoch.dag, slots);
+        let inputs =
+            || ordered.iter().filter_map(|id| self.epoch.dag.get(id)).flat_map(|b| &b.inputs);
+        // The parts of a seal come with the votes, too late for a guess.
+        if inputs().any(Input::is_sealed) || inputs().all(|input| parts_in(input).is_some()) {
+            return;
+        }
+        for id in ordered {
             self.settle_checks(&id);
             let Some(block) = self.epoch.dag.get(&id) else { return };
             size += block.payload.len();
             gathered.add(&id, block.inputs.iter().cloned());
         }
         let inputs = gathered.inputs;
-        if inputs.is_empty() {
-            return;
-        }
         let is_large = size >= self.settings.large_commit_bytes
             || self.speculation.inputs_behind() > FEW_INPUTS;
         let commit = Commit::new(&position, slots, inputs, self.now.monotonic);

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use harbourline_seal::{Keyholder, Sealing};
+use harbourline_seal::{Keyholder, Opening, Sealing};
 use harbourline_types::{
-    Digest, Input, Machine, Micros, Rule, SEATS, Seal, Seat, SignedRequest, Tag, Unsealing,
+    Digest, Input, Machine, Rule, SEATS, Seal, Seat, SignedRequest, Tag, Unsealing,
 };
 
 use super::Replica;
 use super::rest::SPARE;
 use crate::Urgency;
 use crate::block::{Block, MAX_SEALS};
+use crate::execution::Commit;
 use crate::order::{BlockRef, Round};
 
 /// Seals whose parts go in one block.
@@ -44,16 +45,23 @@ pub(super) struct Unsealer<M> {
     owed: Vec<(Digest, [Tag; SEATS - 1])>,
     /// The seals whose parts are owed, or in an own block that is not yet ordered.
     under_way: BTreeSet<Digest>,
-    /// The state that was last looked at: its round, and whether this member was resting.
-    seen: Option<((u32, Round), bool)>,
-    /// The oldest seal that waits, since when, and who has given parts for all that wait.
-    waiting: Option<(Digest, Micros, [bool; SEATS])>,
+    /// The round at which the dealing was last looked at, and the epoch whose locks are known to be dealt.
+    seen: Option<(u32, Round)>,
+    dealt: Option<u32>,
+    /// The last decided round, until the keys of its seals are known. No later one is decided meanwhile.
+    pub pending: Option<Pending>,
+}
+
+pub(super) struct Pending {
+    pub commit: Commit,
+    /// Bytes of inputs.
+    pub size: usize,
 }
 
 impl<M> Default for Unsealer<M> {
     fn default() -> Self {
-        let (keyholder, owed, under_way, seen, waiting) = Default::default();
-        Unsealer { sealing: None, keyholder, owed, under_way, seen, waiting }
+        let (keyholder, owed, under_way, seen, dealt, pending) = Default::default();
+        Unsealer { sealing: None, keyholder, owed, under_way, seen, dealt, pending }
     }
 }
 
@@ -69,9 +77,7 @@ impl<M> Unsealer<M> {
 
     /// Notes an input of this member's own that has been ordered.
     pub fn ordered(&mut self, input: &Input) {
-        if let Input::Unsealing(Unsealing::Parts(parts)) = input {
-            parts.iter().for_each(|(name, _)| _ = self.under_way.remove(name));
-        }
+        parts_in(input).into_iter().flatten().for_each(|(name, _)| _ = self.under_way.remove(name));
     }
 
     /// Own blocks may have been ordered unseen, so the ledger must say again what is owed.
@@ -101,7 +107,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// J3: a vote for every slot of a round fixes the place of all that the round orders, short of a
-    /// second signature. So the parts can go with that vote.
+    /// second signature or a void block, which leave proof. So the parts can go with that vote.
     pub(super) fn unseal_with_vote(&mut self, round: Round, links: &[Option<BlockRef>; SEATS]) {
         let vote = |seat: usize| links[seat].filter(|link| link.round + 1 == round);
         let has_seal = |block: &Block| block.inputs.iter().any(Input::is_sealed);
@@ -115,10 +121,6 @@ impl<M: Machine> Replica<M> {
         }
         let Some(slots) = holders.iter().map(vote).collect::<Option<Vec<_>>>() else { return };
         for id in self.position.clone().advance(&self.epoch.dag, &slots) {
-            // A forged copy of a seal must not get the real one's parts given out.
-            if self.epoch.dag.get(&id).is_some_and(has_seal) {
-                self.settle_checks(&id);
-            }
             for input in self.epoch.dag.get(&id).iter().flat_map(|block| &block.inputs) {
                 if let Input::Sealed { seal, .. } = input {
                     self.unsealer.owe(seal.seal.name(), &seal.seal);
@@ -127,50 +129,104 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// Says what the ledger lacks from this member, and finds a member that holds it up.
+    /// The commit that waits for parts, with the size of its inputs, if they are all in the DAG now.
+    pub(super) fn open_pending(&mut self) -> Option<(Commit, usize)> {
+        let Pending { commit, .. } = self.unsealer.pending.as_ref()?;
+        let has_seals = commit.inputs.iter().any(|(_, input)| input.is_sealed());
+        let keys = match has_seals && self.has_locks()? {
+            true => Some(self.opening()?.keys()?),
+            false => None,
+        };
+        let Pending { mut commit, size } = self.unsealer.pending.take()?;
+        // Which members' parts came first differs from member to member. The keys do not.
+        commit.inputs.retain(|(_, input)| parts_in(input).is_none());
+        commit.inputs.extend(keys.map(|keys| (self.me, Input::Unsealing(keys))));
+        self.unsealer.seen = None;
+        Some((commit, size))
+    }
+
+    /// Whether the locks were dealt before the pending commit. `None` until the ledger can tell.
+    fn has_locks(&mut self) -> Option<bool> {
+        let (Some(sealing), epoch) = (self.unsealer.sealing, Some(self.committee.epoch())) else {
+            return Some(false);
+        };
+        if self.unsealer.dealt != epoch {
+            let ledger = (!self.is_executing()).then(|| self.execution.ledger())?;
+            self.unsealer.dealt = sealing(&ledger).locks(&self.committee).and(epoch);
+        }
+        Some(self.unsealer.dealt == epoch)
+    }
+
+    /// What the blocks at hand say of the pending commit's seals.
+    fn opening(&self) -> Option<Opening> {
+        let inputs = &self.unsealer.pending.as_ref()?.commit.inputs;
+        let seals = inputs.iter().filter_map(|(_, input)| seal_in(input));
+        let mut opening =
+            Opening::new(seals.filter(|seal| seal.is_for(&self.committee)).map(Seal::name));
+        let unordered = self.epoch.dag.since(self.position.frontier.horizon());
+        let later = unordered
+            .flat_map(|block| block.inputs.iter().map(|input| (block.head().author, input)));
+        for (seat, input) in inputs.iter().map(|(seat, input)| (*seat, input)).chain(later) {
+            parts_in(input).into_iter().for_each(|parts| opening.hear(seat, parts));
+        }
+        Some(opening)
+    }
+
+    /// Deals the locks, gives the parts that a commit waits for, and finds a member that holds it up.
     pub(super) fn tend_seals(&mut self) {
         let is_able = self.position.rules().has(Rule::Sealing) && self.is_caught_up();
         let Some(sealing) = self.unsealer.sealing.filter(|_| is_able) else { return };
-        let state = Some((self.position.at(), self.is_resting()));
-        if !self.is_executing() && std::mem::replace(&mut self.unsealer.seen, state) != state {
-            self.read_seals(sealing);
+        let at = Some(self.position.at());
+        if !self.is_executing() && std::mem::replace(&mut self.unsealer.seen, at) != at {
+            self.follow_dealing(sealing);
+        }
+        if self.is_resting() {
+            return;
+        }
+        let (Some(opening), Some(pending)) = (self.opening(), self.unsealer.pending.take()) else {
+            return;
+        };
+        for seal in pending.commit.inputs.iter().filter_map(|(_, input)| seal_in(input)) {
+            Some(seal.name())
+                .filter(|name| opening.lacks(self.me, name))
+                .inspect(|name| self.unsealer.owe(*name, seal));
         }
         // J5: a complaint keeps the spare awake, and its parts then stand in.
-        if let Some((_, since, spoken)) = self.unsealer.waiting.filter(|_| !self.is_spare())
-            && self.is_due(since + 2 * self.slot_wait())
-        {
-            let silent = self.others().without(SPARE).iter().filter(|seat| !spoken[*seat]);
-            silent.for_each(|seat| self.epoch.attendance.accuse(seat, self.now.monotonic));
+        let is_overdue = self.is_due(pending.commit.decided_at + 2 * self.slot_wait());
+        self.unsealer.pending = Some(pending);
+        for seat in self.others().iter().map(Seat::wrapping) {
+            let is_late = is_overdue && seat.index() != SPARE && opening.is_silent(seat);
+            if is_late || opening.differ(self.me, seat) {
+                self.epoch.attendance.accuse(seat.index(), self.now.monotonic);
+            }
+        }
+        if is_overdue {
             self.call_spare();
         }
     }
 
-    fn read_seals(&mut self, sealing: fn(&M) -> &Sealing) {
-        let (now, is_resting, unsealer) =
-            (self.now.monotonic, self.is_resting(), &mut self.unsealer);
-        let ledger = self.execution.ledger();
-        let sealing = sealing(&ledger);
-        unsealer.keyholder.take_if(|holder| holder.epoch() != self.committee.epoch());
-        let holder = unsealer.keyholder.get_or_insert_with(|| {
+    fn follow_dealing(&mut self, sealing: fn(&M) -> &Sealing) {
+        let keyholder = &mut self.unsealer.keyholder;
+        keyholder.take_if(|holder| holder.epoch() != self.committee.epoch());
+        let holder = keyholder.get_or_insert_with(|| {
             Keyholder::new(self.network, self.committee.clone(), self.me, self.key.clone())
         });
-        for word in holder.follow(sealing) {
+        for word in holder.follow(sealing(&self.execution.ledger())) {
             // A queue that is full is far past any use of one more input, and the others deal too.
-            _ = self.queue.push(Input::Unsealing(word), Urgency::Urgent, &self.settings, now);
+            _ = self.queue.push(
+                Input::Unsealing(word),
+                Urgency::Urgent,
+                &self.settings,
+                self.now.monotonic,
+            );
         }
-        let mut all_spoken = [true; SEATS];
-        for (name, seal, spoken) in sealing.unopened() {
-            all_spoken = Seat::ALL.map(|seat| all_spoken[seat.index()] && spoken[seat.index()]);
-            if !spoken[self.me.index()] && !is_resting {
-                unsealer.owe(*name, seal);
-            }
-        }
-        sealing
-            .contradicting(self.me)
-            .for_each(|seat| self.epoch.attendance.accuse(seat.index(), now));
-        unsealer.waiting = sealing.oldest().map(|name| {
-            let same = unsealer.waiting.filter(|(known, ..)| *known == name);
-            (name, same.map_or(now, |(_, since, _)| since), all_spoken)
-        });
     }
+}
+
+fn seal_in(input: &Input) -> Option<&Seal> {
+    if let Input::Sealed { seal, .. } = input { Some(&seal.seal) } else { None }
+}
+
+pub(super) fn parts_in(input: &Input) -> Option<&[(Digest, [Tag; SEATS - 1])]> {
+    if let Input::Unsealing(Unsealing::Parts(parts)) = input { Some(parts) } else { None }
 }
