@@ -4,6 +4,7 @@ use crate::{Commits, History, Network, Report, Scope, Witness, audit};
 use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::*;
+use harbourline_link::tls;
 use harbourline_types::{
     Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship, Opening, Query, Reading,
     Record, Roster, StoredCommit, Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
@@ -66,7 +67,8 @@ impl Broker {
     fn new(url: &str, ca: Option<&[u8]>) -> Result<Broker> {
         let roots = ca.map_or(Ok(RootCerts::PlatformVerifier), authorities)?;
         let config = ureq::Agent::config_builder().timeout_global(Some(PATIENCE)).max_redirects(0);
-        let config = config.tls_config(TlsConfig::builder().root_certs(roots).build());
+        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(tls::web_provider());
+        let config = config.tls_config(tls.root_certs(roots).build());
         Ok(Broker { agent: config.build().into(), url: url.trim_end_matches('/').to_owned() })
     }
 

@@ -96,7 +96,7 @@ fn a_broker_behind_a_private_authority_is_audited_once_that_is_trusted() {
     let authority = rcgen::CertifiedIssuer::self_signed(authority, own).unwrap();
     let server = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
     let chain = vec![server.signed_by(&key, &authority).unwrap().into()];
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let provider = harbourline_link::tls::web_provider();
     let config = rustls::ServerConfig::builder_with_provider(provider);
     let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let config = Arc::new(config.with_single_cert(chain, key.into()).unwrap());

@@ -23,13 +23,18 @@ use std::sync::{Arc, LazyLock};
 /// The DER that precedes an Ed25519 key in a `SubjectPublicKeyInfo` (RFC 8410).
 const KEY_INFO: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+/// Every cipher suite of the one TLS provider, for HTTPS to servers that we do not choose.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; aws-lc is a far larger build")]
+pub fn web_provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, ..Arc::unwrap_or_clone(web_provider()) })
 });
 
 /// The name to give rustls when dialling. It is neither sent nor checked.
