@@ -184,6 +184,22 @@ proptest! {
         assert_verdict(&(ours.public(), message, signature), true);
     }
 
+    /// Each kind of key, nonce and damage, mixed. The messages are ones that the fast library takes.
+    #[test]
+    fn the_two_libraries_give_one_verdict(
+        (key, key_torsion) in (prop_oneof![Just(0), any::<u8>()], 0..8usize),
+        (nonce, nonce_torsion) in (prop_oneof![Just(0), any::<u8>()], 0..8usize),
+        n: usize,
+        damage in prop::option::of((0..96usize, 1..=255u8)),
+    ) {
+        let mut item = craft(point(key, key_torsion), point(nonce, nonce_torsion), &message(n));
+        prop_assert!(split(&item.1).is_some());
+        if let Some((at, flips)) = damage {
+            *item.0.0.iter_mut().chain(&mut item.2.0).nth(at).unwrap() ^= flips;
+        }
+        assert_verdict(&item, bare_zip215(&item) && !item.0.has_small_order());
+    }
+
     #[test]
     fn a_flipped_bit_is_refused(n in 0..600usize, bit in 0..96 * 8usize) {
         let mut item = HONEST[n].clone();
