@@ -43,7 +43,7 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Trader(command) => trader::run(*command),
-        Command::Node(args) => return harbourline_node::run(args),
+        Command::Node(args) => return harbourline_node::run_with_liars(args),
         Command::Operator(command) => harbourline_operator::run(command),
         Command::Fix(args) => harbourline_fix::run(args),
         Command::Dev(args) => harbourline_testbed::dev::run(args),

@@ -1,7 +1,7 @@
-//! Follows docs/operating.md with the real binary: firms found a network, run it and change it.
+//! Follows docs/operating.md with the real programs: firms found a network, run it and change it.
 
+mod custodian;
 mod handing_over;
-
 mod sickness;
 
 use serde_json::{Value, json};
@@ -12,6 +12,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_harbourline");
+const NODE: &str = env!("CARGO_BIN_EXE_harbourline-node");
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A founded network of BTC and EUR, in which `seller` and `buyer` have funds.
@@ -126,11 +127,10 @@ impl Network {
 
     /// Starts a peer after the shell command `before`.
     fn start(&mut self, name: &str, before: &str) {
-        let script =
-            format!("{before}; exec \"$0\" node --die-with-parent --config {name}/node.toml");
+        let script = format!("{before}; exec \"$0\" --die-with-parent --config {name}/node.toml");
         let log = File::create(self.path(name).join("log")).unwrap();
         let mut command = Command::new("sh");
-        command.args(["-c", &script, BINARY]).current_dir(&self.root).stderr(log);
+        command.args(["-c", &script, NODE]).current_dir(&self.root).stderr(log);
         self.running.push((name.to_owned(), command.spawn().unwrap()));
     }
 

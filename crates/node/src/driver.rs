@@ -14,7 +14,7 @@ use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
 use harbourline_store::Store;
 use harbourline_types::NetworkId;
-use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job};
+use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job, Lie};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::process::Signal;
 use signal_hook_mio::v1_0::Signals;
@@ -28,10 +28,14 @@ const WAKER: Token = Token(0);
 const ALARM: Token = Token(1);
 const SIGNALS: Token = Token(2);
 
+/// How a peer is told to lie. A program that never makes one holds no liar.
+pub type SetLie = fn(&mut Peer, Option<Lie>) -> Result<()>;
+
 pub struct Driver {
     peer: Peer,
     network_id: NetworkId,
     allow_faults: bool,
+    set_lie: SetLie,
     clock: Clock,
     poll: Poll,
     alarm: Alarm,
@@ -50,7 +54,12 @@ pub struct Driver {
 
 impl Driver {
     /// It lowers the config's limits on connections to what the process can have.
-    pub fn open(config: &mut Config, setup: Setup, allow_faults: bool) -> Result<Driver> {
+    pub fn open(
+        config: &mut Config,
+        setup: Setup,
+        allow_faults: bool,
+        set_lie: SetLie,
+    ) -> Result<Driver> {
         let (peers, max_files) = (setup.genesis.peers().count(), process::raise_file_limit());
         let max_strangers = descriptors::share_out(config, peers, max_files)?;
         let poll = Poll::new()?;
@@ -89,6 +98,7 @@ impl Driver {
             stopping: false,
             network_id,
             allow_faults,
+            set_lie,
             clock,
             poll,
             signals,
@@ -110,7 +120,7 @@ impl Driver {
         ensure!(self.allow_faults, "faults need a test network and --allow-faults");
         tracing::warn!(?fault, "injecting a fault");
         match fault {
-            Fault::Lie(lie) => self.peer.set_lie(lie)?,
+            Fault::Lie(lie) => (self.set_lie)(&mut self.peer, lie)?,
             Fault::ClockOffset { ms } => self.clock.offset_ms = ms,
             Fault::Filter(filter) => self.net.set_filter(filter),
             Fault::SlowSyncs { ms } => self.store.slow_syncs(Duration::from_millis(ms.into())),

@@ -27,15 +27,15 @@ pub use mimalloc::MiMalloc as Allocator;
 pub use seats::{listen_address_for, load_genesis, load_opening, parse_seat, seat_name};
 
 use admin::Fault;
-use anyhow::{Context, Result, ensure};
-use driver::Driver;
+use anyhow::{Context, Result, bail, ensure};
+use driver::{Driver, SetLie};
 use harbourline_types::{Genesis, PeerId};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-/// The options of `harbourline node`.
+/// The options of `harbourline node` and `harbourline-node`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// The peer's config file
@@ -55,7 +55,16 @@ pub struct Args {
 /// Runs a peer until it is signalled to stop, or fails.
 /// It says why itself, since standard error may be stuck.
 pub fn run(args: Args) -> ExitCode {
-    let failure = Node::start(args).and_then(Node::run).err();
+    run_with(args, |_, _| bail!("this program holds no liar; `harbourline node` does"))
+}
+
+/// The same as [`run`], for a peer that a test network may tell to lie.
+pub fn run_with_liars(args: Args) -> ExitCode {
+    run_with(args, |peer, lie| Ok(peer.set_lie(lie)?))
+}
+
+fn run_with(args: Args, set_lie: SetLie) -> ExitCode {
+    let failure = Node::start(args, set_lie).and_then(Node::run).err();
     logging::say_last(&failure.as_ref().map_or(String::new(), |why| format!("error: {why:#}\n")));
     failure.map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE)
 }
@@ -74,7 +83,7 @@ pub struct Node {
 
 impl Node {
     /// Sets the process up, and recovers the peer from its disk.
-    pub fn start(args: Args) -> Result<Node> {
+    fn start(args: Args, set_lie: SetLie) -> Result<Node> {
         if args.die_with_parent {
             process::die_with_parent()?;
         }
@@ -89,7 +98,7 @@ impl Node {
             "--allow-faults works only on a test network, and {:?} is not one",
             genesis.name
         );
-        let mut driver = Driver::open(&mut config, setup, args.allow_faults)?;
+        let mut driver = Driver::open(&mut config, setup, args.allow_faults, set_lie)?;
         memory::settle();
         for fault in args.fault {
             driver.inject(fault).context("--fault")?;

@@ -70,7 +70,7 @@ pub fn config(ConfigArgs { dir, genesis: path, seat, http }: ConfigArgs) -> Resu
     let path = dir.join(CONFIG);
     files::create(&path, config.to_toml()?.as_bytes())?;
     let (seat, path) = (seat_name(&genesis, peer), path.display());
-    Ok(format!("Wrote {path} for {seat}. Start the peer with: harbourline node --config {path}"))
+    Ok(format!("Wrote {path} for {seat}. Start the peer with: harbourline-node --config {path}"))
 }
 
 /// A path inside `dir` is kept relative, so that the directory can be moved.

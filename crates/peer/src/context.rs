@@ -1,6 +1,6 @@
 //! What every part of a peer works with: who it is, the time, and the ways out.
 
-use crate::liar::Liar;
+use crate::misbehaviour::Misbehaviour;
 use crate::outbox::Outbox;
 use crate::outbox::links::Priority;
 use crate::sampling::Sampler;
@@ -20,7 +20,7 @@ pub struct Context {
     pub effects: Vec<Effect>,
     pub counters: Counters,
     pub sampler: Sampler,
-    pub liar: Option<Liar>,
+    pub liar: Option<Box<dyn Misbehaviour>>,
 }
 
 #[derive(Default, Serialize)]

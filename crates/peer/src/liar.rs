@@ -1,11 +1,13 @@
 //! A Byzantine broker and gateway, for test networks. It tampers with what an honest peer would
 //! have sent. The replica tells its own lies about ordering.
 
+use crate::misbehaviour::Misbehaviour;
 use crate::wire::{PeerMessage, RepairMessage, decode_frame};
 use harbourline_types::io::{Effect, Lie, Now};
 use harbourline_types::{
     Action, ActionId, BrokerMessage, Bytes, Digest, Extract, GroupId, Input, MarketId, Micros,
-    NetworkId, PeerId, Query, Read, Record, Request, Tag, codec, fixture::trader_key, limits,
+    Millis, NetworkId, PeerId, Query, Read, Record, Request, Tag, codec, fixture::trader_key,
+    limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,17 +34,18 @@ impl Liar {
     pub fn new(lie: Lie) -> Liar {
         Liar { lie, held: VecDeque::new(), told: 0, bloat_at: 0 }
     }
+}
 
-    pub fn tells(&self, lie: Lie) -> bool {
-        self.lie == lie
+impl Misbehaviour for Liar {
+    fn admit_by(&self, signed: Millis) -> Millis {
+        if self.lie == Lie::StaleBook { Millis::MAX } else { signed }
     }
 
-    pub fn next_wake(&self) -> Option<Micros> {
+    fn next_wake(&self) -> Option<Micros> {
         self.held.front().map(|(due, _)| *due).filter(|_| self.lie == Lie::Delay)
     }
 
-    /// Replaces honest `effects` with what this liar does.
-    pub fn tamper(&mut self, now: Micros, effects: &mut Vec<Effect>) {
+    fn tamper(&mut self, now: Micros, effects: &mut Vec<Effect>) {
         for effect in std::mem::take(effects) {
             match effect {
                 Effect::Send { to, frame } => self.send(now, to, &frame, effects),
@@ -66,6 +69,27 @@ impl Liar {
         }
     }
 
+    /// What a bloating liar orders now: pages of the first test traders' orders, and actions that
+    /// take five bytes each and are refused.
+    fn bloat(&mut self, me: PeerId, network: &NetworkId, now: Now) -> Vec<Input> {
+        if self.lie != Lie::Bloat || now.monotonic < self.bloat_at {
+            return Vec::new();
+        }
+        self.bloat_at = now.monotonic + BLOAT_EVERY;
+        let (owners, key) = ([0, 1, 2, 3].map(|n| trader_key(n).public()), trader_key(u64::MAX));
+        let page = |owner| Query::OpenOrders { owner, after: None, limit: limits::MAX_PAGE };
+        let pages = owners.into_iter().cycle().take(BLOAT_READS).map(page);
+        let requests = (0..BLOAT_REQUESTS as u64).map(|n| {
+            let nothing = Action::CancelAll { market: Some(MarketId(u16::MAX)) };
+            let actions = (0..).zip(vec![nothing; limits::MAX_ACTIONS]).collect();
+            let request = Request::new(key.public(), me.group(), now.wall + 5_000 + n, actions);
+            Input::Request { request: request.sign(network, &key).into(), broker: me }
+        });
+        pages.map(|query| self.read(me.group(), query)).chain(requests).collect()
+    }
+}
+
+impl Liar {
     fn send(&mut self, now: Micros, to: PeerId, frame: &[u8], effects: &mut Vec<Effect>) {
         let (mut ordering, mut rest) = (Vec::new(), Vec::new());
         for mut message in decode_frame(frame).unwrap_or_default() {
@@ -173,25 +197,6 @@ impl Liar {
         let hash = Digest::of(&self.told.to_le_bytes());
         let tag = Tag(*hash.0.first_chunk().expect("a hash is longer than a tag"));
         Input::Read(Read { id: ActionId { admit_by: 0, group, tag }, query })
-    }
-
-    /// What a bloating liar orders now: pages of the first test traders' orders, and actions that
-    /// take five bytes each and are refused.
-    pub fn bloat(&mut self, me: PeerId, network: &NetworkId, now: Now) -> Vec<Input> {
-        if self.lie != Lie::Bloat || now.monotonic < self.bloat_at {
-            return Vec::new();
-        }
-        self.bloat_at = now.monotonic + BLOAT_EVERY;
-        let (owners, key) = ([0, 1, 2, 3].map(|n| trader_key(n).public()), trader_key(u64::MAX));
-        let page = |owner| Query::OpenOrders { owner, after: None, limit: limits::MAX_PAGE };
-        let pages = owners.into_iter().cycle().take(BLOAT_READS).map(page);
-        let requests = (0..BLOAT_REQUESTS as u64).map(|n| {
-            let nothing = Action::CancelAll { market: Some(MarketId(u16::MAX)) };
-            let actions = (0..).zip(vec![nothing; limits::MAX_ACTIONS]).collect();
-            let request = Request::new(key.public(), me.group(), now.wall + 5_000 + n, actions);
-            Input::Request { request: request.sign(network, &key).into(), broker: me }
-        });
-        pages.map(|query| self.read(me.group(), query)).chain(requests).collect()
     }
 }
 

@@ -21,6 +21,7 @@ mod liar;
 mod lineage;
 mod locks;
 mod member;
+mod misbehaviour;
 mod outbox;
 mod peer;
 mod poll;

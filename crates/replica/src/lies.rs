@@ -13,6 +13,7 @@ use harbourline_types::{
 use crate::block::{Entry, Head};
 use crate::message::{Body, Fetch, News, Purpose, Standing};
 use crate::order::{BlockRef, Frontier, Round, Seats};
+use crate::replica::Distortion;
 
 /// The delays that a delaying member takes in turn, for a second each.
 const DELAYS: [Micros; 5] = [15_000, 30_000, 0, 120_000, 900_000];
@@ -34,9 +35,10 @@ impl Liar {
     pub fn new(lie: Lie, network: NetworkId, key: SecretKey) -> Liar {
         Liar { lie, network, key, sent: 0, delayed: BTreeMap::new(), remembered: VecDeque::new() }
     }
+}
 
-    /// What goes to `to` now in place of `body`.
-    pub fn distort(&mut self, to: usize, body: Body, now: Micros) -> Vec<Body> {
+impl Distortion for Liar {
+    fn distort(&mut self, to: usize, body: Body, now: Micros) -> Vec<Body> {
         self.sent += 1;
         match (self.lie, body) {
             (Lie::Equivocate, Body::News(news)) => vec![Body::News(self.equivocate(to, news))],
@@ -52,23 +54,25 @@ impl Liar {
         }
     }
 
-    pub fn next_release(&self) -> Option<Micros> {
+    fn next_release(&self) -> Option<Micros> {
         self.delayed.keys().next().map(|(at, _)| *at)
     }
 
-    pub fn release(&mut self, now: Micros) -> Option<(usize, Body)> {
+    fn release(&mut self, now: Micros) -> Option<(usize, Body)> {
         Some(self.delayed.first_entry().filter(|first| first.key().0 <= now)?.remove())
     }
 
     /// A censor leaves out the next member's blocks whenever it has a quorum without them.
-    pub fn censor(&self, me: usize, round: Round, links: &mut [Option<BlockRef>; SEATS]) {
+    fn censor(&self, me: usize, round: Round, links: &mut [Option<BlockRef>; SEATS]) {
         let victim = (me + 1) % SEATS;
         let is_parent = |seat: usize| links[seat].is_some_and(|link| link.round + 1 == round);
         if self.lie == Lie::Censor && Seats::ALL.without(victim).iter().all(is_parent) {
             links[victim] = None;
         }
     }
+}
 
+impl Liar {
     /// Signs an altered copy of a block. `payload` replaces its inputs.
     fn alter(
         &self,

@@ -46,6 +46,7 @@ impl Run {
     pub fn start(&self, trace: &str, more: &[&str]) -> Child {
         let mut command = harbourline();
         command.args(["replay", trace]).args(more);
+        command.args(["--node-program", env!("CARGO_BIN_EXE_harbourline-node")]);
         for name in ["dir", "report", "balances"] {
             command.arg(format!("--{name}")).arg(self.path(name));
         }

@@ -12,7 +12,7 @@ use crate::outbox::Asker;
 use crate::outbox::bundle::Bundle;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
-use harbourline_types::{Extract, Input, Millis, Reason, Request, Verifier, io::Lie};
+use harbourline_types::{Extract, Input, Reason, Request, Verifier};
 
 /// What each record of a refusal costs against its receiver's rate, in actions.
 const PROOF_COST: u64 = 2;
@@ -80,8 +80,8 @@ impl Shared {
         let mut lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
         let is_heard = lists.any(|offers| self.feeds.hears_of_gone(offers[0].group));
         // This liar refuses even the claim that filled the offer.
-        let lies = cx.liar.as_ref().is_some_and(|liar| liar.tells(Lie::StaleBook));
-        let admit_by = if lies { Millis::MAX } else { request.admit_by };
+        let admit_by =
+            cx.liar.as_ref().map_or(request.admit_by, |liar| liar.admit_by(request.admit_by));
         let passes = |from, extract: &Extract| {
             self.admission.spot_checks.passes(cx.now.monotonic, verifier, from, extract)
         };

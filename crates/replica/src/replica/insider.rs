@@ -13,6 +13,7 @@ use harbourline_types::{
 };
 
 use super::Replica;
+use super::misbehaviour::Scheme;
 use crate::Urgency;
 use crate::block::{Block, EpochRound};
 use crate::order::Round;
@@ -62,13 +63,22 @@ impl Insider {
         }
     }
 
+    fn is_new(&mut self, id: ActionId) -> bool {
+        if self.answered.len() == MEMORY {
+            self.answered.pop_first();
+        }
+        self.answered.insert(id)
+    }
+}
+
+impl<M: Machine> Scheme<M> for Insider {
     /// While a seal is unread, a baiting member talks to the next member only.
-    pub fn hides_from(&self, me: Seat, to: usize) -> bool {
+    fn hides_from(&self, me: Seat, to: usize) -> bool {
         self.lie == Lie::JumpBaiting && !self.unread.is_empty() && to != neighbour(me).index()
     }
 
     /// Puts its own inputs first in a block, and spoils what it says about seals.
-    pub fn tamper(&mut self, batch: Option<Batch>, now: Micros) -> Option<Batch> {
+    fn tamper(&mut self, batch: Option<Batch>, now: Micros) -> Option<Batch> {
         let honest = batch.into_iter().flat_map(|batch| batch.inputs);
         let (lie, mut batch) = (self.lie, None);
         for input in self.own.drain(..).chain(honest.filter_map(|input| spoil(lie, input))) {
@@ -77,11 +87,50 @@ impl Insider {
         batch
     }
 
-    fn is_new(&mut self, id: ActionId) -> bool {
-        if self.answered.len() == MEMORY {
-            self.answered.pop_first();
+    fn take_tips(&mut self) -> Vec<(PeerId, Input)> {
+        std::mem::take(&mut self.tips)
+    }
+
+    fn intercept(&mut self, replica: &Replica<M>, input: Input) -> Option<Input> {
+        self.seen.push((replica.me, 0, input.clone()));
+        match self.lie {
+            Lie::DropSeals if input.is_sealed() => return None,
+            Lie::HoldClaims if claim_in(&input).is_some() => {
+                self.held.push_back((replica.now.monotonic + HOLD, input));
+                return None;
+            }
+            _ => {}
         }
-        self.answered.insert(id)
+        Some(input)
+    }
+
+    fn spy(&mut self, replica: &mut Replica<M>) {
+        let now = replica.now.monotonic;
+        replica.epoch.dag.since(replica.position.frontier.horizon()).for_each(|it| self.see(it));
+        for (author, round, input) in std::mem::take(&mut self.seen) {
+            replica.look_at(self, (author, round), &input);
+        }
+        self.unread.retain(|_, (_, _, until)| !replica.is_due(*until));
+        while let Some((_, claim)) = self.held.pop_front_if(|(at, _)| replica.is_due(*at)) {
+            _ = replica.queue.push(claim, Urgency::Urgent, &replica.settings, now);
+        }
+    }
+
+    fn time_block(
+        &self,
+        replica: &mut Replica<M>,
+        round: Round,
+        demand: &mut Demand,
+    ) -> Option<Micros> {
+        let unread = || self.unread.values();
+        demand.needed |=
+            !self.own.is_empty() || (self.lie == Lie::JumpPadding && unread().count() > 0);
+        let late = unread().filter(|(_, its, _)| self.lie == Lie::JumpLate && *its == round);
+        let others = (0..SEATS).flat_map(|seat| replica.epoch.dag.slot(round, seat));
+        let others: Vec<_> = others.map(|block| block.seen_at).collect();
+        let glance = (others.len() < 2 && self.own.is_empty()).then(|| others.first());
+        let until = late.map(|(.., until)| *until).chain(glance.flatten().map(|at| at + GLANCE));
+        until.max().filter(|until| !replica.is_due(*until))
     }
 }
 
@@ -116,41 +165,6 @@ fn claim_in(input: &Input) -> Option<ActionId> {
 }
 
 impl<M: Machine> Replica<M> {
-    /// What a lying member wants other members to order.
-    pub fn take_tips(&mut self) -> Vec<(PeerId, Input)> {
-        self.insider.as_mut().map_or(Vec::new(), |insider| std::mem::take(&mut insider.tips))
-    }
-
-    /// Gives back an input that it has been asked to order, unless it drops or holds it.
-    pub(super) fn intercept(&mut self, input: Input) -> Option<Input> {
-        let Some(insider) = &mut self.insider else { return Some(input) };
-        insider.seen.push((self.me, 0, input.clone()));
-        match insider.lie {
-            Lie::DropSeals if input.is_sealed() => return None,
-            Lie::HoldClaims if claim_in(&input).is_some() => {
-                insider.held.push_back((self.now.monotonic + HOLD, input));
-                return None;
-            }
-            _ => {}
-        }
-        Some(input)
-    }
-
-    /// Looks at all that has come since the last tick, and answers it.
-    pub(super) fn spy(&mut self) {
-        let Some(mut insider) = self.insider.take() else { return };
-        let now = self.now.monotonic;
-        self.epoch.dag.since(self.position.frontier.horizon()).for_each(|it| insider.see(it));
-        for (author, round, input) in std::mem::take(&mut insider.seen) {
-            self.look_at(&mut insider, (author, round), &input);
-        }
-        insider.unread.retain(|_, (_, _, until)| !self.is_due(*until));
-        while let Some((_, claim)) = insider.held.pop_front_if(|(at, _)| self.is_due(*at)) {
-            _ = self.queue.push(claim, Urgency::Urgent, &self.settings, now);
-        }
-        self.insider = Some(insider);
-    }
-
     fn look_at(&mut self, insider: &mut Insider, (author, round): (Seat, Round), input: &Input) {
         match input {
             Input::Request { request, .. } => self.answer_order(insider, request),
@@ -256,19 +270,5 @@ impl<M: Machine> Replica<M> {
         let seed = Digest::of(&codec::encode(&(self.key.seed(), sealer)));
         let seal = Sealer::new(self.network, locks, &seed.0)?.seal(request)?.into();
         Some(Input::Sealed { seal, broker: PeerId::new(self.committee.group(), self.me) })
-    }
-
-    /// Hurries its block of `round`, or says until when it puts that off.
-    pub(super) fn scheme(&mut self, round: Round, demand: &mut Demand) -> Option<Micros> {
-        let insider = self.insider.as_ref()?;
-        let unread = || insider.unread.values();
-        demand.needed |=
-            !insider.own.is_empty() || (insider.lie == Lie::JumpPadding && unread().count() > 0);
-        let late = unread().filter(|(_, its, _)| insider.lie == Lie::JumpLate && *its == round);
-        let others = (0..SEATS).flat_map(|seat| self.epoch.dag.slot(round, seat));
-        let others: Vec<_> = others.map(|block| block.seen_at).collect();
-        let glance = (others.len() < 2 && insider.own.is_empty()).then(|| others.first());
-        let until = late.map(|(.., until)| *until).chain(glance.flatten().map(|at| at + GLANCE));
-        until.max().filter(|until| !self.is_due(*until))
     }
 }

@@ -9,7 +9,7 @@ mod peer;
 pub mod ports;
 mod process;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
@@ -46,6 +46,9 @@ pub struct Settings {
     /// The TOML of their config's `tuning` table.
     pub tuning: String,
     pub sites: Option<Sites>,
+    /// A `harbourline-node` for all but the `liars` to run, in place of this program.
+    pub node_program: Option<PathBuf>,
+    pub liars: BTreeSet<PeerId>,
 }
 
 /// Distance between peers that run side by side.

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use harbourline_link::keyfile;
 use harbourline_node::Config;
 use harbourline_node::admin::{self, Fault, Filter};
@@ -49,6 +50,8 @@ pub struct Peer {
     id: PeerId,
     data: PathBuf,
     config: PathBuf,
+    /// A `harbourline-node` to run in place of this program.
+    program: Option<PathBuf>,
     allow_faults: bool,
     /// In force from the start of each process.
     delay: Option<Fault>,
@@ -83,6 +86,7 @@ impl Peer {
             id,
             data,
             config,
+            program: settings.node_program.clone().filter(|_| !settings.liars.contains(&id)),
             allow_faults,
             delay,
             process: None,
@@ -106,13 +110,16 @@ impl Peer {
         }
         if self.process.is_none() {
             self.killed = None;
-            let mut command = Command::new(std::env::current_exe()?);
-            command.args(["node", "--config"]).arg(&self.config);
+            let mut command =
+                Command::new(self.program.clone().map_or_else(std::env::current_exe, Ok)?);
+            command.args(self.program.is_none().then_some("node"));
+            command.arg("--config").arg(&self.config);
             command.args(self.allow_faults.then_some("--allow-faults"));
             if let Some(delay) = &self.delay {
                 command.args(["--fault", &serde_json::to_string(delay)?]);
             }
-            self.process = Some(Process::start(command, &self.log())?);
+            let name = format!("starting {}", command.get_program().display());
+            self.process = Some(Process::start(command, &self.log()).context(name)?);
         }
         if wanted.paused != self.imposed.paused {
             self.signal(if wanted.paused { Signal::STOP } else { Signal::CONT });

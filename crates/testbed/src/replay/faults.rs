@@ -33,6 +33,12 @@ pub fn lead_time(faults: &[(u64, Fault)]) -> Duration {
     })
 }
 
+/// The peers that lie at any time.
+pub fn liars(faults: &[(u64, Fault)]) -> BTreeSet<PeerId> {
+    let lies = faults.iter().filter(|(_, fault)| fault.kind == FaultKind::Lie);
+    lies.flat_map(|(_, fault)| &fault.peers).map(|peer| PeerId(*peer as u16)).collect()
+}
+
 /// Begins and ends each fault at its time, and returns after the last.
 pub fn apply(plan: &Plan, start: Instant, network: &mut Network) -> anyhow::Result<()> {
     let (faults, peers) = (&plan.faults, plan.setup.peers());

@@ -88,6 +88,9 @@ pub struct Args {
     /// Let the peers accept faults through their admin sockets, even if the trace has none.
     #[arg(long)]
     pub allow_faults: bool,
+    /// Run this `harbourline-node` program for every peer that the trace does not tell to lie.
+    #[arg(long, value_name = "FILE")]
+    pub node_program: Option<PathBuf>,
     /// Have each client follow the books of the first N markets, and report how stale they get.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub follow: u16,
@@ -179,7 +182,13 @@ impl<'a> Replay<'a> {
         let allow_faults = args.allow_faults || !plan.faults.is_empty();
         let (count, peers) = (args.sites.get(), plan.setup.peers());
         let sites = args.site_delay_ms.map(|delay_ms| Sites { count, peers, delay_ms });
-        let settings = Settings { allow_faults, tuning: args.tuning.join("\n"), sites };
+        let settings = Settings {
+            allow_faults,
+            tuning: args.tuning.join("\n"),
+            sites,
+            node_program: args.node_program.clone(),
+            liars: faults::liars(&plan.faults),
+        };
         let mut network = Network::start(dir, own.iter().copied().zip(listeners), &settings)?;
         network.wait_until_ready(READY_TIMEOUT)?;
         if args.http {

@@ -1,38 +1,54 @@
 //! Lets one thread that plays many signers and checkers skip checks of what it signed itself.
+//!
+//! Only [`remembering_signatures`] names the type behind [`Memo`], so the linker leaves it out of a
+//! program that never calls that.
 
 use super::{Digest, PublicKey, Signature};
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
 use std::cell::RefCell;
 
-type Made = HashMap<Signature, (PublicKey, Digest), RandomState>;
+trait Memo {
+    fn note(&mut self, key: PublicKey, message: &[u8], signature: Signature);
+    fn knows(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool;
+}
+
+#[derive(Default)]
+struct Remembered(HashMap<Signature, (PublicKey, Digest), RandomState>);
+
+impl Memo for Remembered {
+    fn note(&mut self, key: PublicKey, message: &[u8], signature: Signature) {
+        self.0.insert(signature, (key, Digest::of(message)));
+    }
+
+    fn knows(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        self.0.get(signature).is_some_and(|known| *known == (*key, Digest::of(message)))
+    }
+}
 
 thread_local! {
-    static MADE: RefCell<Option<Made>> = const { RefCell::new(None) };
+    static MEMO: RefCell<Option<Box<dyn Memo>>> = const { RefCell::new(None) };
 }
 
 /// Runs `work`, during which a signature made on this thread is known to be valid for its own key
 /// and message. Any other is checked as usual, so no verdict changes.
 pub fn remembering_signatures<T>(work: impl FnOnce() -> T) -> T {
-    let outer = MADE.replace(Some(Made::default()));
+    let outer = MEMO.replace(Some(Box::new(Remembered::default())));
     let result = work();
-    MADE.set(outer);
+    MEMO.set(outer);
     result
 }
 
 pub(super) fn note(key: impl FnOnce() -> PublicKey, message: &[u8], signature: Signature) {
-    MADE.with_borrow_mut(|made| {
-        if let Some(made) = made {
-            made.insert(signature, (key(), Digest::of(message)));
+    MEMO.with_borrow_mut(|memo| {
+        if let Some(memo) = memo {
+            memo.note(key(), message, signature);
         }
     });
 }
 
 pub(super) fn knows(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    MADE.with_borrow(|made| {
-        let known = made.as_ref().and_then(|made| made.get(signature));
-        known.is_some_and(|known| *known == (*key, Digest::of(message)))
-    })
+    MEMO.with_borrow(|memo| memo.as_ref().is_some_and(|memo| memo.knows(key, message, signature)))
 }
 
 #[test]

@@ -1,0 +1,20 @@
+//! `harbourline node` as a program of its own, for custodians. It holds no liar and no simulator.
+
+use clap::Parser;
+use harbourline_types::version;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: harbourline_node::Allocator = harbourline_node::Allocator;
+
+/// Runs a Harbourline peer.
+#[derive(Parser)]
+#[command(name = "harbourline-node", version = &*version::summary().leak())]
+struct Cli {
+    #[command(flatten)]
+    args: harbourline_node::Args,
+}
+
+fn main() -> ExitCode {
+    harbourline_node::run(Cli::parse().args)
+}
