@@ -73,7 +73,8 @@ def assert_same(decoded: object, expected: object) -> None:
 def test_network_id_and_panel(network: Network) -> None:
     assert network.id == VECTORS["network"]
     expected = VECTORS["panel"]
-    assert panel(network, expected["parties"]) == (expected["groups"], expected["quorum"])
+    drawn = panel(network, expected["parties"], full=False)
+    assert drawn == (expected["groups"], expected["quorum"])
 
 
 @pytest.mark.parametrize("vector", VECTORS["requests"])

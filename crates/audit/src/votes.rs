@@ -1,7 +1,7 @@
 //! The auditor's own count of the votes that make a fill certificate (F5, P2).
 
 use harbourline_types::{
-    Ballot, Case, Digest, FillId, Genesis, GroupId, Message, Panel, PanelStep, Step, Terms,
+    Ballot, Bench, Case, Digest, FillId, Genesis, GroupId, Message, Panel, PanelStep, Step, Terms,
     participants,
 };
 use serde::{Deserialize, Serialize};
@@ -12,12 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) enum Vote {
     Ready(FillId, Digest),
     Accepted(Box<Case>, Ballot, Digest),
+    /// The home's word that this fill has a drawn panel, and not the full one.
+    Drawn(FillId),
 }
 
 impl Vote {
     pub fn of(message: &Message) -> Option<Vote> {
         match message {
             Message::Fill(fill, Step::Ready(terms)) => Some(Vote::Ready(*fill, *terms)),
+            Message::Fill(fill, Step::Open(open)) if open.bench == Bench::Drawn => {
+                Some(Vote::Drawn(*fill))
+            }
             Message::Panel(appeal) => match appeal.step {
                 PanelStep::Accepted(ballot, terms) => {
                     Some(Vote::Accepted(Box::new(appeal.case.clone()), ballot, terms?))
@@ -40,7 +45,8 @@ pub(crate) fn certify(genesis: &Genesis, terms: &Terms, votes: &[(GroupId, &Vote
     if parties.iter().all(|party| votes.contains(&(*party, &Vote::Ready(terms.fill, digest)))) {
         return true;
     }
-    let panel = Panel::of(genesis, &parties);
+    let is_drawn = votes.contains(&(terms.fill.home, &Vote::Drawn(terms.fill)));
+    let panel = Panel::of(genesis, if is_drawn { Bench::Drawn } else { Bench::Full }, &parties);
     let (ours, mut ballots) =
         (Case { fill: terms.fill, parties }, BTreeMap::<_, BTreeSet<_>>::new());
     for (group, vote) in votes {

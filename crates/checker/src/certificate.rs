@@ -5,7 +5,7 @@ use crate::signing::{Domain, hash, message};
 use crate::wire::{Digest, Genesis, Message, Open, PanelStep, Record, Step, Terms, Trade};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-const PANEL_SIZE: usize = 8;
+const DRAWN_GROUPS: usize = 8;
 
 /// A fill's terms, and the verified records that are to prove them.
 pub struct Certificate<'a> {
@@ -24,8 +24,7 @@ impl Certificate<'_> {
         let decided = |group: &u16| self.says(*group, &Step::Decided { terms: Some(digest) });
         let by_panel = || {
             parties.iter().any(decided)
-                && self.is_accepted(&parties, digest)
-                && self.is_funded()
+                && self.funded_opens().any(|open| self.is_accepted(open, &parties, digest))
                 && self.is_granted()
         };
         !parties.is_empty()
@@ -59,7 +58,7 @@ impl Certificate<'_> {
     }
 
     /// Whether a quorum of the panel has accepted these terms in one ballot.
-    fn is_accepted(&self, parties: &BTreeSet<u16>, digest: Digest) -> bool {
+    fn is_accepted(&self, open: &Open, parties: &BTreeSet<u16>, digest: Digest) -> bool {
         let mut ballots = HashMap::<_, HashSet<_>>::new();
         for (from, message) in self.messages() {
             if let Message::Panel { fill, parties: of, step: PanelStep::Accepted(ballot, terms) } =
@@ -76,21 +75,26 @@ impl Certificate<'_> {
                 parties.iter().chain([group]).flat_map(|number| number.to_le_bytes()).collect();
             (parties.contains(group), hash(&bytes))
         });
-        panel.truncate(PANEL_SIZE);
-        let quorum =
-            if panel.len() < 4 { panel.len() / 2 + 1 } else { panel.len().div_ceil(2) + 1 };
+        if !open.legs.full_panel {
+            panel.truncate(DRAWN_GROUPS);
+        }
+        let quorum = match panel.len() {
+            n @ ..4 => n / 2 + 1,
+            n @ 4..9 => n.div_ceil(2) + 1,
+            n => (n * 55).div_ceil(100).max(n / 2 + 2),
+        };
         ballots.values().any(|by| panel.iter().filter(|group| by.contains(group)).count() >= quorum)
     }
 
-    /// Whether the home's Open covers the trades, and each other payer has funded that Open.
-    fn is_funded(&self) -> bool {
+    /// The home's Opens that cover the trades, and that each other payer has funded.
+    fn funded_opens(&self) -> impl Iterator<Item = &Open> {
         let home = self.terms.fill.home;
-        self.steps_of(home).any(|step| {
-            let Step::Open(open) = step else { return false };
+        self.steps_of(home).filter_map(move |step| {
+            let Step::Open(open) = step else { return None };
             let funded = Step::Funded(hash(&message(Domain::Open, self.network, open)));
             let mut payers = self.terms.trades.iter().map(|trade| self.payer(trade));
-            covers(open, &self.terms.trades)
-                && payers.all(|group| group == home || self.says(group, &funded))
+            let is_funded = payers.all(|group| group == home || self.says(group, &funded));
+            (is_funded && covers(open, &self.terms.trades)).then_some(open)
         })
     }
 
@@ -108,7 +112,7 @@ impl Certificate<'_> {
 /// Whether the trades are in order of leg, and keep to their leg's claimant, market, side, price, size and named offers.
 fn covers(open: &Open, trades: &[Trade]) -> bool {
     let keeps_to_its_leg = |trades: &[Trade]| {
-        let Some(leg) = open.legs.get(usize::from(trades[0].leg)) else { return false };
+        let Some(leg) = open.legs.all.get(usize::from(trades[0].leg)) else { return false };
         let lots: u128 = trades.iter().map(|trade| u128::from(trade.lots)).sum();
         lots <= leg.limit.lots.into()
             && trades.iter().all(|trade| {

@@ -176,16 +176,56 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
-        Note,
+        Note, Appeals,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,
         Decided { terms: Option<Digest> }, Gathered, Certified,
     }
-    pub struct Open { kind: Kind, pub legs: Vec<Leg> }
+    pub struct Open { kind: Kind, pub legs: Legs }
     pub enum Kind { Partial, Whole, Match, Sweep(Box<Request>, Bytes<64>), Star(Box<Request>, Bytes<64>) }
     pub struct Leg { pub claimant: Party, pub limit: Limit, pub offers: Vec<Id>, escrowed_at: u64, post_only: bool }
     pub enum PanelStep { Prepare, Promise, Propose, Accepted((u64, u16), Option<Digest>), Outbid, Forget }
+}
+
+/// An Open's legs. An empty list before them says that the fill has the full panel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Legs {
+    pub all: Vec<Leg>,
+    pub full_panel: bool,
+}
+
+impl Serialize for Legs {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if self.full_panel {
+            (&self.all[..0], &self.all).serialize(to)
+        } else {
+            self.all.serialize(to)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Legs {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Lists;
+        impl<'de> serde::de::Visitor<'de> for Lists {
+            type Value = Legs;
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("legs")
+            }
+            fn visit_seq<A: serde::de::SeqAccess<'de>>(
+                self,
+                mut lists: A,
+            ) -> Result<Legs, A::Error> {
+                let first: Vec<Leg> = lists.next_element()?.unwrap_or_default();
+                let full_panel = first.is_empty();
+                let all =
+                    if full_panel { lists.next_element()?.unwrap_or_default() } else { first };
+                Ok(Legs { all, full_panel })
+            }
+        }
+        from.deserialize_tuple(2, Lists)
+    }
 }
 
 pub type Quorum = [(u8, Bytes<64>); 3];

@@ -72,12 +72,12 @@ fn a_panels_certificate_needs_the_pledges_for_its_trades() {
         },
         |step| {
             if let Step::Open(open) = step {
-                open.legs[0].limit.lots = 0
+                open.legs.all[0].limit.lots = 0
             }
         },
         |step| {
             if let Step::Open(open) = step {
-                open.legs[0].claimant.owner.0[0] ^= 1
+                open.legs.all[0].claimant.owner.0[0] ^= 1
             }
         },
         |step| {

@@ -309,9 +309,12 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         post_only: false,
     };
     let decision = Decision { terms: Some(digest), proof: Vec::new(), pledges: Vec::new() };
-    let appealed = |ballots: [u64; 3]| {
+    let appealed = |bench, ballots: [u64; 3]| {
         let mut evidence = vec![
-            step(1, Step::Open(Open { kind: FillKind::Partial, legs: vec![leg.clone()] }.into())),
+            step(
+                1,
+                Step::Open(Open { kind: FillKind::Partial, legs: vec![leg.clone()], bench }.into()),
+            ),
             step(0, Step::Granted(terms().trades.into())),
             step(1, Step::Decided(decision.clone().into())),
         ];
@@ -329,10 +332,11 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
     let cases = [
         ("both groups are ready", true, ready([0, 1], digest)),
         ("countersigned in the home", true, vec![step(0, Step::Ready(digest)), countersigned]),
-        ("decided by the panel", true, appealed([1, 1, 1])),
+        ("decided by the panel", true, appealed(Bench::Drawn, [1, 1, 1])),
+        ("decided by the full panel", true, appealed(Bench::Full, [1, 1, 1])),
         ("one group twice", false, ready([1, 1], digest)),
         ("ready for other terms", false, ready([0, 1], Digest::ZERO)),
-        ("acceptances of two ballots", false, appealed([1, 1, 2])),
+        ("acceptances of two ballots", false, appealed(Bench::Drawn, [1, 1, 2])),
     ];
     let vector = |(about, valid, evidence)| {
         let certificate = FillCertificate { terms: terms(), evidence };
@@ -349,7 +353,7 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
 #[test]
 fn the_published_vectors_are_what_the_code_does() {
     let genesis = fixture::small_network(4, 2, 1_000_000).0;
-    let panel = Panel::of(&genesis, &[GroupId(0), GroupId(1)]);
+    let panel = Panel::of(&genesis, Bench::Drawn, &[GroupId(0), GroupId(1)]);
     let vectors = json!({
         "genesis": GenesisFile::clone(&genesis),
         "network": genesis.id(),

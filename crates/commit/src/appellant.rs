@@ -2,11 +2,12 @@
 
 use crate::{
     acceptor::highest_number,
+    places::{Places, Refusals},
     pledges::Pledges,
     world::{Origin, World, sole_message},
 };
 use harbourline_types::{
-    Appeal, Ballot, Case, Digest, Extract, GroupId, Message, Millis, PANEL_SIZE, Panel, PanelStep,
+    Appeal, Ballot, Bench, Case, Digest, Extract, GroupId, Message, Millis, Panel, PanelStep,
     RecordRef, Report,
 };
 use serde::{Deserialize, Serialize};
@@ -14,9 +15,6 @@ use std::sync::Arc;
 
 /// The digest of the terms to commit to, or `None` to abort.
 pub(crate) type Value = Option<Digest>;
-
-/// A set of places on the panel.
-type Places = u8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Phase {
@@ -43,8 +41,7 @@ pub(crate) struct Appellant {
     /// Those that were sent this phase's message, and those that agreed to it.
     asked: Places,
     agreed: Places,
-    /// For each place that refused this ballot, the number that it has promised.
-    outbid: [Option<u64>; PANEL_SIZE],
+    outbid: Refusals,
     /// Once set, the group may not concede (F5).
     pub proposed_commit: bool,
     /// The other groups' certified acceptances of this ballot's proposal to commit.
@@ -52,15 +49,15 @@ pub(crate) struct Appellant {
 }
 
 impl Appellant {
-    pub fn new(world: &impl World, case: Case) -> Appellant {
+    pub fn new(world: &impl World, bench: Bench, case: Case) -> Appellant {
         Appellant {
-            panel: world.panel(&case.parties),
+            panel: world.panel(bench, &case.parties),
             case,
             ballot: Ballot { number: 1, by: world.me() },
             phase: Phase::Preparing(None),
-            called: 0,
-            asked: 0,
-            agreed: 0,
+            called: Places::default(),
+            asked: Places::default(),
+            agreed: Places::default(),
             outbid: Default::default(),
             proposed_commit: false,
             acceptances: Vec::new(),
@@ -75,18 +72,12 @@ impl Appellant {
         unit + unit * spread / 2
     }
 
-    /// The numbers promised by those that refused this ballot.
-    fn outbidders(&self) -> impl Iterator<Item = u64> {
-        let places = self.outbid.iter().enumerate();
-        places.filter(|(place, _)| self.agreed & (1 << place) == 0).filter_map(|(_, n)| *n)
-    }
-
     /// Starts a higher ballot if a quorum has answered but not agreed, and asks those not yet asked.
     pub fn press(&mut self, world: &mut impl World, pledges: &Pledges) {
-        let mut promised: Vec<u64> = self.outbidders().collect();
+        let mut promised: Vec<u64> = self.outbid.numbers_outside(&self.agreed).collect();
         promised.sort_unstable();
         // Bid only what wins a quorum, since the highest number may be an over-faulted group's lie.
-        let lacking = self.panel.quorum().saturating_sub(self.agreed.count_ones() as usize);
+        let lacking = self.panel.quorum().saturating_sub(self.agreed.count());
         if let Some(rival) = lacking.checked_sub(1).and_then(|last| promised.get(last)) {
             self.ballot.number = self.ballot.number.max(highest_number(world).min(*rival)) + 1;
             self.outbid = Default::default();
@@ -96,7 +87,7 @@ impl Appellant {
     }
 
     fn enter(&mut self, phase: Phase) {
-        (self.phase, self.asked, self.agreed) = (phase, 0, 0);
+        (self.phase, self.asked, self.agreed) = (phase, Places::default(), Places::default());
         self.acceptances.clear();
     }
 
@@ -104,13 +95,13 @@ impl Appellant {
     fn ask(&mut self, world: &mut impl World, pledges: &Pledges) {
         let mut step = None;
         for (place, group) in self.panel.groups.iter().enumerate() {
-            if self.asked & (1 << place) == 0 && world.reaches(*group) {
-                self.asked |= 1 << place;
+            if !self.asked.has(place) && world.reaches(*group) {
+                self.asked.add(place);
+                self.called.add(place);
                 let step = step.get_or_insert_with(|| self.request(world, pledges)).clone();
                 send(world, *group, &self.case, step);
             }
         }
-        self.called |= self.asked;
     }
 
     fn request(&self, world: &impl World, pledges: &Pledges) -> PanelStep {
@@ -129,12 +120,12 @@ impl Appellant {
         step: PanelStep,
     ) -> Option<Progress> {
         let place = self.panel.groups.iter().position(|group| *group == origin.sender())?;
-        if (self.asked & !self.agreed) & (1 << place) == 0 {
+        if !self.asked.has(place) || self.agreed.has(place) {
             return None;
         }
         match (step, &mut self.phase) {
             (PanelStep::Outbid(ballot, number), _) if ballot == self.ballot => {
-                self.outbid[place] = Some(number);
+                self.outbid.note(place, number);
                 return Some(Progress::Outbid);
             }
             (PanelStep::Promise(ballot, report), Phase::Preparing(best))
@@ -152,8 +143,8 @@ impl Appellant {
             }
             _ => return None,
         }
-        self.agreed |= 1 << place;
-        if (self.agreed.count_ones() as usize) < self.panel.quorum() {
+        self.agreed.add(place);
+        if self.agreed.count() < self.panel.quorum() {
             return None;
         }
         match &self.phase {
@@ -171,7 +162,7 @@ impl Appellant {
     /// The panel groups that may be keeping this case for us.
     pub fn called(&self) -> Vec<GroupId> {
         let places = self.panel.groups.iter().enumerate();
-        places.filter(|(place, _)| self.called & (1 << place) != 0).map(|(_, g)| *g).collect()
+        places.filter(|(place, _)| self.called.has(*place)).map(|(_, g)| *g).collect()
     }
 }
 
@@ -186,9 +177,16 @@ fn believe(
     let (author, ballot, commitment) = match &report {
         Report::Own(ballot, commitment) => (reporter, *ballot, commitment.clone()),
         Report::Signed(witness) => {
-            let (at, Message::Panel(appeal)) = sole_message(witness)? else { return None };
-            let PanelStep::Propose(ballot, commitment) = appeal.step else { return None };
-            (appeal.case == *case && world.certified(witness)).then_some(())?;
+            let (at, message) = sole_message(witness)?;
+            let (step, is_of_case) = match message {
+                Message::Panel(appeal) => (appeal.step, appeal.case == *case),
+                Message::Appeals(all) if all.is_well_formed() => {
+                    (all.step, all.cases.contains(case))
+                }
+                _ => return None,
+            };
+            let PanelStep::Propose(ballot, commitment) = step else { return None };
+            (is_of_case && world.certified(witness)).then_some(())?;
             (at.group, ballot, commitment)
         }
     };
@@ -206,5 +204,5 @@ fn believe(
 
 /// Sends one step of an appeal.
 pub(crate) fn send(world: &mut impl World, to: GroupId, case: &Case, step: PanelStep) {
-    world.send(to, Message::Panel(Box::new(Appeal { case: case.clone(), step })));
+    world.appeal(to, Appeal { case: case.clone(), step });
 }

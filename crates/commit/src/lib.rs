@@ -4,6 +4,7 @@
 
 mod acceptor;
 mod appellant;
+mod bundles;
 mod countersigner;
 mod early;
 mod engine;
@@ -16,6 +17,7 @@ mod links;
 #[cfg(test)]
 mod model;
 mod outbox;
+mod places;
 mod pledges;
 mod protocol;
 mod round;

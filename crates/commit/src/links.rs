@@ -1,9 +1,9 @@
 //! The streams to and from all other groups (R2), and the protocol's view of them in a commit.
 
-use crate::{Event, inbox::Inbox, outbox::Outbox, world::World};
+use crate::{Event, bundles::Bundles, inbox::Inbox, outbox::Outbox, world::World};
 use harbourline_types::{
-    Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel, Record,
-    RecordRef, SignedRequest, Ticks, Verifier,
+    Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
+    Record, RecordRef, SignedRequest, Ticks, Verifier, version::Rule,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +14,9 @@ pub(crate) struct Link {
     pub inbox: Inbox,
     /// The prices that are yet to be sent.
     tops: BTreeMap<MarketId, Option<Ticks>>,
+    /// Empty between commits.
+    #[serde(skip)]
+    bundles: Bundles,
 }
 
 impl Link {
@@ -28,6 +31,11 @@ impl Link {
 
     fn flush(&mut self, to: GroupId, out: &mut Output) {
         let now = out.time();
+        if !self.bundles.is_empty() {
+            for message in std::mem::take(&mut self.bundles).into_messages() {
+                self.send(to, message, out);
+            }
+        }
         for (sequence, message) in self.outbox.overdue(now) {
             self.say(to, sequence, message, out);
         }
@@ -104,8 +112,16 @@ impl World for Live<'_> {
         self.verifier.genesis()
     }
 
-    fn panel(&self, parties: &[GroupId]) -> Panel {
-        Panel::of(self.genesis(), parties)
+    fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel {
+        Panel::of(self.genesis(), bench, parties)
+    }
+
+    fn appeal(&mut self, to: GroupId, appeal: Appeal) {
+        if to != self.me && appeal.step.is_bare() && self.out.rules().has(Rule::FullPanel) {
+            self.links.with(to).bundles.add(appeal);
+        } else {
+            self.send(to, Message::Panel(Box::new(appeal)));
+        }
     }
 
     fn send(&mut self, to: GroupId, message: Message) -> RecordRef {

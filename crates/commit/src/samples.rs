@@ -26,7 +26,7 @@ fn leg(claimant: Party, limit: Limit) -> Leg {
 /// An order of `payer`'s that takes up to `lots` from `maker`.
 pub fn order(genesis: &Genesis, payer: u16, maker: u16, lots: u64) -> Open {
     let leg = leg(party(GroupId(payer)), limit(genesis, (payer, maker), lots));
-    Open { kind: FillKind::Partial, legs: vec![leg] }
+    Open::new(FillKind::Partial, vec![leg])
 }
 
 /// A signed sweep of `lots` on each of `legs`, given as payer and maker.
@@ -42,7 +42,7 @@ pub fn sweep(genesis: &Genesis, legs: &[(u16, u16)], lots: u64) -> Open {
     );
     let claimant = Party { order: request.action_id(1), owner: request.owner };
     let kind = FillKind::Star(Arc::new(request.sign(genesis.id(), &key)));
-    Open { kind, legs: limits().map(|limit| leg(claimant, limit)).collect() }
+    Open::new(kind, limits().map(|limit| leg(claimant, limit)).collect())
 }
 
 /// The same sweep as the first rules opened it, with every step going to every participant.

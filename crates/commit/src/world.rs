@@ -3,7 +3,7 @@
 use crate::Event;
 use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
+    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
 };
 use std::cell::OnceCell;
 
@@ -11,9 +11,13 @@ pub(crate) trait World {
     fn me(&self) -> GroupId;
     fn now(&self) -> Millis;
     fn genesis(&self) -> &Genesis;
-    fn panel(&self, parties: &[GroupId]) -> Panel;
+    fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel;
     /// Puts `message` on the stream to a group, which may be this one.
     fn send(&mut self, to: GroupId, message: Message) -> RecordRef;
+    /// Sends a step of an appeal, which may wait for others of this commit (P6).
+    fn appeal(&mut self, to: GroupId, appeal: Appeal) {
+        self.send(to, Message::Panel(Box::new(appeal)));
+    }
     /// Whether the stream to a group has no old unacknowledged message (F6).
     fn reaches(&self, to: GroupId) -> bool;
     fn emit(&mut self, event: Event);

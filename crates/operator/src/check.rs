@@ -3,7 +3,7 @@
 use crate::{descriptor::host, files};
 use anyhow::{Result, ensure};
 use harbourline_node::{load_genesis, load_opening};
-use harbourline_types::{Asset, Digest, Genesis, Member, OPENING_FILE, Opening, Timings};
+use harbourline_types::{Asset, Digest, Genesis, Member, OPENING_FILE, Opening, Panel, Timings};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -44,6 +44,7 @@ pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
         let (name, size, price) = (&market.name, scales.size.format(1), scales.price.format(1));
         lines.push(format!("market {name}: size step {size}, price step {price}"));
     }
+    lines.push(partitions(genesis));
     lines.extend(unusual_timings(genesis));
     lines.push(match opening {
         Some(opening) => format!("accounts with opening balances: {}", opening.accounts.len()),
@@ -52,6 +53,28 @@ pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
     lines.extend(warnings(genesis, opening).iter().map(|warning| format!("warning: {warning}")));
     lines.push(format!("hash {}", genesis.id()));
     files::plain_text(&lines)
+}
+
+/// What the panel allows for in a network of this size (P1).
+fn partitions(genesis: &Genesis) -> String {
+    let panel = Panel::full(genesis);
+    let (quorum, all) = (panel.quorum(), panel.groups.len());
+    format!("partitions: a side ends its fills if it has {quorum} of the {all} groups")
+}
+
+fn panel_lacks(genesis: &Genesis) -> Option<String> {
+    let lack = match genesis.assets.len() {
+        2 => {
+            "while one of the two groups is cut off, the other's funds in open fills stay locked; add a witness, or better two"
+        }
+        3 => {
+            "a group with two faulty members could split a fill between the other two; add a witness"
+        }
+        _ => return None,
+    };
+    Some(format!(
+        "{lack}. A witness is an asset with no balances and no market, and cannot be added later"
+    ))
 }
 
 fn unusual_timings(genesis: &Genesis) -> Vec<String> {
@@ -70,12 +93,15 @@ fn warnings(genesis: &Genesis, opening: Option<&Opening>) -> Vec<String> {
     {
         warnings.extend(shared_seats(symbol, members));
         let funded = |reserve, opening: &Opening| opening.grants(group).any(|g| *g.0 == reserve);
-        if *supply == 0 {
+        let is_traded =
+            genesis.markets.iter().any(|market| [market.base, market.quote].contains(&group));
+        if *supply == 0 && is_traded {
             warnings.push(format!("{symbol} has no supply, and can never get any"));
         } else if reserve.zip(opening).is_some_and(|(reserve, opening)| !funded(reserve, opening)) {
             warnings.push(format!("{symbol}'s reserve opens empty, so it can pay no deposits"));
         }
     }
+    warnings.extend(panel_lacks(genesis));
     let members = genesis.assets.iter().flat_map(|asset| &asset.members);
     let twice = repeated(members.map(|member| member.address.to_lowercase()));
     warnings.extend(twice.iter().map(|address| format!("two peers have the address {address}")));

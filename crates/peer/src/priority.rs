@@ -39,8 +39,7 @@ pub fn is_rescue(message: &Message) -> bool {
     match message {
         Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
         Message::Pair(_, step) => matches!(step, Step::Decided(_)),
-        Message::Panel(appeal) => appeal.step != PanelStep::Forget,
-        _ => false,
+        other => other.panel_step().is_some_and(|step| *step != PanelStep::Forget),
     }
 }
 

@@ -50,22 +50,25 @@ fn twist(genesis: &Genesis, envelope: &mut Envelope) {
     }
     match &mut envelope.message {
         Message::Fill(_, step) | Message::Pair(_, step) => *step = twist_step(step, &mut rng),
-        Message::Panel(appeal) => {
-            appeal.step = match appeal.step.clone() {
-                PanelStep::Promise(ballot, _) | PanelStep::Outbid(ballot, _) if rng.random() => {
-                    PanelStep::Promise(ballot, None)
-                }
-                PanelStep::Promise(ballot, _) => PanelStep::Outbid(ballot, u64::MAX),
-                PanelStep::Accepted(ballot, _) => PanelStep::Accepted(ballot, None),
-                PanelStep::Propose(ballot, _) => PanelStep::Propose(ballot, None),
-                PanelStep::Prepare(_) if rng.random_bool(0.3) => PanelStep::Forget,
-                other => other,
-            }
-        }
+        Message::Panel(appeal) => appeal.step = twist_appeal(appeal.step.clone(), &mut rng),
+        Message::Appeals(all) => all.step = twist_appeal(all.step.clone(), &mut rng),
         Message::Top { price, .. } | Message::FreshTop { price, .. } => {
             *price = Some(rng.random_range(0..200))
         }
         _ => {}
+    }
+}
+
+fn twist_appeal(step: PanelStep, rng: &mut Rng) -> PanelStep {
+    match step {
+        PanelStep::Promise(ballot, _) | PanelStep::Outbid(ballot, _) if rng.random() => {
+            PanelStep::Promise(ballot, None)
+        }
+        PanelStep::Promise(ballot, _) => PanelStep::Outbid(ballot, u64::MAX),
+        PanelStep::Accepted(ballot, _) => PanelStep::Accepted(ballot, None),
+        PanelStep::Propose(ballot, _) => PanelStep::Propose(ballot, None),
+        PanelStep::Prepare(_) if rng.random_bool(0.3) => PanelStep::Forget,
+        other => other,
     }
 }
 

@@ -1,8 +1,8 @@
 //! The fill certificate (F5), which anyone can check against the genesis file.
 
 use crate::{
-    Case, Digest, Extract, Genesis, GroupId, Message, Panel, PanelStep, Record, Step, Terms,
-    Verifier, participants,
+    Bench, Case, Digest, Extract, Genesis, GroupId, Message, Open, Panel, PanelStep, Record, Step,
+    Terms, Verifier, participants,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,8 +59,7 @@ pub fn decides<'a>(
         case: Case { fill: terms.fill, parties },
         messages: records.into_iter().filter_map(sent).collect(),
     };
-    let proven = evidence.all_ready()
-        || evidence.announced() && evidence.accepted() && evidence.all_pledged();
+    let proven = evidence.all_ready() || evidence.announced() && evidence.decided_by_its_panel();
     if proven { Ok(()) } else { Err(CertificateError::Unproven) }
 }
 
@@ -92,8 +91,14 @@ impl Evidence<'_> {
         self.case.parties.iter().any(|group| self.said(*group, decided))
     }
 
-    fn accepted(&self) -> bool {
-        let panel = Panel::of(self.genesis, &self.case.parties);
+    /// The Open that the pledges are for says which groups are the panel (P1).
+    fn decided_by_its_panel(&self) -> bool {
+        let is_decided = |step: &Step| matches!(step, Step::Open(open) if self.all_pledged(open) && self.accepted(open.bench));
+        self.said(self.terms.fill.home, is_decided)
+    }
+
+    fn accepted(&self, bench: Bench) -> bool {
+        let panel = Panel::of(self.genesis, bench, &self.case.parties);
         let vote = |(from, message): &(GroupId, &Message)| {
             let Message::Panel(appeal) = message else { return None };
             let PanelStep::Accepted(ballot, terms) = appeal.step else { return None };
@@ -107,17 +112,13 @@ impl Evidence<'_> {
     }
 
     /// Whether the home's Open covers the terms, and each trade was funded and granted.
-    fn all_pledged(&self) -> bool {
-        let home = self.terms.fill.home;
-        self.said(home, |step| {
-            let Step::Open(open) = step else { return false };
-            let funded = Step::Funded(open.digest(self.genesis.id()));
-            open.covers(&self.terms.trades)
-                && self.case.parties.iter().all(|group| {
-                    let paid = *group == home || self.said(*group, |step| *step == funded);
-                    (paid || !self.pays(*group)) && self.granted(*group)
-                })
-        })
+    fn all_pledged(&self, open: &Open) -> bool {
+        let (home, funded) = (self.terms.fill.home, Step::Funded(open.digest(self.genesis.id())));
+        open.covers(&self.terms.trades)
+            && self.case.parties.iter().all(|group| {
+                let paid = *group == home || self.said(*group, |step| *step == funded);
+                (paid || !self.pays(*group)) && self.granted(*group)
+            })
     }
 
     fn pays(&self, group: GroupId) -> bool {

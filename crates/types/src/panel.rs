@@ -4,35 +4,69 @@ use crate::{Digest, Extract, FillId, Genesis, GroupId, RecordRef, Trade};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Groups on a full panel.
-pub const PANEL_SIZE: usize = 8;
+/// Groups on a [`Bench::Drawn`] panel.
+pub const DRAWN_GROUPS: usize = 8;
+/// Cases in one [`Appeals`]. A longer list is ignored.
+pub const MAX_BUNDLED_CASES: usize = 128;
 
-/// The groups that decide late fills among one set of participants (P1).
+/// Which groups are a fill's panel. Its Open says, so no fill has two (P1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Bench {
+    /// Some that are drawn for its participants. Only fills opened under the first rules have this.
+    Drawn,
+    /// Every group.
+    Full,
+}
+
+/// The groups that decide a late fill (P1).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Panel {
     pub groups: Vec<GroupId>,
 }
 
 impl Panel {
-    /// The first [`PANEL_SIZE`] groups, with participants last, in order of the BLAKE3 hash of
+    pub fn of(genesis: &Genesis, bench: Bench, parties: &[GroupId]) -> Panel {
+        match bench {
+            Bench::Drawn => Panel::drawn(genesis, parties),
+            Bench::Full => Panel::full(genesis),
+        }
+    }
+
+    pub fn full(genesis: &Genesis) -> Panel {
+        Panel { groups: genesis.groups().collect() }
+    }
+
+    /// The first [`DRAWN_GROUPS`] groups, with participants last, in order of the BLAKE3 hash of
     /// `parties` and then the group, all as little-endian 16-bit numbers.
-    pub fn of(genesis: &Genesis, parties: &[GroupId]) -> Panel {
+    fn drawn(genesis: &Genesis, parties: &[GroupId]) -> Panel {
         let mut groups: Vec<GroupId> = genesis.groups().collect();
         groups.sort_by_cached_key(|group| {
             let name: Vec<u8> =
                 parties.iter().chain([group]).flat_map(|g| g.0.to_le_bytes()).collect();
             (parties.contains(group), Digest::of(&name))
         });
-        groups.truncate(PANEL_SIZE);
+        groups.truncate(DRAWN_GROUPS);
         Panel { groups }
     }
 
-    /// Any two quorums share two groups, or one on a panel of under four.
+    /// Any two quorums share one group of under four, two of up to eight, and of more at least
+    /// three and a tenth.
     pub fn quorum(&self) -> usize {
         match self.groups.len() {
             size @ 0..4 => size / 2 + 1,
-            size => size.div_ceil(2) + 1,
+            size @ 4..=DRAWN_GROUPS => size.div_ceil(2) + 1,
+            size => (size / 2 + 2).max((11 * size).div_ceil(20)),
         }
+    }
+
+    /// How many groups may be out of reach.
+    pub fn may_be_away(&self) -> usize {
+        self.groups.len() - self.quorum()
+    }
+
+    /// How many groups may be over-faulted without splitting others' fills.
+    pub fn may_be_over_faulted(&self) -> usize {
+        self.quorum() - self.may_be_away() - 1
     }
 }
 
@@ -58,6 +92,19 @@ pub struct Appeal {
     pub step: PanelStep,
 }
 
+/// The same step in many cases, which means just what an [`Appeal`] for each would (P6).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Appeals {
+    pub step: PanelStep,
+    pub cases: Vec<Case>,
+}
+
+impl Appeals {
+    pub fn is_well_formed(&self) -> bool {
+        self.step.is_bare() && self.cases.len() <= MAX_BUNDLED_CASES
+    }
+}
+
 /// The steps of single-decree Paxos (P2). A missing digest or commitment means abort.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PanelStep {
@@ -70,6 +117,14 @@ pub enum PanelStep {
     Outbid(Ballot, u64),
     /// Every participant holds the outcome (P5).
     Forget,
+}
+
+impl PanelStep {
+    /// Whether it holds nothing that is particular to its case.
+    pub fn is_bare(&self) -> bool {
+        use PanelStep::{Accepted, Promise, Propose};
+        !matches!(self, Promise(_, Some(_)) | Propose(_, Some(_)) | Accepted(_, Some(_)))
+    }
 }
 
 /// A proposal as a panel group reports it, in a form that it cannot forge.
@@ -104,4 +159,26 @@ pub struct Decision {
     pub proof: Vec<RecordRef>,
     /// As in [`Commitment::pledges`], and then the acceptances that the sender gathered.
     pub pledges: Vec<Extract>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn panel(size: u16) -> Panel {
+        Panel { groups: (0..size).map(GroupId).collect() }
+    }
+
+    #[test]
+    fn quorums_allow_for_groups_that_are_away_or_over_faulted() {
+        let allows = |size| (panel(size).may_be_away(), panel(size).may_be_over_faulted());
+        assert_eq!(
+            [2, 3, 4, 8, 9, 60].map(allows),
+            [(0, 1), (1, 0), (1, 1), (3, 1), (3, 2), (27, 5)]
+        );
+        for size in 9..=crate::limits::MAX_GROUPS as u16 {
+            let (away, over_faulted) = allows(size);
+            assert!(away >= usize::from(size) / 3 && over_faulted >= 2, "{size}");
+        }
+    }
 }

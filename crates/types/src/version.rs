@@ -84,6 +84,8 @@ pub enum Rule {
     Sealing,
     /// A sweep's pledges go by way of its home, where rivals meet. Only harm is charged (F8, C6, C8).
     Stars,
+    /// New fills have every group for their panel, and appeals travel in bundles (P1, P6).
+    FullPanel,
 }
 
 impl Rule {
@@ -113,6 +115,20 @@ where
     T: Deserialize<'de> + Default,
 {
     if DECODING.get() < Rules(2) { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
+/// The same for a field that had the type `Old` in version 1.
+pub fn changed_in_2<'de, D, Old, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    Old: Deserialize<'de> + Into<T>,
+    T: Deserialize<'de>,
+{
+    if DECODING.get() < Rules(2) {
+        Old::deserialize(deserializer).map(Into::into)
+    } else {
+        T::deserialize(deserializer)
+    }
 }
 
 #[cfg(test)]

@@ -32,19 +32,21 @@ from .steps import (
 )
 from .wire import Extract, Ref
 
-_PANEL_SIZE = 8
+_DRAWN_GROUPS = 8
 Said = tuple[Extract, Message]
 
 
-def panel(network: Network, parties: Sequence[int]) -> tuple[list[int], int]:
+def panel(network: Network, parties: Sequence[int], *, full: bool) -> tuple[list[int], int]:
     """The groups that decide a late fill among `parties`, and how many are a quorum (P1)."""
 
     def rank(group: int) -> tuple[bool, bytes]:
         name = b"".join(number.to_bytes(2, "little") for number in (*parties, group))
         return group in parties, blake3(name).digest()
 
-    groups = sorted(range(len(network.assets)), key=rank)[:_PANEL_SIZE]
+    groups = sorted(range(len(network.assets)), key=rank)[: None if full else _DRAWN_GROUPS]
     size = len(groups)
+    if size > _DRAWN_GROUPS:
+        return groups, max(size // 2 + 2, (11 * size + 19) // 20)
     return groups, size // 2 + 1 if size < 4 else (size + 1) // 2 + 1
 
 
@@ -64,7 +66,7 @@ class _Case:
         if all(Ready(self.digest) in self.steps(group) for group in self.parties):
             return
         opens = (step for step in self.steps(self.terms.fill.home) if isinstance(step, Open))
-        if not (self.announced() and self.accepted() and any(map(self.pledged, opens))):
+        if not (self.announced() and any(map(self.accepted, filter(self.pledged, opens)))):
             raise Forged("neither all participants nor the panel agreed to a fill's terms")
 
     def steps(self, group: int) -> list[Step]:
@@ -75,8 +77,8 @@ class _Case:
         steps = (step for group in self.parties for step in self.steps(group))
         return any(isinstance(step, Decided) and step.terms == self.digest for step in steps)
 
-    def accepted(self) -> bool:
-        groups, quorum = panel(self.network, self.parties)
+    def accepted(self, opening: Open) -> bool:
+        groups, quorum = panel(self.network, self.parties, full=opening.full_panel)
         votes = {
             (message.step.ballot, group)
             for group, message in self.messages

@@ -18,6 +18,11 @@ T = TypeVar("T")
 Reader = Callable[[bytes, int], tuple[Any, int]]
 Writer = Callable[[bytearray, Any], None]
 Codec = tuple[Reader, Writer]
+Flag = Annotated[bool, "a zero byte if set, and else nothing, before what never starts with one"]
+_FLAG: Codec = (
+    lambda data, at: (not data[at], at + (not data[at])),
+    lambda out, is_set: out.extend(bytes(is_set)),
+)
 
 
 def _integer(bits: int) -> Codec:
@@ -139,6 +144,8 @@ def _union(kinds: tuple[Any, ...]) -> Codec:
 
 def _codec(kind: Any) -> Codec:
     origin, arguments = get_origin(kind), get_args(kind)
+    if kind == Flag:
+        return _FLAG
     if origin is Annotated:
         return _integer(arguments[1]) if arguments[0] is int else _sized(*arguments)
     if origin in (Union, UnionType):

@@ -2,6 +2,7 @@
 
 from enum import StrEnum, auto
 
+from .postcard import Flag
 from .wire import (
     U16,
     Digest,
@@ -103,6 +104,7 @@ class Star:
 @struct
 class Open:
     kind: Partial | Whole | Match | SignedRequest | Star
+    full_panel: Flag
     legs: tuple[Leg, ...]
 
 
@@ -287,7 +289,19 @@ class Note:
     counting_from: int | None
 
 
-Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note
+@struct
+class Case:
+    fill: FillId
+    parties: tuple[U16, ...]
+
+
+@struct
+class Appeals:
+    step: Prepare | Promise | Propose | Accepted | Outbid | Forget
+    cases: tuple[Case, ...]
+
+
+Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note | Appeals
 
 
 class Stage(StrEnum):

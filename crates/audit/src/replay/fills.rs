@@ -69,7 +69,7 @@ impl Replay {
         if let Some(vote) = Vote::of(&envelope.message) {
             let open = match &vote {
                 Vote::Ready(fill, _) => self.fills.open.get_mut(fill),
-                Vote::Accepted(..) => None,
+                Vote::Accepted(..) | Vote::Drawn(_) => None,
             };
             match open {
                 Some(fill) => fill.readies.push((self.at, vote)),

@@ -98,7 +98,7 @@ impl Story {
         let trades = [buy(0, taker, cheap, limit(0, Side::Buy, 7, 4))];
         let (ready, proof) = (story.ready(FILL, &trades), [at(0, 2, 2), at(1, 2, 0)]);
         let settled = filled(FILL, &trades, &proof, FillStage::Settled);
-        let open = Open { kind: FillKind::Partial, legs: vec![leg(taker, bid)] };
+        let open = Open::new(FillKind::Partial, vec![leg(taker, bid)]);
         let (owner, cause) = (trader(0), CloseCause::Cancel(party(0, 0, 3).order));
         let mut offers = story.offer(cheap, 1, limit(0, Side::Sell, 7, 5));
         offers.extend(story.offer(dear, 2, limit(0, Side::Sell, 8, 5)));
@@ -168,7 +168,7 @@ impl Story {
         let legs = bids.map(|limit| SweepLeg { limit, offers: Vec::new() }).into();
         let request = Arc::new(story.request(2, 1, 1, Action::Sweep { legs, fee: None }));
         let legs = bids.map(|bid| leg(taker, bid)).into();
-        let open = Open { kind: FillKind::Sweep(request.clone()), legs };
+        let open = Open::new(FillKind::Sweep(request.clone()), legs);
         story.groups[2] = vec![
             vec![
                 Record::Admitted(request),

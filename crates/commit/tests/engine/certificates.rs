@@ -3,11 +3,12 @@
 use crate::network::Network;
 use harbourline_types::{
     CertificateError, Digest, FillCertificate, GroupId, Message, PanelStep, Record, Verifier,
-    fixture,
+    fixture, version::Rules,
 };
 
-fn certificate(by_panel: bool) -> (Network, FillCertificate) {
+fn certificate(by_panel: bool, rules: Rules) -> (Network, FillCertificate) {
     let mut network = Network::new(12, 0);
+    network.set_rules(rules);
     network.sweep(&[(0, 1), (1, 0)]);
     network.run(if by_panel { 50 } else { 1_000 });
     network.cut_off(1);
@@ -23,9 +24,10 @@ fn verify(network: &Network, certificate: &FillCertificate) -> Result<(), Certif
 
 #[test]
 fn every_part_is_needed() {
-    // By the panel: Open, Funded, two Granted, five Accepted and Decided.
-    for (by_panel, parts) in [(false, 2), (true, 10)] {
-        let (network, whole) = certificate(by_panel);
+    // By the panel: Open, Funded, two Granted, Decided, and five Accepted of 8 or eight of 12.
+    let (first, newest) = (Rules::FIRST, Rules::NEWEST);
+    for (by_panel, rules, parts) in [(false, newest, 2), (true, first, 10), (true, newest, 13)] {
+        let (network, whole) = certificate(by_panel, rules);
         assert_eq!((verify(&network, &whole), whole.evidence.len()), (Ok(()), parts));
         for part in 0..parts {
             let mut short = whole.clone();
@@ -40,7 +42,7 @@ fn every_part_is_needed() {
 
 #[test]
 fn acceptances_count_only_from_the_panel_and_in_one_ballot() {
-    let (network, whole) = certificate(true);
+    let (network, whole) = certificate(true, Rules::FIRST);
     let (at, Record::Sent(accepted)) = whole.evidence[0].decoded().next().unwrap() else {
         panic!()
     };

@@ -1,7 +1,7 @@
 //! Partitions at each step of a fill, and how long it then takes to end (P).
 
 use crate::network::{Network, TICK};
-use harbourline_types::{GroupId, Panel, Reason};
+use harbourline_types::{Bench, Envelope, GroupId, Panel, Reason, version::Rules};
 
 const SWEEP: [(u16, u16); 4] = [(0, 1), (0, 2), (2, 3), (1, 0)];
 
@@ -31,11 +31,13 @@ fn the_others_end_within_ten_seconds_whenever_a_group_is_cut_off() {
 }
 
 #[test]
-fn three_panel_groups_may_be_away_and_a_fourth_holds_it_up() {
+fn a_fill_of_the_first_rules_keeps_its_panel_of_which_three_may_be_away() {
     let mut network = Network::new(12, 0);
-    let panel = Panel::of(&network.genesis, &[GroupId(0), GroupId(1)]).groups;
+    let panel = Panel::of(&network.genesis, Bench::Drawn, &[GroupId(0), GroupId(1)]).groups;
+    network.set_rules(Rules::FIRST);
     network.order(0, 1);
     network.tick();
+    network.set_rules(Rules::NEWEST);
     network.cut_off(0);
     panel[..4].iter().for_each(|group| network.cut_off(group.0));
     network.run(20_000);
@@ -148,6 +150,47 @@ fn thousands_of_open_fills_end_in_time() {
     let healed = network.now;
     run_until_done(&mut network, &[], healed + 10_000);
     println!("all were done {} ms after healing", network.now - healed);
+    network.heal_and_check();
+}
+
+/// Every pair across the cut has fills in both directions and at every step.
+#[test]
+fn the_larger_side_ends_its_fills_if_it_has_a_quorum() {
+    for (groups, away, ends) in [(9, 3, true), (12, 4, true), (12, 5, false), (21, 9, true)] {
+        let mut network = Network::new(groups, 0);
+        for _ in 0..3 {
+            for (here, there) in (away..groups).flat_map(|h| (0..away).map(move |t| (h, t))) {
+                network.order(here, there);
+                network.order(there, here);
+            }
+            network.tick();
+        }
+        network.split(|group| group < away);
+        network.run(10_000 - 3 * TICK);
+        let is_done = |group: u16| network.ledgers[usize::from(group)].engine.open_fills() == 0;
+        assert!(
+            (0..groups).all(|group| is_done(group) == (ends && group >= away)),
+            "{groups} {away}"
+        );
+        network.heal_and_check();
+    }
+}
+
+/// One group goes on opening 1,000 fills a second with the 27 that it has lost.
+#[test]
+fn thirty_three_of_sixty_end_thousands_of_fills_with_few_messages() {
+    let mut network = Network::new(60, 0);
+    network.split(|group| group >= 33);
+    for _ in 0..2_000 / TICK {
+        (33..58).for_each(|maker| network.order(0, maker));
+        network.tick();
+    }
+    let open = network.ledgers[0].engine.open_fills();
+    run_until_done(&mut network, &[], 10_000);
+    let is_appeal = |sent: &&Envelope| sent.to.0 != 0 && sent.message.panel_step().is_some();
+    let appeals = network.envelopes(0).iter().filter(is_appeal).count();
+    println!("{open} fills ended by {} ms, with {appeals} messages to the panel", network.now);
+    assert!(open == 2_000 && appeals < open);
     network.heal_and_check();
 }
 

@@ -208,7 +208,7 @@ fn a_partner_that_keeps_outbidding_cannot_hold_up_an_appeal() {
         for start in (0..16_000).step_by(1_300) {
             let mut network = Network::new(groups, 0);
             let case = Case { fill: fill(0, 1), parties: vec![GroupId(0), GroupId(1)] };
-            let panel = Panel::of(&network.genesis, &case.parties).groups;
+            let panel = Panel::full(&network.genesis).groups;
             network.now = start;
             network.cut_off(1);
             network.order(0, 1);

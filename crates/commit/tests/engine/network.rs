@@ -4,7 +4,7 @@ use crate::ledger::Ledger;
 use harbourline_commit::samples;
 use harbourline_types::{
     CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId, Height,
-    Message, Millis, Record, Verifier, fixture,
+    Message, Millis, Record, Verifier, fixture, version::Rules,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -67,6 +67,17 @@ impl Network {
     pub fn mesh(&mut self, legs: &[(u16, u16)]) {
         let open = samples::as_mesh(samples::sweep(&self.genesis, legs, 5));
         self.ledgers[usize::from(legs[0].0)].to_open.push(open);
+    }
+
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.ledgers.iter_mut().for_each(|ledger| ledger.rules = rules);
+    }
+
+    /// Cuts the groups that `is_away` picks off from the others, but not from each other.
+    pub fn split(&mut self, is_away: impl Fn(u16) -> bool) {
+        let all = 0..self.ledgers.len() as u16;
+        let pairs = all.clone().flat_map(|from| all.clone().map(move |to| (from, to)));
+        self.cuts.extend(pairs.filter(|(from, to)| is_away(*from) != is_away(*to)));
     }
 
     pub fn cut_off(&mut self, group: u16) {
@@ -137,14 +148,18 @@ impl Network {
 
     /// Every message that `group` has signed, repeats included.
     pub fn said(&self, group: u16) -> Vec<Message> {
+        self.envelopes(group).into_iter().map(|envelope| envelope.message).collect()
+    }
+
+    pub fn envelopes(&self, group: u16) -> Vec<Envelope> {
         let commits = self.history.range((GroupId(group), 0)..(GroupId(group + 1), 0));
         let records = commits.flat_map(|(_, commit)| &commit.stored.records);
-        let message =
+        let envelope =
             |bytes: &harbourline_types::Bytes| match harbourline_types::codec::decode(bytes) {
-                Ok(Record::Sent(envelope)) => envelope.message,
+                Ok(Record::Sent(envelope)) => envelope,
                 other => panic!("the engine recorded {other:?}"),
             };
-        records.map(message).collect()
+        records.map(envelope).collect()
     }
 
     /// The certificate that a client would put together.

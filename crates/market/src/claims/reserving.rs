@@ -65,7 +65,7 @@ impl Exchange {
                 post_only: offer.flags.is_post_only(),
             }
         };
-        let open = Arc::new(Open { kind, legs: slots.iter().map(leg).collect() });
+        let open = Arc::new(Open::new(kind, slots.iter().map(leg).collect()));
         let fill = self.engine.open(Open::clone(&open), out)?;
         self.hold(fill, open);
         slots.iter().for_each(|slot| self.reserve(fill, *slot, self.offers[*slot].unreserved()));

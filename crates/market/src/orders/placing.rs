@@ -78,7 +78,7 @@ impl Exchange {
             }
         };
         self.expect_effects(party.order, old, manner.told);
-        self.stake(owner, Open { kind, legs: vec![leg] }, order.fee, None, out);
+        self.stake(owner, Open::new(kind, vec![leg]), order.fee, None, out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -98,7 +98,7 @@ impl Exchange {
         self.can_claim(limit)?;
         let legs = vec![self.leg(party, *limit, vec![*offer])];
         self.expect_effects(party.order, None, told);
-        self.stake(owner, Open { kind: FillKind::Partial, legs }, *fee, None, out);
+        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, None, out);
         self.attempt(party.order, out);
         Ok(())
     }

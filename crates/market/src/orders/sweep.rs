@@ -25,7 +25,7 @@ impl Exchange {
             legs.iter().map(|l| self.leg(party, l.limit, l.offers.clone())).collect();
         let is_star = out.rules().has(Rule::Stars);
         let kind = if is_star { FillKind::Star } else { FillKind::Sweep };
-        let open = Open { kind: kind(signed.clone()), legs };
+        let open = Open::new(kind(signed.clone()), legs);
         let owner = self.afford(&open, fee)?;
         let groups = participants(&self.genesis, open.legs.iter().map(|leg| leg.limit.market));
         let mut others = groups.into_iter().flatten().filter(|group| *group != self.group);

@@ -48,9 +48,7 @@ pub fn check(world: &World, report: &Report) -> Result<()> {
     if plan.network.genesis.groups().any(|group| plan.has_wrong_time(group)) {
         return Ok(());
     }
-    // Whoever the participants are, their panel has a quorum in reach.
-    let panel = Panel::of(&plan.network.genesis, &[]);
-    let panel_answers = plan.disturbed.len() <= panel.groups.len() - panel.quorum();
+    let panel_answers = plan.disturbed.len() <= Panel::full(&plan.network.genesis).may_be_away();
     let is_in_reach = |group: &GroupId| panel_answers && !plan.disturbed.contains(group);
     let healed = plan.healed_at / MILLISECOND;
     for (group, hold) in

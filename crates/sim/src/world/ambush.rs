@@ -27,17 +27,20 @@ fn step(from: GroupId, message: &Message) -> Option<(FillId, Stage, GroupId, Opt
             };
             Some((*fill, stage, from, None))
         }
-        Message::Panel(appeal) => {
-            let (stage, ballot) = match appeal.step {
-                PanelStep::Promise(ballot, _) => (Stage::Promise, ballot),
-                PanelStep::Propose(ballot, _) => (Stage::Propose, ballot),
-                PanelStep::Accepted(ballot, _) => (Stage::Accepted, ballot),
-                _ => return None,
-            };
-            Some((appeal.case.fill, stage, ballot.by, Some(ballot)))
-        }
+        Message::Panel(appeal) => panel_step(appeal.case.fill, &appeal.step),
+        Message::Appeals(all) => panel_step(all.cases.first()?.fill, &all.step),
         _ => None,
     }
+}
+
+fn panel_step(fill: FillId, step: &PanelStep) -> Option<(FillId, Stage, GroupId, Option<Ballot>)> {
+    let (stage, ballot) = match *step {
+        PanelStep::Promise(ballot, _) => (Stage::Promise, ballot),
+        PanelStep::Propose(ballot, _) => (Stage::Propose, ballot),
+        PanelStep::Accepted(ballot, _) => (Stage::Accepted, ballot),
+        _ => return None,
+    };
+    Some((fill, stage, ballot.by, Some(ballot)))
 }
 
 /// How likely a step is to be held, and for how many milliseconds. A grant that misses the
