@@ -3,6 +3,7 @@
 use super::layout::{Holder, output, run};
 use super::peers::{Peers, Process};
 use crate::http::{Http, persist};
+use crate::signing::Signer;
 use crate::wire::{Key, Member};
 use anyhow::{Context, Result};
 use serde_json::Value;
@@ -56,6 +57,17 @@ impl Peers {
     pub fn revive(&self, retired: Holder) -> Result<Process> {
         self.layout.retire(retired)?;
         self.spawn(retired)
+    }
+
+    /// Whether a revived member gives a certified read of its group within a few seconds.
+    pub fn speaks_for_group(&self, retired: Holder) -> bool {
+        let (http, group) = (Http::default(), retired.peer / 4);
+        let url = format!(
+            "{}/v1/balances?assets=A{group}&accounts={:?}",
+            self.layout.spare_url(retired),
+            Signer::funder().key
+        );
+        persist(10, || http.text(&url, None, 3)).is_ok()
     }
 
     /// An account's free and escrowed balance, as the command line shows them to a trader who has only the genesis

@@ -64,9 +64,9 @@ pub fn output(command: &mut Command) -> Result<Vec<u8>> {
     Ok(output.stdout)
 }
 
-/// Adds settings to one of the tuning tables in a peer's config.
-fn tune(folder: &Path, table: &str, settings: &str) -> Result<()> {
-    let (path, table) = (folder.join("node.toml"), format!("[tuning.{table}]\n"));
+/// Adds settings to a table of a peer's config.
+fn set(folder: &Path, table: &str, settings: &str) -> Result<()> {
+    let (path, table) = (folder.join("node.toml"), format!("\n[{table}]\n"));
     let config = fs::read_to_string(&path)?;
     ensure!(config.contains(&table), "{} has no {table}", path.display());
     Ok(fs::write(path, config.replace(&table, &format!("{table}{settings}\n")))?)
@@ -204,14 +204,14 @@ impl Layout {
         run(config.arg("--http").arg(format!("{listen}:{http_port}")))?;
         if let Some(kib) = self.plan.checkpoint_kib {
             let bytes = u64::from(kib) << 10;
-            tune(
+            set(
                 &folder,
-                "ordering",
+                "tuning.ordering",
                 &format!("checkpoint_bytes = {bytes}\ncheckpoint_ratio = 1"),
             )?;
         }
         if self.plan.countersign {
-            tune(&folder, "links", "far_us = 0")?;
+            set(&folder, "tuning.links", "far_us = 0")?;
         }
         Ok(())
     }
@@ -286,11 +286,18 @@ impl Layout {
         Ok(())
     }
 
-    /// Puts a stopped member back as it was before any handover, but for its HTTP port.
+    /// Puts a stopped member back as it was before any handover, but for its HTTP port. It dials itself in place of
+    /// any other group, which would tell it that it is retired.
     pub fn retire(&self, holder: Holder) -> Result<()> {
         let _ = fs::remove_file(self.folder_of(holder).join(ROSTER));
         self.lose_disk(holder)?;
-        self.configure(holder, self.spare_port(holder))
+        self.configure(holder, self.spare_port(holder))?;
+        let (own, mut detours) = (self.member(holder)?.address, String::new());
+        for peer in (0..self.plan.peers()).filter(|peer| peer / 4 != holder.peer / 4) {
+            detours +=
+                &format!("{:?} = {own:?}\n", self.member(Holder { peer, generation: 0 })?.address);
+        }
+        set(&self.folder_of(holder), "addresses", &detours)
     }
 
     /// Throws a stopped member's disk away. The copy that was backed up, if any, takes its place.

@@ -37,12 +37,18 @@ impl Trouble<'_> {
             return false;
         }
         let from_ms = now_ms();
-        let haunt = || {
+        let mut kind = "RetiredSilent";
+        let mut haunt = || {
             let revived = retired.iter().map(|holder| self.peers.revive(*holder));
             let _running = revived.collect::<Result<Vec<_>>>()?;
+            // A member with an empty disk may dial them, and then tell them what it learns.
+            if self.peers.speaks_for_group(retired[0]) {
+                kind = "RetiredSpeak";
+            }
             seats.iter().try_for_each(|peer| self.glance(*peer))
         };
-        self.note("RetiredReturn".into(), vec![seats[0]], from_ms, haunt())
+        let result = haunt();
+        self.note(kind.into(), vec![seats[0]], from_ms, result)
     }
 
     fn glance(&self, peer: usize) -> Result<()> {
