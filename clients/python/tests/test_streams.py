@@ -13,6 +13,7 @@ from liar import Json, Liar, Lie, extracts
 
 import harbourline as hl
 from harbourline import chains
+from harbourline.transport import BrokerError
 
 MARKET = "BTC/EUR"
 
@@ -94,6 +95,19 @@ async def test_a_gap_that_is_no_longer_kept_is_an_error(trader: NewTrader, liar:
     liar.lie = pruned
     with pytest.raises(hl.NotKept):
         await sequences(client, 0, 1)
+
+
+async def test_many_brokers_are_soon_found_to_lack_something(trader: NewTrader) -> None:
+    """With a pause after each denial, the time would run out before all had been asked twice."""
+    client, asked = await trader(timeout=5), list[str]()
+
+    async def deny(url: str) -> None:
+        asked.append(url)
+        raise BrokerError({"code": "not_found"})
+
+    with pytest.raises(hl.NotKept):
+        await client._brokers.race(deny)
+    assert sorted(asked) == sorted(client._brokers.urls * 2)
 
 
 async def test_pruning_breaks_no_call_about_the_present(trader: NewTrader, liar: Liar) -> None:

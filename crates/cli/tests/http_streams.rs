@@ -270,7 +270,9 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     let mut api = Api::start();
     (4..8).for_each(|peer| api.restart(peer, |config| config.history_retention_mb = Some(1)));
     let open = api.act(2, order("buy", "1", "50000", json!({})));
-    api.act(2, order("buy", "1", "50010", json!({})));
+    let taken = api.act(2, order("buy", "1", "50010", json!({})));
+    let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
+    sell();
     let keeps_first_file = |peer| {
         let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{peer}/history")));
         files
@@ -284,6 +286,11 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     });
     let fate = api.get(&format!("/v1/actions/{}", open["id"].as_str().unwrap()));
     assert_eq!([&fate["fate"]["open"]["price"], &fate["record"]], [&json!("50000"), &Value::Null]);
+    let claims = || api.get(&format!("/v1/offers/{}/claims", taken["id"].as_str().unwrap()));
+    let older = claims();
+    assert!(older["claims"] == json!([]) && older["next"].is_u64(), "{older}");
+    sell();
+    assert_eq!((&claims()["claims"][0]["place"], &claims()["next"]), (&json!(2), &older["next"]));
 
     let own =
         subscription("own", json!({ "channel": "account", "account": account(2), "asset": "EUR" }));

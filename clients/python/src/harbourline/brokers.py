@@ -152,7 +152,9 @@ class Brokers:
                         denials[url] += 1
                 if all(denials[url] > 1 for url in self.urls):
                     break
-                if done and failures + len(running) >= len(self.urls):
+                # A broker that denies is well, so only a whole round of denials earns a pause.
+                goes_on = failures == denials.total() and failures % len(self.urls)
+                if done and failures + len(running) >= len(self.urls) and not goes_on:
                     await _first(running, min(left, FIRST_PAUSE * failures, LONGEST_PAUSE))
             if self.verifier.is_out_of_date:
                 fault += "; a group has signed records that this library cannot read, so upgrade it"

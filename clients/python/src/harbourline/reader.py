@@ -155,7 +155,7 @@ class Reader:
         )
 
     async def fetch_claims(self, offer: str) -> list[r.Claimed]:
-        """Every result of a claim on an offer, oldest first (C1)."""
+        """Every result of a claim on an offer that is still kept, oldest first (C1)."""
         id = self._action_id(offer)
         fate, claims = await self.fetch_fate(offer), list[r.Claimed]()
         if isinstance(fate, r.NotYet | r.Never | r.Pending):
@@ -179,7 +179,13 @@ class Reader:
         while at is not None:
             # The offer may go meanwhile, and the broker then searches down from this height.
             query = {"height": at.height, "limit": _CLAIMS_PAGE}
-            claims += await self._brokers.read(f"/v1/offers/{id}/claims", query, partial(use, at))
+            path = f"/v1/offers/{id}/claims"
+            try:
+                claims += await self._brokers.read(path, query, partial(use, at))
+            except NotKept:
+                if not claims:
+                    raise
+                break
             at = claims[-1].previous
         return claims[::-1]
 

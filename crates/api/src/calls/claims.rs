@@ -46,8 +46,11 @@ pub async fn claims(call: Call) -> Result<Response> {
     while let Some(height) = next.filter(|_| claims.len() < limit)
         && started.elapsed() < limits::PAGE_TIME
     {
-        let commit = app.gateway.commits_down(offer.group, height, 1).await?.pop();
-        let commit = commit.ok_or_else(Error::senseless)?;
+        // Only a caller who asks for the pruned part itself is told that it is not found.
+        let commit = match app.gateway.commits_down(offer.group, height, 1).await {
+            Err(error) if error.code == Code::NotFound && height != ceiling => break,
+            commits => commits?.pop().ok_or_else(Error::senseless)?,
+        };
         let found = claims_in(&commit, offer);
         next = match found.last() {
             Some((_, previous)) => previous.map(|at| at.height).filter(|below| *below < height),

@@ -3,7 +3,7 @@
 use super::certified;
 use crate::call::{Call, malformed};
 use crate::chain::{Head, fetch_delta};
-use crate::error::{Error, Result};
+use crate::error::{Code, Error, Result};
 use crate::render::maybe;
 use crate::{bundle::Bundle, limits};
 use axum::response::Response;
@@ -44,6 +44,7 @@ pub async fn walk(
 ) -> Result<(Option<RecordRef>, Bundle)> {
     let ((id, market), mut bundle) = (call.market()?, Bundle::default());
     let mut next: Option<RecordRef> = call.optional("from")?;
+    let has_cursor = next.is_some();
     match next {
         Some(from) if from.group != market.base => {
             return Err(malformed("from is no cursor of this market"));
@@ -64,7 +65,9 @@ pub async fn walk(
         let Some(at) = next.filter(|_| started.elapsed() < limits::PAGE_TIME) else { break };
         let delta = match fetch_delta(&call.app, id, at, DELTAS_AHEAD.min(4 * taken as u32)).await {
             Ok(delta) if take(&delta) => delta,
-            Err(error) if taken == 0 => return Err(error),
+            Err(error) if taken == 0 && (has_cursor || error.code != Code::NotFound) => {
+                return Err(error);
+            }
             _ => break,
         };
         bundle.add(at, &delta.proven);
