@@ -147,3 +147,6 @@ The first run of each was on a starved machine. On six saturated cores the trial
 - The best-connected payer is the home. Make that a signed field: the trial changes action ids, and two simulator seeds failed.
 - A failed sweep pays only for the time that it kept another claim waiting. Honest sweeps at the top of a book may still trip that.
 - Next: define a hub by its fills, and record one Open for all recipients. Racers' claims, and their refusals, can travel as one.
+
+`pacing.patch` applies to `b95d4dd`. It holds the ideas for pacing that lost ([112](../112-pacing-is-a-flat-trade.md)), behind the
+environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
