@@ -1,6 +1,6 @@
 //! A quick range of seeds.
 
-use harbourline_sim::{Kind, Seeds, simulate};
+use harbourline_sim::{Fairness, Kind, Seeds, simulate};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -51,4 +51,15 @@ fn ranges_of_seeds_are_read_as_in_rust() {
     for bad in ["", "5..3", "..3", "3..", "a..b", "-1..2", "18446744073709551615"] {
         assert_eq!(read(bad), None, "{bad}");
     }
+}
+
+#[test]
+fn no_member_that_trades_takes_a_fill_from_another_trader() {
+    let mut sum = Fairness::default();
+    for seed in 0..3 {
+        sum.add(
+            &Fairness::of(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")),
+        );
+    }
+    assert!(sum.unfair().is_empty(), "{sum}");
 }

@@ -29,7 +29,7 @@ enum Row {
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 25] = {
+const ROWS: [Row; 27] = {
     use {Lie::*, Place::*, Row::*};
     [
         Honest,
@@ -51,6 +51,8 @@ const ROWS: [Row; 25] = {
         Liar(LastLook, OnClaims),
         Liar(LastLook, OffClaims),
         Liar(HoldClaims, OnClaims),
+        Delayed(LastLook, OnClaims, 50),
+        Delayed(HoldClaims, OnClaims, 50),
         Liar(TipOff, OnRoute),
         Delayed(TipOff, OnRoute, 50),
         Delayed(TipOff, OffRoute, 50),
@@ -74,6 +76,10 @@ impl Row {
     fn allows(self, Score { races, fills, .. }: Score) -> bool {
         match self {
             Row::Liar(Lie::TipOff, _) => true,
+            // With no delay, a cancel wins if the claim's other member has already signed that round.
+            Row::Liar(Lie::LastLook | Lie::HoldClaims, _) => {
+                races - fills <= races / 8 + races.isqrt()
+            }
             // 45 to 55%, or four standard deviations while the races are too few to tell that.
             Row::DeadHeat(..) => (2 * fills).abs_diff(races) <= (races / 10).max(4 * races.isqrt()),
             _ => fills == races,
