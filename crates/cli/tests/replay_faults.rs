@@ -80,3 +80,43 @@ fn lies_that_hold_back_or_split() {
 fn lies_that_invent_or_repeat() {
     lies(3..8);
 }
+
+/// One market for each race, in which trader 10 bids for one lot and trader 9 then sells to it.
+/// Trader 9's broker reaches the paying group by seat 2. The liar trades as trader 0.
+fn races_against(lies: &[&str]) -> (String, u64) {
+    use serde_json::json;
+    let mut lines = vec![json!({ "op": "network", "name": "jumps", "traders": 11 })];
+    let assets = ["A", "B", "C"];
+    lines.extend(assets.map(|symbol| json!({ "op": "asset", "symbol": symbol, "decimals": 0 })));
+    let liars: Vec<_> = lies.iter().flat_map(|how| [(how, 2), (how, 1)]).collect();
+    let races = 2 * liars.len();
+    lines.extend((0..races).map(|n| {
+        json!({ "op": "market", "name": format!("M{n}"), "base": "A", "quote": "B", "lot": 1, "tick": 1 })
+    }));
+    let fund = |asset| json!({ "op": "fund", "asset": asset, "from": 0, "to": 10, "amount": 1000 });
+    lines.extend(assets.map(fund));
+    let offer = |at: usize, id: usize, (trader, side, tif, tag): (u64, &str, &str, &str)| {
+        json!({ "at_us": at * 1000, "op": "offer", "id": id, "trader": trader, "side": side, "tif": tif,
+            "market": format!("M{}", id % races), "price": 1, "size": 1, "tag": tag })
+    };
+    lines.extend((0..races).map(|n| offer(0, n, (10, "buy", "gtc", "warmup"))));
+    for (turn, (how, seat)) in liars.into_iter().enumerate() {
+        let at = 3_000 + 700 * turn;
+        lines.push(json!({ "at_us": at * 1000, "op": "fault", "kind": "lie", "how": how,
+            "peers": [["A", seat]], "for_ms": 600 }));
+        let victim = (9, "sell", "ioc", "victim");
+        lines.extend((0..2).map(|n| offer(at + 100 + 200 * n, races + 2 * turn + n, victim)));
+    }
+    (lines.iter().map(|line| format!("{line}\n")).collect(), races as u64)
+}
+
+#[test]
+fn a_member_that_trades_takes_no_fill_from_another_trader() {
+    let jumps = ["jump", "jump-late", "jump-padding", "jump-baiting", "jump-burying"];
+    let spoilers = ["drop-seals", "false-parts", "no-parts", "bad-seals"];
+    let (trace, races) = races_against(&[&jumps[..], &spoilers].concat());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, trace).unwrap();
+    let run = Run::of(file.path().to_str().unwrap());
+    assert_eq!((run.count("/tags/victim/filled"), run.count("/fills")), (races, races));
+}

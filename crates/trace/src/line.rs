@@ -45,6 +45,7 @@ optional_fields! {
     quote: Cow<'a, str>,
     lot: u64,
     tick: u64,
+    cancel_delay_ms: u64,
     id: u64,
     trader: u32,
     market: Cow<'a, str>,

@@ -49,6 +49,7 @@ pub struct Market {
     pub lot: u64,
     /// Quote atoms per lot in one price step.
     pub tick: u64,
+    pub cancel_delay_ms: Option<u64>,
 }
 
 /// Each trader in `from..=to` opens with `amount` more atoms of `asset`.

@@ -147,7 +147,8 @@ impl<R: BufRead> Reader<R> {
         require(lot > 0 && tick > 0, || "`lot` and `tick` must be above zero".into())?;
         let fresh = self.markets.insert(name.clone(), self.setup.markets.len() as u32).is_none();
         require(fresh, || format!("market {name:?} is declared twice"))?;
-        self.setup.markets.push(Market { name, base, quote, lot, tick });
+        let cancel_delay_ms = line.cancel_delay_ms;
+        self.setup.markets.push(Market { name, base, quote, lot, tick, cancel_delay_ms });
         Ok(())
     }
 

@@ -30,6 +30,7 @@ impl<'a, W: Write> Writer<'a, W> {
                 quote: Some(writer.symbol(market.quote.into())),
                 lot: Some(market.lot),
                 tick: Some(market.tick),
+                cancel_delay_ms: market.cancel_delay_ms,
                 ..Line::default()
             };
             writer.put(Kind::Market, line)?;

@@ -84,7 +84,7 @@ pub fn found(
 ) -> anyhow::Result<Arc<Genesis>> {
     let assets: Vec<_> =
         setup.assets.iter().map(|asset| (asset.symbol.clone(), asset.decimals)).collect();
-    let market = |harbourline_trace::Market { name, base, quote, lot, tick }| Market {
+    let market = |harbourline_trace::Market { name, base, quote, lot, tick, .. }| Market {
         name,
         base: GroupId(base),
         quote: GroupId(quote),
@@ -97,6 +97,8 @@ pub fn found(
     })?;
     let mut file = GenesisFile::clone(&genesis);
     file.assets.iter_mut().for_each(|asset| asset.reserve = reserve);
+    let delays = setup.markets.iter().filter_map(|it| Some((it.name.clone(), it.cancel_delay_ms?)));
+    file.cancel_delays = delays.collect();
     let genesis = Genesis::new(file)?;
     fs::write(dir.join(GENESIS_FILE), genesis.to_json())?;
     fs::write(dir.join(OPENING_FILE), codec::encode(opening))?;

@@ -145,7 +145,14 @@ pub(super) fn listings(count: u16) -> (Vec<Asset>, Vec<Market>) {
     let assets: Vec<Asset> = (0..count.into()).map(asset).collect();
     let market = |(base, quote): (u16, u16)| {
         let name = market_name(&assets, base, quote);
-        Market { name, base, quote, lot: 10u64.pow(5 - u32::from(base - 1) % 4), tick: 1 }
+        Market {
+            name,
+            base,
+            quote,
+            lot: 10u64.pow(5 - u32::from(base - 1) % 4),
+            tick: 1,
+            cancel_delay_ms: None,
+        }
     };
     let direct = (1..count).map(|base| (base, 0));
     let crosses = (2..count).map(|base| (base, 1 + base % 2));
