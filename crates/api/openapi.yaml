@@ -80,10 +80,11 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [request, signature]
+              required: [signature]
               properties:
                 request: {$ref: "#/components/schemas/Base64", description: The encoded Request.}
-                signature: {type: string, pattern: "^[0-9a-fA-F]{128}$", description: "The Ed25519 signature, in hex."}
+                seal: {$ref: "#/components/schemas/Base64", description: "The encoded Seal, in place of `request`, which the broker then cannot read."}
+                signature: {type: string, pattern: "^[0-9a-fA-F]{128}$", description: "The Ed25519 signature of the request or the seal, in hex."}
       responses:
         "200":
           description: One answer for each action, in order.
@@ -554,6 +555,28 @@ paths:
                   digest: {type: [string, "null"]}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/locks:
+    get:
+      operationId: locks
+      summary: The four keys with which a trader can seal its own requests to a group.
+      description: Verify the evidence, or the broker could give keys of its own. They last until the group's next handover, after which a seal is refused with `stale_locks`.
+      parameters:
+        - $ref: "#/components/parameters/Asset"
+        - $ref: "#/components/parameters/Nonce"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The locks.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, keys, evidence]
+                properties:
+                  epoch: {type: integer}
+                  keys: {type: array, minItems: 4, maxItems: 4, items: {type: string}}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/stream:
     get:
       operationId: stream
@@ -654,7 +677,7 @@ components:
           type: string
           enum: [malformed, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
             method_not_allowed, too_large, too_slow, rate_limited, too_many_subscriptions, resume_too_old,
-            overloaded, catching_up, unavailable, timeout, group_unreachable, in_doubt, conflict, forgotten, upgrade]
+            overloaded, catching_up, unavailable, timeout, group_unreachable, in_doubt, conflict, stale_locks, forgotten, upgrade]
         message: {type: string, description: For people. It may change.}
     Reason:
       description: Why the ledger refused an action or a claim.

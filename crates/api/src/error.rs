@@ -32,6 +32,7 @@ pub enum Code {
     GroupUnreachable,
     InDoubt,
     Conflict,
+    StaleLocks,
     Forgotten,
     Upgrade,
 }
@@ -58,7 +59,7 @@ impl Code {
             NotFound | UnknownAsset | UnknownMarket | Forgotten => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Conflict => StatusCode::CONFLICT,
+            Conflict | StaleLocks => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             RateLimited | TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
             Overloaded | CatchingUp | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
@@ -108,6 +109,7 @@ impl From<SubmitError> for Error {
             SubmitError::BadSignature => Code::BadSignature,
             SubmitError::TooManyPending => Code::Overloaded,
             SubmitError::Malformed => Code::Malformed,
+            SubmitError::StaleLocks => Code::StaleLocks,
             SubmitError::Duplicate => Code::Conflict,
         };
         code.because(error)

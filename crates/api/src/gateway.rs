@@ -9,7 +9,7 @@ use harbourline_client::{
 };
 use harbourline_types::{
     Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis,
-    PeerId, Query, Reading, RecordRef, Select, SignedRequest, Stamp, Tag, Topic,
+    PeerId, Query, Reading, RecordRef, Select, SignedRequest, SignedSeal, Stamp, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -182,6 +182,11 @@ impl Gateway {
     pub async fn submit(&self, signed: SignedRequest, options: Options) -> Result<Vec<Sent>> {
         let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
         Ok(client.send_signed_with(Arc::new(signed), options).await?)
+    }
+
+    pub async fn submit_sealed(&self, signed: SignedSeal, options: Options) -> Result<Vec<Sent>> {
+        let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
+        Ok(client.send_sealed(Arc::new(signed), options).await?)
     }
 
     /// The stamp for a request to `group` that is made now.

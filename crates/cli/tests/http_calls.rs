@@ -4,7 +4,10 @@ mod answers;
 mod calling;
 mod door;
 
+use base64::prelude::*;
 use calling::{Api, account, column, items, once, order};
+use harbourline_client::Sealer;
+use harbourline_types::{GroupId, Locks, SignedRequest, SignedSeal, codec};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -105,6 +108,7 @@ fn every_described_call_tells_the_story_of_a_trade() {
     assert!(items(&commits).iter().any(|c| items(&c["records"]).contains(&receipt["record"])));
     assert_eq!(api.get("/v1/commits?asset=BTC&height=999999")["next"], 999_999);
 
+    assert_eq!(items(&api.get(&format!("/v1/locks?asset=EUR&{NONCE}"))["keys"]).len(), 4);
     assert_eq!(api.get("/v1/network")["id"], json!(api.genesis.id()));
     assert_eq!(api.get("/v1/demo-traders")["traders"][1]["account"], bob);
     for path in ["/v1/genesis", "/v1/opening", "/v1/openapi.yaml", "/health", "/ready"] {
@@ -336,5 +340,40 @@ fn a_trader_whose_group_is_cut_off_is_told_the_cause() {
     away().for_each(|peer| api.signal(peer, Signal::CONT));
     for signed in [&sell, &buy] {
         once(|| (posted(signed)[2] == false).then_some(()));
+    }
+}
+
+#[test]
+fn a_trader_seals_its_own_order_and_a_false_seal_with_its_id_does_no_harm() {
+    let api = Api::start();
+    api.act(0, order("sell", "0.5", "60000", json!({})));
+    let keys = serde_json::from_value(api.get("/v1/locks?asset=EUR")["keys"].take()).unwrap();
+    let locks = Locks { group: api.genesis.find_asset("EUR").unwrap().0, epoch: 0, keys };
+    let buy = order("buy", "0.2", "60000", json!({}));
+    let plain = api.sign(1, json!({ "owner": account(1), "actions": [buy] }));
+    let request = codec::decode(&BASE64_STANDARD.decode(text(&plain["request"])).unwrap()).unwrap();
+    let signature = serde_json::from_value(plain["signature"].clone()).unwrap();
+    let signed = SignedRequest { request, signature };
+    let sealed = |locks: Locks| {
+        let sealer = Sealer::new(*api.genesis.id(), locks, &[7; 32]).unwrap();
+        let SignedSeal { seal, signature } = sealer.seal(&signed).unwrap();
+        json!({ "seal": BASE64_STANDARD.encode(codec::encode(&seal)), "signature": signature })
+    };
+    let garbage = sealed(Locks { keys: [keys[0]; 4], ..locks });
+    let unknown = api.call(2, "/v1/requests?wait_ms=300", Some(&garbage));
+    assert_eq!(unknown["answers"][0]["status"], "unknown");
+
+    let bought = api.submit(2, &sealed(locks.clone()))[0].take();
+    assert_eq!(column(&bought["fills"][0]["trades"], "cost"), json!(["12000.00"]));
+    for (broker, again) in
+        [(2, sealed(locks.clone())), (9, sealed(locks.clone())), (2, plain.clone())]
+    {
+        assert_eq!(api.submit(broker, &again)[0]["record"], bought["record"]);
+    }
+    let (mut forged, mut both) = (sealed(locks.clone()), sealed(locks.clone()));
+    (forged["signature"], both["request"]) = (plain["signature"].clone(), plain["request"].clone());
+    let astray = sealed(Locks { group: GroupId(0), ..locks });
+    for (bad, code) in [(forged, "bad_signature"), (both, "malformed"), (astray, "malformed")] {
+        assert_eq!(api.try_call(2, "/v1/requests", Some(&bad)).unwrap().1["error"]["code"], code);
     }
 }

@@ -510,3 +510,14 @@ fn a_proof_needs_no_help_from_any_one_member() {
         api.signal(peer, Signal::CONT);
     }
 }
+
+#[test]
+fn a_trader_seals_its_own_offer_order_and_cancel() {
+    let dev = Dev::start();
+    let offer = dev.id("alice", "sell BTC/EUR 0.01 60000 --seal");
+    let bought = dev.json("bob", "buy BTC/EUR 0.004 60100 --tif ioc --seal --save fill.json");
+    assert_eq!([&bought["status"], &bought["filled"]], ["filled", "0.004"]);
+    assert_eq!(dev.json("nobody", "verify fill.json")["trades"], bought["trades"]);
+    assert_eq!(dev.json("alice", &format!("cancel {offer} --seal"))["released"], "0.006");
+    dev.fails("bob", "buy BTC/EUR 9000 60100 --seal", "refused");
+}

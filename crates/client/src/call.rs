@@ -102,6 +102,10 @@ pub struct Options {
     /// ahead of it. Both state the same facts, but only this one can be fetched again by its place,
     /// and shown to be in history after its signers have been replaced.
     pub committed: bool,
+    /// Seals the action here, so that no broker can read it before its place is fixed. Without
+    /// this the broker seals an order that can only take, and nobody seals any other. The first
+    /// one for each group waits for a read of its locks.
+    pub seal: bool,
 }
 
 impl Options {
@@ -136,6 +140,8 @@ pub enum SubmitError {
     Duplicate,
     #[error("too many calls await an answer")]
     TooManyPending,
+    #[error("a handover has ended the locks of this seal; read the new ones and seal again")]
+    StaleLocks,
 }
 
 /// Names a read or a fetch.

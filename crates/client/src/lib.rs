@@ -17,4 +17,5 @@ pub use call::*;
 pub use driver::*;
 pub use engine::*;
 pub use handle::*;
+pub use harbourline_seal::Sealer;
 pub use harbourline_verify::*;

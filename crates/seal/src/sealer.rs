@@ -19,9 +19,19 @@ impl Sealer {
     /// `seed` must be secret, and `locks` verified. `None` if a lock is no usable key.
     pub fn new(network: NetworkId, locks: Locks, seed: &Secret) -> Option<Sealer> {
         let key = SecretKey::from_seed(cipher::derive(seed, &("sealer", network, &locks)));
+        Sealer::with_key(network, locks, key)
+    }
+
+    /// The same with a `key` that seals for nothing else.
+    pub fn with_key(network: NetworkId, locks: Locks, key: SecretKey) -> Option<Sealer> {
         let [a, b, c, d] = locks.keys.each_ref().map(|lock| cipher::agree(&key, lock));
         let (public, nonces) = (key.public(), cipher::derive(&key.seed(), &"nonces"));
         Some(Sealer { network, locks, key, public, secrets: [a?, b?, c?, d?], nonces })
+    }
+
+    /// The epoch of its locks.
+    pub fn epoch(&self) -> u32 {
+        self.locks.epoch
     }
 
     /// The same request always gives the same seal. `None` if it is too long for one.

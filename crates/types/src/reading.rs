@@ -40,6 +40,8 @@ pub enum Query {
     Header(Height),
     /// The trading keys that an account has granted in this group.
     Keys(Account),
+    /// The keys with which a trader can seal its own requests (J8).
+    Locks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +74,8 @@ pub enum Reading {
     /// `None` if no two members hold that part of history.
     Header(Option<Digest>),
     Keys(Vec<PublicKey>),
+    /// `None` for a moment after a founding or a handover, until the members have dealt them.
+    Locks(Option<crate::Locks>),
 }
 
 /// What a record says in answer to a read.

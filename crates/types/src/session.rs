@@ -29,6 +29,8 @@ pub enum ClientMessage {
     /// As `Submit`, but if no action of the request can fill because its offers are gone, the
     /// answer may be `Rejected` with `OfferGone`, and the `Gone` records in the same frame (M5).
     Claim(Arc<SignedRequest>),
+    /// As `Submit`, for a request that the client has sealed (J8).
+    Sealed(Arc<crate::SignedSeal>),
 }
 
 /// A request for certified history.

@@ -4,15 +4,17 @@ use super::certified;
 use super::outcomes::{Outcome, Sheet};
 use crate::call::{Call, json_body, malformed, parse};
 use crate::error::{Code, Error, Result};
-use crate::gateway::LONGEST_WAIT_MS;
+use crate::gateway::{Gateway, LONGEST_WAIT_MS};
 use crate::render::{merge, text};
 use crate::{bundle::Bundle, draft::Draft, lanes};
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
 use futures_util::future::join_all;
-use harbourline_client::{EXPLAIN_AFTER, Options};
-use harbourline_types::{ActionId, Fate, Query, Reading, Signature, SignedRequest, codec};
+use harbourline_client::{EXPLAIN_AFTER, Options, Sent};
+use harbourline_types::{
+    ActionId, Fate, Query, Reading, Signature, SignedRequest, SignedSeal, codec,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -23,8 +25,29 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(15);
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Posted {
-    request: String,
+    request: Option<String>,
+    seal: Option<String>,
     signature: Signature,
+}
+
+impl Posted {
+    async fn send(self, gateway: &Gateway, options: Options) -> Result<Vec<Sent>> {
+        let Posted { request, seal, signature } = self;
+        let bytes = |name, text: String| {
+            BASE64_STANDARD.decode(text).map_err(|e| malformed(format!("{name}: {e}")))
+        };
+        match (request, seal) {
+            (Some(text), None) => {
+                let request = codec::decode(&bytes("request", text)?).map_err(malformed)?;
+                gateway.submit(SignedRequest { request, signature }, options).await
+            }
+            (None, Some(text)) => {
+                let seal = codec::decode(&bytes("seal", text)?).map_err(malformed)?;
+                gateway.submit_sealed(SignedSeal { seal, signature }, options).await
+            }
+            _ => Err(malformed("give one of `request` and `seal`")),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -47,13 +70,11 @@ pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let committed = !call.optional("countersigned")?.unwrap_or(false);
     let options = Options { always_order: !early, committed, ..Options::default() };
     let is_readable = call.optional("records")?.unwrap_or(true);
-    let Posted { request, signature } = json_body(body).await?;
-    let bytes = BASE64_STANDARD.decode(request).map_err(|e| malformed(format!("request: {e}")))?;
-    let signed = SignedRequest { request: codec::decode(&bytes).map_err(malformed)?, signature };
+    let posted: Posted = json_body(body).await?;
     let [deadline, explain_at] =
         [DEFAULT_WAIT, EXPLAIN_AFTER].map(|usual| Instant::now() + wait.unwrap_or(usual));
     let app = &*call.app;
-    let outcomes = app.gateway.submit(signed, options).await?.into_iter();
+    let outcomes = posted.send(&app.gateway, options).await?.into_iter();
     let outcomes = outcomes.map(|sent| sent.explained_from(explain_at));
     let outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
     let (is_light, slow_lane) = (Outcome::are_light(&outcomes), app.slow_lane.clone());

@@ -2,7 +2,7 @@
 
 use crate::bundle::Bundle;
 use crate::call::{Call, parse};
-use crate::error::{Error, Result};
+use crate::error::{Code, Error, Result};
 use crate::gateway::Read;
 use axum::response::Response;
 use harbourline_types::{Digest, Query, Reading, group_of, lineage_digest};
@@ -31,4 +31,12 @@ pub async fn header(call: Call) -> Result<Response> {
     let read = call.read(call.asset()?, Query::Header(call.required("height")?)).await?;
     let Reading::Header(digest) = read.reading else { return Err(Error::senseless()) };
     answer(&call, &read, json!({ "digest": digest })).await
+}
+
+pub async fn locks(call: Call) -> Result<Response> {
+    let read = call.read(call.asset()?, Query::Locks).await?;
+    let Reading::Locks(locks) = &read.reading else { return Err(Error::senseless()) };
+    let undealt = || Code::CatchingUp.because("the group is still dealing its locks; ask again");
+    let locks = locks.as_ref().ok_or_else(undealt)?;
+    answer(&call, &read, json!({ "epoch": locks.epoch, "keys": locks.keys })).await
 }

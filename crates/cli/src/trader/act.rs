@@ -22,6 +22,9 @@ struct Acting {
     /// the first answer. It holds while an order is open and for a minute after; for a transfer, a week
     #[arg(long, value_name = "TEXT")]
     client_id: Option<ClientId>,
+    /// Seal the action here, so that not even your broker can read it before its place is fixed
+    #[arg(long)]
+    seal: bool,
     #[command(flatten)]
     save: Save,
     #[command(flatten)]
@@ -74,10 +77,12 @@ impl Acting {
     }
 
     async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
+        let is_once = matches!(action, Action::Transfer { .. }) && self.client_id.is_some();
+        ensure!(!(is_once && self.seal), "a transfer with --client-id cannot be sealed");
         let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let (client_id, committed) = (self.client_id, file.is_some());
-        let options = Options { client_id, committed, always_order: true, ..options };
+        let (client_id, committed, seal) = (self.client_id, file.is_some(), self.seal);
+        let options = Options { client_id, committed, seal, always_order: true, ..options };
         let result = send(client, &trader, action.clone(), options).await;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),

@@ -4,7 +4,7 @@ use super::pace::{Budget, Effort, Patience};
 use crate::Ticket;
 use harbourline_types::{
     Account, Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Select,
-    SignedRequest,
+    SignedRequest, SignedSeal,
 };
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -18,6 +18,7 @@ pub enum Purpose {
     /// The caller, with its tag.
     Caller(u64),
     Clock,
+    Locks,
     /// The records that back this action's answer.
     Answer(ActionId),
     /// The proof of a late fill.
@@ -30,9 +31,17 @@ pub enum Purpose {
     Vouch(harbourline_types::Height),
 }
 
+/// The form in which a request travels.
+pub enum Body {
+    Plain(Arc<SignedRequest>),
+    /// Each copy is sealed with the locks of its time.
+    ToSeal(Arc<SignedRequest>),
+    Sealed(Arc<SignedSeal>),
+}
+
 pub enum Work {
     Request {
-        signed: Arc<SignedRequest>,
+        body: Body,
         /// The actions of which nothing final is known.
         open: Vec<ActionId>,
         /// Whether an answer so far had to wait for a fill.
@@ -51,9 +60,12 @@ impl Work {
             matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. })
         };
         match self {
-            Work::Request { signed, .. } if signed.request.actions.iter().any(may_claim) => {
-                Effort::Claim
+            Work::Request { body: Body::Plain(signed), .. }
+                if !signed.request.actions.iter().any(may_claim) =>
+            {
+                Effort::Plain
             }
+            Work::Request { .. } => Effort::Claim,
             Work::Fetch(fetch, _) if !matches!(fetch.select, Select::Records(_)) => Effort::Search,
             _ => Effort::Plain,
         }
@@ -98,6 +110,7 @@ pub enum Wait {
     Broker,
     Until(Micros),
     Credit,
+    Locks,
 }
 
 pub struct Job {

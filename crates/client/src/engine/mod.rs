@@ -15,6 +15,7 @@ mod random;
 mod receive;
 mod resolve;
 mod retry;
+mod sealing;
 mod search;
 mod session;
 mod submit;
@@ -57,6 +58,7 @@ pub struct Core {
     resting: late::Resting,
     feeds: feeds::Feeds,
     gone: GoneOffers,
+    sealers: sealing::Sealers,
     inbox: Vec<(PeerId, BrokerMessage)>,
     events: Vec<Event>,
 }
@@ -82,6 +84,7 @@ impl Core {
             resting: Default::default(),
             feeds: Default::default(),
             gone: GoneOffers::default(),
+            sealers: Default::default(),
             inbox: Vec::new(),
             events: Vec::new(),
             genesis,

@@ -256,13 +256,18 @@ impl Core {
                 self.back_fill(peer, late, proven, at_hand)
             }
             (Purpose::Search(owner), reply) => self.search_on((owner, group), reply),
+            (Purpose::Locks, Reply::Reading(reading, _)) => self.take_locks(group, reading),
             (Purpose::Survey, Reply::Reading(reading, _)) => self.take_testimony(group, &reading),
             (Purpose::Vouch(height), Reply::Reading(reading, _)) => {
                 self.take_voucher((group, height), &reading);
                 self.vouching.has_news = true;
             }
             (
-                Purpose::Answer(_) | Purpose::LateFill(_) | Purpose::Survey | Purpose::Vouch(_),
+                Purpose::Answer(_)
+                | Purpose::LateFill(_)
+                | Purpose::Locks
+                | Purpose::Survey
+                | Purpose::Vouch(_),
                 _,
             ) => {}
         }

@@ -67,6 +67,15 @@ impl Pending {
         }
     }
 
+    /// An action of which only the id is known, since it came sealed.
+    pub fn sealed_in(job: u64, options: Options) -> Pending {
+        Pending { stage: Stage::Asking(job), ..Pending::new(options, false) }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.request.is_none() && self.job().is_some()
+    }
+
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
     }
@@ -124,8 +133,8 @@ impl Core {
         at_hand: &AtHand,
     ) {
         let Some(pending) = self.actions.get(&id) else { return };
-        let (Some(number), Some((signed, _))) = (pending.job(), &pending.request) else { return };
-        let owner = signed.request.owner;
+        let Some(number) = pending.job() else { return };
+        let owner = pending.request.as_ref().map(|(signed, _)| signed.request.owner);
         match fate {
             Fate::Answered { answer, .. } => self.learn_answer(peer, id, *answer, at_hand),
             Fate::Never => {
@@ -139,6 +148,8 @@ impl Core {
                 self.finish(id, Outcome::NeverRan { proof: proven.clone(), hint });
             }
             Fate::Forgotten => {
+                // A seal names no owner whose history could be searched, so its caller's wait ends it.
+                let Some(owner) = owner else { return };
                 self.advance(peer, id, Stage::Searching, false);
                 self.search_for(owner, id);
             }
@@ -264,14 +275,16 @@ impl Core {
             return;
         }
         let (tag, early_fills) = (pending.tag, std::mem::take(&mut pending.early_fills));
-        let Some((signed, position)) = pending.request.take() else { return };
-        let (owner, action) = (&signed.request.owner, &signed.request.actions[position].1);
-        let sent = (id, Some(Signed::at(&signed.request, position)));
+        let request = pending.request.take();
+        let sent = (id, request.as_ref().map(|(signed, at)| Signed::at(&signed.request, *at)));
         let Ok(answer) = Answer::assemble(&self.genesis, sent, gathering.root, gathering.evidence)
         else {
             return self.finish(id, Outcome::Conflict);
         };
-        self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);
+        if let Some((signed, position)) = &request {
+            let (owner, action) = (&signed.request.owner, &signed.request.actions[*position].1);
+            self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);
+        }
         self.finish(id, Outcome::Answered(Box::new(answer)));
         for (at, proven) in early_fills {
             if let Some(Record::Filled(filled)) = proven.get(at) {

@@ -5,7 +5,7 @@
 
 use super::Core;
 use super::broker::Broker;
-use super::jobs::{Attempt, Excuse, Job, Purpose, Wait, Work};
+use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
 use super::pace::{Effort, SECOND};
 use crate::{Outcome, Unserved};
 use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason};
@@ -47,6 +47,9 @@ impl Core {
     /// Sends one more copy; false if no broker is ready.
     fn send(&mut self, number: u64) -> bool {
         let now = self.now.monotonic;
+        if self.awaits_locks(number) {
+            return true;
+        }
         let Some(job) = self.jobs.table.get(&number) else { return true };
         let tried: SmallVec<[_; 8]> = job.attempts.iter().map(|attempt| attempt.peer).collect();
         let choice = match job.sends {
@@ -92,15 +95,22 @@ impl Core {
         let job = &self.jobs.table[&number];
         let (group, time) = (job.group, self.group_time(self.now, job.group));
         let message = match &job.work {
-            Work::Request { signed, open, .. }
-                if job.sends > 0 && time > signed.request.admit_by =>
+            Work::Request { open, .. }
+                if job.sends > 0 && open.iter().all(|id| time > id.admit_by) =>
             {
                 let open = open.clone();
                 let fate = |id| Read { id: self.question_id(group, None), query: Query::Fate(id) };
                 return open.into_iter().map(fate).map(ClientMessage::Read).collect();
             }
-            Work::Request { signed, refusable: true, .. } => ClientMessage::Claim(signed.clone()),
-            Work::Request { signed, .. } => ClientMessage::Submit(signed.clone()),
+            Work::Request { body, refusable, .. } => match body {
+                Body::Plain(signed) if *refusable => ClientMessage::Claim(signed.clone()),
+                Body::Plain(signed) => ClientMessage::Submit(signed.clone()),
+                Body::Sealed(seal) => ClientMessage::Sealed(seal.clone()),
+                Body::ToSeal(signed) => {
+                    let seal = self.sealer(group).and_then(|sealer| sealer.seal(signed));
+                    return seal.into_iter().map(|it| ClientMessage::Sealed(it.into())).collect();
+                }
+            },
             Work::Read(read, _) => ClientMessage::Read(read.clone()),
             Work::Match(hint, _) => ClientMessage::Match(hint.clone()),
             Work::Fetch(fetch, _) => ClientMessage::Fetch { token: number, fetch: fetch.clone() },

@@ -8,6 +8,7 @@ mod past;
 mod prove;
 mod reads;
 mod repair;
+mod sealed;
 mod signers;
 mod trade;
 mod watch;

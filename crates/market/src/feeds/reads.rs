@@ -47,6 +47,10 @@ impl Exchange {
             Query::Holdings(all) => {
                 Reading::Holdings(all.iter().map(|a| self.holding(a)).collect())
             }
+            Query::Locks => {
+                let committee = self.core.members.succession.committee(&self.genesis, self.group);
+                Reading::Locks(self.core.sealing.locks(committee).map(|signed| signed.locks))
+            }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });

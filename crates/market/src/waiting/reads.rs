@@ -47,9 +47,11 @@ impl Exchange {
 
     fn exposure_of_query(&mut self, query: &Query) -> Exposure {
         match query {
-            Query::Health | Query::Keys(_) | Query::Handovers(_) | Query::Header(_) => {
-                Exposure::default()
-            }
+            Query::Health
+            | Query::Locks
+            | Query::Keys(_)
+            | Query::Handovers(_)
+            | Query::Header(_) => Exposure::default(),
             Query::Balances(accounts) | Query::Holdings(accounts) => {
                 let named = accounts.iter().copied().map(Subject::Balance);
                 self.exposure(named.chain([Subject::AnyBalance]))

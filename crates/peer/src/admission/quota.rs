@@ -55,7 +55,11 @@ pub fn weight(input: &Input) -> u64 {
             | Query::Orders { which: Which::Page { limit, .. }, .. } => 4 + *limit as usize / 4,
             Query::Book { levels, .. } => 4 + *levels as usize / 8,
             Query::Handovers(_) | Query::Header(_) => 40,
-            Query::Health | Query::Keys(_) | Query::Fate(_) | Query::Orders { .. } => 4,
+            Query::Health
+            | Query::Locks
+            | Query::Keys(_)
+            | Query::Fate(_)
+            | Query::Orders { .. } => 4,
         },
         Input::Match(_) => 4,
         Input::Approval(_)

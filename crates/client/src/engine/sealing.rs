@@ -1,0 +1,96 @@
+//! Seals a trader's requests here, so that its broker cannot read them either (J8).
+
+use super::Core;
+use super::jobs::{Body, Purpose, Wait, Work};
+use super::resolve::Pending;
+use crate::{Options, SubmitError};
+use harbourline_seal::Sealer;
+use harbourline_types::{ActionId, GroupId, Query, Reading, SignedSeal, io::Now};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Sealers {
+    known: BTreeMap<GroupId, Sealer>,
+    /// Groups that have been asked for their locks.
+    asked: BTreeSet<GroupId>,
+}
+
+impl Core {
+    /// The sealer for `group`, unless a handover has ended its locks.
+    pub(super) fn sealer(&self, group: GroupId) -> Option<&Sealer> {
+        self.sealers.known.get(&group).filter(|sealer| self.is_current(group, sealer.epoch()))
+    }
+
+    fn is_current(&self, group: GroupId, epoch: u32) -> bool {
+        epoch as usize >= self.roster.lineage(group).len()
+    }
+
+    /// Whether the job must wait for its group's locks. It is never sent plain instead.
+    pub(super) fn awaits_locks(&mut self, number: u64) -> bool {
+        let job = &self.jobs.table[&number];
+        let group = job.group;
+        if !matches!(job.work, Work::Request { body: Body::ToSeal(_), .. })
+            || self.sealer(group).is_some()
+        {
+            return false;
+        }
+        self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Locks);
+        if self.sealers.asked.insert(group) {
+            self.ask(group, Query::Locks, Purpose::Locks, None);
+        }
+        true
+    }
+
+    /// If the group has yet to deal its locks, the jobs that wait ask again.
+    pub(super) fn take_locks(&mut self, group: GroupId, reading: Reading) {
+        self.sealers.asked.remove(&group);
+        if let Reading::Locks(Some(locks)) = reading {
+            let seed = blake3::hash([self.random.bytes(), self.random.bytes()].as_flattened());
+            let sealer = Sealer::new(*self.genesis.id(), locks, seed.as_bytes());
+            self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
+        }
+        let waiting = self.jobs.table.iter().filter(|(_, job)| job.wait == Wait::Locks);
+        for number in waiting.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.resend(number);
+        }
+    }
+
+    /// Sends a request that was sealed elsewhere. Each of its ids gets an outcome, whose facts
+    /// lack what only the request says. A seal with nothing true in it ends as never run.
+    pub fn submit_sealed(
+        &mut self,
+        now: Now,
+        signed: Arc<SignedSeal>,
+        options: Options,
+    ) -> Result<(), SubmitError> {
+        let (group, ids) = (signed.seal.group, &signed.seal.ids);
+        self.admit(now, group)?;
+        if !signed.seal.within_limits() || BTreeSet::from_iter(ids).len() < ids.len() {
+            return Err(SubmitError::Malformed);
+        } else if !self.verifier.all_valid([&*signed]) {
+            return Err(SubmitError::BadSignature);
+        } else if !self.is_current(group, signed.seal.epoch) {
+            return Err(SubmitError::StaleLocks);
+        }
+        self.abandon_sealed(ids);
+        let open: Vec<_> =
+            ids.iter().copied().filter(|id| !self.actions.contains_key(id)).collect();
+        if !open.is_empty() {
+            let job = self.jobs.next_number();
+            self.actions.extend(open.iter().map(|id| (*id, Pending::sealed_in(job, options))));
+            let (body, claimed, refusable) = (Body::Sealed(signed), false, false);
+            self.jobs.add(group, Work::Request { body, open, claimed, refusable }, options.broker);
+        }
+        Ok(())
+    }
+
+    /// Anyone can put any id on a seal, so one gives way to whatever comes later with that id.
+    pub(super) fn abandon_sealed(&mut self, ids: &[ActionId]) {
+        for id in ids {
+            if self.actions.get(id).is_some_and(Pending::is_sealed) {
+                self.abandon(*id);
+            }
+        }
+    }
+}
