@@ -1,12 +1,13 @@
 //! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
 
 use crate::Map;
+use crate::priority::takes;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::routing::table::RouteTable;
 use harbourline_flow::Due;
-use harbourline_types::{ActionId, GroupId, Input, Micros, Seat};
+use harbourline_types::{ActionId, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
 
@@ -40,13 +41,24 @@ pub struct Requests {
     outstanding: Map<ActionId, Outstanding>,
     /// For each group, in the order sent. Answered ones are dropped when they reach the front.
     queues: Vec<VecDeque<ActionId>>,
+    /// For each group and route, when the latest taker that it has answered was sent.
+    takers_served: Vec<[Micros; SEATS]>,
     due: Due,
+}
+
+/// Whether `input` travels sealed.
+fn is_taker(input: &Input) -> bool {
+    match input {
+        Input::Request { request, .. } => request.request.actions.iter().any(|(_, it)| takes(it)),
+        other => other.is_sealed(),
+    }
 }
 
 impl Requests {
     pub fn new(groups: usize) -> Requests {
         let queues = vec![VecDeque::new(); groups];
-        Requests { outstanding: Map::default(), queues, due: Due::default() }
+        let takers_served = vec![[0; SEATS]; groups];
+        Requests { outstanding: Map::default(), queues, takers_served, due: Due::default() }
     }
 
     /// Notes that an input, whose first action is `id`, is on its way.
@@ -98,6 +110,10 @@ impl Requests {
             table.take_back(id.group, by);
         }
         let sent = if by == entry.first_route { entry.first_sent } else { entry.sent };
+        if is_taker(&entry.outgoing.0) {
+            let served = &mut self.takers_served[id.group.index()][by.index()];
+            *served = sent.max(*served);
+        }
         // A broker cannot tell which orders will fill, so it allows each the time of a fill.
         let as_a_fill = if answer == Answer::Fill { now - sent } else { 2 * (now - sent) };
         table.answered(now, (id.group, by), sent, as_a_fill);
@@ -151,7 +167,10 @@ impl Requests {
                     self.due.by(deadline);
                     break;
                 }
-                if routing.table.has_answered_later(group, by, sent) {
+                // A member may drop only seals, so only other takers' answers vouch for a taker's.
+                let is_vouched = !is_taker(&self.outstanding[&front].outgoing.0)
+                    || self.takers_served[group.index()][by.index()] > sent;
+                if is_vouched && routing.table.has_answered_later(group, by, sent) {
                     // The route works, and this one is only slow.
                     self.outstanding.remove(&front);
                     continue;
