@@ -1,6 +1,7 @@
 //! Pins the formats to `docs/protocol/vectors.json`, which clients in other languages test against.
 //! After a deliberate change of format, run this with `WRITE_VECTORS=1`.
 
+use harbourline_seal::Sealer;
 use harbourline_types::{fixture::certify, *};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -219,8 +220,29 @@ fn records() -> Vec<Record> {
         read(Query::Handovers(vec![lineage_digest(&lineage)]), Reading::Handovers(vec![lineage])),
         read(Query::Header(299), Reading::Header(Some(Digest::ZERO))),
         read(Query::Keys(owner), Reading::Keys(vec![party(1, 0).owner])),
+        read(Query::Locks, Reading::Locks(Some(locks()))),
         Record::Noted { id, owner, action: Action::GrantKey { key: party(1, 0).owner }.into() },
     ]
+}
+
+/// The secret of lock `j` is the seed of 32 bytes `j`.
+fn locks() -> Locks {
+    let keys = [0, 1, 2, 3].map(|lock| SecretKey::from_seed([lock; 32]).public());
+    Locks { group: GroupId(1), epoch: 0, keys }
+}
+
+/// A seal, with the sealer's seed and the nonce from which another program can make the same.
+fn seal(genesis: &Genesis) -> Value {
+    let key = fixture::trader_key(0);
+    let order = Action::Place(Order::new(LIMIT, TimeInForce::Ioc));
+    let request = Request::new(key.public(), GroupId(1), TIME, vec![(1, order)]);
+    let request = request.sign(genesis.id(), &key);
+    let sealer = Sealer::with_key(*genesis.id(), locks(), SecretKey::from_seed([9; 32])).unwrap();
+    let SignedSeal { seal, signature } = sealer.seal(&request).unwrap();
+    json!({
+        "locks": locks(), "sealer_seed": hex::encode([9; 32]), "nonce": seal.nonce,
+        "signed_request": encoded(&request), "encoded": encoded(&seal), "signature": signature,
+    })
 }
 
 fn merkle_trees() -> Value {
@@ -354,6 +376,9 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
 fn the_published_vectors_are_what_the_code_does() {
     let genesis = fixture::small_network(4, 2, 1_000_000).0;
     let panel = Panel::of(&genesis, Bench::Drawn, &[GroupId(0), GroupId(1)]);
+    let cancel_delays = [("A0/A1".to_owned(), 50)].into();
+    let delayed = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
+    let delayed = delayed.unwrap();
     let vectors = json!({
         "genesis": GenesisFile::clone(&genesis),
         "network": genesis.id(),
@@ -361,6 +386,8 @@ fn the_published_vectors_are_what_the_code_does() {
         "records": records().iter().map(both).collect::<Value>(),
         "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
         "merkle": merkle_trees(),
+        "seal": seal(&genesis),
+        "network_with_a_cancel_delay": { "cancel_delays": delayed.cancel_delays, "network": delayed.id() },
         "extracts": extracts(&genesis),
         "terms": { "value": terms(), "digest": terms().digest(genesis.id()) },
         "panel": { "parties": [0, 1], "groups": panel.groups, "quorum": panel.quorum() },
