@@ -29,7 +29,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod transfer;
-mod unheard;
+mod unacknowledged;
 mod waiting;
 mod wall_clock;
 mod waste;

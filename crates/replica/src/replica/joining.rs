@@ -5,16 +5,16 @@ use harbourline_types::{Machine, Micros, QUORUM, SEATS, Seat};
 
 use super::Replica;
 use crate::block::{Block, EpochRound, SignedHead};
-use crate::message::{Standing, Testimony};
+use crate::message::{RecoveryResponse, Standing};
 use crate::order::{Round, Seats, Vertex};
 
 /// How long two answers wait for the third: in a new group, when the disk looks whole ...
 const FOUNDING_WAIT: Micros = 100_000;
 const TRUSTING_WAIT: Micros = 500_000;
 /// ... and when it is empty, or the third is there. A member that has lost data waits this long after
-/// the third, for the others to pass its fence.
+/// the third, for the others to pass its signing floor.
 const WARY_WAIT: Micros = 3_000_000;
-/// How often a member that has lost data asks the others to pass its fence.
+/// How often a member that has lost data asks the others to pass its signing floor.
 const PROD: Micros = 100_000;
 
 /// What a member knows of its own past, from its start until nothing forgotten can matter.
@@ -26,10 +26,10 @@ pub(super) struct Joining {
     /// Members that have given all that they had.
     answered: Seats,
     two_answered_at: Option<Micros>,
-    testimonies: [Option<Testimony>; SEATS],
+    responses: [Option<RecoveryResponse>; SEATS],
     /// The highest round that the member may have signed and forgotten, and since when it is known.
-    fence: Option<(EpochRound, Micros)>,
-    all_testified_at: Option<Micros>,
+    floor: Option<(EpochRound, Micros)>,
+    all_responded_at: Option<Micros>,
     prodded: bool,
 }
 
@@ -68,10 +68,10 @@ impl<M: Machine> Replica<M> {
     }
 
     /// What this member says to a joining one that has all its blocks.
-    pub(super) fn testify(&self, asker: usize) -> Testimony {
+    pub(super) fn recovery_response(&self, asker: usize) -> RecoveryResponse {
         let decided = self.position.at();
         let own = self.epoch.attendance.latest(self.me.index());
-        Testimony {
+        RecoveryResponse {
             decided,
             reached: decided.max((decided.0, own)),
             yours: self.members[asker].highest.clone(),
@@ -79,7 +79,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// This member now has all that `seat` had (K1).
-    pub(super) fn heard_all_from(&mut self, seat: usize, mut testimony: Testimony) {
+    pub(super) fn heard_all_from(&mut self, seat: usize, mut response: RecoveryResponse) {
         let Some(joining) = &mut self.joining else { return };
         if !joining.answered.contains(seat) {
             joining.answered = joining.answered.with(seat);
@@ -87,16 +87,16 @@ impl<M: Machine> Replica<M> {
             self.wake = Some(self.now.monotonic);
         }
         // Any answer of this run covers all earlier runs, and the lowest is reached soonest.
-        if let Some(earlier) = joining.testimonies[seat].take() {
-            testimony.decided = testimony.decided.min(earlier.decided);
-            testimony.reached = testimony.reached.min(earlier.reached);
+        if let Some(earlier) = joining.responses[seat].take() {
+            response.decided = response.decided.min(earlier.decided);
+            response.reached = response.reached.min(earlier.reached);
         }
         let (group, key) = (self.committee.group(), self.key.public());
-        testimony.yours.take_if(|signed| {
+        response.yours.take_if(|signed| {
             (signed.head.group, signed.head.author) != (group, self.me)
                 || !signed.is_by(&self.network, &key)
         });
-        joining.testimonies[seat] = Some(testimony);
+        joining.responses[seat] = Some(response);
     }
 
     /// The highest round that it holds a block of, or has decided.
@@ -116,27 +116,27 @@ impl<M: Machine> Replica<M> {
     pub(super) fn note_shared(&mut self, epoch: u32, block: &Vertex) {
         let (me, at) = (self.me.index(), (epoch, block.id.round));
         if block.id.author != me || !self.could_have_signed(at) {
-            return self.unheard.reveal(epoch, block.links[me]);
+            return self.unacknowledged.reveal(epoch, block.links[me]);
         }
-        if self.unheard.shared(epoch, block) && at <= self.signed {
+        if self.unacknowledged.shared(epoch, block) && at <= self.signed {
             self.doubt_disk();
         }
     }
 
-    pub(super) fn is_unheard(&self, block: &Block) -> bool {
-        self.unheard.contains(block.head().epoch, &block.id())
+    pub(super) fn is_unacknowledged(&self, block: &Block) -> bool {
+        self.unacknowledged.contains(block.head().epoch, &block.id())
     }
 
-    /// K2: unheard blocks are sent on the terms on which the fence is lifted. But any answer will do,
-    /// since its testimony may count only once its sender has released its own.
-    fn release_unheard(&mut self, highest: EpochRound) {
+    /// K2: unacknowledged blocks are sent on the terms on which the signing floor is lifted. But any answer will do,
+    /// since its recovery response may count only once its sender has released its own.
+    fn release_unacknowledged(&mut self, highest: EpochRound) {
         let now = self.now.monotonic;
         let Some(joining) = self.joining.as_mut().filter(|j| j.answered.count() >= 2) else {
             return;
         };
         let until = *joining.two_answered_at.get_or_insert(now) + joining.wait_for_third(highest);
         let all = joining.answered.count() >= QUORUM;
-        if (all || (!self.in_doubt && self.is_due(until))) && self.unheard.release() {
+        if (all || (!self.in_doubt && self.is_due(until))) && self.unacknowledged.release() {
             // The request lists them, so whoever lacks one asks in return.
             self.fetch_from_all(now);
         }
@@ -154,7 +154,7 @@ impl<M: Machine> Replica<M> {
     /// The group holds a block that this member signed at `at`.
     pub(super) fn found_own_block(&mut self, at: EpochRound) {
         if at.0 > self.signed.0 {
-            self.unheard.supplant_all();
+            self.unacknowledged.supplant_all();
         }
         if at > self.signed {
             self.signed = at;
@@ -181,41 +181,40 @@ impl<M: Machine> Replica<M> {
     /// K2: a block needs parents from two other members, one of whom has answered. So no block that
     /// this member has forgotten is more than one round above those two members' own.
     ///
-    /// A testimony counts only once this member has come as far, so a false one is as good as none.
+    /// A recovery response counts only once this member has come as far, so a false one is as good as none.
     pub(super) fn try_to_join(&mut self) {
         let Some(joining) = &self.joining else { return };
         let (decided, now) = (self.position.at(), self.now.monotonic);
         let highest = self.highest_round();
-        let heads = joining.testimonies.iter().flatten().filter_map(|t| t.yours.as_ref());
+        let heads = joining.responses.iter().flatten().filter_map(|t| t.yours.as_ref());
         let heard: Vec<_> = heads.map(|s| (s.head.epoch, s.head.vertex(&self.network))).collect();
-        let mut counted: Vec<_> = joining.testimonies.iter().flatten().collect();
-        counted.retain(|testimony| testimony.decided <= decided && testimony.reached <= highest);
-        counted.sort_unstable_by_key(|testimony| testimony.reached);
-        let shown =
-            counted.iter().filter_map(|testimony| Some(testimony.yours.as_ref()?.head.at()));
+        let mut counted: Vec<_> = joining.responses.iter().flatten().collect();
+        counted.retain(|response| response.decided <= decided && response.reached <= highest);
+        counted.sort_unstable_by_key(|response| response.reached);
+        let shown = counted.iter().filter_map(|response| Some(response.yours.as_ref()?.head.at()));
         let shown = shown.filter(|at| self.could_have_signed(*at)).max();
         let (second, all) = (counted.get(1).map(|t| t.reached), counted.len() >= QUORUM);
         heard.iter().for_each(|(epoch, block)| self.note_shared(*epoch, block));
         shown.into_iter().for_each(|at| self.found_own_block(at));
-        self.release_unheard(highest);
+        self.release_unacknowledged(highest);
 
         let (Some(joining), Some((epoch, round))) = (&mut self.joining, second) else { return };
-        let (_, since) = *joining.fence.get_or_insert(((epoch, round + 1), now));
+        let (_, since) = *joining.floor.get_or_insert(((epoch, round + 1), now));
         let until = match (self.in_doubt, all) {
-            (true, true) => Some(*joining.all_testified_at.get_or_insert(now) + WARY_WAIT),
+            (true, true) => Some(*joining.all_responded_at.get_or_insert(now) + WARY_WAIT),
             (true, false) => None,
             (false, true) => Some(now),
             (false, false) => Some(since + joining.wait_for_third(highest)),
         };
-        if decided.1 > self.fence() || until.is_some_and(|until| self.is_due(until)) {
+        if decided.1 > self.signing_floor() || until.is_some_and(|until| self.is_due(until)) {
             self.joining = None;
         }
         self.prod_group();
     }
 
-    /// A quiet group would never pass the fence.
+    /// A quiet group would never pass the signing floor.
     fn prod_group(&mut self) {
-        if self.standing() == Standing::Fenced {
+        if self.standing() == Standing::BelowFloor {
             let now = self.now.monotonic;
             let prodded =
                 self.joining.as_mut().is_some_and(|j| std::mem::replace(&mut j.prodded, true));
@@ -226,7 +225,9 @@ impl<M: Machine> Replica<M> {
     pub(super) fn standing(&self) -> Standing {
         match self.joining {
             None => Standing::Joined,
-            Some(_) if self.in_doubt && self.epoch.quorum < self.fence() => Standing::Fenced,
+            Some(_) if self.in_doubt && self.epoch.quorum < self.signing_floor() => {
+                Standing::BelowFloor
+            }
             Some(_) => Standing::Joining,
         }
     }
@@ -234,19 +235,19 @@ impl<M: Machine> Replica<M> {
     /// This member signs only above this round. An epoch's first round needs no parents, so it may
     /// have signed that of an epoch which the two had not begun.
     ///
-    /// The group may need its unheard blocks, and two members that are behind put the fence below those.
-    pub(super) fn fence(&self) -> Round {
-        let Some(((epoch, round), _)) = self.joining.as_ref().and_then(|joining| joining.fence)
+    /// The group may need its unacknowledged blocks, and two members that are behind put the signing floor below those.
+    pub(super) fn signing_floor(&self) -> Round {
+        let Some(((epoch, round), _)) = self.joining.as_ref().and_then(|joining| joining.floor)
         else {
             return 0;
         };
         let current = self.position.epoch();
-        self.unheard.highest_standing(current).max(if epoch == current { round } else { 1 })
+        self.unacknowledged.highest_standing(current).max(if epoch == current { round } else { 1 })
     }
 
-    /// Whether it cannot sign yet, for want of answers or because the group has not passed the fence.
+    /// Whether it cannot sign yet, for want of answers or because the group has not passed the signing floor.
     pub(super) fn is_joining(&self) -> bool {
-        self.joining.as_ref().is_some_and(|joining| joining.fence.is_none())
-            || self.epoch.quorum < self.fence()
+        self.joining.as_ref().is_some_and(|joining| joining.floor.is_none())
+            || self.epoch.quorum < self.signing_floor()
     }
 }

@@ -98,7 +98,7 @@ impl<M: Machine> Replica<M> {
             self.fetcher.want_for(Purpose::InReturn, to, now);
             self.wake_at(now);
         }
-        if fetch.standing == Standing::Fenced && !std::mem::replace(&mut self.returning, true) {
+        if fetch.standing == Standing::BelowFloor && !std::mem::replace(&mut self.returning, true) {
             self.wake_at(now);
         }
         if let Some((entries, complete)) = self.entries_from_memory(&fetch) {
@@ -132,7 +132,7 @@ impl<M: Machine> Replica<M> {
     fn should_supply(&self, fetch: &Fetch, logged: &Logged) -> bool {
         match logged {
             Logged::Block(epoch, id) => {
-                fetch.needs_block(*epoch, id) && !self.unheard.contains(*epoch, id)
+                fetch.needs_block(*epoch, id) && !self.unacknowledged.contains(*epoch, id)
             }
             Logged::Certificate(height) => *height > fetch.certified,
         }
@@ -210,8 +210,8 @@ impl<M: Machine> Replica<M> {
     fn supply(&mut self, to: usize, fetch: &Fetch, entries: Vec<Bytes>, complete: bool) {
         self.members[to].requests.charge(entries.iter().map(Bytes::len).sum(), self.now.monotonic);
         let endorsements = self.certifier.endorsements(self.me, fetch.certified);
-        let testimony =
-            (complete && fetch.standing != Standing::Joined).then(|| self.testify(to).into());
+        let recovery = (complete && fetch.standing != Standing::Joined)
+            .then(|| self.recovery_response(to).into());
         let checkpoint_vote = self.checkpoints.own_vote;
         self.send(
             to,
@@ -222,7 +222,7 @@ impl<M: Machine> Replica<M> {
                 endorsements,
                 checkpoint_vote,
                 complete,
-                testimony,
+                recovery,
             }),
         );
     }

@@ -10,7 +10,7 @@ use super::SECOND;
 use super::scenarios::{healthy, with_frequent_checkpoints};
 use super::toy::{self, Toy};
 use crate::block::{Entry, Halves, Head};
-use crate::message::{Body, News, Purpose, Supply, Testimony};
+use crate::message::{Body, News, Purpose, RecoveryResponse, Supply};
 use crate::{
     Event, Evidence, Message, OpenError, Replica, Round, Seats, Settings, Setup, SubmitError,
     Urgency,
@@ -134,10 +134,10 @@ impl Alone {
 
     /// The other three answer its first request, with nothing.
     fn join(&mut self) {
-        self.join_with(Testimony::default());
+        self.join_with(RecoveryResponse::default());
     }
 
-    fn join_with(&mut self, testimony: Testimony) {
+    fn join_with(&mut self, recovery: RecoveryResponse) {
         for from in 1..4 {
             let (entries, endorsements) = Default::default();
             let supply = Supply {
@@ -147,7 +147,7 @@ impl Alone {
                 endorsements,
                 checkpoint_vote: None,
                 complete: true,
-                testimony: Some(testimony.clone().into()),
+                recovery: Some(recovery.clone().into()),
             };
             self.replica.handle_message(Seat(from), Message(Body::Supply(supply)), self.now);
         }
@@ -173,7 +173,7 @@ fn k2_a_member_believes_a_block_that_another_has_dropped_only_if_it_signed_it() 
         let key = fixture::peer_key(PeerId(signer));
         let yours = Some(block(1, 0, &[], &[toy::input(1)]).head.sign(genesis().id(), &key));
         let mut alone = Alone::new();
-        alone.join_with(Testimony { yours, ..Testimony::default() });
+        alone.join_with(RecoveryResponse { yours, ..RecoveryResponse::default() });
         alone.give(1, &[1, 2, 3].map(|author| block(1, author, &[], &[])).each_ref());
         assert_eq!(alone.sent[0].round == 1, signs_round_one);
     }

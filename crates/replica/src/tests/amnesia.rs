@@ -244,9 +244,9 @@ fn three_members_that_crash_with_unsent_blocks_go_on_without_the_fourth() {
     assert_eq!(world.checker.ordered.len(), 3);
 }
 
-/// Seat 0 is back on an old disk and the spare is far behind, so their testimonies say little.
+/// Seat 0 is back on an old disk and the spare is far behind, so their recovery responses say little.
 #[test]
-fn unsent_blocks_are_still_sent_when_the_first_two_to_testify_are_behind() {
+fn unsent_blocks_are_still_sent_when_the_first_two_to_respond_are_behind() {
     let mut world = healthy();
     world.crash(3);
     let old = world.processes[0].disk.clone();

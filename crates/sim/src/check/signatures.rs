@@ -62,8 +62,8 @@ impl Signatures {
         for message in decode_frame(frame)? {
             let PeerMessage::Replica(message) = message else { continue };
             self.witnesses.met(receiver, sender.seat(), now);
-            if message.testifies() {
-                self.witnesses.testified(sender.seat(), receiver, now);
+            if message.is_recovery_response() {
+                self.witnesses.responded(sender.seat(), receiver, now);
                 if let Some(at) = self.last_heard(receiver, sender.seat()) {
                     self.witnesses.reminded(receiver, at);
                 }
@@ -133,7 +133,7 @@ mod tests {
         let run = |(number, hearer): (u8, &u8)| {
             let block = Signature([number; 64]);
             all.witnesses.started(signer, Past::UpTo((0, 5)));
-            [1, 3].into_iter().for_each(|seat| all.witnesses.testified(Seat(seat), signer, 0));
+            [1, 3].into_iter().for_each(|seat| all.witnesses.responded(Seat(seat), signer, 0));
             all.witnesses.sent(signer, block, SECOND);
             all.hear((signer, Slot::Block { epoch: 0, round: 6 }), block, Seat(*hearer))
         };

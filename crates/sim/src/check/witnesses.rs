@@ -1,6 +1,6 @@
 //! What a restarted member could know when it began to sign again (K2).
 //!
-//! One whose disk looks whole, and agrees with two testimonies, must go on without a silent third:
+//! One whose disk looks whole, and agrees with two recovery responses, must go on without a silent third:
 //! it may be after a power cut from which that one never returns. So it cannot know of a block that
 //! its disk has lost and that only the third has heard.
 
@@ -58,14 +58,14 @@ struct Run {
     /// When each member first connected or sent anything.
     present: [Option<Micros>; SEATS],
     /// In the order in which they came.
-    testimonies: Vec<(Seat, Micros)>,
+    responses: Vec<(Seat, Micros)>,
     /// Set by its first new block: the member that it had rightly stopped waiting for, if any.
     silent: Option<Option<Seat>>,
 }
 
 impl Run {
     fn may_go_on_without(&self, own: Seat, now: Micros) -> Option<Seat> {
-        let [(one, _), (other, since)] = self.testimonies[..] else { return None };
+        let [(one, _), (other, since)] = self.responses[..] else { return None };
         let third = Seat::ALL.into_iter().find(|seat| ![own, one, other].contains(seat))?;
         let is_there = self.present[third.index()].is_some_and(|at| at < since + WAIT);
         let wait = match self.past {
@@ -113,10 +113,10 @@ impl Witnesses {
         self.runs.entry(peer).or_default().present[other.index()].get_or_insert(now);
     }
 
-    pub(super) fn testified(&mut self, by: Seat, to: PeerId, now: Micros) {
-        let testimonies = &mut self.runs.entry(to).or_default().testimonies;
-        if testimonies.iter().all(|(seat, _)| *seat != by) {
-            testimonies.push((by, now));
+    pub(super) fn responded(&mut self, by: Seat, to: PeerId, now: Micros) {
+        let responses = &mut self.runs.entry(to).or_default().responses;
+        if responses.iter().all(|(seat, _)| *seat != by) {
+            responses.push((by, now));
         }
     }
 
@@ -144,13 +144,13 @@ mod tests {
     const BLOCKS: [Signature; 2] = [Signature([1; 64]), Signature([2; 64])];
     const WHOLE: Past = Past::UpTo((0, 5));
 
-    /// The peer has sent a block, restarted, and heard `testimonies` at once.
-    fn restarted(past: Past, testimonies: &[u8]) -> Witnesses {
+    /// The peer has sent a block, restarted, and heard `responses` at once.
+    fn restarted(past: Past, responses: &[u8]) -> Witnesses {
         let mut witnesses = Witnesses::default();
         witnesses.started(PEER, Past::Empty);
         witnesses.sent(PEER, BLOCKS[0], 0);
         witnesses.started(PEER, past);
-        testimonies.iter().for_each(|seat| witnesses.testified(Seat(*seat), PEER, 0));
+        responses.iter().for_each(|seat| witnesses.responded(Seat(*seat), PEER, 0));
         witnesses
     }
 
@@ -162,7 +162,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_whole_disk_with_two_testimonies_and_a_full_wait_excuses_the_third() {
+    fn only_a_whole_disk_with_two_responses_and_a_full_wait_excuses_the_third() {
         assert_eq!(silent(&mut restarted(WHOLE, &[1, 3, 1]), WAIT), Some(Seat(2)));
         assert_eq!(silent(&mut restarted(Past::Damaged, &[1, 3]), LONG_WAIT), None);
         assert_eq!(silent(&mut restarted(WHOLE, &[1, 3]), WAIT - 1), None);

@@ -17,7 +17,7 @@ fn above(epoch: u32, round: Round) -> Range<Name> {
 
 /// The member neither sends these blocks nor builds on them.
 #[derive(Debug)]
-pub struct Unheard {
+pub struct Unacknowledged {
     me: usize,
     /// Each with the own block that it builds on.
     blocks: BTreeMap<Name, Option<BlockRef>>,
@@ -26,9 +26,9 @@ pub struct Unheard {
     standing: BTreeSet<Name>,
 }
 
-impl Unheard {
-    pub fn new(me: usize) -> Unheard {
-        Unheard { me, blocks: BTreeMap::new(), standing: BTreeSet::new() }
+impl Unacknowledged {
+    pub fn new(me: usize) -> Unacknowledged {
+        Unacknowledged { me, blocks: BTreeMap::new(), standing: BTreeSet::new() }
     }
 
     pub fn contains(&self, epoch: u32, id: &BlockRef) -> bool {
@@ -107,71 +107,74 @@ mod tests {
     }
 
     /// A log with own blocks for rounds 1 to 3.
-    fn replayed() -> (Unheard, [Vertex; 3]) {
+    fn replayed() -> (Unacknowledged, [Vertex; 3]) {
         let first = block(ME, 1, 0, None);
         let second = block(ME, 2, 0, Some(&first));
         let third = block(ME, 3, 0, Some(&second));
-        let (mut unheard, chain) = (Unheard::new(ME), [first, second, third]);
-        chain.iter().for_each(|own| unheard.replayed(0, own));
-        (unheard, chain)
+        let (mut unacknowledged, chain) = (Unacknowledged::new(ME), [first, second, third]);
+        chain.iter().for_each(|own| unacknowledged.replayed(0, own));
+        (unacknowledged, chain)
     }
 
-    fn hidden(unheard: &Unheard, chain: &[Vertex; 3]) -> [bool; 3] {
-        chain.each_ref().map(|own| unheard.contains(0, &own.id))
+    fn hidden(unacknowledged: &Unacknowledged, chain: &[Vertex; 3]) -> [bool; 3] {
+        chain.each_ref().map(|own| unacknowledged.contains(0, &own.id))
     }
 
     #[test]
     fn a_link_from_another_member_shows_a_block_and_its_past() {
-        let (mut unheard, chain) = replayed();
-        assert_eq!(hidden(&unheard, &chain), [true; 3]);
-        unheard.replayed(0, &block(0, 3, 0, Some(&chain[1])));
-        assert_eq!(hidden(&unheard, &chain), [false, false, true]);
-        assert!(unheard.release());
-        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+        let (mut unacknowledged, chain) = replayed();
+        assert_eq!(hidden(&unacknowledged, &chain), [true; 3]);
+        unacknowledged.replayed(0, &block(0, 3, 0, Some(&chain[1])));
+        assert_eq!(hidden(&unacknowledged, &chain), [false, false, true]);
+        assert!(unacknowledged.release());
+        assert_eq!(hidden(&unacknowledged, &chain), [false; 3]);
     }
 
     #[test]
     fn a_twin_supplants_its_round_and_all_above_whether_it_is_heard_or_replayed() {
         for is_replayed in [false, true] {
-            let (mut unheard, chain) = replayed();
+            let (mut unacknowledged, chain) = replayed();
             let twin = block(ME, 2, 1, Some(&chain[0]));
             if is_replayed {
-                unheard.replayed(0, &twin)
+                unacknowledged.replayed(0, &twin)
             } else {
-                assert!(unheard.shared(0, &twin))
+                assert!(unacknowledged.shared(0, &twin))
             }
-            unheard.release();
-            assert_eq!(hidden(&unheard, &chain), [false, true, true]);
-            assert!(!unheard.contains(0, &twin.id));
+            unacknowledged.release();
+            assert_eq!(hidden(&unacknowledged, &chain), [false, true, true]);
+            assert!(!unacknowledged.contains(0, &twin.id));
         }
     }
 
     #[test]
     fn a_later_block_of_the_same_past_supplants_only_until_the_gap_is_filled() {
-        let (mut unheard, chain) = replayed();
+        let (mut unacknowledged, chain) = replayed();
         let fourth = block(ME, 4, 0, Some(&chain[2]));
-        assert!(unheard.shared(0, &block(ME, 5, 0, Some(&fourth))));
-        assert!(!unheard.release());
-        unheard.shared(0, &fourth);
-        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+        assert!(unacknowledged.shared(0, &block(ME, 5, 0, Some(&fourth))));
+        assert!(!unacknowledged.release());
+        unacknowledged.shared(0, &fourth);
+        assert_eq!(hidden(&unacknowledged, &chain), [false; 3]);
     }
 
-    /// An earlier run learnt from a testimony that the first twin was heard, which no log shows.
+    /// An earlier run learnt from a recovery response that the first twin was heard, which no log shows.
     #[test]
     fn a_block_is_released_with_all_that_it_builds_on() {
-        let (mut unheard, chain) = replayed();
-        unheard.replayed(0, &block(ME, 3, 1, Some(&chain[1])));
-        unheard.replayed(0, &block(ME, 4, 0, Some(&chain[2])));
-        assert!(unheard.release());
-        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+        let (mut unacknowledged, chain) = replayed();
+        unacknowledged.replayed(0, &block(ME, 3, 1, Some(&chain[1])));
+        unacknowledged.replayed(0, &block(ME, 4, 0, Some(&chain[2])));
+        assert!(unacknowledged.release());
+        assert_eq!(hidden(&unacknowledged, &chain), [false; 3]);
     }
 
     #[test]
     fn neither_a_repeat_nor_the_next_epoch_supplants() {
-        let (mut unheard, chain) = replayed();
-        unheard.replayed(0, &chain[1]);
-        assert!(!unheard.shared(0, &chain[0]) && !unheard.shared(1, &block(ME, 9, 1, None)));
-        unheard.release();
-        assert_eq!(hidden(&unheard, &chain), [false; 3]);
+        let (mut unacknowledged, chain) = replayed();
+        unacknowledged.replayed(0, &chain[1]);
+        assert!(
+            !unacknowledged.shared(0, &chain[0])
+                && !unacknowledged.shared(1, &block(ME, 9, 1, None))
+        );
+        unacknowledged.release();
+        assert_eq!(hidden(&unacknowledged, &chain), [false; 3]);
     }
 }
