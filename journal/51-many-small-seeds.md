@@ -58,3 +58,6 @@ The stall check began with a flat 250 ms. Two seeds with slow networks exceeded 
 the spare needed about 17 round trips of 22 ms, because the simulator's log segments are tiny. The limit is now
 250 ms or 40 message delays, whichever is more. Every 2 s stall would still fail it. That was less strict, and
 the stalls were real: [27](27-a-flat-stall-limit.md) restores the flat limit.
+
+At `d2efed9` the 100,000 seeds from 9600000 passed. So did the 20,000 from 9800000 with
+`--only copies,split,power-cut`, and with `--only clock,member,power-cut,liars,amnesia,relapse`. None of them met K2's last case.

@@ -31,3 +31,5 @@ default still includes them, so that an answer is complete unless the caller say
 Python is still about 6 times slower than Rust here, and 3 times for 10,000 open orders. In a profile the decoder,
 which is plain Python, is the largest part, with no one hot spot. A compiled decoder would mean a wheel for each
 platform, and was not built.
+
+The table in `docs/calls.md` was measured at `fc1e320`.

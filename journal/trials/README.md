@@ -21,7 +21,7 @@ build the winners properly. Time only full release builds: without whole-program
 
 ## The wait in one room
 
-Measured on the released main, at peak, on 40 two-core machines:
+Measured at `bc3b83e`, at peak, on 40 two-core machines:
 
 | What | Figure |
 |---|---|
