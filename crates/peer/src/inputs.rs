@@ -10,9 +10,15 @@ use harbourline_types::{ActionId, Extract, Input, Membership, PeerId, Reason, li
 impl Peer {
     /// Takes an input, to be checked with the others of this turn.
     pub(crate) fn receive(&mut self, from: Asker, input: Input) {
-        if self.screen(from, &input) {
-            self.shared.admission.push(from, input);
+        if !self.screen(from, &input) {
+            return;
         }
+        // A claim that must be ordered draws no refusal, which would tell its broker to follow.
+        if let (Asker::Client(_), Input::Request { request, .. }) = (from, &input) {
+            let shared = &mut self.shared;
+            shared.feeds.follow_for(&mut self.cx, &mut shared.routing, from, &request.request);
+        }
+        self.shared.admission.push(from, input);
     }
 
     /// The same, if its sender will take proof that it can never fill for an answer (M5).
@@ -99,7 +105,11 @@ impl Peer {
         };
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         match from {
-            Asker::Client(client) => self.broker.take(cx, shared, (client, group), input, urgent),
+            Asker::Client(client) => {
+                let verifier = self.member.replica.verifier();
+                let is_stale = !urgent && shared.is_surely_stale(cx, verifier, &input);
+                self.broker.take(cx, shared, (client, group), (input, urgent), is_stale);
+            }
             Asker::Peer(broker) => self.gateway.pass_on(cx, shared, (broker, group), input, urgent),
         }
     }

@@ -77,14 +77,15 @@ impl Broker {
         }
     }
 
-    /// Takes on a client's input for `group`.
+    /// Takes on a client's input for `group`. A claim that `is_stale` has nothing to hide. It goes
+    /// plain, since a member must hurry whatever it cannot read.
     pub fn take(
         &mut self,
         cx: &mut Context,
         shared: &mut Shared,
         (client, group): (SessionId, GroupId),
-        input: Input,
-        urgent: bool,
+        (input, urgent): Outgoing,
+        is_stale: bool,
     ) {
         let now = cx.now.monotonic;
         let ids = shared.watch(now, Asker::Client(client), &input);
@@ -92,10 +93,15 @@ impl Broker {
         for id in ids.iter().filter(|_| urgent) {
             cx.sampler.brokered(now, id, Point::Received);
         }
-        self.send(cx, shared, (group, ids.first()), (input, urgent));
+        let to = (group, ids.first());
+        if is_stale {
+            self.send_as(cx, shared, to, (input.clone(), urgent), input);
+        } else {
+            self.send(cx, shared, to, (input, urgent));
+        }
     }
 
-    /// Sends an input, whose first action is `first`, by its group's present route.
+    /// Sends an input, whose first action is `first`, sealed if it can only take.
     fn send(
         &mut self,
         cx: &mut Context,
@@ -107,12 +113,24 @@ impl Broker {
             // The route is not to blame for a wait for locks.
             return first.into_iter().for_each(|id| self.requests.withdraw(id));
         };
+        self.send_as(cx, shared, (group, first), outgoing, sealed);
+    }
+
+    /// Sends `outgoing` in the form `sent`, by its group's present route.
+    fn send_as(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (group, first): (GroupId, Option<&ActionId>),
+        outgoing: Outgoing,
+        sent: Input,
+    ) {
         let (now, urgent) = (cx.now.monotonic, outgoing.1);
         let seat = shared.routing.seat(now, group);
         if let Some(first) = first {
             self.requests.sent(now, &shared.routing.table, *first, outgoing, seat);
         }
-        dispatch(cx, shared, (group, seat), (sealed, urgent));
+        dispatch(cx, shared, (group, seat), (sent, urgent));
     }
 
     /// Sends the requests that have waited for the locks of `group`.

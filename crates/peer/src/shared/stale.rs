@@ -88,6 +88,20 @@ impl Shared {
         is_heard.then(|| self.feeds.tombstones.prove_stale(request, admit_by, passes))?
     }
 
+    /// Whether `input` can never fill, by a proof that this peer has checked in full.
+    pub fn is_surely_stale(
+        &mut self,
+        cx: &Context,
+        verifier: &mut Verifier,
+        input: &Input,
+    ) -> bool {
+        let Input::Request { request, .. } = input else { return false };
+        self.prove_stale(cx, verifier, &request.request).is_some_and(|proofs| {
+            let extracts = proofs.iter().map(|(source, index)| source.cut(&[*index]));
+            extracts.collect::<Option<Vec<_>>>().is_some_and(|all| verifier.all_valid(&all))
+        })
+    }
+
     pub fn refuse_stale(
         &mut self,
         cx: &mut Context,
