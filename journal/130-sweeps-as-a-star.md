@@ -1,0 +1,56 @@
+# Sweeps as a star
+
+## The problem
+
+At 500 sweeps a second on 40 machines, ordinary takers' p99 rose from 161 ms to 992 and 3,162 ms. A trial traced it: every participant
+told every other its pledge and its Ready. Most of those pairs of groups have no other traffic, so each message travelled alone, in an
+extract with three signatures to check. What costs is the number of extracts, and not of messages.
+
+## The choice
+
+The home gathers the pledges and counts the Readys (F8). Its links to the others are busy anyway. The trial's protocol was kept, with two changes.
+
+- **The Open says that it is a star.** Groups take up new rules at different commits, and all participants must agree whether the home may
+  still refuse. Two other ways were thought through and not built. A separate message after the Open is unsafe: a group that has yet to see it
+  can be Ready, and appeal, while the home releases. Going by the request's form would leave first-form requests on the dear path for good.
+- **The home is the request's group.** The trial reordered the legs, which changed action ids. The design page asked for a new signed field, but
+  the request already names its group, so the rule became "pays for any leg". The simulator's first seed then failed: the client's own check of an
+  answer still wanted the first leg's payer, in Rust and in Python.
+
+## Figures
+
+Each group is one ledger that commits every 20 ms, and inputs travel for 5 to 25 ms. Time is made up and CPU is free, so this shows counts and
+the length of the path, and says nothing of overload. One seed, 6 s, 60 groups, at `349a374`; `first` runs the first rules.
+
+    cargo run --release -p harbourline-market --example load -- \
+        seed=41,assets=60,traders=20000,rate=40000,fills=9000,seconds=6,resting=40000,sweep-rate=500 1 first
+
+| Sweeps a second | Rules | Extracts | Messages | Lone sweeps refused | Lone sweep, p50 / p99 | Rival | Stale |
+|---|---|---|---|---|---|---|---|
+| None | Star | 34,001 | 139,442 | | | | |
+| 500 | First | 169,558 | 371,645 | 244 of 619 | 116 / 176 | 131 / 296 | 96 / 143 |
+| 500 | Star | 45,441 | 227,907 | None | 148 / 187 | 140 / 175 | 75 / 103 |
+| 2,000 | First | 214,318 | 487,614 | 1,794 of 2,408 | 28 / 170 | 28 / 263 | 28 / 143 |
+| 2,000 | Star | 47,799 | 480,754 | None | 147 / 183 | 139 / 178 | 75 / 106 |
+
+A taker waits 73 / 107 to 111 ms in every row. The first rules' counts are flattered, since their budget refused 37% and 75% of the sweeps unsent.
+The star's rows include [the line](131-rivals-meet-at-home.md). With it exactly one of each four rivals filled.
+
+So 500 sweeps add a twelfth of the extracts that they did, and four times as many add little more. The price is one more commit: a lone sweep's
+median is twice a taker's, and its p99 1.7 times.
+
+## What is not known
+
+No run on quiet hardware was made. The one attempt timed out while it built. Runs of real peers on a machine with a load of 40 to 90 gave exact
+counts and clean audits, but their waits varied more than the designs differ. So the aims for takers' p99 under sweeps are not shown.
+
+A generated sweep's legs all touch the first asset, which makes that every sweep's home. Baskets of cross markets have many homes, and would batch less well.
+
+A hub was meant to be defined by its fills alone. That would have moved the threshold under the ordinary load too, with no machines to set it on. So the count of extracts
+stays, less the share that other homes' sweeps account for. Its effect was not measured.
+
+## Checks
+
+The model checks run on stars and on the old mesh. Three sound groups take 44,745 states as a star and 207,495 as a mesh; a chain, in which the home
+shares no leg with one group, takes 1.7 million. Taking the home's word for a partner's pledge is caught as "only funded legs reserve offers".
+A ledger test changes each group's rules at each millisecond of an open sweep.
