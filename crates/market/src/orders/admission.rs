@@ -100,7 +100,7 @@ impl Exchange {
             if self.memory.is_barred(admit_by, &party) {
                 return Err(Reason::CancelledFirst);
             }
-            self.check_stops(request, action)?;
+            self.check_stops(request, action, self.core.now)?;
         }
         let told = stamp.is_some();
         match action {

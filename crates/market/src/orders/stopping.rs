@@ -40,10 +40,17 @@ impl Exchange {
         }
     }
 
-    /// Refuses an order that was signed before a stop.
-    pub(crate) fn check_stops(&self, request: &Request, order: &Action) -> Verdict {
+    /// Refuses an order that was signed before a stop. Its stamp is in the time of the group that
+    /// `admitted` it, which for another home's sweep may be ahead of ours. Its age there is not.
+    pub(crate) fn check_stops(
+        &self,
+        request: &Request,
+        order: &Action,
+        admitted: Millis,
+    ) -> Verdict {
         let is_in = |market| order.limits().any(|limit| limit.market == market);
-        match request.stamp {
+        let lead = admitted.saturating_sub(self.core.now);
+        match request.stamp.map(|stamp| Stamp { time: stamp.time.saturating_sub(lead), ..stamp }) {
             Some(stamp) if self.memory.stops.bars(&request.owner, &stamp, is_in) => {
                 Err(Reason::Stopped)
             }

@@ -82,7 +82,7 @@ impl Exchange {
         } else if self.core.takers.contains_key(&party.order) {
             return Err(Reason::Contended);
         }
-        self.check_stops(&signed.request, action)?;
+        self.check_stops(&signed.request, action, open.legs[0].escrowed_at)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, None, out).fill = Some(fill);

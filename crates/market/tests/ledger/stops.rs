@@ -170,6 +170,29 @@ fn a_stop_in_any_group_that_pays_ends_a_held_sweep() {
 }
 
 #[test]
+fn a_stop_ends_a_held_sweep_whose_home_has_a_clock_that_is_ahead() {
+    let mut s = Script::new(3, 2);
+    s.groups[QUOTE.index()].ahead = 3_000;
+    s.rest(0, sell(100, 1));
+    s.rest(0, on(1, buy(100, 1)));
+    let sign = |s: &mut Script| {
+        let legs =
+            [buy(100, 1), on(1, sell(100, 1))].map(|limit| SweepLeg { limit, offers: vec![] });
+        let request = s.request(1, QUOTE, vec![Action::Sweep { legs: legs.into(), fee: None }]);
+        Request { stamp: request.stamp.map(|it| Stamp { time: it.time + 3_000, ..it }), ..request }
+    };
+    let held = sign(&mut s);
+    s.run_for(10);
+    s.session = Some(2);
+    let stop = s.act(1, BASE, CANCEL_ALL);
+    s.answer(stop);
+    s.session = Some(1);
+    let sweeps = [held, sign(&mut s)].map(|request| s.submit(1, &request));
+    assert_eq!(sweeps.map(|sweep| s.outcome(sweep)), [Err(Reason::Stopped), Ok(2)]);
+    s.finish();
+}
+
+#[test]
 fn of_two_settings_the_one_signed_later_holds() {
     let key = account(1);
     let (grant, revoke) = (Action::GrantKey { key }, Action::RevokeKey { key });

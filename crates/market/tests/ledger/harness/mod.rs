@@ -53,6 +53,8 @@ pub struct Group {
     pub origin: Origin,
     pub exchange: Exchange,
     pub rules: Rules,
+    /// How far its clock is ahead.
+    pub ahead: Millis,
     room: Room,
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
     twin: Option<Exchange>,
@@ -96,6 +98,7 @@ impl Net {
             let inbox = Vec::new();
             Group {
                 rules,
+                ahead: 0,
                 room: Room::STANDARD,
                 origin,
                 exchange,
@@ -159,7 +162,8 @@ impl Net {
             }
             for id in self.genesis.groups() {
                 let group = &self.groups[id.index()];
-                let is_due = || group.exchange.next_timer().is_some_and(|due| due <= self.now);
+                let is_due =
+                    || group.exchange.next_timer().is_some_and(|due| due <= self.now + group.ahead);
                 let has_turn =
                     (self.now + u64::from(id.0)).is_multiple_of(self.conditions.commit_ms);
                 if has_turn && (!group.inbox.is_empty() || is_due()) {
@@ -172,7 +176,7 @@ impl Net {
     fn commit(&mut self, id: GroupId) {
         let restore = self.rng.random_bool(self.conditions.restores);
         let group = &mut self.groups[id.index()];
-        let records = group.apply(self.now);
+        let records = group.apply(self.now + group.ahead);
         if restore {
             group.renew_twin();
         }
@@ -197,7 +201,7 @@ impl Net {
         let group = &mut self.groups[id.index()];
         let previous =
             group.history.last().map(|last| last.header.header.digest(self.genesis.id()));
-        let place = (id, group.height, self.now);
+        let place = (id, group.height, self.now + group.ahead);
         let commit =
             fixture::certify(&self.genesis, place, previous.unwrap_or(Digest::ZERO), records);
         group.history.extend(self.conditions.history.then(|| commit.stored.clone()));
