@@ -2,13 +2,7 @@
 # Breaks one rule at a time in a copy of the workspace, and shows which quick model check finds it.
 # Fails if a bug goes unnoticed or can no longer be planted. An argument picks bugs by name.
 set -euo pipefail
-root=$(cd "$(dirname "$0")/../.." && pwd)
-copy=$(mktemp -d)
-trap 'rm -rf "$copy"' EXIT
-cp -r "$root"/Cargo.* "$root/crates" "$copy"
-cd "$copy"
-# Cargo cannot tell the copy from the original, so a shared build directory would keep the last bug.
-export CARGO_TARGET_DIR=$root/target/planted RUST_BACKTRACE=0
+source "$(dirname "$0")/../../scripts/work-in-a-copy"
 only=${1:-}
 missed=0
 
@@ -62,17 +56,17 @@ plant 'P1: quorums share one group' types/src/panel.rs \
     'size.div_ceil(2) + 1' 'size.div_ceil(2)'
 plant 'P1: a group that gave up does not appeal' commit/src/round.rs \
     'Some(appeal_from + turn)' 'terms.map(|_| appeal_from + turn)'
-plant 'P2: a proposer ignores what was accepted' commit/src/appellant.rs \
+plant 'P2: a proposer ignores what was accepted' commit/src/proposer.rs \
     'best.map_or(stance, |(_, value)| value)' 'stance'
 plant 'P2: an acceptor ignores its promise' commit/src/acceptor.rs \
     'promised > Some(ballot)' 'false'
-plant 'P2: a reported proposal is not verified' commit/src/appellant.rs \
+plant 'P2: a reported proposal is not verified' commit/src/proposer.rs \
     '&& world.certified(witness)' ''
-plant "P2: a proposal does not give its author's pledge" commit/src/appellant.rs \
+plant "P2: a proposal does not give its author's pledge" commit/src/proposer.rs \
     'pledges.learn(world, &[witness]);' ''
 plant 'P5: the panel forgets before all are told' commit/src/round.rs \
     'let mut decision =' 'for to in &panel {
-        crate::appellant::send(world, *to, &appellant.case, PanelStep::Forget);
+        crate::proposer::send(world, *to, &proposer.case, PanelStep::Forget);
     }
     let mut decision ='
 exit $missed

@@ -2,12 +2,7 @@
 # Leaves out one check at a time in a copy of the workspace, and shows which tests notice.
 # Fails if an omission goes unnoticed or can no longer be planted. An argument picks them by name.
 set -euo pipefail
-root=$(cd "$(dirname "$0")/../.." && pwd)
-copy=$(mktemp -d)
-trap 'rm -rf "$copy"' EXIT
-cp -r "$root"/Cargo.* "$root/crates" "$copy"
-cd "$copy"
-export CARGO_TARGET_DIR=$root/target/planted RUST_BACKTRACE=0
+source "$(dirname "$0")/../../scripts/work-in-a-copy"
 only=${1:-}
 missed=0
 
@@ -42,7 +37,7 @@ omit 'the totals keep the fee' facts.rs 'totals.fee <= fee.map_or(0, |fee| fee.o
 omit 'the fills add up' facts.rs 'traded == filled.into()'
 omit 'an order that may not rest does not' facts.rs '&& resting == 0' ''
 omit 'the fills do not exceed the total' facts.rs 'traded <= filled.into()'
-omit "the signed market is the group's" facts.rs 'self.pays_for(first.limit)'
+omit "the signed market is the group's" facts.rs 'self.pays_for(it.limit)'
 omit 'each trade keeps the price' facts.rs 'side.accepts(limit.price, trade.price)'
 omit 'each trade keeps the market and side' facts.rs '(party.owner, trade.market, side) == (*owner, limit.market, limit.side)'
 omit 'each trade is with a named offer' facts.rs 'named.contains(&trade.offer.order)'

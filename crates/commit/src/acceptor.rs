@@ -1,8 +1,8 @@
 //! A panel group's side of an appeal: the Paxos acceptor (P2, P4, P5).
 
 use crate::{
-    appellant::send,
     limits::{PANEL_BYTES, PANEL_SHARE_BYTES, weight},
+    proposer::send,
     world::{Origin, World},
 };
 use harbourline_types::{Ballot, Case, GroupId, Millis, PanelStep, Report, limits::MAX_LEGS};

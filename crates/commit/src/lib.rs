@@ -3,7 +3,6 @@
 //! clock. `docs/protocol/fills.md` states the rules that the code cites.
 
 mod acceptor;
-mod appellant;
 mod bundles;
 mod countersigner;
 mod early;
@@ -19,6 +18,7 @@ mod model;
 mod outbox;
 mod places;
 mod pledges;
+mod proposer;
 mod protocol;
 mod round;
 pub mod samples;

@@ -32,7 +32,7 @@ mod transfer;
 mod unacknowledged;
 mod waiting;
 mod wall_clock;
-mod waste;
+mod work_budget;
 
 pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead};

@@ -11,7 +11,7 @@ use harbourline_types::{
 };
 
 use crate::block::{Entry, Head};
-use crate::message::{Body, Fetch, News, Purpose, Standing};
+use crate::message::{Body, Broadcast, Fetch, Purpose, Standing};
 use crate::order::{BlockRef, Frontier, Round, Seats};
 use crate::replica::Distortion;
 
@@ -41,9 +41,11 @@ impl Distortion for Liar {
     fn distort(&mut self, to: usize, body: Body, now: Micros) -> Vec<Body> {
         self.sent += 1;
         match (self.lie, body) {
-            (Lie::Equivocate, Body::News(news)) => vec![Body::News(self.equivocate(to, news))],
+            (Lie::Equivocate, Body::Broadcast(broadcast)) => {
+                vec![Body::Broadcast(self.equivocate(to, broadcast))]
+            }
             (Lie::Forge, body) => vec![self.forge(body)],
-            (Lie::Flood, Body::News(news)) => self.flood(news),
+            (Lie::Flood, Body::Broadcast(broadcast)) => self.flood(broadcast),
             (Lie::Replay, body) => self.replay(body),
             (Lie::Delay, body) => {
                 let delay = DELAYS[(now / 1_000_000) as usize % DELAYS.len()];
@@ -91,8 +93,8 @@ impl Liar {
 
     /// Splits the others in a different way each round: some get the true block, some a twin
     /// without inputs, some a twin with a wild clock that complains of everyone.
-    fn equivocate(&self, to: usize, mut news: News) -> News {
-        for entry in &mut news.entries {
+    fn equivocate(&self, to: usize, mut broadcast: Broadcast) -> Broadcast {
+        for entry in &mut broadcast.entries {
             match Digest::of(entry).0[to] % 3 {
                 0 => *entry = self.alter(entry, Some(&[]), |head| head.clock = 0),
                 1 => {
@@ -103,17 +105,17 @@ impl Liar {
                 _ => {}
             }
         }
-        news
+        broadcast
     }
 
     /// Bad header signatures, bad chunks, blocks with junk or forged inputs and blocks in others' names.
     fn forge(&self, mut body: Body) -> Body {
-        if let Body::News(News { speculative: Some(early), .. }) = &mut body {
+        if let Body::Broadcast(Broadcast { speculative: Some(early), .. }) = &mut body {
             early.signature = Signature([7; 64]);
         }
         let (entries, endorsements) = match &mut body {
-            Body::News(news) => (&mut news.entries, &mut news.endorsements),
-            Body::Supply(supply) => (&mut supply.entries, &mut supply.endorsements),
+            Body::Broadcast(broadcast) => (&mut broadcast.entries, &mut broadcast.endorsements),
+            Body::FetchResponse(response) => (&mut response.entries, &mut response.endorsements),
             Body::Chunk { chunk, .. } => {
                 *chunk = Some(Bytes::from_static(b"forged"));
                 return body;
@@ -147,14 +149,14 @@ impl Liar {
     }
 
     /// Adds blocks far in the future, signatures for heights to come, and costly requests.
-    fn flood(&self, mut news: News) -> Vec<Body> {
-        if let Some(last) = news.entries.last().cloned() {
+    fn flood(&self, mut broadcast: Broadcast) -> Vec<Body> {
+        if let Some(last) = broadcast.entries.last().cloned() {
             for ahead in (1..=FLOOD).map(|i| 100 + self.sent * FLOOD + i) {
-                news.entries.push(self.alter(&last, Some(&[]), |head| {
+                broadcast.entries.push(self.alter(&last, Some(&[]), |head| {
                     head.round += ahead;
                     head.links.iter_mut().flatten().for_each(|(round, _)| *round += ahead);
                 }));
-                news.endorsements.push((ahead << 20, Signature([7; 64])));
+                broadcast.endorsements.push((ahead << 20, Signature([7; 64])));
             }
         }
         let (frontier, relay) = (Frontier::default(), Seats::ALL);
@@ -168,7 +170,11 @@ impl Liar {
             purpose: Purpose::Everything,
             standing: Standing::Joined,
         };
-        vec![Body::News(news), Body::Fetch(fetch), Body::GetChunk { checkpoint: 1, index: 0 }]
+        vec![
+            Body::Broadcast(broadcast),
+            Body::Fetch(fetch),
+            Body::GetChunk { checkpoint: 1, index: 0 },
+        ]
     }
 }
 

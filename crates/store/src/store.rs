@@ -4,7 +4,7 @@
 use crate::checkpoint::Checkpoints;
 use crate::error::Result;
 use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
-use crate::log::{Desk, Log, Reading};
+use crate::log::{Log, Reading, SharedLog};
 use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, Index, StoreError, directory, doubt, evidence, lock};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
@@ -49,7 +49,7 @@ impl Options {
 pub struct Store {
     held: Vec<DiskOp>,
     log: Worker<Vec<DiskOp>>,
-    desk: Arc<Mutex<Desk>>,
+    shared_log: Arc<Mutex<SharedLog>>,
     /// Lists of operations given to the log.
     sent: u64,
     /// `None` only holds a place.
@@ -77,8 +77,8 @@ impl Store {
             let _held = &claim;
             notify(reply)
         });
-        let desk = Arc::new(Mutex::new(Desk::new(log)));
-        let shared = desk.clone();
+        let shared_log = Arc::new(Mutex::new(SharedLog::new(log)));
+        let shared = shared_log.clone();
         let reader =
             Worker::spawn("log-reader", &notify, |readings: Receiver<Reading>, notify| {
                 readings.into_iter().try_for_each(|read| read.run().map(|reply| notify(Ok(reply))))
@@ -94,7 +94,7 @@ impl Store {
         let store = Store {
             held: Vec::new(),
             log,
-            desk,
+            shared_log,
             sent: 0,
             history,
             directory: data.clone(),
@@ -114,7 +114,7 @@ impl Store {
             }
             DiskOp::Doubt(doubt) => {
                 if let Err(error) = doubt::set(&self.directory, doubt) {
-                    lock(&self.desk).fail();
+                    lock(&self.shared_log).fail();
                     (self.notify)(Err(error));
                 }
             }
@@ -137,8 +137,9 @@ impl Store {
         token: u64,
         limit: Duration,
     ) -> std::result::Result<Option<DiskReply>, StoreError> {
-        let free = self.desk.try_lock().ok();
-        let Some(mut desk) = free.filter(|desk| desk.done == self.sent && desk.sync_time < limit)
+        let free = self.shared_log.try_lock().ok();
+        let Some(mut shared_log) =
+            free.filter(|shared_log| shared_log.done == self.sent && shared_log.sync_time < limit)
         else {
             self.submit(DiskOp::Sync(token));
             return Ok(None);
@@ -146,12 +147,14 @@ impl Store {
         self.held.push(DiskOp::Sync(token));
         self.sent += 1;
         let mut reply = None;
-        desk.run([std::mem::take(&mut self.held)], |synced| reply = Some(synced)).map(|_| reply)
+        shared_log
+            .run([std::mem::take(&mut self.held)], |synced| reply = Some(synced))
+            .map(|_| reply)
     }
 
     /// Makes each sync of the log take `extra` longer, as on a sick disk. It is for tests.
     pub fn slow_syncs(&mut self, extra: Duration) {
-        lock(&self.desk).extra = extra;
+        lock(&self.shared_log).extra = extra;
     }
 
     /// Finishes every operation and syncs. A failure goes to `notify`, as at any other time.
@@ -181,17 +184,17 @@ fn recover(data: &Path) -> Result<(Checkpoints, Log, Recovered)> {
 }
 
 fn run_log(
-    desk: &Mutex<Desk>,
+    shared_log: &Mutex<SharedLog>,
     inbox: Receiver<Vec<DiskOp>>,
     reader: &Worker<Reading>,
     notify: &Notify,
 ) -> Result<()> {
     while let Ok(first) = inbox.recv() {
         let lists = [first].into_iter().chain(inbox.try_iter().take(QUEUE));
-        let readings = lock(desk).run(lists, |reply| notify(Ok(reply)))?;
+        let readings = lock(shared_log).run(lists, |reply| notify(Ok(reply)))?;
         readings.into_iter().for_each(|reading| reader.send(reading));
     }
-    lock(desk).close()
+    lock(shared_log).close()
 }
 
 /// Starts the threads that write, read, index and scrub history. The first ends the others when it ends.

@@ -11,11 +11,11 @@ use super::rest::SPARE;
 use crate::block::{Block, Entry};
 use crate::checkpoint::Offer;
 use crate::log::Logged;
-use crate::message::{Body, Fetch, MAX_ENTRIES, Purpose, SUPPLY_BYTES, Standing, Supply};
+use crate::message::{Body, Fetch, FetchResponse, MAX_ENTRIES, Purpose, RESPONSE_BYTES, Standing};
 use crate::order::BlockRef;
 
 use crate::transfer::CHUNK_WINDOW;
-use crate::waste::Supplied;
+use crate::work_budget::Supplied;
 
 /// One member is served one request at a time, at most this often and this fast.
 const REQUEST_GAP: Micros = 2_000;
@@ -103,11 +103,11 @@ impl<M: Machine> Replica<M> {
         }
         if let Some((entries, complete)) = self.entries_from_memory(&fetch) {
             self.members[to].requests.supplied.entries(&entries, 0, now);
-            return self.supply(to, &fetch, entries, complete);
+            return self.respond(to, &fetch, entries, complete);
         }
         let base = self.log.base();
         let in_reach = fetch.at() >= base.at() && fetch.certified >= base.height;
-        let first = self.log.first(|logged| self.should_supply(&fetch, logged));
+        let first = self.log.first(|logged| self.should_send(&fetch, logged));
         let lacks = if in_reach { first.map_or(0, |(_, bytes)| bytes) } else { u64::MAX };
         if fetch.purpose != Purpose::Certificates {
             self.hasten_checkpoint(lacks);
@@ -122,14 +122,14 @@ impl<M: Machine> Replica<M> {
             return self.send(to, Body::Offer(Box::new(offer.clone())));
         }
         let Some(((segment, from), _)) = first else {
-            return self.supply(to, &fetch, Vec::new(), true);
+            return self.respond(to, &fetch, Vec::new(), true);
         };
         self.members[to].requests.reading = Some(Request::Fetch(fetch));
-        let bytes = self.members[to].requests.read_bytes.clamp(LEAST_READ, SUPPLY_BYTES) as u32;
+        let bytes = self.members[to].requests.read_bytes.clamp(LEAST_READ, RESPONSE_BYTES) as u32;
         self.disk(DiskOp::ReadLog { token: to as u64, segment, from, bytes });
     }
 
-    fn should_supply(&self, fetch: &Fetch, logged: &Logged) -> bool {
+    fn should_send(&self, fetch: &Fetch, logged: &Logged) -> bool {
         match logged {
             Logged::Block(epoch, id) => {
                 fetch.needs_block(*epoch, id) && !self.unacknowledged.contains(*epoch, id)
@@ -162,8 +162,8 @@ impl<M: Machine> Replica<M> {
             return None;
         }
         let blocks = state.dag.since(fetch.frontier.horizon());
-        let blocks = blocks
-            .filter(|block| self.should_supply(fetch, &Logged::Block(fetch.epoch, block.id())));
+        let blocks =
+            blocks.filter(|block| self.should_send(fetch, &Logged::Block(fetch.epoch, block.id())));
         let (entries, all) =
             one_message(certificates.chain(blocks.map(|block| block.bytes.clone())));
         Some((entries, all && fetch.epoch == self.position.epoch()))
@@ -184,10 +184,10 @@ impl<M: Machine> Replica<M> {
             Some((Entry::Block(signed), _)) => {
                 let id = signed.head.id(&self.network);
                 Some(id) != unsynced
-                    && self.should_supply(&fetch, &Logged::Block(signed.head.epoch, id))
+                    && self.should_send(&fetch, &Logged::Block(signed.head.epoch, id))
             }
             Some((Entry::Certificate(height, _), _)) => {
-                self.should_supply(&fetch, &Logged::Certificate(height))
+                self.should_send(&fetch, &Logged::Certificate(height))
             }
             None => false,
         };
@@ -195,7 +195,7 @@ impl<M: Machine> Replica<M> {
         let requests = &mut self.members[to].requests;
         requests.supplied.entries(&entries, read, self.now.monotonic);
         requests.read_bytes = 2 * answerable;
-        self.supply(to, &fetch, entries, false);
+        self.respond(to, &fetch, entries, false);
     }
 
     pub(super) fn on_chunk_read(&mut self, token: u64, chunk: Option<Bytes>) {
@@ -207,7 +207,7 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    fn supply(&mut self, to: usize, fetch: &Fetch, entries: Vec<Bytes>, complete: bool) {
+    fn respond(&mut self, to: usize, fetch: &Fetch, entries: Vec<Bytes>, complete: bool) {
         self.members[to].requests.charge(entries.iter().map(Bytes::len).sum(), self.now.monotonic);
         let endorsements = self.certifier.endorsements(self.me, fetch.certified);
         let recovery = (complete && fetch.standing != Standing::Joined)
@@ -215,7 +215,7 @@ impl<M: Machine> Replica<M> {
         let checkpoint_vote = self.checkpoints.own_vote;
         self.send(
             to,
-            Body::Supply(Supply {
+            Body::FetchResponse(FetchResponse {
                 run: fetch.run,
                 purpose: fetch.purpose,
                 entries,
@@ -231,7 +231,7 @@ impl<M: Machine> Replica<M> {
 /// As many of `entries` as fit one message, and whether that is all of them.
 fn one_message(mut entries: impl Iterator<Item = Bytes>) -> (Vec<Bytes>, bool) {
     let (mut taken, mut bytes) = (Vec::new(), 0);
-    while taken.len() < MAX_ENTRIES && bytes < SUPPLY_BYTES {
+    while taken.len() < MAX_ENTRIES && bytes < RESPONSE_BYTES {
         let Some(entry) = entries.next() else { break };
         bytes += entry.len();
         taken.push(entry);

@@ -10,7 +10,7 @@ use super::SECOND;
 use super::scenarios::{healthy, with_frequent_checkpoints};
 use super::toy::{self, Toy};
 use crate::block::{Entry, Halves, Head};
-use crate::message::{Body, News, Purpose, RecoveryResponse, Supply};
+use crate::message::{Body, Broadcast, FetchResponse, Purpose, RecoveryResponse};
 use crate::{
     Event, Evidence, Message, OpenError, Replica, Round, Seats, Settings, Setup, SubmitError,
     Urgency,
@@ -111,8 +111,8 @@ impl Alone {
     fn note(&mut self, body: Body) {
         match body {
             Body::Fetch(fetch) => self.run = fetch.run,
-            Body::News(news) => {
-                for (entry, _) in news.entries.iter().filter_map(Entry::parse) {
+            Body::Broadcast(broadcast) => {
+                for (entry, _) in broadcast.entries.iter().filter_map(Entry::parse) {
                     if let Entry::Block(signed) = entry {
                         self.sent.extend(Some(signed.head).filter(|head| head.author == Seat(0)));
                     }
@@ -126,7 +126,7 @@ impl Alone {
         let entries = blocks.iter().map(|made| made.entry.clone()).collect();
         self.replica.handle_message(
             Seat(from),
-            Message(Body::News(News { entries, ..News::default() })),
+            Message(Body::Broadcast(Broadcast { entries, ..Broadcast::default() })),
             self.now,
         );
         self.run();
@@ -140,7 +140,7 @@ impl Alone {
     fn join_with(&mut self, recovery: RecoveryResponse) {
         for from in 1..4 {
             let (entries, endorsements) = Default::default();
-            let supply = Supply {
+            let response = FetchResponse {
                 run: self.run,
                 purpose: Purpose::Everything,
                 entries,
@@ -149,7 +149,11 @@ impl Alone {
                 complete: true,
                 recovery: Some(recovery.clone().into()),
             };
-            self.replica.handle_message(Seat(from), Message(Body::Supply(supply)), self.now);
+            self.replica.handle_message(
+                Seat(from),
+                Message(Body::FetchResponse(response)),
+                self.now,
+            );
         }
         self.run();
     }
@@ -258,8 +262,8 @@ fn a_member_that_keeps_sending_far_blocks_is_caught_and_one_with_a_backlog_is_no
         last = (1..4).map(|author| block(round, author, &parents, &[])).collect();
         for made in &last {
             let entries = junk.iter().chain([&last[2].entry]).cloned().collect();
-            let news = Message(Body::News(News { entries, ..News::default() }));
-            alone.replica.handle_message(Seat(3), news, alone.now);
+            let broadcast = Message(Body::Broadcast(Broadcast { entries, ..Broadcast::default() }));
+            alone.replica.handle_message(Seat(3), broadcast, alone.now);
             alone.give(made.head.author.0, &[made]);
         }
     }

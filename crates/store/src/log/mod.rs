@@ -4,14 +4,14 @@
 //! file. So only the last batch can be torn, and a missing number below the last is real damage.
 
 mod batch;
-mod desk;
 mod index;
 mod origin;
 mod pool;
+mod shared_log;
 mod survey;
 mod writer;
 
-pub use desk::{Desk, Reading};
+pub use shared_log::{Reading, SharedLog};
 
 use crate::error::{At, Result};
 use crate::files::{self, Name};

@@ -19,7 +19,7 @@ impl Reading {
 }
 
 /// The log, and what a writer must know before it takes its turn.
-pub struct Desk {
+pub struct SharedLog {
     /// `None` after a failure, so that nothing is confirmed after one (K4).
     log: Option<Log>,
     /// Lists of operations that have been run.
@@ -30,9 +30,9 @@ pub struct Desk {
     pub extra: Duration,
 }
 
-impl Desk {
-    pub fn new(log: Log) -> Desk {
-        Desk { log: Some(log), done: 0, sync_time: Duration::ZERO, extra: Duration::ZERO }
+impl SharedLog {
+    pub fn new(log: Log) -> SharedLog {
+        SharedLog { log: Some(log), done: 0, sync_time: Duration::ZERO, extra: Duration::ZERO }
     }
 
     /// Runs lists of operations. All their syncs share one write. Gives back their reads.

@@ -31,7 +31,7 @@ pub(crate) enum Progress {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Appellant {
+pub(crate) struct Proposer {
     pub case: Case,
     panel: Panel,
     ballot: Ballot,
@@ -48,9 +48,9 @@ pub(crate) struct Appellant {
     pub acceptances: Vec<Extract>,
 }
 
-impl Appellant {
-    pub fn new(world: &impl World, bench: Bench, case: Case) -> Appellant {
-        Appellant {
+impl Proposer {
+    pub fn new(world: &impl World, bench: Bench, case: Case) -> Proposer {
+        Proposer {
             panel: world.panel(bench, &case.parties),
             case,
             ballot: Ballot { number: 1, by: world.me() },

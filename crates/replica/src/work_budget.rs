@@ -24,11 +24,11 @@ const FRESH_START_GAP: Micros = 20_000_000;
 const FRESH_STARTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Waste {
+pub struct WorkBudget {
     debt: RateLimiter,
 }
 
-impl Waste {
+impl WorkBudget {
     pub fn charge(&mut self, now: Micros) {
         self.charge_many(1, now);
     }
@@ -50,7 +50,7 @@ impl Waste {
 /// A member's blocks for rounds far ahead of the group's.
 #[derive(Debug, Default)]
 pub struct FarBlocks {
-    checks: Waste,
+    checks: WorkBudget,
     /// The round at which they began to be dropped, and when the last was.
     dropping: Option<(Round, Micros)>,
 }
@@ -82,7 +82,7 @@ pub struct Supplied {
     block: EpochRound,
     certificate: Height,
     chunk: Option<(u64, u32)>,
-    pub repeats: Waste,
+    pub repeats: WorkBudget,
 }
 
 impl Supplied {
