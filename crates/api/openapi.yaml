@@ -165,7 +165,7 @@ paths:
                 type: object
                 required: [balances, whole, evidence]
                 properties:
-                  whole: {type: boolean, description: "Whether every fill shows in all of an account's assets or in none. The broker reads up to four times to make it so."}
+                  whole: {type: boolean, description: "Whether each trade, and each sweep of its own, shows in all of an account's assets or in none. The broker reads up to four times to make it so."}
                   balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}

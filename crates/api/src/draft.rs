@@ -221,7 +221,9 @@ impl Draft {
             }
             named.extend(*client_id);
             // A caller who fixes both the admit-by time and the client id has fixed the action's id.
-            let number = self.admit_by.and(*client_id).map_or_else(rand::random, |id| id.number());
+            // A transfer's number is also how other clients find it in history.
+            let is_fixed = self.admit_by.is_some() || matches!(action, Action::Transfer { .. });
+            let number = client_id.filter(|_| is_fixed).map_or_else(rand::random, |id| id.number());
             request.push(
                 number,
                 action,
@@ -252,6 +254,16 @@ mod tests {
         let order =
             json!({"type": "place", "market": "a0/a1", "side": "buy", "price": "2.5", "size": "3"});
         crate::render::merge(order, changes)
+    }
+
+    #[test]
+    fn a_named_transfer_has_the_number_that_a_repeat_looks_for() {
+        let to = fixture::trader_key(1).public();
+        let transfer =
+            json!([{ "type": "transfer", "to": to, "amount": "1", "client_id": "wire" }]);
+        let symbol = fixture::small_network(3, 1, 0).0.assets[0].symbol.clone();
+        let request = build(Some(&symbol), transfer).unwrap();
+        assert_eq!(request.actions[0].0, "wire".parse::<ClientId>().unwrap().number());
     }
 
     #[test]
