@@ -3,6 +3,7 @@
 use super::calm::Troubles;
 use super::view::View;
 use super::{Tally, require};
+use crate::evidence::Certified;
 use crate::log::{Event, Reply};
 use crate::wire::{FillId, Key, Query, Reason, Record};
 use std::collections::HashMap;
@@ -84,7 +85,7 @@ fn can_be_read(view: &View, tally: &mut Tally) {
     }
 }
 
-/// Balances that are called whole show each fill in all of the account's assets or in none (S4).
+/// Balances that are called whole show each trade, and each of the account's own sweeps, in all of the account's assets or in none (S4).
 pub fn no_halves(view: &View, tally: &mut Tally) {
     for event in view.events {
         let Event::Whole { account, call } = event else { continue };
@@ -99,10 +100,21 @@ pub fn no_halves(view: &View, tally: &mut Tally) {
             let history = view.histories.get(&(*account, *group)).copied().unwrap_or_default();
             history
                 .iter()
-                .filter_map(move |it| Some((it.record.settlement()?.0, it.at.height <= *height)))
+                .flat_map(|it| units(*account, it).map(|unit| (unit, it.at.height <= *height)))
         });
         let half =
-            steps.find(|(fill, is_shown)| shown.entry(*fill).or_insert(*is_shown) != is_shown);
+            steps.find(|(unit, is_shown)| shown.entry(*unit).or_insert(*is_shown) != is_shown);
         require!(tally, half.is_none(), "{account:?} at {heights:?} shows half of {half:?}");
     }
+}
+
+/// What a record settles for the account that must show whole: a fill in which it claims, or one leg of another's.
+fn units(account: Key, found: &Certified) -> impl Iterator<Item = (FillId, Option<u16>)> {
+    let trades = found.record.settlement().into_iter();
+    let trades = trades.flat_map(|(fill, trades)| trades.iter().map(move |trade| (fill, trade)));
+    trades.filter_map(move |(fill, trade)| match account {
+        _ if trade.claimant.owner == account => Some((fill, None)),
+        _ if trade.offer.owner == account => Some((fill, Some(trade.leg))),
+        _ => None,
+    })
 }
