@@ -4,7 +4,7 @@ use crate::answer::effects;
 use crate::{Answer, Evidence, Facts, Fill, Misfit, Proven, Signed, Told, request_in};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use harbourline_types::{
-    CertificateError, Extract, FillCertificate, Genesis, NetworkId, Record, RecordRef,
+    CertificateError, Extract, FillCertificate, FillStage, Genesis, NetworkId, Record, RecordRef,
     SignedHeader, Terms, Verifier, codec,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -191,6 +191,12 @@ impl ServedFill {
         let mut verifier = Verifier::new(genesis.clone());
         let mut evidence = evidence(&mut verifier, &self.evidence)?;
         evidence.gather(at, &mut verifier, |_| None);
+        if matches!(evidence.get(at), Some(Record::Filled(it)) if it.stage == FillStage::PairSettled)
+        {
+            return Err(SavedError::Malformed(format!(
+                "it has only one pair's part of a wider fill; get the whole with `harbourline certificate {at}`"
+            )));
+        }
         let fill = Fill::assemble(genesis, at, &evidence).ok_or(CertificateError::Unproven)?;
         Ok(Proved { facts: None, fills: vec![fill.terms] })
     }

@@ -42,12 +42,18 @@ fn every_part_is_needed() {
 
 #[test]
 fn acceptances_count_only_from_the_panel_and_in_one_ballot() {
-    let (network, whole) = certificate(true, Rules::FIRST);
+    [Rules::FIRST, Rules::NEWEST].into_iter().for_each(change_an_acceptance);
+}
+
+fn change_an_acceptance(rules: Rules) {
+    let (network, whole) = certificate(true, rules);
+    // Every group is in the full panel, but none counts twice.
+    let other = whole.evidence[1].header.header.group;
+    let stranger = if rules == Rules::FIRST { GroupId(0) } else { other };
     let (at, Record::Sent(accepted)) = whole.evidence[0].decoded().next().unwrap() else {
         panic!()
     };
-    for (signer, raise, valid) in
-        [(at.group, 0, true), (at.group, 1, false), (GroupId(0), 0, false)]
+    for (signer, raise, valid) in [(at.group, 0, true), (at.group, 1, false), (stranger, 0, false)]
     {
         let mut envelope = accepted.clone();
         let Message::Panel(appeal) = &mut envelope.message else { panic!() };
