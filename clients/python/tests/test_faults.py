@@ -1,6 +1,7 @@
 """Brokers that lie, stall or die."""
 
 import asyncio
+import base64
 import dataclasses
 import signal
 from contextlib import aclosing
@@ -160,6 +161,27 @@ async def test_a_group_that_is_cut_off_is_named_as_the_cause(dev: Dev, trader: N
             dev.signal(peer, signal.SIGCONT)
     (outcome,) = await client.submit(unknown.value.request)
     assert not isinstance(outcome, hl.OutcomeUnknown)
+
+
+async def test_a_broker_cannot_read_a_sealed_order(trader: NewTrader, liar: Liar) -> None:
+    async def spy(request: web.Request) -> web.Response:
+        posted.append(await request.json())
+        if len(posted) == 1:
+            return web.json_response({"error": {"code": "stale_locks"}})
+        return await liar.relay(request)
+
+    maker, taker, posted = (
+        await trader(seal=True),
+        await trader([liar.url], seal=True),
+        list[Json](),
+    )
+    liar.instead["/requests"] = spy
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+    assert [trade.amount for trade in order.trades] == [D("0.1")]
+    seals = [base64.b64decode(body["seal"]) for body in posted]
+    assert not any(bytes.fromhex(taker.account) in seal for seal in seals)
+    assert len({decode(wire.Seal, seal).sealer for seal in seals}) == 2
 
 
 async def test_orders_run_once_while_brokers_stall_and_die(dev: Dev, trader: NewTrader) -> None:

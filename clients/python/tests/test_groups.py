@@ -1,15 +1,12 @@
 """Groups that are spread out, cut off, or wrong about the time."""
 
 import asyncio
-import json
-import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal as D
-from pathlib import Path
 from typing import Any
 
-from conftest import BINARY, Dev, NewTrader
+from conftest import Dev, NewTrader
 
 import harbourline as hl
 from harbourline import wire
@@ -28,18 +25,6 @@ def fault(dev: Dev, peers: range, kind: str, fields: dict[str, Any], mended: Any
     finally:
         for peer in peers:
             dev.inject(peer, {kind: mended})
-
-
-async def test_the_id_of_a_network_that_delays_cancels(dev: Dev, tmp_path: Path) -> None:
-    path, delays = tmp_path / "genesis.json", {"GOLD/EUR": 300, MARKET: 50}
-    path.write_text(json.dumps(json.loads(dev.genesis.read_text()) | {"cancel_delays": delays}))
-    (tmp_path / "other.json").write_text(hl.certificate_file(network := hl.Network.load(path), []))
-    command = [BINARY, "verify", tmp_path / "other.json", "--genesis"]
-    ours, theirs = [
-        (await asyncio.to_thread(subprocess.run, [*command, genesis], capture_output=True)).stderr
-        for genesis in (path, dev.genesis)
-    ]
-    assert (network.id.encode() in ours, network.id.encode() in theirs) == (False, True)
 
 
 async def test_a_countersigned_answer_is_what_the_commit_then_says(

@@ -62,7 +62,7 @@ class Past:
 
 async def trade(dev: Dev) -> Past:
     keys = (hl.Key.load(dev.key(name)) for name in ("alice", "bob"))
-    alice, bob = (hl.Client(dev.network, dev.urls[4:], key) for key in keys)
+    alice, bob = (hl.Client(dev.network, dev.urls[4:], key, seal=True) for key in keys)
     async with alice, bob:
         await alice.create_order(MARKET, "limit", "sell", 1, 1000)
         (made,) = (await bob.create_order(MARKET, "limit", "buy", 1, 1000)).trades

@@ -29,6 +29,7 @@ from harbourline.fills import certify, panel
 from harbourline.network import Domain, Scale
 from harbourline.postcard import Decoder, decode, decode_as, encode
 from harbourline.records import Record
+from harbourline.sealing import Sealer
 from harbourline.steps import Decided, Fill, FillCertificate, Stage
 from harbourline.wire import Extract, SignedRequest
 
@@ -192,6 +193,27 @@ def test_amounts_come_back_exactly(step: Fraction) -> None:
     scale = Scale("a price", step)
     assert all(scale.count(scale.show(n)) == n for n in (1, 2, 3, 2**64 - 1))
     assert scale.show(3) == Decimal((3 * step).numerator) / (3 * step).denominator
+
+
+def test_a_seal(network: Network) -> None:
+    vector = VECTORS["seal"]
+    locks = records.Locks(**vector["locks"] | {"keys": tuple(map(unhex, vector["locks"]["keys"]))})
+    signed = decode(SignedRequest, unhex(vector["signed_request"]))
+    seal, signature = Sealer(network, locks, unhex(vector["sealer_seed"])).seal(
+        signed, unhex(vector["nonce"])
+    )
+    assert (encode(seal).hex(), signature.hex()) == (vector["encoded"], vector["signature"])
+
+
+def test_the_id_of_a_network_that_delays_cancels(tmp_path: Path) -> None:
+    vector, path = VECTORS["network_with_a_cancel_delay"], tmp_path / "genesis.json"
+    path.write_text(json.dumps(VECTORS["genesis"] | {"cancel_delays": vector["cancel_delays"]}))
+    assert Network.load(path).id == vector["network"]
+
+
+@pytest.mark.parametrize("address", VECTORS["accounts"])
+def test_checksums(address: str) -> None:
+    assert keys.checksummed(keys.parse_key(address)) == address
 
 
 def test_a_key_file_must_be_private(tmp_path: Path) -> None:

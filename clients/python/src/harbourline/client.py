@@ -47,7 +47,10 @@ _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 
 
 class Client(Reader):
-    """Trades for the account of `key`, or for `account` if that has granted the key (O7)."""
+    """Trades for the account of `key`, or for `account` if that has granted the key (O7).
+
+    With `seal`, no broker can read a request before its place in its group's order is fixed.
+    """
 
     def __init__(
         self,
@@ -58,10 +61,14 @@ class Client(Reader):
         account: str | None = None,
         timeout: float = 30.0,
         patience: float = 1.0,
+        seal: bool = False,
     ) -> None:
         account = key.public if account is None else account
         super().__init__(network, brokers, account=account, timeout=timeout, patience=patience)
-        self.account, self._sender = self._owner.hex(), Sender(self._brokers, key, self._owner)
+        self.account, self._sender = (
+            self._owner.hex(),
+            Sender(self._brokers, key, self._owner, seal),
+        )
 
     async def create_order(
         self,
@@ -261,7 +268,7 @@ class Client(Reader):
 
         It is safe to call again with the same request, also after a restart (O1).
         """
-        return await Submission(self._brokers, signed).run()
+        return await Submission(self._brokers, signed, self._sender.sealers).run()
 
     async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])

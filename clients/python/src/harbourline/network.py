@@ -27,6 +27,7 @@ class Domain(IntEnum):
     REPLACEMENT = 5
     TERMS = 6
     OPEN = 8
+    SEAL = 16
 
 
 class Scale:

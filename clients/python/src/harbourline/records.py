@@ -183,6 +183,11 @@ class KeysQuery:
     owner: PublicKey
 
 
+@struct
+class LocksQuery:
+    pass
+
+
 Query = (
     HealthQuery
     | BalancesQuery
@@ -194,6 +199,7 @@ Query = (
     | HandoversQuery
     | HeaderQuery
     | KeysQuery
+    | LocksQuery
 )
 
 
@@ -282,6 +288,20 @@ class Keys:
     keys: tuple[PublicKey, ...]
 
 
+@struct
+class Locks:
+    """The four keys to which a group's requests are sealed in one epoch."""
+
+    group: U16
+    epoch: U32
+    keys: tuple[PublicKey, PublicKey, PublicKey, PublicKey]
+
+
+@struct
+class LocksReading:
+    locks: Locks | None
+
+
 Result = (
     Health
     | Balances
@@ -294,6 +314,7 @@ Result = (
     | Handovers
     | HeaderReading
     | Keys
+    | LocksReading
 )
 
 

@@ -15,6 +15,7 @@ from .errors import BadRequest, Forgotten, NeverRan, Unavailable
 from .keys import Key, is_usable
 from .network import Domain
 from .postcard import encode
+from .sealing import Sealers
 from .submitting import Submission
 from .wire import Action, Extra, SignedRequest
 
@@ -29,7 +30,8 @@ Item = tuple[int, Action, *tuple[Extra, ...]]
 class Sender:
     """One session (O8). A group takes its requests as signed in the order of the calls."""
 
-    def __init__(self, brokers: Brokers, key: Key, owner: bytes) -> None:
+    def __init__(self, brokers: Brokers, key: Key, owner: bytes, seals: bool) -> None:
+        self.sealers = Sealers(brokers) if seals else None
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._session, self._sequences = secrets.randbits(32), itertools.count(1)
@@ -67,7 +69,7 @@ class Sender:
         except (Unavailable, BadRequest) as unsent:
             return [unsent] * len(items)
         signed_at = Instant.now()
-        outcomes = await Submission(self._brokers, signed, signed_at).run()
+        outcomes = await Submission(self._brokers, signed, self.sealers, signed_at).run()
         # So soon, this can only mean that our idea of the group's time was out of date.
         never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
         if retry and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):

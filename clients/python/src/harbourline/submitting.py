@@ -22,6 +22,7 @@ from .clock import Instant
 from .errors import CutOff, Forgotten, OutcomeUnknown, Unavailable
 from .evidence import Evidence
 from .postcard import encode
+from .sealing import Sealers
 from .transport import BrokerError, Query
 from .wire import Id, Ref, SignedRequest
 
@@ -46,10 +47,14 @@ def _partition_in(answer: Any) -> str | None:
 
 class Submission:
     def __init__(
-        self, brokers: Brokers, signed: SignedRequest, signed_at: Instant | None = None
+        self,
+        brokers: Brokers,
+        signed: SignedRequest,
+        sealers: Sealers | None,
+        signed_at: Instant | None = None,
     ) -> None:
         self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
-        self._group = signed.request.group
+        self._group, self._sealers = signed.request.group, sealers
         self._ids = list(actions_by_id(signed.request))
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
@@ -73,8 +78,6 @@ class Submission:
 
     async def _attempt(self, url: str) -> None:
         brokers, signed = self._brokers, self._signed
-        request = base64.b64encode(encode(signed.request)).decode()
-        body = {"request": request, "signature": signed.signature.hex()}
         # A broker that is out of time still returns the answers that it has.
         wait_ms = max(1, min(_LONGEST_WAIT_MS, int(brokers.timeout * 400)))
         query: Query = {
@@ -83,7 +86,7 @@ class Submission:
             "countersigned": "true",
             "early": str(may_end_early(signed.request)).lower(),
         }
-        answer = await brokers.transport.call(url + "/v1/requests", query, body)
+        answer = await self._post(url + "/v1/requests", query)
         evidence = await brokers.verify(answer)
         self._learn_time(evidence)
         await self._take(url, evidence)
@@ -95,6 +98,18 @@ class Submission:
         for id in self._open():
             if not await self._ask_fate(url, id, evidence):
                 raise BrokerError("it proved no outcome")
+
+    async def _post(self, url: str, query: Query) -> dict[str, Any]:
+        name, sealers = "seal" if self._sealers else "request", self._sealers
+        plain = self._signed.request, self._signed.signature
+        value, signature = await sealers.seal(self._signed) if sealers else plain
+        body = {name: base64.b64encode(encode(value)).decode(), "signature": signature.hex()}
+        try:
+            return await self._brokers.transport.call(url, query, body)
+        except BrokerError as error:
+            if sealers and error.code == "stale_locks":
+                sealers.forget(self._group)
+            raise
 
     async def _take(self, url: str, evidence: Evidence) -> None:
         """Notes what `evidence` settles, and fetches the records that it only points to."""

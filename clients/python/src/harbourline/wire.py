@@ -298,6 +298,18 @@ class SignedRequest:
     signature: Signature
 
 
+@struct
+class Seal:
+    """A signed request that no one member of its group can read."""
+
+    group: U16
+    epoch: U32
+    sealer: PublicKey
+    nonce: Tag
+    ids: tuple[Id, ...]
+    body: bytes
+
+
 Leaf = tuple[U32, bytes]
 Vote = tuple[U8, Signature]
 Quorum = tuple[Vote, Vote, Vote]

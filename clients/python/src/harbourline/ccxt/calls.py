@@ -78,8 +78,14 @@ class Calls:
 
     def _new_client(self) -> Client:
         account, timeout = self.options.get("account"), self.timeout / 1000
+        seal = bool(self.options.get("seal"))
         return Client(
-            self._network, self.options["brokers"], self._key, account=account, timeout=timeout
+            self._network,
+            self.options["brokers"],
+            self._key,
+            account=account,
+            timeout=timeout,
+            seal=seal,
         )
 
     @property
