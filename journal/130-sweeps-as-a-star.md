@@ -41,8 +41,22 @@ median is twice a taker's, and its p99 1.7 times.
 
 ## What is not known
 
-No run on quiet hardware was made. The one attempt timed out while it built. Runs of real peers on a machine with a load of 40 to 90 gave exact
-counts and clean audits, but their waits varied more than the designs differ. So the aims for takers' p99 under sweeps are not shown.
+No run on quiet hardware was made. The one attempt timed out while it built. So the aims for takers' p99 under sweeps are not shown.
+
+These runs had 48 real peers on 8 cores of a machine with a load of 80 to 105, with `assets=12,rate=1500,seconds=8,sweep-rate=150,races=one+hundred,race-rate=2`. The
+released program is a full release build, and the star (`349a374`) a quick one with all of format 2. Each row is one run, and all six audits were clean.
+
+| One member of each group | Program | Frames | Lone sweeps filled | Sets of rivals filled | Taker, p50 / p99 |
+|---|---|---|---|---|---|
+| Sound | Released | 218,000 | 228 of 233 | 112 of 112 | 146 / 457 |
+| | Star | 142,000 | 233 of 233 | 112 of 112 | 142 / 481 |
+| Paused | Released | 163,000 | 190 of 238 | 111 of 120 | 366 / 1,509 |
+| | Star | 115,000 | 191 of 238 | 106 of 120 | 1,010 / 5,218 |
+| Lying | Released | 134,000 | 102 of 230 | 68 of 133 | 1,946 / 3,830 |
+| | Star | 142,000 | 120 of 230 | 80 of 133 | 2,380 / 5,505 |
+
+In the last four runs the network was overloaded, and refused much as `overloaded` or `group_unreachable`. The star's waits were the worse in both pairs. The machine's
+load rose throughout, so that neither shows a fault nor rules one out.
 
 A generated sweep's legs all touch the first asset, which makes that every sweep's home. Baskets of cross markets have many homes, and would batch less well.
 

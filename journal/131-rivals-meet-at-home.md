@@ -28,5 +28,8 @@ for itself. They are kept by home as well as by trader, since a maker does not c
 The test has three kinds of victim: a take, an ioc, and a sweep in line. The third was at first never charged for. A maker's note woke the waiter just before
 the refusal came, so that nobody seemed to be waiting.
 
+On a starved machine, with waits of 5 s, five sweeps were still refused for their budget, one of them a lone one. One stale sweep that the network had held up
+was enough. So a wait now counts for 1 s at most.
+
 A firm whose stale sweeps really do hold up others, for over a tenth of the time in one group, is still refused there. The generator's sweeps name offers far from the
 top of the book, so they do not show how often honest firms would be.

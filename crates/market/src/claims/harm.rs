@@ -30,6 +30,8 @@ impl Exchange {
         if kept == 0 || is_network_failure(why) {
             return;
         }
+        // No claim waits for longer, and the rest is the network's doing.
+        let kept = kept.min(self.genesis.timings.claim_wait_ms);
         let (now, rivals) = (self.core.now, &mut self.core.rivals);
         if now >= rivals.debts_pruned_at + PRUNE_EVERY_MS {
             rivals.debts.retain(|_, until| *until > now);
