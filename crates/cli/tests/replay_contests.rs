@@ -40,7 +40,8 @@ fn with_a_member_of_each_group_lying() {
 
 #[test]
 fn a_few_firms_sweep_steadily_and_none_pays_for_being_stale() {
-    let sweeps = "sweep-rate=30,sweep-firms=4,sweep-mix=20+30+50,retail-markets=3";
+    let sweeps =
+        "sweep-rate=30,sweep-firms=4,sweep-mix=20+30+50,sweep-stale-ms=1000,retail-markets=3";
     let run = Run::of(&format!("gen:seed=5,rate=100,traders=500,seconds=10,{sweeps}"));
     println!("{:#}", run.json("report")["tags"]);
     let [alone, rival] = ["alone", "rival"]
