@@ -26,7 +26,15 @@ figure by about 0.1, so only the trend means much.
 | Such hearsay may cause a ping every 250 ms, not every second | 1.67 | 1.64 | 1.86 | 1.64 |
 | Grants by two routes in spread groups, and unrelated changes | not noted | 1.86 | 1.54 | 1.64 |
 
-The last step was for 40 ms hops, where a censor went from 2.35 to 2.15 against a limit of 2.3.
+The last step was for 40 ms hops, where a censor went from 2.35 to 2.15 against a limit of 2.3. It rose again to 2.45 once seals opened in their own commit.
+
+We guessed at the backup senders' timers, and were wrong. A list of the slow orders showed that the ten slowest all had a censor as their *broker*.
+
+- A client avoids at most a third of its brokers for slowness. With that third used up, one more censor was never avoided, and cost each order 1.7 s.
+  Now a broker that sends no records at all is avoided whatever the count.
+- A second copy went to the next broker in the list, which could be a censor too. Now it goes to the one that sent records last.
+
+Together they gave 2.03.
 
 ## What failed
 

@@ -75,7 +75,7 @@ pub struct Broker {
     ping_time: Micros,
     pub timing: Option<Timing>,
     /// When it last sent records.
-    delivered: Micros,
+    pub delivered: Micros,
     /// When the latest job that it answered promptly was sent.
     proven: Micros,
     /// It has sent no records since it was sent a job that is now overdue. That is held against it

@@ -83,7 +83,11 @@ impl Core {
             if let Some(debtor) = self.jobs.debtors.remove(&debt)
                 && let Some(asked) = self.jobs.debts.remove(&debtor)
             {
-                self.pool.blame(debtor.0, asked, now);
+                // One that has sent no records at all was not merely slower.
+                match self.pool.get(debtor.0).is_some_and(|it| it.has_delivered_since(asked)) {
+                    true => self.pool.blame(debtor.0, asked, now),
+                    false => self.pool.strike(debtor.0, asked, now),
+                }
             }
         }
     }

@@ -6,6 +6,7 @@ use crate::{Config, Output};
 use harbourline_types::{
     ClientMessage, Committee, Genesis, GroupId, Member, Micros, PeerId, SEATS, Seat, codec, limits,
 };
+use std::cmp::Reverse;
 
 /// One broker in use and one spare.
 const WANTED: usize = 2;
@@ -112,7 +113,8 @@ impl Pool {
     }
 
     /// The best broker for a job that has been to `tried`, oldest first: one that it has not been
-    /// to, that is well, and that is of another group.
+    /// to, that is well, and that is of another group. Brokers fail together, so a second copy goes
+    /// to the one of those that sent records last.
     pub fn next_choice(&mut self, anchor: Option<PeerId>, tried: &[PeerId]) -> Option<PeerId> {
         let anchor = self.order.iter().position(|peer| Some(*peer) == anchor.or(self.current));
         let (before, after) = self.order.split_at(anchor.unwrap_or(0));
@@ -120,7 +122,8 @@ impl Pool {
             let broker = self.get(*peer).filter(|broker| broker.is_ready())?;
             let recency = tried.iter().position(|other| other == peer);
             let same_group = tried.last().is_some_and(|last| last.group() == peer.group());
-            Some(((broker.is_mute(), recency, !broker.is_well(), same_group), *peer))
+            let freshness = Reverse(tried.last().map(|_| broker.delivered));
+            Some(((broker.is_mute(), recency, !broker.is_well(), same_group, freshness), *peer))
         };
         let ((mute, recency, ..), peer) =
             after.iter().chain(before).filter_map(rank).min_by_key(|(rank, _)| *rank)?;
