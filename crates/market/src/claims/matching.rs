@@ -9,7 +9,7 @@ use crate::state::Hold;
 use crate::state::Timer;
 use harbourline_types::{
     CloseCause, FillId, FillKind, GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading,
-    Reason, Record, Ticks, limits,
+    Reason, Record, Rule, Side, Ticks, limits,
 };
 
 /// The pause after a match that cleared nothing. It doubles with each further one, up to the cap.
@@ -136,13 +136,23 @@ impl Exchange {
         }
     }
 
-    /// Whether ordering `hint` now would open a fill. The offers that it names do not matter: the
-    /// home claims for its own best offers, on the other group's word (M1).
+    /// Whether ordering `hint` now would open a fill. The home claims for its own best offers, on
+    /// the other group's word (M1).
     fn would_match(&self, hint: &Match) -> bool {
         let is_due = |c: &Cross| c.failed_at + c.pause.min(HINT_GAP_MS) <= self.core.now;
         self.serves(hint.market)
             && self.core.crosses.get(&hint.market).is_some_and(is_due)
             && self.crossing(hint.market).next().is_some()
+            && (!self.core.rules.has(Rule::WholeAnswers) || self.names_a_cross(hint))
+    }
+
+    /// Whether this group's offer in `hint` is one that would claim. It cannot see the other's.
+    fn names_a_cross(&self, hint: &Match) -> bool {
+        let (side, other) = self.half(hint.market);
+        let (ours, theirs) =
+            if side == Side::Buy { (hint.buy, hint.sell) } else { (hint.sell, hint.buy) };
+        let named = self.slot_of(&ours).filter(|_| theirs.group == other);
+        self.crossing(hint.market).any(|slot| Some(slot) == named)
     }
 
     pub(crate) fn take_hint(&mut self, hint: &Match, out: &mut Output) {

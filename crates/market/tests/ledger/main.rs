@@ -7,6 +7,7 @@ mod answers;
 mod claims;
 mod client_ids;
 mod closing;
+mod delays;
 mod gone;
 mod harness;
 mod matching;

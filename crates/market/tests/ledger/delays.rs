@@ -1,0 +1,73 @@
+//! J7: in a market that has chosen a delay, nothing takes an offer back from a claim on its way.
+
+use crate::harness::Conditions;
+use crate::script::*;
+use harbourline_types::*;
+
+const DELAY: Millis = 200;
+
+/// Market 0 delays cancels. Market 1, which has the same base, does not.
+fn script() -> Script {
+    let (genesis, opening) = fixture::small_network(3, 2, FUNDS);
+    let cancel_delays = [("A0/A1".to_owned(), DELAY)].into();
+    let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
+    let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
+    Script::on((genesis.unwrap().into(), opening), conditions, 1)
+}
+
+fn ways_back(order: ActionId) -> [Action; 5] {
+    [
+        Action::Cancel { order },
+        Action::Place(Order { replaces: Some(order), ..Order::new(sell(900, 2), Gtc) }),
+        Action::CancelAll { market: None },
+        Action::CancelAll { market: Some(MarketId(0)) },
+        Action::CancelAllAfter { after_ms: Some(1) },
+    ]
+}
+
+#[test]
+fn every_way_to_take_an_offer_back_waits_out_the_delay_and_no_longer() {
+    for way in 0..5 {
+        let mut s = script();
+        let offer = s.rest(0, sell(100, 2));
+        s.act(0, BASE, ways_back(offer)[way].clone());
+        s.run_for(DELAY / 2);
+        let early = s.place(1, buy(100, 1), Ioc);
+        s.run_for(DELAY / 2 + 40);
+        let late = s.place(1, buy(100, 1), Ioc);
+        assert_eq!(s.outcome(early), Ok(1), "{way}");
+        assert_eq!(s.outcome(late).unwrap_or(0), 0, "{way}");
+        assert_eq!(s.closed(offer).map(|(_, filled, released)| (filled, released)), Some((1, 1)));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_cancel_in_another_market_passes_a_full_request_of_delayed_ones() {
+    let mut s = script();
+    let offers = vec![Action::Place(Order::new(sell(100, 1), Gtc)); limits::MAX_ACTIONS];
+    let offers = s.request(0, BASE, offers);
+    s.submit(0, &offers);
+    let elsewhere = s.rest(0, on(1, sell(100, 1)));
+    let cancels = offers.identified().map(|(order, _)| Action::Cancel { order }).collect();
+    let cancels = s.request(0, BASE, cancels);
+    let (began, first) = (s.now, s.submit(0, &cancels));
+    let prompt = s.cancel(0, elsewhere);
+    assert!(matches!(s.answer(prompt), Record::Closed(_)) && !s.answers.contains_key(&first));
+    assert!(cancels.identified().all(|(id, _)| matches!(s.answer(id), Record::Closed(_))));
+    assert!((DELAY..DELAY + 40).contains(&(s.now - began)));
+    s.finish();
+}
+
+#[test]
+fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
+    let plain = fixture::small_network(2, 1, FUNDS).0;
+    let with = |name: &str, delay| {
+        let cancel_delays = [(name.to_owned(), delay)].into();
+        Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&plain) })
+    };
+    assert!([with("A0/A9", 1), with("A0/A1", 0), with("A0/A1", 1_001)].iter().all(Result::is_err));
+    let delayed = Genesis::from_json(&with("A0/A1", 50).unwrap().to_json()).unwrap();
+    assert!(delayed.cancel_delay(MarketId(0)) == 50 && delayed.id() != plain.id());
+    assert!(!plain.to_json().contains("cancel_delays"));
+}
