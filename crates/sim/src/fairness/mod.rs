@@ -76,10 +76,6 @@ impl Row {
     fn allows(self, Score { races, fills, .. }: Score) -> bool {
         match self {
             Row::Liar(Lie::TipOff, _) => true,
-            // With no delay, a cancel wins if the claim's other member has already signed that round.
-            Row::Liar(Lie::LastLook | Lie::HoldClaims, _) => {
-                races - fills <= races / 8 + races.isqrt()
-            }
             // 45 to 55%, or four standard deviations while the races are too few to tell that.
             Row::DeadHeat(..) => (2 * fills).abs_diff(races) <= (races / 10).max(4 * races.isqrt()),
             _ => fills == races,
