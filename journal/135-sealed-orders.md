@@ -27,14 +27,14 @@ Someone who had written none of this then wrote thirteen liars (3590609). On 12 
 | An opened order waited in the line of the seat that ordered it, which that seat could fill | 3 of 12, though these were first races too, so the cause is not isolated | Small opened requests never wait. A block holds 256 seals, down from 1,024, to bound that and the cost of new sealers. | 12 |
 | Seals of two rounds in one commit drew lots together, though the later sealer might have read the earlier | Found by reading. The liar that shows its block to one member never managed it. | Rounds are marked | |
 | The member on the claim's route held it for 8 ms and cancelled | 30 of 48 | Claims go by two routes | 61 of 64 |
-| A member dropped only seals. Its route answered other requests, so the broker stayed on it. | 4 seeds of about 320 lost an offer to its expiry | Only a taker's answer vouches for a taker | Rarer, not gone |
+| A member dropped only seals. Its route answered other requests, so the broker stayed on it. | 4 seeds of about 320 lost an offer to its expiry | Only a taker's answer vouches for a taker | 2 races of 4,000 |
 
 Making brokers learn locks sooner, by having every gateway ask on, slowed two failover drills: p99 from under 248 to 273 ms. Undoing that restored them. The likely cause is that asking for
 locks opens the backup links by accident. That was not confirmed.
 
 ## Not solved
 
-The trial gave the victim every fill against a liar that cancels on seeing the claim. These liars skip the gap between waves and sign up to 3 ms late, and win about one race in twenty: the claim's
+The trial gave the victim every fill against a liar that cancels on seeing the claim. These liars skip the gap between waves and sign up to 3 ms late, and win 2 to 8% of 4,000 races: the claim's
 other member has already signed that round. Running every cancel a round later would shrink that, but cancels must not get slower. So only a market's [own delay](136-a-delay-for-cancels.md) closes it.
 The limit for those rows was briefly widened to fit, and then put back, so `sim --fairness` fails on them.
 

@@ -106,3 +106,27 @@ fn only_a_better_price_is_told_at_once() {
     s.run_for(110);
     assert_eq!(s.tops, 2);
 }
+
+#[test]
+fn a_hint_opens_a_match_only_if_it_names_an_offer_that_crosses() {
+    let mut s = Script::new(2, 2);
+    let top = Message::Top { market: MarketId(0), price: Some(100) };
+    let lie = Record::Sent(Envelope { to: BASE, sequence: 1, ack: 0, message: top });
+    let commit = fixture::certify(&s.genesis, (QUOTE, 1, s.now), Digest::ZERO, &[lie]);
+    // The lie takes the place of the quote group's true first word, so each match finds nothing.
+    s.send(BASE, Input::Stream(commit.extract(&[0])));
+    s.rest(1, buy(1, 1));
+    let (crossing, dearer) = (s.rest(0, sell(100, 1)), s.rest(0, sell(101, 1)));
+    let (invented, buy) = [BASE, QUOTE].map(|group| ActionId::new(group, 0, &account(1), 0)).into();
+    let mut opened = Vec::new();
+    for (number, sell) in (1..).zip([invented, dearer, crossing].repeat(200)) {
+        let id = ActionId::new(BASE, 0, &account(0), number);
+        s.send(BASE, Input::Match(Match { id, market: MarketId(0), buy, sell }));
+        if let Record::Reading { reading: Reading::Match { opened: true }, .. } = s.answer(id) {
+            opened.push(sell);
+        }
+        s.run_for(20);
+    }
+    assert!(opened.iter().all(|sell| *sell == crossing), "{opened:?}");
+    assert!(!opened.is_empty());
+}
