@@ -56,7 +56,15 @@ released program is a full release build, and the star (`349a374`) a quick one w
 | | Star | 142,000 | 120 of 230 | 80 of 133 | 2,380 / 5,505 |
 
 In the last four runs the network was overloaded, and refused much as `overloaded` or `group_unreachable`. The star's waits were the worse in both pairs. The machine's
-load rose throughout, so that neither shows a fault nor rules one out.
+load rose throughout, so that neither shows a fault nor rules one out. The pause was then run under a load that the cores could hold (`assets=9,rate=400,sweep-rate=50`, one race a second), twice
+in turn, at `010669a`. Every count was exact in all four runs. The p99s:
+
+| Program | Frames | Taker during the pause | Lone sweep | Rival | Racer, worse kind |
+|---|---|---|---|---|---|
+| Star | 114,000; 161,000 | 108; 83 | 252; 187 | 242; 156 | 140; 122 |
+| Released | 208,000; 256,000 | 79; 77 | 304; 257 | 233; 361 | 221; 158 |
+
+The sweeps' and racers' figures are for the whole run, so they include the window's edges. A lone sweep was over twice a taker in all four.
 
 A generated sweep's legs all touch the first asset, which makes that every sweep's home. Baskets of cross markets have many homes, and would batch less well.
 
