@@ -5,7 +5,8 @@ mod quickfix;
 use quickfix::QuickFix;
 use serde_json::Value;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -142,6 +143,9 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
         alice.send(&bad);
         alice.expect("35=8|150=8|39=8");
     }
+    let soon = (jiff::Timestamp::now() + Duration::from_secs(3)).strftime("%Y%m%d-%H:%M:%S%.3f");
+    alice.send(&format!("{}|59=6|126={soon}", order("dated", SELL, "1", 70000)));
+    alice.until("11=dated|150=C|39=C");
     alice.send("35=D|55=BTC/EUR");
     alice.expect("35=3|371=11|373=1");
     alice.send("35=R|131=q|146=1|55=BTC/EUR");
@@ -218,4 +222,40 @@ fn no_fill_is_lost_or_reported_twice_when_either_side_is_killed() {
     carol.kill();
     carol.restart();
     carol.until("11=left|150=4");
+}
+
+/// Sends each of `bodies` on one connection, and gives all that comes until the gateway closes it.
+fn converse(network: &Network, bodies: &[&str]) -> String {
+    let address = fs::read_to_string(network.dir.path().join("address")).unwrap();
+    let (mut socket, mut heard) = (TcpStream::connect(address).unwrap(), String::new());
+    for body in bodies {
+        let body = format!("{body}|49=bot|56=HARBOURLINE|52=20270101-00:01:00|");
+        let frame = format!("8=FIX.4.4|9={}|{body}", body.len()).replace('|', "\x01");
+        write!(socket, "{frame}10={:03}\x01", frame.bytes().fold(0, u8::wrapping_add)).unwrap();
+    }
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.read_to_string(&mut heard).unwrap();
+    heard.replace('\x01', "|")
+}
+
+#[test]
+fn a_session_needs_its_password_its_numbers_in_order_and_heartbeats() {
+    let mut network = Network::start();
+    let [owner, key] = [0, 1].map(|number| harbourline_types::fixture::trader_key(number).public());
+    network.ask(&format!("key grant {key}"), "alice");
+    let session = format!("key = 'net/setup/bob.key', account = '{owner}', password = 'open'");
+    network.restart_gateway(&format!("sessions.bot = {{ {session} }}"));
+    let logon = |number| format!("35=A|34={number}|98=0|108=1|554=open");
+    assert_eq!(converse(&network, &["35=A|34=1|98=0|108=1|554=shut"]), "");
+
+    let fresh = order("fresh", SELL, "1", 70000) + "|34=2";
+    let stale = order("stale", SELL, "1", 70000) + "|34=3|43=Y|122=20270101-00:00:00";
+    let heard = converse(&network, &[&logon(1), &fresh, &stale, "35=0|34=9"]);
+    for part in ["|58=the order is stale|", "|7=4|16=0|", "|35=1|", "|58=No heartbeat|"] {
+        assert!(heard.contains(part), "{part} is not in {heard}");
+    }
+    assert!(converse(&network, &[&logon(1)]).contains("expecting 4 but received 1"));
+    let heard = converse(&network, &[&logon(4), "35=2|34=5|7=1|16=0"]);
+    assert!(heard.contains("|123=Y|") && heard.contains("|11=fresh|17=N-"), "{heard}");
+    assert!(network.ask("orders", "alice").to_string().contains("70000"));
 }
