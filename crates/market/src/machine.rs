@@ -98,7 +98,7 @@ impl Exchange {
                 Timer::Market(market) => _ = self.offers.touched.insert(market),
                 Timer::WaitOver(fill) => self.turn_down(fill, Reason::Contended, out),
                 Timer::Retry(order) => self.attempt(order, out),
-                Timer::Stop => {}
+                Timer::Stop => self.give_up_expired_claims(out),
             }
             self.follow_through(out);
         }

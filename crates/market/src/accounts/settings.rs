@@ -19,7 +19,8 @@ pub struct Settings {
     /// When the switch's setting was signed (O5).
     #[serde(deserialize_with = "version::added_in_2")]
     pub switch_signed: Option<Stamp>,
-    /// When each key's latest grant or revocation was signed, in the order in which they ran.
+    /// When each session's latest grant or revocation of each key was signed, in the order in which
+    /// they ran. One session's are ordered exactly, so another's must not stand in for them.
     #[serde(deserialize_with = "version::added_in_2")]
     pub keys_signed: Vec<(PublicKey, Stamp)>,
     /// No grant that was signed before this takes effect. It stands for entries that were dropped.
@@ -102,8 +103,12 @@ impl Settings {
     }
 
     pub fn note_change(&mut self, key: PublicKey, signed: Signed) {
-        self.keys_signed.retain(|(changed, _)| *changed != key);
-        self.keys_signed.push((key, signed.as_kept()));
+        let new = signed.as_kept();
+        let is_its =
+            |(changed, old): &mut (PublicKey, Stamp)| (*changed, old.session) == (key, new.session);
+        let old =
+            self.keys_signed.extract_if(.., is_its).next().filter(|(_, old)| new.precedes(old));
+        self.keys_signed.push(old.unwrap_or((key, new)));
         while self.keys_signed.len() > signed.most_remembered() {
             self.no_grants_before = self.no_grants_before.max(self.keys_signed.remove(0).1.time);
         }

@@ -78,9 +78,7 @@ impl Exchange {
         self.accounts.settings_kept += u32::from(is_new);
         let settings = self.accounts.settings_mut(account);
         settings.keys.extend(is_new.then_some(*key));
-        if !settings.has_later_change(key, signed) {
-            settings.note_change(*key, signed);
-        }
+        settings.note_change(*key, signed);
         self.acknowledge(party, 0, out);
         self.note(party, Action::GrantKey { key: *key }, out);
         Ok(())
@@ -112,6 +110,8 @@ impl Exchange {
             self.accounts.settings_kept -= u32::from(was_granted);
         } else if was_granted {
             return Err(Reason::Superseded);
+        } else {
+            settings.note_change(*key, signed);
         }
         self.acknowledge(party, (was_granted && out.rules().has(Rule::WholeAnswers)).into(), out);
         self.note(party, Action::RevokeKey { key: *key }, out);

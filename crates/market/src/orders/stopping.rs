@@ -7,8 +7,8 @@ use crate::orders::admission::Verdict;
 use crate::state::{Exchange, Hold, Purge, Timer};
 use crate::tables::Mark;
 use harbourline_types::{
-    Account, Action, ActionId, FillId, Leg, MarketId, Millis, Output, Reason, Record, Request,
-    Rule, Stamp,
+    Account, Action, ActionId, CloseCause, FillId, Leg, MarketId, Millis, Output, Reason, Record,
+    Request, Rule, Stamp,
 };
 
 /// How long a stop lets a fill run from its start. A trader who could end any fill at once could
@@ -120,6 +120,27 @@ impl Exchange {
             }
             self.engine.give_up(fill, out);
             self.follow_through(out);
+        }
+    }
+
+    /// The same for offers that have expired while they claim, with the same grace (O11).
+    pub(crate) fn give_up_expired_claims(&mut self, out: &mut Output) {
+        let has_expired = |leg: &Leg| {
+            let offer = self.slot_of(&leg.claimant.order).map(|slot| &self.offers[slot]);
+            offer.is_some_and(|offer| offer.activity().closing == Some(CloseCause::Expired))
+        };
+        let own = self.core.holds.iter().filter(|(fill, hold)| {
+            fill.home == self.group && hold.open.legs.iter().any(has_expired)
+        });
+        let due = own.filter_map(|(fill, _)| Some((*fill, self.engine.undecided_since(*fill)?)));
+        let due: Vec<_> = due.filter(|_| out.rules().has(Rule::PromptExpiry)).collect();
+        for (fill, since) in due {
+            if self.core.now < since + GRACE_MS {
+                self.core.timers.insert((since + GRACE_MS, Timer::Stop));
+            } else {
+                self.engine.give_up(fill, out);
+                self.follow_through(out);
+            }
         }
     }
 

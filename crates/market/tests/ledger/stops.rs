@@ -248,6 +248,37 @@ fn a_setting_that_ran_is_not_undone_by_an_earlier_one_whose_signer_knew_the_time
 }
 
 #[test]
+fn another_programs_change_of_a_key_does_not_hide_the_order_of_ones_own() {
+    let mut s = Script::new(2, 2);
+    let key = account(1);
+    let [revoke, grant] = [Action::RevokeKey { key }, Action::GrantKey { key }]
+        .map(|action| s.request(0, BASE, vec![action]));
+    s.run_for(20);
+    s.session = Some(2);
+    let theirs = s.act(0, BASE, Action::GrantKey { key });
+    assert_eq!(s.outcome(theirs), Ok(0));
+    let ids = [&grant, &revoke].map(|request| s.submit(0, request));
+    assert_eq!(ids.map(|id| s.outcome(id)), [Ok(0), Err(Reason::Superseded)]);
+}
+
+#[test]
+fn an_arriving_offer_does_not_take_what_is_offered_after_it_has_expired() {
+    for lifetime in [20, 400] {
+        let mut s = Script::new(5, 2);
+        let first = s.rest(0, sell(100, 1));
+        s.cut.insert(BASE);
+        let bid = Order { expires_at: Some(s.now + lifetime), ..Order::new(buy(100, 1), Gtc) };
+        let bid = s.act(1, QUOTE, Action::Place(bid));
+        s.run_for(700);
+        s.cancel(0, first);
+        s.act(0, BASE, quote(100));
+        s.run_for(10);
+        s.finish();
+        assert_eq!((s.trades, s.closed(bid)), (0, Some((CloseCause::Expired, 0, 1))));
+    }
+}
+
+#[test]
 fn two_programs_may_keep_one_switch_armed_at_once() {
     let mut s = Script::new(2, 1);
     let both = [1, 2].map(|session| {
