@@ -36,7 +36,8 @@ pub fn stop_means_stop(view: &View, tally: &mut Tally) {
         for group in payers(view, act) {
             let later = stops.get(&(owner, group)).into_iter().flatten();
             let later = later.filter(|(_, stop)| stop.signed > act.signed);
-            let Some(done) = later.filter_map(|(id, stop)| stop.acknowledgement(*id)).next() else {
+            let mut done = later.filter_map(|(id, stop)| Some((stop, stop.acknowledgement(*id)?)));
+            let Some((_, done)) = done.find(|(stop, done)| !may_miss(*id, act, stop, done)) else {
                 continue;
             };
             let paid = act.trades.iter().filter(|paid| paid.at.group == group);
@@ -56,6 +57,20 @@ pub fn stop_means_stop(view: &View, tally: &mut Tally) {
         }
     }
     lists_nothing_stopped(view, &stops, tally);
+}
+
+/// A payer cannot tell a home's fast clock from the time that the Open took to come. So its stop may miss a sweep that
+/// another session signed within that time before it, if the home's time was then past the stop's.
+fn may_miss(id: Id, sweep: &Act, stop: &Act, done: &Certified) -> bool {
+    let took_us = sweep.answers(id).next().map_or(0, |(call, _)| call.back_us - sweep.sent_us());
+    done.at.group != id.group
+        && session(sweep) != session(stop)
+        && sweep.request.stamp.is_some_and(|stamp| stamp.time >= done.time)
+        && stop.request.admit_by.saturating_sub(id.admit_by) * 1000 <= took_us
+}
+
+fn session(act: &Act) -> Option<u32> {
+    act.request.stamp.map(|stamp| stamp.session)
 }
 
 /// The height at which each group first had each fill's outcome.
@@ -87,7 +102,6 @@ fn is_not_stopped_wrongly(view: &View, id: Id, act: &Act, stops: &ByAccount, tal
     if !matches!(answer.record, Record::Refused { reason: Reason::Stopped, .. }) {
         return;
     }
-    let session = |act: &Act| act.request.stamp.map(|stamp| stamp.session);
     let may_stop = |(_, stop): &(Id, &Act)| {
         let comes_first = stop.answered.is_some_and(|answered| answered < act.signed)
             || stop.signed < act.signed && session(stop) == session(act);

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// Calls that two programs make within a few milliseconds may count in either order.
 pub const APART: Duration = Duration::from_millis(20);
+/// Longer than an Open takes to reach another group.
+const LONG_BEFORE: Duration = Duration::from_millis(400);
 const REST: Duration = Duration::from_millis(200);
 
 impl Scene<'_> {
@@ -34,7 +36,7 @@ impl Scene<'_> {
         };
         let (mut racing, held) = (sign_all(self), sign_all(self));
         racing.push(self.sign(maker, rested.take(1)));
-        sleep(APART);
+        sleep(if self.rng.random_bool(0.3) { LONG_BEFORE } else { APART });
         let stop = Action::CancelAll { market: None };
         let stop = self.brokers.sign_as(bot.key, bot, group, stop, Form::of(session));
         let requote = || Action::Place(order(quote, Tif::Gtc));
