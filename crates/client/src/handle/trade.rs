@@ -13,6 +13,8 @@ use tokio::task::JoinSet;
 
 /// The pause between two questions about an earlier try that is still pending.
 const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
+/// If an answer this young is not served, a member is catching up: it has not been pruned.
+const SURELY_KEPT_MS: Millis = 120_000;
 
 /// An action that is under way. Dropping this does not stop it.
 pub struct Sent {
@@ -102,9 +104,14 @@ impl Client {
             let Fate::Answered { answer, .. } = fate else { return None };
             Some(self.answer_at(first, answer).await)
         };
+        let kept_until = first.admit_by.saturating_add(SURELY_KEPT_MS);
         let answer = match found.await {
             Some(Ok(answer)) => answer,
-            Some(Err(pruned @ Error::Unserved(Unserved::NoSuchHistory))) => return Err(pruned),
+            Some(Err(pruned @ Error::Unserved(Unserved::NoSuchHistory)))
+                if self.time(first.group).await.is_ok_and(|now| now > kept_until) =>
+            {
+                return Err(pruned);
+            }
             _ => return Err(Error::Unresolved(first)),
         };
         unless_refused(Answer { is_repeat: true, ..answer })
