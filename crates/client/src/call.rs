@@ -191,7 +191,7 @@ pub enum Outcome {
     /// So it placed, filled and moved nothing. A cancel-all, a switch or a change of keys leaves no
     /// answer there, and is safe to send again.
     Forgotten,
-    /// Two brokers said that they were overloaded. This is no failure: the action may still run
+    /// Two brokers said that they were overloaded, of this action or of one just before. This is no failure: the action may still run
     /// until its admit-by time, and only its fate after that is proof. It is unlikely to if it is
     /// `disowned`, which means that every broker that had it says that it dropped it.
     Overloaded { disowned: bool },

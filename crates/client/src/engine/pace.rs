@@ -108,14 +108,26 @@ pub struct Budget {
     heard_at: Micros,
     back_at: Micros,
     rescuing: BTreeSet<u64>,
+    /// When two brokers last said that the group is overloaded.
+    pub overloaded_at: Option<Micros>,
     /// Overdue jobs that wait for credit, oldest first.
     pub queue: VecDeque<u64>,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        let (counted_at, heard_since, heard_at, back_at, rescuing, queue) = Default::default();
-        Budget { credit: MOST_CREDIT, counted_at, heard_since, heard_at, back_at, rescuing, queue }
+        let (counted_at, heard_since, heard_at, back_at, rescuing, overloaded_at, queue) =
+            Default::default();
+        Budget {
+            credit: MOST_CREDIT,
+            counted_at,
+            heard_since,
+            heard_at,
+            back_at,
+            rescuing,
+            overloaded_at,
+            queue,
+        }
     }
 }
 

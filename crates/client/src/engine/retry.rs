@@ -18,6 +18,8 @@ const FREE_COPIES: u32 = 2;
 const REMEMBERED_ATTEMPTS: usize = 8;
 /// Brokers that must give an excuse before it is passed on to the caller.
 const AGREE_ON_REJECTION: usize = 2;
+/// For this long after they have agreed that a group is overloaded, one is believed.
+const OVERLOAD_LASTS: Micros = SECOND;
 const AGREE_ON_NO_HISTORY: usize = 3;
 
 impl Core {
@@ -257,14 +259,23 @@ impl Core {
                 let is_under_way = now < job.first_sent + LONGEST_GAP
                     && undenied().any(|a| self.pool.get(a.peer).is_some_and(|b| b.is_sound()));
                 let overloads = excuses().filter(|excuse| excuse.is_overload()).count();
-                if is_under_way || !agreed(AGREE_ON_REJECTION, overloads) {
+                let is_agreed = agreed(AGREE_ON_REJECTION, overloads);
+                // Asking a second broker about each would double the load that is too much.
+                let agreed_at = self.jobs.budgets.get(&job.group).and_then(|it| it.overloaded_at);
+                let is_known =
+                    overloads > 0 && agreed_at.is_some_and(|at| now < at + OVERLOAD_LASTS);
+                if is_under_way || !(is_agreed || is_known) {
                     return false;
                 }
                 let is_foreign = |id| self.actions.get(id).is_some_and(|action| !action.is_new);
                 let disowned =
                     !job.strayed && undenied().count() == 0 && !open.iter().any(is_foreign);
-                self.jobs.overloaded_at = Some(now);
-                for id in open.clone() {
+                let (group, open) = (job.group, open.clone());
+                if is_agreed {
+                    self.jobs.overloaded_at = Some(now);
+                    self.jobs.budgets.entry(group).or_default().overloaded_at = Some(now);
+                }
+                for id in open {
                     self.finish(id, Outcome::Overloaded { disowned });
                 }
                 self.jobs.remove(number);

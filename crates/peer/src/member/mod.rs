@@ -6,7 +6,9 @@ pub mod countersigning;
 mod disk_health;
 mod overload;
 mod problems;
+mod throttle;
 
+use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::history::record_cache::RecordCache;
 use crate::history::repair::{Checked, Repair};
@@ -26,6 +28,7 @@ use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskOp, DiskReply, JobResult};
 use harbourline_types::{Extract, Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use overload::Overload;
+use throttle::Throttle;
 
 /// A queue shorter than this is no overload, however old: the group is waiting out a fault.
 const SHORT_QUEUE: usize = 256;
@@ -46,13 +49,14 @@ pub struct Member {
     pub disk: DiskHealth,
     me: Seat,
     overload: Overload,
+    throttle: Throttle,
     /// When a turn last ended with this member caught up.
     caught_up_at: Option<Micros>,
 }
 
 impl Member {
     pub fn new(me: Seat, replica: Replica<Exchange>, countersigning: Countersigning) -> Member {
-        let (cache, searches, disk, overload) = Default::default();
+        let (cache, searches, disk, overload, throttle) = Default::default();
         Member {
             replica,
             countersigning,
@@ -62,6 +66,7 @@ impl Member {
             disk,
             me,
             overload,
+            throttle,
             caught_up_at: None,
         }
     }
@@ -176,9 +181,14 @@ impl Member {
             let balance = || self.replica.machine().balance(owner);
             self.replica.is_executing() || balance().free > 0 || balance().escrowed > 0
         };
-        let fits = matches!(input, Input::Stream(_))
-            || self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds);
-        if fits { Ok(()) } else { Err(self.reason_for_queue(cx)) }
+        if matches!(input, Input::Stream(_)) {
+            return Ok(());
+        }
+        if !self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds) {
+            return Err(self.reason_for_queue(cx));
+        }
+        self.throttle.admit(cx.now.monotonic, weight(input));
+        Ok(())
     }
 
     /// The members of an overloaded group still hear each other.
@@ -191,7 +201,11 @@ impl Member {
     fn pressure(&mut self, cx: &Context) -> u64 {
         let backlog = self.replica.backlog();
         let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
-        self.overload.pressure(cx.now.monotonic, wait, cx.tuning.limits.overload_after_ms)
+        let (now, limit_ms) = (cx.now.monotonic, cx.tuning.limits.overload_after_ms);
+        let beyond_distance = backlog.age_micros.saturating_sub(self.replica.round_trip());
+        let over_rate =
+            self.throttle.pressure(now, self.replica.height(), beyond_distance, limit_ms * 1000);
+        self.overload.pressure(now, wait, limit_ms).max(over_rate)
     }
 
     /// A member that is only behind, or cut off, still queues stream extracts. Their sender hears

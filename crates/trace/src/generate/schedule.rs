@@ -74,6 +74,9 @@ fn victims(spec: &Spec, setup: &Setup, big_traders: &[u32]) -> Vec<usize> {
         }
         Victims::HalfGroup => return (0..GROUP_SIZE / 2).collect(),
         Victims::Group => return (0..GROUP_SIZE).collect(),
+        Victims::ThirdOfGroups => {
+            return (0..groups * GROUP_SIZE).filter(|peer| peer / GROUP_SIZE % 3 == 1).collect();
+        }
     };
     let others = rand::seq::index::sample(&mut random, groups - 1, others);
     let member = |other| (other + 1) * GROUP_SIZE + random.random_range(0..GROUP_SIZE);
