@@ -33,3 +33,9 @@ was enough. So a wait now counts for 1 s at most.
 
 A firm whose stale sweeps really do hold up others, for over a tenth of the time in one group, is still refused there. The generator's sweeps name offers far from the
 top of the book, so they do not show how often honest firms would be.
+
+## Rivals with different homes
+
+The outside checker found three sweeps with three homes, on links of 40 ms, that were all refused after 3 s while their offers stayed free: one contest in 200. The
+oldest had died at once behind younger ones, which wait-die never asks. The likely cause is the shelter (C7): the rivals' own failures shelter the market, and then any waiter
+made every sweep die that would queue, for whatever offer. Now only a waiter that could take that offer does. A ledger test shows that case; the contest itself was not traced further.

@@ -5,19 +5,21 @@
 //! its offers were tied in vain, whoever tied them. While it owes too much it is *sheltered*:
 //! ordinary claims wait for the ties in their way, and get those offers before any new tie does.
 
-use crate::book::offer::rank;
+use crate::book::offer::{Offer, rank};
 use crate::claims::plan::{Decision, Plan};
 use crate::state::Exchange;
 use crate::state::Hold;
 use crate::state::Timer;
 use crate::state::{Shelter, Tie, Waiter};
-use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Output};
+use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Output, Rule};
 
 /// A market owes this many times what was tied in vain, and the debt drains in real time. So it
 /// can be tied for a tenth of the time before it is sheltered.
 const COST: Millis = 10;
 const ALLOWANCE_MS: Millis = 2_000;
 const MOST_DEBT_MS: Millis = 12_000;
+/// More waiters than this are taken to want every offer.
+const WAITERS_COMPARED: usize = 64;
 
 impl Exchange {
     fn shelter(&self, market: MarketId) -> Option<&Shelter> {
@@ -79,10 +81,25 @@ impl Exchange {
                 let offer = &self.offers[slot];
                 let shelter = self.shelter(offer.market).filter(|s| !s.waiters.is_empty());
                 shelter.is_some_and(|shelter| {
-                    decision == Decision::Queue
-                        || (lots > 0 && shelter.kept.contains_key(&offer.key))
+                    let is_kept = lots > 0 && shelter.kept.contains_key(&offer.key);
+                    (decision == Decision::Queue || is_kept) && self.is_awaited(shelter, offer)
                 })
             })
+    }
+
+    /// Whether a waiter could take `offer`. Rivals for any other must be free to queue, or the oldest
+    /// of them would die like the rest (C5).
+    fn is_awaited(&self, shelter: &Shelter, offer: &Offer) -> bool {
+        let id = offer.key.id(self.group);
+        let could_take = |leg: &Leg| {
+            leg.limit.market == offer.market
+                && leg.limit.side.accepts(leg.limit.price, offer.price)
+                && (leg.offers.len() != 1 || leg.offers[0] == id)
+        };
+        let mut holds = shelter.waiters.iter().filter_map(|it| self.core.holds.get(&it.fill));
+        !self.core.rules.has(Rule::Stars)
+            || shelter.waiters.len() > WAITERS_COMPARED
+            || holds.any(|hold| self.made_here(&hold.open).any(could_take))
     }
 
     /// Notes the offers that a claim is about to tie, if it is.
