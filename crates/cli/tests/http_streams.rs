@@ -273,6 +273,8 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     let taken = api.act(2, order("buy", "1", "50010", json!({})));
     let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
     sell();
+    // Peers keep the last 2 s of records in memory, whatever they have pruned.
+    std::thread::sleep(std::time::Duration::from_secs(3));
     let keeps_first_file = |peer| {
         let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{peer}/history")));
         files

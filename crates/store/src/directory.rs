@@ -6,7 +6,11 @@ use harbourline_types::{NetworkId, PeerId, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
+/// A process that has been killed holds its lock for a moment after its ports have closed.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
 /// The file that names the disk's version and its owner.
 pub const IDENTITY: &str = "identity";
 
@@ -24,10 +28,14 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
     files::make_directory(directory)?;
     let path = directory.join("lock");
     let lock = File::create(&path).at(&path)?;
-    lock.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => StoreError::Locked(directory.into()),
-        TryLockError::Error(error) => StoreError::Io(path, error),
-    })?;
+    let deadline = Instant::now() + LOCK_WAIT;
+    while let Err(error) = lock.try_lock() {
+        match error {
+            TryLockError::WouldBlock if Instant::now() < deadline => sleep(LOCK_WAIT / 100),
+            TryLockError::WouldBlock => return Err(StoreError::Locked(directory.into())),
+            TryLockError::Error(error) => return Err(StoreError::Io(path, error)),
+        }
+    }
 
     let (newest, owner) = (*version::DISK.end(), format!("network {network}, peer {peer}"));
     let path = directory.join(IDENTITY);

@@ -404,6 +404,18 @@ fn a_directory_serves_one_process_and_one_peer() {
 }
 
 #[test]
+fn a_start_waits_for_a_process_that_is_still_dying() {
+    let directory = tempdir().unwrap();
+    let dying = std::fs::File::create(directory.path().join("lock")).unwrap();
+    dying.lock().unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        dying.unlock()
+    });
+    assert!(try_open(directory.path(), 0).is_ok());
+}
+
+#[test]
 fn evidence_is_found_again_after_a_restart() {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
