@@ -161,6 +161,24 @@ async def test_a_new_client_trades_and_reads_old_history(
     )
 
 
+def at_another_price(dev: Dev, genuine: FillCertificate) -> FillCertificate:
+    """Each group's first three keys sign it, of which BTC's have retired."""
+    (trade,) = genuine.terms.trades
+    terms = replace(genuine.terms, trades=(replace(trade, price=trade.price + 1),))
+    old, new = (dev.network.digest(Domain.TERMS, each) for each in (genuine.terms, terms))
+
+    def signed(extract: wire.Extract) -> wire.Extract:
+        records = tuple((index, data.replace(old, new)) for index, data in extract.records)
+        root = merkle_root(extract.header.records, records, extract.proof)
+        header = replace(extract.header, root=root)
+        message = dev.network.message(Domain.HEADER, header)
+        keys = (hl.Key.load(dev.key(str(4 * header.group + seat))) for seat in RETIRED)
+        votes = tuple(enumerate(key.sign(message) for key in keys))
+        return wire.Extract(header, votes, extract.lineage, records, extract.proof)
+
+    return FillCertificate(terms, tuple(map(signed, genuine.evidence)))
+
+
 async def test_a_countersigned_certificate_outlives_its_signers(
     dev: Dev, past: Past, newcomer: hl.Network, tmp_path: Path
 ) -> None:
@@ -168,10 +186,16 @@ async def test_a_countersigned_certificate_outlives_its_signers(
     assert genuine
     async with hl.Reader(newcomer, dev.urls[4:]) as reader:
         await reader.confirm_certificate(genuine)
+        with pytest.raises(hl.Forged, match="not in the group's history"):
+            await reader.confirm_certificate(at_another_price(dev, genuine))
     with pytest.raises(hl.RetiredSigners):
         hl.verify_certificate(newcomer, genuine)
     file.write_text(hl.certificate_file(newcomer, [genuine]))
     assert "verified" in run("verify", file, "--genesis", dev.genesis)
+    file.write_text(hl.certificate_file(newcomer, [at_another_price(dev, genuine)]))
+    command = [BINARY, "verify", file, "--genesis", dev.genesis]
+    refused = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    assert "not in the history of BTC" in refused.stderr
 
 
 @pytest.mark.parametrize("has_rival_chain", [False, True])
