@@ -35,9 +35,17 @@ A third pair is left out, since by mistake another run of the kept form shared t
 
 The losing variants were not committed.
 
+Later the machine's load fell to about 25, and the kept form ran once at each rate:
+
+| Offered | Done a second | Takers filled a second | Taker's p99, s | Longest lock, s |
+|---|---|---|---|---|
+| 16,000 | 15,958 | 2,196 | 0.6 | 0.5 |
+| 22,000 | 21,958 | 2,970 | 1.1 | 0.8 |
+| 66,000 | 14,565 | 574 | 5.3 | 7.0 |
+
 ## What is left
 
-- It is better, but the target is not shown. No run had a steady capacity to take 80% of, two starved runs still held locks for 19 and 20 s, and the replay does not time refusals.
+- It is better, but misses the target. At three times the load it does 66% of the actions and 19% of the fills. Two starved runs still held locks for 19 and 20 s, and the replay does not time refusals.
 - The first second or two of a sudden overload is still admitted, and fills are few until that has drained.
 - Cancels are a third of the load and come first. At three times capacity they alone can fill the rate, and leave little for orders.
 - Brokering and refusing cost the same cores, and nothing sheds that.
