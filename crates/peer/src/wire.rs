@@ -1,12 +1,12 @@
 //! What peers say to each other. A frame is any number of these messages, back to back.
 
-pub use crate::history::repair::RepairMessage;
-pub use crate::member::DiskReport;
 use harbourline_types::codec::{DecodeError, Frame};
 use harbourline_types::{
-    ActionId, Extract, Fetch, GroupId, Handover, Input, Micros, PeerId, Reason, Topic,
+    ActionId, Bytes, Extract, Fetch, GroupId, Handover, Height, Input, Micros, PeerId, Reason,
+    Topic,
 };
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -82,6 +82,40 @@ pub enum PeerMessage {
     Locks(Box<harbourline_types::SignedLocks>),
     /// The sender's group finds that this member of the receiver's does not answer.
     Suspect(harbourline_types::Seat),
+}
+
+/// Between members, to fill gaps in history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RepairMessage {
+    /// Asks for commits from the top of `heights` down, or for the top one from byte `offset`.
+    Want {
+        token: u64,
+        heights: Range<Height>,
+        offset: u32,
+    },
+    Commits {
+        token: u64,
+        commits: Vec<Bytes>,
+    },
+    /// A piece of the top commit, which has `total` bytes.
+    Part {
+        token: u64,
+        total: u32,
+        bytes: Bytes,
+    },
+    /// The sender lacks the top commit. The highest that it has below that is just under `next_end`.
+    Lacks {
+        token: u64,
+        next_end: Height,
+    },
+}
+
+/// What a member tells its group of its disk, whenever that changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub is_short: bool,
+    /// Whether its syncs take at least half as long as slow ones.
+    pub is_sluggish: bool,
 }
 
 /// The messages of an untrusted frame.

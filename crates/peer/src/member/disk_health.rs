@@ -1,8 +1,8 @@
 //! How this member's disk is doing, and which members are short of space (K6).
 
+use crate::wire::DiskReport;
 use harbourline_types::io::Space;
 use harbourline_types::{Action, Input, Micros, SEATS, Seat};
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
@@ -11,14 +11,6 @@ const SLOW: Micros = 30_000;
 const STUCK: Micros = 5_000_000;
 /// A slow disk that has had no sync for this long is given one, to see whether it has recovered.
 const PROBE_AFTER: Micros = 500_000;
-
-/// What a member tells its group of its disk, whenever that changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskReport {
-    pub is_short: bool,
-    /// Whether its syncs take at least half as long as slow ones.
-    pub is_sluggish: bool,
-}
 
 #[derive(Default)]
 pub struct DiskHealth {

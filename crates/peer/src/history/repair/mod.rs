@@ -10,39 +10,13 @@ pub use pass::HistoryStatus;
 use crate::context::Context;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
+use crate::wire::RepairMessage;
 use donor::Donor;
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::DiskReply;
-use harbourline_types::{Bytes, Height, Micros, PeerId, Seat};
+use harbourline_types::{Micros, PeerId, Seat};
 use pass::Pass;
-use serde::{Deserialize, Serialize};
-use std::ops::Range;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum RepairMessage {
-    /// Asks for commits from the top of `heights` down, or for the top one from byte `offset`.
-    Want {
-        token: u64,
-        heights: Range<Height>,
-        offset: u32,
-    },
-    Commits {
-        token: u64,
-        commits: Vec<Bytes>,
-    },
-    /// A piece of the top commit, which has `total` bytes.
-    Part {
-        token: u64,
-        total: u32,
-        bytes: Bytes,
-    },
-    /// The sender lacks the top commit. The highest that it has below that is just under `next_end`.
-    Lacks {
-        token: u64,
-        next_end: Height,
-    },
-}
 
 impl RepairMessage {
     fn token(&self) -> u64 {
