@@ -102,10 +102,18 @@ fn is_not_stopped_wrongly(view: &View, id: Id, act: &Act, stops: &ByAccount, tal
     if !matches!(answer.record, Record::Refused { reason: Reason::Stopped, .. }) {
         return;
     }
-    let may_stop = |(_, stop): &(Id, &Act)| {
+    // A home that dates its answer before the sweep was sent has a clock that is behind. Another payer goes by the stamp.
+    let is_behind = answer.time < act.sent_us() / 1000;
+    let seems_earlier = |done: &Certified| {
+        is_behind
+            && done.at.group != id.group
+            && act.request.stamp.is_some_and(|it| it.time < done.time)
+    };
+    let may_stop = |(name, stop): &(Id, &Act)| {
         let comes_first = stop.answered.is_some_and(|answered| answered < act.signed)
             || stop.signed < act.signed && session(stop) == session(act);
-        !comes_first && stop.sent_us() < call.back_us
+        (!comes_first || stop.acknowledgement(*name).is_some_and(seems_earlier))
+            && stop.sent_us() < call.back_us
     };
     let groups = payers(view, act).into_iter();
     let mut own = groups.filter_map(|group| stops.get(&(act.request.owner, group))).flatten();
