@@ -275,16 +275,17 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     sell();
     // Peers keep the last 2 s of records in memory, whatever they have pruned.
     std::thread::sleep(std::time::Duration::from_secs(3));
-    let keeps_first_file = |peer| {
+    // A file is named for its first height, and each start begins a new one.
+    let height = taken["record"]["at"].as_str().unwrap().split('-').nth(1).unwrap();
+    let height: u64 = height.parse().unwrap();
+    let keeps_orders = |peer| {
         let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{peer}/history")));
-        files
-            .unwrap()
-            .flatten()
-            .any(|file| file.file_name().to_string_lossy().starts_with(&format!("{:020}", 1)))
+        let first = |file: std::fs::DirEntry| file.file_name().to_str()?.get(..20)?.parse().ok();
+        files.unwrap().flatten().filter_map(first).any(|first: u64| first <= height)
     };
     once(|| {
         rest_bids(&api, 2500);
-        (!(4..8).any(keeps_first_file)).then_some(())
+        (!(4..8).any(keeps_orders)).then_some(())
     });
     let fate = api.get(&format!("/v1/actions/{}", open["id"].as_str().unwrap()));
     assert_eq!([&fate["fate"]["open"]["price"], &fate["record"]], [&json!("50000"), &Value::Null]);
