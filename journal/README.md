@@ -24,12 +24,18 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 19 [The ledger's cache misses, and hashing in lanes](19-the-ledgers-cache-misses.md)
 - 48 [Long links](48-long-links.md)
 - 57 [Holes in streams](57-holes-in-streams.md)
+- 110 [Three roles over two tables](110-three-roles.md)
+- 111 [Where a taker's wait goes](111-where-the-wait-goes.md)
+- 112 [Pacing is a flat trade](112-pacing-is-a-flat-trade.md)
+- 123 [The moment of failure, after the sound path got quicker](123-the-moment-of-failure.md)
+- 147 [Overload: a limit on the wait is not enough](147-overload.md)
 
 ## Load and measurement
 
 - 10 [Generating load that is honest and cheap](10-generated-load.md)
 - 11 [Replaying on many machines](11-replaying-on-many-machines.md)
 - 12 [Contests on a starved machine](12-contests-on-a-starved-machine.md)
+- [Trials before format 2, with their patches](trials/README.md)
 
 ## Ordering in a group
 
@@ -43,6 +49,10 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 27 [A flat stall limit](27-a-flat-stall-limit.md)
 - 28 [Restart time](28-restart-time.md)
 - 29 [Two copies of one disk](29-two-copies-of-one-disk.md)
+- 120 [Clock errors that cannot be undone](120-clocks-that-cannot-be-undone.md)
+- 121 [Rules with versions](121-rules-with-versions.md)
+- 122 [Signing the header with the vote](122-signing-with-the-vote.md)
+- 135 [Sealed orders](135-sealed-orders.md)
 
 ## Fills and the ledger
 
@@ -60,6 +70,18 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 59 [Sheltering a market from claims built to fail](59-sheltering-a-market.md)
 - 64 [Changing the ledger's rules under old logs](64-changing-the-ledgers-rules.md)
 - 65 [Racers when a member fails](65-racers-when-a-member-fails.md)
+- 95 [Stop means stop](95-stop-means-stop.md)
+- 96 [Withdrawing before closing](96-withdrawing-before-closing.md)
+- 97 [Replacements, client ids and whole answers](97-whole-answers.md)
+- 98 [A commit's budget](98-a-commits-budget.md)
+- 99 [Bonds for room](99-bonds-for-room.md)
+- 115 [Seeing one's own fill](115-seeing-ones-own-fill.md)
+- 116 [Countersigning](116-countersigning.md)
+- 130 [Sweeps as a star](130-sweeps-as-a-star.md)
+- 131 [Rivals meet at home, and only harm is charged](131-rivals-meet-at-home.md)
+- 132 [A race's losers need not wait](132-losers-need-not-wait.md)
+- 136 [A delay for cancels](136-a-delay-for-cancels.md)
+- 145 [Every group on the panel](145-every-group-on-the-panel.md)
 
 ## The process and its disk
 
@@ -69,12 +91,34 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 43 [The allocator and page faults](43-memory.md)
 - 49 [Where the memory is](49-where-the-memory-is.md)
 - 44 [Founding a network](44-founding-a-network.md)
+- 105 [Torn pages and copied disks](105-torn-pages-and-copied-disks.md)
+- 106 [Repairing history](106-repairing-history.md)
+- 107 [Slow and full disks](107-slow-and-full-disks.md)
+- 108 [Coming back](108-coming-back.md)
+- 148 [A program with no liar, and one TLS provider](148-a-program-with-no-liar.md)
+
+## Members
+
+- 100 [What retired keys can sign](100-what-retired-keys-can-sign.md)
+- 101 [Approvals that can be withdrawn](101-approvals-that-can-be-withdrawn.md)
+- 102 [Refusing an old program](102-refusing-an-old-program.md)
 
 ## Clients
 
 - 45 [When a client sends a second copy](45-client-failover.md)
 - 46 [What a client believes](46-what-a-client-believes.md)
 - 47 [A statement that proves itself](47-statements.md)
+- 80 [Facts, not signatures](80-facts-not-signatures.md)
+- 81 [Trade ids and fees from old records](81-trade-ids-and-fees-from-old-records.md)
+- 82 [A checksum in the capitals](82-a-checksum-in-the-capitals.md)
+- 83 [An index for disputes](83-an-index-for-disputes.md)
+- 85 [A stream's own deadline](85-a-streams-own-deadline.md)
+- 90 [A stream that owes us the head](90-a-stream-that-owes-us-the-head.md)
+- 91 [Fees in a stream of trades](91-fees-in-a-stream-of-trades.md)
+- 92 [What a broker can cost the Python client](92-what-a-broker-can-cost-python.md)
+- 93 [CCXT over the verifying client](93-ccxt-over-the-verifying-client.md)
+- 94 [A FIX gateway that can be killed](94-a-fix-gateway-that-can-be-killed.md)
+- 146 [Telling a trader that its group is cut off](146-telling-a-cut-off-trader.md)
 
 ## Checking
 
@@ -92,6 +136,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 61 [Keeping readers away from orders](61-keeping-readers-away-from-orders.md)
 - 62 [A second client](62-a-second-client.md)
 - 63 [The slowest call](63-the-slowest-call.md)
+- 86 [Totals for a huge order](86-totals-for-a-huge-order.md)
+- 87 [The front door](87-the-front-door.md)
 
 ## From outside
 
@@ -99,3 +145,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 71 [Checking early refusals, shelters and rare races](71-checking-refusals-and-rare-races.md)
 - 72 [Checking priority, rival sweeps and restarts](72-priority-rivals-and-restarts.md)
 - 73 [The last check](73-the-last-check.md)
+- 140 [A checker that acts at once, and changes members](140-a-checker-that-acts-at-once.md)
