@@ -8,7 +8,7 @@ at d2efed9, with fresh seeds. It read only the requirements, the manual, entries
 
 ## What it found
 
-**All 34 checks passed**, on 1,050,051 actions; [the results](../docs/promises.md#results) have the counts. No run was repeated, and no check changed.
+**All 34 checks passed**, on 1,050,051 actions; [the results](141-runs-from-outside.md#the-last-release) have the counts. No run was repeated, and no check changed.
 
 **The leap is gone.** With all clocks 3 minutes back for 25 s, group time fell about 12.5 s behind, and made that up within 15 s of the mending.
 It did not follow a step of a minute ahead. The outages ended at each mending. Neither step cost a fill, where the first had cost 24 calls before.

@@ -146,3 +146,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 72 [Checking priority, rival sweeps and restarts](72-priority-rivals-and-restarts.md)
 - 73 [The last check](73-the-last-check.md)
 - 140 [A checker that acts at once, and changes members](140-a-checker-that-acts-at-once.md)
+- 141 [Runs from outside](141-runs-from-outside.md)
