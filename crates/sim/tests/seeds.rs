@@ -35,6 +35,12 @@ fn trust_in_a_group_outlives_all_its_keys() {
     }
 }
 
+/// In this seed the home refuses a take of the taker's own offer before the offer's group sees it (C9).
+#[test]
+fn a_take_that_is_refused_early_cancels_no_own_offer() {
+    simulate(32_984_535, &[], false).unwrap();
+}
+
 #[test]
 fn one_seed_gives_one_run() {
     for seed in 1_000..1_040 {

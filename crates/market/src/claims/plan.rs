@@ -200,6 +200,14 @@ impl<'a> Planner<'a> {
         Ok(found)
     }
 
+    /// A take of an offer that is all reserved may have its refusal already (C9), so it must change nothing.
+    fn may_be_refused_at_home(&self, leg: &Leg, offer: &Offer) -> bool {
+        self.exchange.core.rules.has(Rule::Stars)
+            && self.hold.open.kind == FillKind::Partial
+            && leg.offers.len() == 1
+            && offer.unreserved() == 0
+    }
+
     /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
     fn gives_way(&mut self, leg: &Leg, slot: Slot, offer: &Offer) -> Result<bool, Decision> {
         let is_own = *self.exchange.accounts.key(offer.owner) == leg.claimant.owner;
@@ -209,6 +217,9 @@ impl<'a> Planner<'a> {
             (true, _) if offer.flags.is_post_only() => Some(CloseCause::WouldTake),
             (false, _) if leg.post_only => return Err(Decision::Refuse(Reason::WouldTake)),
             (true, true) => return Err(Decision::Refuse(Reason::SelfTrade)),
+            (false, true) if self.may_be_refused_at_home(leg, offer) => {
+                return Err(Decision::Refuse(Reason::SelfTrade));
+            }
             (false, true) => Some(CloseCause::SelfTrade),
             (_, false) => return Ok(false),
         };
