@@ -53,7 +53,7 @@ assets, which is a split by market without the cost of moving balances between t
 several groups would clear the 250 ms floor but not approach 100 ms, and every trader would hold one asset in four places.
 
 On machines 2.5 times quicker, and with the later gains, the split held about 300,000 actions a second where one group held 200,000
-([the manual](../docs/performance.md) has the runs). It did not hold 400,000. The second asset's group then orders as much as the hot one does at
+([113](113-figures-of-the-first-release.md) has the runs). It did not hold 400,000. The second asset's group then orders as much as the hot one does at
 200,000, and `replay` ranks groups by their number of markets, so it gave the busiest market's group a market maker for a neighbour.
 So even four groups would need a second asset split, and we kept one group for each asset.
 

@@ -61,3 +61,7 @@ Over three sites 80 ms apart the released build gave 502 / 561, and the sealing 
 
 So in one room and without sealing, all of this work came to about 0.93 of the released p99, for 6 to 9% more CPU. The aim was 0.7 and no more CPU. What
 limits it is the CPU for each frame and signature during a burst, and three syncs in series.
+
+Seals were then opened in the commit that orders them (`41b0e5f`). In three pairs the p99 was 104, 110 and 97 against the released build's 86, 156
+and 96, for 17% more CPU. Turning sealing off took 4 ms from the median and nothing from the CPU. Between sites, intervals of 20 and 32 ms saved
+under 3% of the CPU. [The manual](../docs/performance.md) has the final five pairs, which were worse: 1.22 of the released p99 in one room, and 0.83 between sites.

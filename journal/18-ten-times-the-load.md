@@ -62,6 +62,6 @@ Whole-program optimisation did: 7% less CPU in one pair of runs at 300,000 and 4
 
 ## What is left
 
-[The manual](../docs/performance.md) has the result. A hot member spends about 8 µs on an action: a fifth on signatures, nearly half in the
+[113](113-figures-of-the-first-release.md) has the result. A hot member spends about 8 µs on an action: a fifth on signatures, nearly half in the
 ledger ([19](19-the-ledgers-cache-misses.md)), and the rest in copying, the kernel and history. No part is large enough to halve the whole.
 400,000 needs at least the hot asset spread over several groups ([09](09-the-hot-group.md)).

@@ -59,7 +59,7 @@ Two pairs of 60 s runs on set 3 paused 2% of the peers, with release builds. **T
 against 456, and 313 against 220 and 316 against 189 before the fault. Its two runs came one after the other, and in them one machine took 1.4 to 2 times as long to
 execute the hot group's commits, which the fixes do not touch. That build also had other changes to ordering. So the machine is the likely cause, but that is not shown.
 
-We followed that up with `ce6e36a` against `d2efed9`. On six more slow sets [the later build was the slower](../docs/performance.md#on-slower-machines) in 15 of 21 pairs
+We followed that up with `ce6e36a` against `d2efed9`. On six more slow sets [the later build was the slower](113-figures-of-the-first-release.md#on-slower-machines) in 15 of 21 pairs
 with no fault, and in 4 of 9 with a pause, by margins well inside the spread between runs. With 32 peers on one machine at 20,000 actions/s, its p99 was the lower
 in 5 of 6 pairs on 32 cores (34 to 37 against 36 to 39), and in 14 of 24 on four starved cores (207 to 545 against 228 to 536). The tidying between the two builds
 left 150 simulator runs identical, line for line. So we kept the fixes, for the holes that they close, and claim no gain in the p99.

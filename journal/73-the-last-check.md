@@ -20,7 +20,7 @@ No run combines a step of all clocks with those faults.
 ## A slow peak
 
 Run B's takers waited 122 to 144 ms at the median before any fault, against 47 to 62 ms at 77489be on other machines. 298 of 20 million actions
-were refused for overload, against none. The peers took 408 to 425 µs of CPU an action, only about a tenth more than in performance.md, so slow
+were refused for overload, against none. The peers took 408 to 425 µs of CPU an action, only about a tenth more than in [113](113-figures-of-the-first-release.md), so slow
 processors were no clear answer, and I suspected the last fixes.
 
 So `ce6e36a` and d2efed9 ran in turns on two fresh sets of 40 machines: 35 s at peak, with the checker's clients beside it and no fault.
