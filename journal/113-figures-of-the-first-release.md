@@ -60,11 +60,7 @@ Six further sets of the same size were about twice as slow at the median, for ev
 | p99 with 2% paused, on the first three | 9 | 229 to 390; median 305 | 227 to 501; median 267 |
 
 On the first three sets, "no fault" is the time before the pause, or a run with races and sweeps, whose counts were exact. `d2efed9` was the slower in 15 of the 21 pairs, so a small loss is not ruled out. One of its runs refused 18 actions for overload.
-<<<<<<< HEAD:docs/performance.md
-With the outside checker trading too, [waits were longer still](../journal/141-runs-from-outside.md#waits-in-run-b).
-=======
-With the outside checker trading too, [waits were longer still](../docs/promises.md#waits-in-run-b).
->>>>>>> 498ec7e (WIP docs):journal/113-figures-of-the-first-release.md
+With the outside checker trading too, [waits were longer still](141-runs-from-outside.md#waits-in-run-b).
 
 ### Against load
 
