@@ -27,6 +27,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 110 [Three roles over two tables](110-three-roles.md)
 - 111 [Where a taker's wait goes](111-where-the-wait-goes.md)
 - 112 [Pacing is a flat trade](112-pacing-is-a-flat-trade.md)
+- 113 [Figures of the first release](113-figures-of-the-first-release.md)
 - 123 [The moment of failure, after the sound path got quicker](123-the-moment-of-failure.md)
 - 147 [Overload: a limit on the wait is not enough](147-overload.md)
 
