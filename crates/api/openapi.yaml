@@ -69,7 +69,7 @@ paths:
         again, or read its fate.
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`. Without it a group that is out of reach ends the wait at 9 s., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
-        - {name: countersigned, in: query, description: "Lets a taker be answered a commit sooner, where its group is spread over sites. The facts are the same, but the records are in no history, so their `at` cannot be looked up.", schema: {type: boolean, default: false}}
+        - {name: countersigned, in: query, deprecated: true, description: Has no effect., schema: {type: boolean}}
         - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Evidence"

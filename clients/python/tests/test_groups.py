@@ -27,28 +27,6 @@ def fault(dev: Dev, peers: range, kind: str, fields: dict[str, Any], mended: Any
             dev.inject(peer, {kind: mended})
 
 
-async def test_a_countersigned_answer_is_what_the_commit_then_says(
-    dev: Dev, trader: NewTrader
-) -> None:
-    maker, taker = await trader(), await trader(dev.urls[4:])
-    await maker.create_order(MARKET, "limit", "sell", 2, 1000)
-    bid = wire.Place(wire.Limit(0, wire.Side.BUY, 100, 1), wire.TimeInForce.IOC, None, None, None)
-    with fault(dev, EUR, "delay", {"to": [*EUR], "ms": 30}, {}):
-        async with asyncio.timeout(120):
-            while True:
-                signed = await taker.sign(1, [bid])
-                (first,) = await taker.submit(signed)
-                assert isinstance(first, Answer)
-                if all(at.height >= wire.COUNTERSIGNED for at in first.fills):
-                    break
-        (fill,) = first.fills.values()
-        hl.verify_certificate(dev.network, fill)
-        assert (await taker.fetch_my_trades(MARKET))[-1].fill == str(fill.terms.fill)
-        (again,) = await taker.submit(signed)
-    assert isinstance(again, Answer)
-    assert again.trades() == first.trades()
-
-
 async def test_a_read_names_the_fills_that_it_leaves_out(dev: Dev, trader: NewTrader) -> None:
     maker, taker = await trader(), await trader(dev.urls[4:8])
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)

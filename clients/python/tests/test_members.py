@@ -71,22 +71,31 @@ async def trade(dev: Dev) -> Past:
 
 
 async def countersigned_sale(dev: Dev) -> FillCertificate:
-    """BTC's members countersign once they find each other far away."""
+    """A sale's certificate as BTC's members gave it while they countersigned."""
     keys = (hl.Key.load(dev.key(name)) for name in ("alice", "carol"))
     alice, carol = (hl.Client(dev.network, dev.urls, key) for key in keys)
-    for peer in range(4):
-        dev.inject(peer, {"delay": {"to": [*range(4)], "ms": 30}})
-    async with alice, carol, asyncio.timeout(120):
+    async with alice, carol:
         await carol.create_order(MARKET, "limit", "buy", 10, 100)
-        while True:
-            sale = await alice.create_order(
-                MARKET, "limit", "sell", "0.001", 100, time_in_force="IOC"
-            )
-            for proof in filter(None, (made.certificate for made in sale.trades)):
-                if any(extract.header.is_countersigned for extract in proof.evidence):
-                    for peer in range(4):
-                        dev.inject(peer, {"delay": {}})
-                    return proof
+        sale = await alice.create_order(MARKET, "limit", "sell", "0.001", 100, time_in_force="IOC")
+    (made,) = sale.trades
+    assert made.certificate
+    fill = made.certificate.terms.fill
+
+    def ahead(extract: wire.Extract) -> wire.Extract:
+        if extract.header.group != fill.home:
+            return extract
+        header = replace(extract.header, height=wire.COUNTERSIGNED | fill.sequence)
+        return signed_by_founders(dev, replace(extract, header=header))
+
+    return replace(made.certificate, evidence=tuple(map(ahead, made.certificate.evidence)))
+
+
+def signed_by_founders(dev: Dev, extract: wire.Extract) -> wire.Extract:
+    """Its group's first three keys sign it, of which BTC's retire."""
+    message = dev.network.message(Domain.HEADER, extract.header)
+    keys = (hl.Key.load(dev.key(str(4 * extract.header.group + seat))) for seat in RETIRED)
+    votes = tuple(enumerate(key.sign(message) for key in keys))
+    return wire.Extract(extract.header, votes, extract.lineage, extract.records, extract.proof)
 
 
 @pytest.fixture(scope="module")
@@ -162,7 +171,6 @@ async def test_a_new_client_trades_and_reads_old_history(
 
 
 def at_another_price(dev: Dev, genuine: FillCertificate) -> FillCertificate:
-    """Each group's first three keys sign it, of which BTC's have retired."""
     (trade,) = genuine.terms.trades
     terms = replace(genuine.terms, trades=(replace(trade, price=trade.price + 1),))
     old, new = (dev.network.digest(Domain.TERMS, each) for each in (genuine.terms, terms))
@@ -171,10 +179,7 @@ def at_another_price(dev: Dev, genuine: FillCertificate) -> FillCertificate:
         records = tuple((index, data.replace(old, new)) for index, data in extract.records)
         root = merkle_root(extract.header.records, records, extract.proof)
         header = replace(extract.header, root=root)
-        message = dev.network.message(Domain.HEADER, header)
-        keys = (hl.Key.load(dev.key(str(4 * header.group + seat))) for seat in RETIRED)
-        votes = tuple(enumerate(key.sign(message) for key in keys))
-        return wire.Extract(header, votes, extract.lineage, records, extract.proof)
+        return signed_by_founders(dev, replace(extract, header=header, records=records))
 
     return FillCertificate(terms, tuple(map(signed, genuine.evidence)))
 

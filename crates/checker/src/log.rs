@@ -40,12 +40,10 @@ pub enum Reply {
     Unknown(String),
     /// The broker gave evidence that does not verify.
     False(String),
-    /// The same as an answer, but some of the records are in no history. The client then posts again.
-    Countersigned(Vec<Certified>),
 }
 
 impl Call {
-    /// The verified records, unless they are countersigned.
+    /// The verified records.
     pub fn records(&self) -> &[Certified] {
         if let Reply::Answer(records) = &self.reply { records } else { &[] }
     }

@@ -280,36 +280,6 @@ fn balances_that_are_read_during_sweeps_add_up_or_say_that_they_may_not() {
     assert_eq!((column(&held["balances"], "free"), &held["whole"]), (free, &json!(true)));
 }
 
-#[test]
-fn between_sites_a_taker_may_be_answered_by_countersignatures() {
-    let api = Api::start_with(&["--site-delay-ms", "25"]);
-    let is_countersigned = |answer: &Value| {
-        let at: harbourline_types::RecordRef = text(&answer["record"]["at"]).parse().unwrap();
-        harbourline_types::countersigned_fill(at.height).is_some()
-    };
-    let buy = || {
-        let action = order("buy", "0.001", "60000", json!({ "tif": "ioc" }));
-        api.sign(1, json!({ "owner": account(1), "actions": [action] }))
-    };
-    api.act(0, order("sell", "10", "60000", json!({})));
-    // The members first have to measure how far apart they are.
-    let mut bought = 0;
-    let (signed, ahead) = once(|| {
-        let signed = buy();
-        let answer =
-            &mut api.call(4, "/v1/requests?countersigned=true", Some(&signed))["answers"][0];
-        bought += 1;
-        is_countersigned(answer).then(|| (signed, answer.take()))
-    });
-    let held = api.get(&format!("/v1/balances?accounts={},{}&assets=EUR", account(0), account(1)));
-    let free = [10_000_000 + 60 * bought, 10_000_000 - 60 * bought].map(|n| format!("{n}.00"));
-    assert_eq!(column(&held["balances"], "free"), json!(free));
-    let committed = &api.submit(9, &signed)[0];
-    assert!(!is_countersigned(committed) && !is_countersigned(&api.submit(4, &buy())[0]));
-    let trades = |answer: &Value| answer["fills"][0]["trades"].clone();
-    assert_eq!((items(&trades(&ahead)).len(), trades(&ahead)), (1, trades(committed)));
-}
-
 /// With BTC and GOLD stopped, an order that pays BTC reaches no group, and one that pays EUR is
 /// admitted by a group that reaches neither its partner nor a quorum.
 #[test]

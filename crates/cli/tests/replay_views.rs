@@ -29,7 +29,6 @@ fn the_stages_of_a_takers_wait_show_the_distance_between_sites() {
         named.map(|stage| stage["median_ms"].as_f64().unwrap()).sum::<f64>()
     };
     assert!(ms("order") >= 60.0 && ms("claim") >= 60.0, "{stages:?}");
-    assert!(run.count("/causes/syncs/answers") > 0, "nobody countersigned");
     for cause in ["frames/ordering", "frames/streams", "syncs/inputs", "commits/streams"] {
         assert!(run.count(&format!("/causes/{cause}")) > 0, "{cause}");
     }

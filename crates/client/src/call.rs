@@ -98,10 +98,6 @@ pub struct Options {
     /// Has a claim on offers that are gone refused by its own group, with a record in that group's
     /// history, and not at once by [`Outcome::OfferGone`].
     pub always_order: bool,
-    /// Waits for the answer in the group's history, and passes over one that members countersign
-    /// ahead of it. Both state the same facts, but only this one can be fetched again by its place,
-    /// and shown to be in history after its signers have been replaced.
-    pub committed: bool,
     /// Seals the action here, so that no broker can read it before its place is fixed. Without
     /// this the broker seals an order that can only take, and nobody seals any other. The first
     /// one for each group waits for a read of its locks.

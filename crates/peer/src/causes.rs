@@ -27,11 +27,9 @@ impl Cause {
     pub fn of_message(message: &PeerMessage) -> Cause {
         match message {
             PeerMessage::Replica(_) => Cause::Ordering,
-            PeerMessage::Input(Input::Stream(_)) | PeerMessage::Steps(_) => Cause::Streams,
+            PeerMessage::Input(Input::Stream(_)) => Cause::Streams,
             PeerMessage::Input(_) | PeerMessage::Claim(_) => Cause::Requests,
-            PeerMessage::Countersignatures(_)
-            | PeerMessage::Rejected { .. }
-            | PeerMessage::Stale { .. } => Cause::Answers,
+            PeerMessage::Rejected { .. } | PeerMessage::Stale { .. } => Cause::Answers,
             _ => Cause::Upkeep,
         }
     }

@@ -31,9 +31,6 @@ pub struct Counters {
     pub brokered: u64,
     /// Inputs sent again by another route.
     pub resent: u64,
-    /// Answers that this member has countersigned, and that it has sent with three signatures.
-    pub countersigned: u64,
-    pub answered_ahead: u64,
     /// Inputs turned away.
     pub rejected: u64,
     /// Extracts from peers that did not verify.

@@ -148,14 +148,6 @@ impl Liar {
                 self.forge(extract);
                 true
             }
-            PeerMessage::Steps(steps) if self.lie == Lie::Forge => {
-                self.forge(steps);
-                true
-            }
-            PeerMessage::Countersignatures(all) if self.lie == Lie::Forge => {
-                all.iter_mut().for_each(|(_, signature)| signature.0[0] ^= 1);
-                true
-            }
             PeerMessage::Repair(RepairMessage::Commits { commits, .. })
                 if self.lie == Lie::Forge =>
             {

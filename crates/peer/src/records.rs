@@ -48,31 +48,12 @@ impl Peer {
                 self.shared.opened(&mut self.cx, self.member.replica.verifier(), &signed.request);
             }
         }
-        self.gateway.show_steps(
-            &mut self.cx,
-            &source,
-            &records,
-            self.member.countersigning.is_on(),
-        );
         self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
         let cache = std::mem::take(&mut self.member.cache);
         for (index, record) in (0..).zip(&records) {
             self.deliver(&cache, (&source, index, record), self.cx.id);
         }
         self.member.cache = cache;
-    }
-
-    /// Sends an answer that three members have signed ahead of its commit, with the maker's `steps`.
-    pub(crate) fn countersigned(
-        &mut self,
-        source: &Arc<Source>,
-        (index, answer): &(u32, Record),
-        steps: Arc<Source>,
-    ) {
-        let mut cache = RecordCache::default();
-        [source.clone(), steps].into_iter().for_each(|it| cache.insert(0, it, Keep::Briefly));
-        self.cx.counters.answered_ahead += 1;
-        self.deliver(&cache, (source, *index, answer), self.cx.id);
     }
 
     /// Handles the extracts that another peer has passed on in one frame.

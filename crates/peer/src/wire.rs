@@ -71,12 +71,6 @@ pub enum PeerMessage {
     /// Answered at once with the receiver's wall clock (G5).
     AskTime,
     Time(harbourline_types::Millis),
-    /// To a counterpart: the sender countersigns, and wants `Steps` for a while (N2).
-    WantSteps,
-    /// One commit's answers to the claims of the receiver's group, which are not for it to order.
-    Steps(Extract),
-    /// To the other countersigners: the sender's signatures on the answers of these fills.
-    Countersignatures(Vec<(u64, harbourline_types::Signature)>),
     /// Answered with that group's locks, if the receiver has them (J2).
     WantLocks(GroupId),
     Locks(Box<harbourline_types::SignedLocks>),

@@ -106,12 +106,10 @@ def _said(evidence: Evidence) -> dict[Id, list[Ref]]:
     """Where each action's own group gives its outcome."""
     places: dict[Id, list[Ref]] = {}
     for at, record in evidence.records.items():
-        if (id := subject(record)) and at.group == id.group:
+        # A broker may have kept a countersigned answer, which has no place in history.
+        if (id := subject(record)) and at.group == id.group and at.height < COUNTERSIGNED:
             places.setdefault(id, []).append(at)
-    # The commit repeats a countersigned answer, at a place in history.
-    return {
-        id: [at for at in all if at.height < COUNTERSIGNED] or all for id, all in places.items()
-    }
+    return places
 
 
 def _outcome(

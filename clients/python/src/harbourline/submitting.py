@@ -83,7 +83,6 @@ class Submission:
         query: Query = {
             "wait_ms": wait_ms,
             "records": "false",
-            "countersigned": "true",
             "early": str(may_end_early(signed.request)).lower(),
         }
         answer = await self._post(url + "/v1/requests", query)

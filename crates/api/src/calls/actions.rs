@@ -67,8 +67,7 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
 pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.map(Duration::from_millis);
     let early = call.optional("early")?.unwrap_or(false);
-    let committed = !call.optional("countersigned")?.unwrap_or(false);
-    let options = Options { always_order: !early, committed, ..Options::default() };
+    let options = Options { always_order: !early, ..Options::default() };
     let is_readable = call.optional("records")?.unwrap_or(true);
     let posted: Posted = json_body(body).await?;
     let [deadline, explain_at] =

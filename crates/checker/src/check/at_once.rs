@@ -4,7 +4,7 @@ use super::calm::Troubles;
 use super::view::View;
 use super::{Tally, require};
 use crate::evidence::Certified;
-use crate::log::{Event, Reply};
+use crate::log::Event;
 use crate::wire::{FillId, Key, Query, Reason, Record};
 use std::collections::HashMap;
 
@@ -41,10 +41,7 @@ fn can_be_spent(view: &View, tally: &mut Tally) {
 fn certified_us(view: &View) -> HashMap<FillId, u64> {
     let mut first = HashMap::new();
     for call in view.calls() {
-        let (Reply::Answer(records) | Reply::Countersigned(records)) = &call.reply else {
-            continue;
-        };
-        for found in records {
+        for found in call.records() {
             if let Record::Filled { terms, .. } = &found.record {
                 let known = first.entry(terms.fill).or_insert(call.back_us);
                 *known = call.back_us.min(*known);

@@ -5,7 +5,6 @@ mod at_once;
 mod calm;
 mod claims;
 mod contests;
-mod countersigned;
 mod fills;
 mod gone;
 mod guards;
@@ -67,7 +66,7 @@ enum Arises {
 }
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check, Arises); 46] = [
+const CHECKS: [(&str, Check, Arises); 45] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -78,7 +77,6 @@ const CHECKS: [(&str, Check, Arises); 46] = [
     ("nobody pays nobody", refusals::pay_somebody, Always),
     ("true at once", at_once::holds_at_once, Always),
     ("whole means whole", at_once::no_halves, Always),
-    ("countersigning holds", countersigned::hold, Sometimes),
     ("no receipt lost", orders::no_receipt_lost, Always),
     ("offers stay fillable", orders::stay_fillable, Always),
     ("gone means gone", gone::truly_gone, Sometimes),

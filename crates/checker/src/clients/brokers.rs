@@ -11,7 +11,7 @@ use crate::wire::{
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use std::{sync::Mutex, thread::sleep};
+use std::thread::sleep;
 
 const ADMIT_WITHIN_MS: u64 = 15_000;
 /// How long after its admit-by time a group still knows that an action never ran, and a little more.
@@ -31,8 +31,6 @@ pub struct Brokers<'a> {
     pub http: Http,
     urls: Vec<String>,
     pen: Pen,
-    /// What has had only a countersigned answer.
-    countersigned: Mutex<Vec<Signed>>,
 }
 
 impl<'a> Brokers<'a> {
@@ -47,8 +45,7 @@ impl<'a> Brokers<'a> {
             let (host, port) = member.address.rsplit_once(':').context("an address has no port")?;
             urls.push(format!("http://{host}:{}", port.parse::<u16>()?.wrapping_sub(1)));
         }
-        let (pen, countersigned) = Default::default();
-        Ok(Self { verifier: Verifier::new(genesis), log, http, urls, pen, countersigned })
+        Ok(Self { verifier: Verifier::new(genesis), log, http, urls, pen: Pen::default() })
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -95,7 +92,7 @@ impl<'a> Brokers<'a> {
                 Reply::Unknown(format!("missing {}", json["missing"]))
             }
             Ok(extracts) if extracts.iter().flatten().any(|it| it.at.is_countersigned()) => {
-                Reply::Countersigned(extracts.concat())
+                Reply::False("a record that is in no history".into())
             }
             Ok(extracts) => Reply::Answer(extracts.concat()),
         }
@@ -140,24 +137,14 @@ impl<'a> Brokers<'a> {
         self.post_as(signed, rand::random())
     }
 
-    /// Posts, and allows an early refusal or not. Half of all posts allow a countersigned answer.
+    /// Posts, and allows an early refusal or not.
     pub fn post_as(&self, signed: &Signed, early: bool) -> Option<Record> {
-        self.post_for(signed, early, rand::random())
-    }
-
-    pub fn post_for(&self, signed: &Signed, early: bool, countersigned: bool) -> Option<Record> {
         let id = signed.id;
-        let path = format!("/v1/requests?wait_ms=2500&early={early}&countersigned={countersigned}");
+        let path = format!("/v1/requests?wait_ms=2500&early={early}");
         loop {
-            let (mut call, _) = self.call(&path, Some(&signed.body), 3);
-            if let Reply::Countersigned(_) = call.reply {
-                match countersigned {
-                    true => self.countersigned.lock().unwrap().push(signed.clone()),
-                    false => call.reply = Reply::False("a countersigned answer, unasked".into()),
-                }
-            }
+            let (call, _) = self.call(&path, Some(&signed.body), 3);
             let answer = match &call.reply {
-                Reply::Answer(records) | Reply::Countersigned(records) => {
+                Reply::Answer(records) => {
                     Some(records.iter().find(|found| found.record.answers() == Some(id)).cloned())
                 }
                 _ => None,
@@ -168,10 +155,6 @@ impl<'a> Brokers<'a> {
             }
             sleep(RETRY_GAP);
         }
-    }
-
-    pub fn take_countersigned(&self) -> Vec<Signed> {
-        std::mem::take(&mut self.countersigned.lock().unwrap())
     }
 
     /// One certified read, under a fresh nonce.

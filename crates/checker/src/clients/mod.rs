@@ -17,7 +17,7 @@ mod slips;
 mod stops;
 mod trading;
 
-use crate::http::{RETRY_GAP, persist};
+use crate::http::persist;
 use crate::log::{Event, Log, now_us};
 use crate::signing::Signer;
 use crate::wire::{Key, Query};
@@ -96,7 +96,6 @@ pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce(Key) + Sen
         for &group in &cast.groups {
             threads.spawn(move || watch(brokers, group, over));
         }
-        threads.spawn(move || confirm(brokers, over));
         schedule::trade(brokers, cast, load, || trouble(cast.traders[0].key));
         over.store(true, Relaxed);
     });
@@ -109,20 +108,6 @@ pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce(Key) + Sen
         &read_funder().map_or_else(|error| Event::Problem(format!("{error:#}")), |()| Event::End),
     );
     Ok(())
-}
-
-/// Posts again whatever got a countersigned answer, so that no scene has to wait for the commit.
-fn confirm(brokers: &Brokers, over: &AtomicBool) {
-    scope(|threads| {
-        let mut is_last = false;
-        while !is_last {
-            sleep(RETRY_GAP);
-            is_last = over.load(Relaxed);
-            for signed in brokers.take_countersigned() {
-                threads.spawn(move || drop(brokers.post_for(&signed, false, false)));
-            }
-        }
-    });
 }
 
 /// Asks a group twice a second which fills are in doubt. A slow broker does not hold up the next question.

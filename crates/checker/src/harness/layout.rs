@@ -28,9 +28,9 @@ pub struct Plan {
     /// Make a checkpoint after so many KiB of log. A light run makes none with the peers' default
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub checkpoint_kib: Option<u32>,
-    /// Have every group countersign, as if it were spread over distant sites
+    /// Have every group route its messages as if it were spread over distant sites
     #[arg(long)]
-    pub countersign: bool,
+    pub spread: bool,
 }
 
 /// A plan, laid out over hosts. Peer `p` is on host `p mod hosts`.
@@ -210,7 +210,7 @@ impl Layout {
                 &format!("checkpoint_bytes = {bytes}\ncheckpoint_ratio = 1"),
             )?;
         }
-        if self.plan.countersign {
+        if self.plan.spread {
             set(&folder, "tuning.links", "far_us = 0")?;
         }
         Ok(())

@@ -17,10 +17,10 @@ impl Forgery {
         Self(SOUND.clone())
     }
 
-    /// A record that passed, in which members were replaced and answers countersigned.
+    /// A record that passed, in which members were replaced.
     pub fn eventful() -> Self {
         static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
-            run("--seed 4 --seconds 20 --rate 8 --operators --countersign --delay-ms 10")
+            run("--seed 4 --seconds 20 --rate 8 --operators --spread --delay-ms 10")
         });
         Self(SOUND.clone())
     }

@@ -1,8 +1,8 @@
-//! History with a hole, handovers that nobody made, retired members who are believed, and false countersignatures.
+//! History with a hole, handovers that nobody made, and retired members who are believed.
 
 use crate::forgery::{Forgery, change};
-use harbourline_checker::log::{Event, Reply};
-use harbourline_checker::wire::{Reason, Record};
+use harbourline_checker::log::Event;
+use harbourline_checker::wire::Record;
 
 #[test]
 fn a_hole_or_a_fork_in_history_is_caught() {
@@ -38,24 +38,6 @@ fn a_balance_from_before_the_handovers_is_caught() {
     });
     let stale = Event::Glance { account, group, sent_us: sent_us + 60_000_000, free, escrowed };
     assert!(forgery.with(stale).breaks("retired keys mislead none"));
-}
-
-#[test]
-fn a_countersigned_answer_that_the_commit_denies_is_caught() {
-    let doctored = |edit: fn(&mut Record)| {
-        let mut forgery = Forgery::eventful();
-        for call in forgery.calls() {
-            if let Reply::Countersigned(records) = &mut call.reply {
-                records.iter_mut().for_each(|found| edit(&mut found.record));
-            }
-        }
-        forgery.breaks("countersigning holds")
-    };
-    assert!(doctored(|record| match record {
-        Record::Refused { reason, .. } => *reason = Reason::Expired,
-        Record::Completed { resting, .. } => *resting += 1,
-        _ => {}
-    }));
 }
 
 #[test]

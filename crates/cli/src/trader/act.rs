@@ -81,8 +81,8 @@ impl Acting {
         ensure!(!(is_once && self.seal), "a transfer with --client-id cannot be sealed");
         let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let (client_id, committed, seal) = (self.client_id, file.is_some(), self.seal);
-        let options = Options { client_id, committed, seal, always_order: true, ..options };
+        let (client_id, seal) = (self.client_id, self.seal);
+        let options = Options { client_id, seal, always_order: true, ..options };
         let result = send(client, &trader, action.clone(), options).await;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),

@@ -62,9 +62,8 @@ impl Core {
         proven: &Arc<Proven>,
         at_hand: &AtHand,
     ) {
-        // A pair's settlement repeats part of a fill that has its certificate elsewhere, and a
-        // countersigned fill comes with its answer.
-        let is_news = !filled.proof.is_empty() && proven.extract().is_committed();
+        // A pair's settlement repeats part of a fill that has its certificate elsewhere.
+        let is_news = !filled.proof.is_empty();
         for trade in filled.terms.trades.iter().filter(|_| is_news) {
             let id = trade.taker().order;
             // Another group's word on a fill could only crowd out the true one.

@@ -46,7 +46,6 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
-    wants_commit: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     stage: Stage,
     /// Fills of the order that came before its answer.
@@ -55,12 +54,10 @@ pub struct Pending {
 
 impl Pending {
     pub fn new(options: Options, is_new: bool) -> Pending {
-        let Options { tag, committed: wants_commit, .. } = options;
         Pending {
-            tag,
+            tag: options.tag,
             is_new,
             is_in_doubt: false,
-            wants_commit,
             request: None,
             stage: Stage::Unsigned,
             early_fills: Vec::new(),
@@ -161,11 +158,6 @@ impl Core {
         }
     }
 
-    /// Has an action that is under way wait for its [`Options::committed`] answer.
-    pub(crate) fn await_commit(&mut self, id: &ActionId) {
-        self.actions.entry(*id).and_modify(|pending| pending.wants_commit = true);
-    }
-
     /// Whether `id` is under way, and may end as [`Outcome::OfferGone`].
     pub(crate) fn is_refusable(&self, id: &ActionId) -> bool {
         let job = self.actions.get(id).and_then(|pending| self.jobs.table.get(&pending.job()?));
@@ -201,11 +193,8 @@ impl Core {
         if matches!(pending.stage, Stage::Gathering(_) | Stage::Unsigned) {
             return;
         }
-        // Countersigned records are in no history, so none that is missing could be fetched.
-        let is_whole = |it: Arc<Proven>| it.records().len() == it.header().records as usize;
-        if countersigned_fill(at.height).is_some()
-            && (pending.wants_commit || !at_hand.get(at).is_some_and(is_whole))
-        {
+        // A broker may have kept a countersigned answer, which has no place in history.
+        if countersigned_fill(at.height).is_some() {
             return;
         }
         let mut was_claim = false;

@@ -218,7 +218,7 @@ impl Client {
         self.send_signed_with(signed, Options::default()).await
     }
 
-    /// The same, with a choice of broker, of [`Options::always_order`] and of [`Options::committed`].
+    /// The same, with a choice of broker and of [`Options::always_order`].
     pub async fn send_signed_with(
         &self,
         signed: Arc<SignedRequest>,
@@ -241,9 +241,6 @@ impl Client {
                 let now = hub.driver.now();
                 let options = Options { always_order, ..options };
                 hub.driver.core().submit_signed(now, signed.clone(), options)?;
-            }
-            if options.committed {
-                ids.iter().for_each(|id| hub.driver.core().await_commit(id));
             }
             let wait = |id| {
                 hub.await_action(id, Some(signed.clone()), client.action_timeout, client.clone())

@@ -1,7 +1,6 @@
 //! The gateway's role: it joins its group to a third of the others. It passes on its own group's
 //! brokers' inputs, and sends its group's streams.
 
-mod showing;
 mod stream_sender;
 
 use crate::context::Context;
@@ -24,7 +23,6 @@ pub struct Gateway {
     /// The height of the last extract that each counterpart has sent here.
     heard: BTreeMap<GroupId, Height>,
     pub streams: StreamSender,
-    pub showing: showing::Showing,
 }
 
 /// How much of `group`'s stream the signer of `extract` has applied.
@@ -47,7 +45,6 @@ impl Gateway {
     pub fn new(cx: &Context) -> Gateway {
         Gateway {
             heard: Default::default(),
-            showing: Default::default(),
             streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
         }
     }
@@ -124,22 +121,6 @@ impl Gateway {
             && self.heard.get(&from).is_none_or(|last| *last < extract.header.header.height)
         {
             routing.detector.suspect(now, PeerId::new(from, cx.id.seat()));
-        }
-    }
-
-    /// Shows a commit's answers to claims to the members that countersign them, and asks for the
-    /// same if this group `is_countersigning`.
-    pub fn show_steps(
-        &mut self,
-        cx: &mut Context,
-        source: &Source,
-        records: &[Record],
-        is_countersigning: bool,
-    ) {
-        let ours = cx.group();
-        self.showing.show(cx, source, sent(ours, records));
-        if is_countersigning {
-            self.showing.ask(cx, sent(ours, records));
         }
     }
 

@@ -1,8 +1,6 @@
 //! The member's role: it orders its group's inputs, runs the ledger, and serves what is certified.
 
-mod ballots;
 pub mod clock;
-pub mod countersigning;
 mod disk_health;
 mod overload;
 mod problems;
@@ -21,12 +19,11 @@ use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use crate::wire::DiskReport;
 use crate::wire::PeerMessage;
-use countersigning::{Countersigning, SYNC_TOKENS};
 use disk_health::{DiskHealth, starts_business};
 use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskOp, DiskReply, JobResult};
-use harbourline_types::{Extract, Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
+use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use overload::Overload;
 use throttle::Throttle;
 
@@ -43,7 +40,6 @@ const STALL: Micros = 1_000_000;
 pub struct Member {
     pub replica: Replica<Exchange>,
     pub cache: RecordCache,
-    pub countersigning: Countersigning,
     pub searches: Searches,
     pub repair: Repair,
     pub disk: DiskHealth,
@@ -55,11 +51,10 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(me: Seat, replica: Replica<Exchange>, countersigning: Countersigning) -> Member {
+    pub fn new(me: Seat, replica: Replica<Exchange>) -> Member {
         let (cache, searches, disk, overload, throttle) = Default::default();
         Member {
             replica,
-            countersigning,
             cache,
             searches,
             repair: Repair::new(me),
@@ -112,12 +107,7 @@ impl Member {
                 if let DiskReply::Synced(_) = reply {
                     self.disk.synced(cx.now.monotonic);
                 }
-                match reply {
-                    DiskReply::Synced(token @ SYNC_TOKENS..) => {
-                        self.countersigning.synced(cx, token)
-                    }
-                    reply => self.replica.handle_disk(reply, cx.now),
-                }
+                self.replica.handle_disk(reply, cx.now);
             }
         }
     }
@@ -239,13 +229,6 @@ impl Member {
         if self.must_save_space() && starts_business(&input) {
             return shared.turn_away(cx, from, &input, Reason::DiskFull);
         }
-        if let (Input::Stream(steps), Asker::Peer(peer)) = (&*input, from)
-            && peer.seat() == cx.id.seat()
-            && self.countersigning.is_on()
-            && let Ok(steps) = self.replica.verifier().verify(steps.clone())
-        {
-            self.countersigning.steps_arrived(steps);
-        }
         // A fill has waited its turn once, as an order, and holds others' funds until it ends.
         let passes = self.replica.backlog().inputs >= SHORT_QUEUE
             && (is_stream || (may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST));
@@ -263,17 +246,6 @@ impl Member {
         {
             shared.turn_away(cx, from, &input, self.reason_for_queue(cx));
         }
-    }
-
-    /// Takes the steps that a counterpart shows, which their stream brings by another member.
-    /// Returns false if they are forged.
-    pub fn steps_shown(&mut self, cx: &Context, from: PeerId, steps: Extract) -> bool {
-        let is_its_own = from == PeerId::new(steps.header.header.group, cx.id.seat());
-        if !(is_its_own && steps.is_committed() && self.countersigning.is_on()) {
-            return true;
-        }
-        let checked = self.replica.verifier().verify(steps);
-        checked.map(|steps| self.countersigning.steps_arrived(steps)).is_ok()
     }
 
     /// Runs the replica, and says whether it has put queued inputs in a block.

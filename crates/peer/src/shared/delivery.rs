@@ -41,16 +41,14 @@ impl Shared {
             }
             return;
         }
-        // The commit's own records follow a countersigned answer, and only they go to followers.
-        let is_ahead = source.header().countersigned().is_some();
-        let waiting = self.waiting_for(cx, (group, record), from, onward && !is_ahead);
+        let waiting = self.waiting_for(cx, (group, record), from, onward);
         let priority = match record {
             Record::Escrowed(_) | Record::Closed(_) | Record::NothingToCancel { .. } => {
                 Priority::Lazy
             }
             _ => Priority::Pressing,
         };
-        let following = if is_ahead { Askers::new() } else { self.following(group, record) };
+        let following = self.following(group, record);
         let waiting = waiting.into_iter().map(|asker| (asker, priority));
         for (asker, priority) in waiting.chain(following.into_iter().map(|a| (a, Priority::Lazy))) {
             if (onward || matches!(asker, Asker::Client(_)))

@@ -1,7 +1,6 @@
 //! Whole peers and a real client, in simulated time, beside liars and strangers.
 
 mod books;
-mod countersigning;
 mod disks;
 mod history;
 mod losses;

@@ -29,10 +29,6 @@ pub fn describe(outcome: &Outcome) -> String {
     }
 }
 
-pub(super) fn is_countersigned(answer: &Answer) -> bool {
-    harbourline_types::countersigned_fill(answer.at.height).is_some()
-}
-
 pub(super) fn answer(sent: &Sent) -> Option<&Answer> {
     if let Some((_, Outcome::Answered(answer))) = &sent.ended { Some(answer) } else { None }
 }
@@ -61,8 +57,6 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
     for sent in world.sent.iter().filter(sound) {
         let (id, recorded) = (sent.id, answers.get(&sent.id));
         let is_true = match sent.ended.as_ref().map(|(_, outcome)| outcome) {
-            // The audit holds what it says against the answer in history.
-            Some(Outcome::Answered(answer)) if is_countersigned(answer) => recorded.is_some(),
             Some(Outcome::Answered(answer)) => recorded == Some(&(answer.at, &answer.record)),
             Some(Outcome::NeverRan { .. }) => recorded.is_none(),
             Some(Outcome::OfferGone(_)) => {

@@ -80,9 +80,6 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     let outcomes = world.sent.iter().filter_map(|sent| Some(describe(&sent.ended.as_ref()?.1)));
     let faults = plan.faults.iter().map(|(_, _, fault)| format!("fault {}", variant(fault)));
     let paths = records.iter().filter_map(|(_, _, record)| rare_path(record));
-    let ahead =
-        world.sent.iter().filter_map(answers::answer).filter(|it| answers::is_countersigned(it));
-    let paths = paths.chain(ahead.map(|it| format!("countersigned {}", it.facts.status())));
     let twice = world.signatures.iter().flat_map(|signatures| &signatures.unavoidable);
     let paths = paths.chain(twice.map(|_| "signs a lost round again".to_owned()));
     for name in outcomes.map(|name| format!("answer {name}")).chain(faults).chain(paths) {
