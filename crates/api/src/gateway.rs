@@ -179,14 +179,18 @@ impl Gateway {
         self.connection()
     }
 
+    /// A caller hears of an overload at once, so that it can slow down or turn to another broker.
+    fn sender(&self) -> Result<Client> {
+        let client = self.connection()?.client.ending_at_overload();
+        Ok(client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS)))
+    }
+
     pub async fn submit(&self, signed: SignedRequest, options: Options) -> Result<Vec<Sent>> {
-        let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        Ok(client.send_signed_with(Arc::new(signed), options).await?)
+        Ok(self.sender()?.send_signed_with(Arc::new(signed), options).await?)
     }
 
     pub async fn submit_sealed(&self, signed: SignedSeal, options: Options) -> Result<Vec<Sent>> {
-        let client = self.connection()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        Ok(client.send_sealed(Arc::new(signed), options).await?)
+        Ok(self.sender()?.send_sealed(Arc::new(signed), options).await?)
     }
 
     /// The stamp for a request to `group` that is made now.

@@ -166,6 +166,10 @@ pub enum Output {
 pub enum Event {
     /// The end of an action's wait. Each action has exactly one.
     Outcome { id: ActionId, tag: u64, outcome: Outcome },
+    /// Two brokers have said that they are overloaded, of this action or of one just before. That
+    /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] after
+    /// its admit-by time. A request with nothing but orders is not sent again; any other is.
+    Overloaded { id: ActionId, tag: u64, reason: Reason },
     /// An order that had its receipt has proved to be the taker of a cross (M2). A broker that
     /// fails may withhold this; the account's history cannot lack it.
     LateFill { id: ActionId, tag: u64, fill: Fill },
@@ -187,10 +191,6 @@ pub enum Outcome {
     /// So it placed, filled and moved nothing. A cancel-all, a switch or a change of keys leaves no
     /// answer there, and is safe to send again.
     Forgotten,
-    /// Two brokers said that they were overloaded, of this action or of one just before. This is no failure: the action may still run
-    /// until its admit-by time, and only its fate after that is proof. It is unlikely to if it is
-    /// `disowned`, which means that every broker that had it says that it dropped it.
-    Overloaded { disowned: bool },
     /// The certified answer does not fit what was signed. The id was used for another action, or
     /// the group has more than one faulty member.
     Conflict,
@@ -210,6 +210,8 @@ pub enum Delay {
     InDoubt,
     /// Certified: it has run. Part of the proof is with a group that is out of reach.
     Unproven,
+    /// Certified: it has been answered. Brokers say that history no longer keeps the answer.
+    Pruned,
 }
 
 /// Why brokers did not serve a read, a match or a fetch.

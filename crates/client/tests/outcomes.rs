@@ -83,19 +83,49 @@ fn an_answer_that_was_lost_is_found_by_its_fate_or_in_the_history() {
 }
 
 #[test]
-fn overload_is_reported_promptly_and_says_whether_a_broker_may_hold_the_order() {
-    for (first, might) in [(Manner::Reject(Reason::Overloaded), false), (Manner::Paused, true)] {
+fn overload_is_reported_promptly_and_the_order_is_followed_without_more_copies() {
+    for (first, within_ms) in [(Manner::Reject(Reason::Overloaded), 50), (Manner::Paused, 3000)] {
         let mut world = World::new(&[0], 10 * MS);
         world.set_all(Manner::Reject(Reason::Overloaded));
         world.set(0, first);
-        let id = world.place(Gtc);
-        world.run(if might { 3000 } else { 50 });
-        let outcome = world.outcomes.get(&id);
-        assert!(
-            matches!(outcome, Some(Outcome::Overloaded { disowned }) if *disowned != might),
-            "{outcome:?}"
-        );
+        let order = world.place(Gtc);
+        world.run(within_ms);
+        assert!(matches!(world.others[..], [Event::Overloaded { id, .. }] if id == order));
+        let copies = world.brokers.submitted.values().sum::<usize>();
+        world.set_all(Manner::Honest);
+        world.run(15_000 - within_ms);
+        assert!(world.outcomes.is_empty());
+        world.run(1000);
+        let outcome = &world.outcomes[&order];
+        assert!(matches!(outcome, Outcome::NeverRan { hint: Some(Reason::Overloaded), .. }));
+        assert_eq!(world.brokers.submitted.values().sum::<usize>(), copies);
     }
+}
+
+#[test]
+fn an_order_that_fills_after_word_of_an_overload_gets_its_certificate() {
+    for first in [Manner::Delay(5000 * MS), Manner::Swallow] {
+        let mut world = World::new(&[0], 10 * MS);
+        world.set_all(Manner::Reject(Reason::Overloaded));
+        world.set(0, first);
+        let order = world.place(Ioc);
+        world.run(17_000);
+        assert!(matches!(world.others[..], [Event::Overloaded { id, .. }] if id == order));
+        assert_eq!(answer(&world, order).fills.len(), 1, "{first:?}");
+    }
+}
+
+#[test]
+fn a_cancel_that_meets_an_overload_is_sent_until_it_runs() {
+    let mut world = World::new(&[0], 10 * MS);
+    world.set_all(Manner::Reject(Reason::Overloaded));
+    let (trader, cancel) = (world.trader.clone(), Action::Cancel { order: rival().order });
+    let id = world.send(&trader, cancel, Options::default());
+    world.run(1000);
+    assert!(matches!(world.others[..], [Event::Overloaded { .. }]));
+    world.set_all(Manner::Honest);
+    world.run(2500);
+    assert_eq!(answer(&world, id).at, world.brokers.ledger.answers[&id]);
 }
 
 #[test]
@@ -250,7 +280,6 @@ proptest! {
             let ran = world.brokers.ledger.answers.get(id);
             match outcome {
                 Outcome::Answered(answer) => prop_assert_eq!(ran, Some(&answer.at)),
-                Outcome::Overloaded { disowned: false } => {}
                 Outcome::Conflict => prop_assert!(false, "a conflict"),
                 _ => prop_assert_eq!(ran, None),
             }

@@ -73,7 +73,7 @@ fn trade(
         let forgotten = matches!(outcome, Outcome::Forgotten);
         Taker {
             forgotten,
-            overloaded: matches!(outcome, Outcome::Overloaded { .. }),
+            overloaded: sent.met_overload,
             at: sent.at,
             hot,
             broker: sent.act.broker,

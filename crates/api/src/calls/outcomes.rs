@@ -94,7 +94,8 @@ impl Sheet<'_> {
             }
             (Err(failure), _) => ("unknown", json!({ "error": Error::from(failure.clone()) })),
         };
-        let might_run = status == "unknown" && !matches!(ended, Err(Failure::Forgotten(_)));
+        let is_over = matches!(ended, Err(Failure::Forgotten(_) | Failure::Conflict(_)));
+        let might_run = status == "unknown" && !is_over;
         Ok(merge(merge(blank, fields), json!({ "status": status, "might_run": might_run })))
     }
 

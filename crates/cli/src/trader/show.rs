@@ -255,8 +255,8 @@ pub fn unanswered(error: &Error) -> Report {
     let (status, id, might_run) = match error {
         Error::NeverRan { id, .. } => ("never_ran", Some(id), false),
         Error::Forgotten(id) => ("forgotten", Some(id), false),
-        Error::Overloaded { id, .. } => ("overloaded", Some(id), true),
-        Error::Conflict(id) => ("conflict", Some(id), true),
+        Error::Delayed { id, delay: Delay::Pruned } => ("pruned", Some(id), true),
+        Error::Conflict(id) => ("conflict", Some(id), false),
         Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
         Error::Unresolved(id) => ("unresolved", Some(id), true),
         Error::Delayed { id, delay: Delay::InDoubt } => ("in_doubt", Some(id), true),

@@ -20,10 +20,10 @@ impl Core {
         };
         let backs_it =
             |job: &&Job| matches!(job.work, Work::Fetch(_, Purpose::Answer(of)) if of == id);
+        let fetches = || self.jobs.table.values().filter(backs_it);
         match pending.job() {
-            None => {
-                self.jobs.table.values().filter(backs_it).any(is_silent).then_some(Delay::Unproven)
-            }
+            None if fetches().any(|job| self.is_pruned(job)) => Some(Delay::Pruned),
+            None => fetches().any(is_silent).then_some(Delay::Unproven),
             Some(_) if pending.is_in_doubt => Some(Delay::InDoubt),
             Some(job) if !is_silent(self.jobs.table.get(&job)?) => None,
             Some(_) if self.has_broker() => Some(Delay::GroupUnreachable),

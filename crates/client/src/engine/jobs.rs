@@ -54,11 +54,24 @@ pub enum Work {
     Fetch(Fetch, Purpose),
 }
 
+fn may_claim((_, action): &(u64, Action)) -> bool {
+    matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. })
+}
+
+impl Body {
+    /// Whether it has nothing but orders, as far as can be seen.
+    pub fn only_trades(&self) -> bool {
+        match self {
+            Body::Plain(signed) | Body::ToSeal(signed) => {
+                signed.request.actions.iter().all(may_claim)
+            }
+            Body::Sealed(_) => true,
+        }
+    }
+}
+
 impl Work {
     pub fn effort(&self) -> Effort {
-        let may_claim = |(_, action): &(u64, Action)| {
-            matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. })
-        };
         match self {
             Work::Request { body: Body::Plain(signed), .. }
                 if !signed.request.actions.iter().any(may_claim) =>
@@ -87,6 +100,10 @@ pub enum Excuse {
 }
 
 impl Excuse {
+    pub fn reason(self) -> Option<Reason> {
+        if let Excuse::Rejected(reason) = self { Some(reason) } else { None }
+    }
+
     pub fn is_overload(self) -> bool {
         matches!(
             self,
@@ -121,8 +138,8 @@ pub struct Job {
     pub attempts: SmallVec<[Attempt; 2]>,
     pub sends: u32,
     pub first_sent: Micros,
-    /// A copy that no broker disowned has dropped out of `attempts`.
-    pub strayed: bool,
+    /// Why brokers have turned the request away, once the caller has been told.
+    pub turned_away: Option<Reason>,
     pub wait: Wait,
 }
 
@@ -176,8 +193,8 @@ impl Jobs {
         let number = self.take_number();
         self.questions.extend(work.question().map(|id| (id, number)));
         let (attempts, wait) = (SmallVec::new(), Wait::Broker);
-        let job =
-            Job { group, work, preferred, attempts, sends: 0, first_sent: 0, strayed: false, wait };
+        let (sends, first_sent, turned_away) = (0, 0, None);
+        let job = Job { group, work, preferred, attempts, sends, first_sent, turned_away, wait };
         self.table.insert(number, job);
         self.unplaced.push_back(number);
         Ticket(number)

@@ -1,11 +1,11 @@
 //! From the first certified word on an action to its outcome.
 
 use super::Core;
-use super::jobs::{Excuse, Purpose, Subject, Work};
+use super::jobs::{Purpose, Subject, Work};
 use super::receive::AtHand;
 use crate::{Answer, Event, Evidence, Options, Outcome, Proven, Signed, fetches};
 use harbourline_types::{
-    ActionId, Fate, PeerId, Record, RecordRef, SignedRequest, countersigned_fill,
+    ActionId, Fate, PeerId, Reason, Record, RecordRef, SignedRequest, countersigned_fill,
 };
 use std::sync::Arc;
 
@@ -93,6 +93,11 @@ impl Core {
         }
     }
 
+    pub(super) fn tell_overloaded(&mut self, id: ActionId, reason: Reason) {
+        let tag = self.actions.get(&id).map(|pending| pending.tag);
+        self.events.extend(tag.map(|tag| Event::Overloaded { id, tag, reason }));
+    }
+
     /// Gives up on an action. No event follows, though it may still run.
     pub fn abandon(&mut self, id: ActionId) {
         self.sign();
@@ -135,11 +140,9 @@ impl Core {
         match fate {
             Fate::Answered { answer, .. } => self.learn_answer(peer, id, *answer, at_hand),
             Fate::Never => {
-                let attempts =
-                    self.jobs.table.get(&number).into_iter().flat_map(|job| &job.attempts);
-                let hint = attempts.rev().find_map(|attempt| match attempt.excuse {
-                    Some(Excuse::Rejected(reason)) => Some(reason),
-                    _ => None,
+                let hint = self.jobs.table.get(&number).and_then(|job| {
+                    let said = job.attempts.iter().rev().find_map(|it| it.excuse?.reason());
+                    job.turned_away.or(said)
                 });
                 self.advance(peer, id, Stage::Between, false);
                 self.finish(id, Outcome::NeverRan { proof: proven.clone(), hint });

@@ -6,8 +6,8 @@
 use super::Core;
 use super::broker::Broker;
 use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
-use super::pace::{Effort, SECOND};
-use crate::{Outcome, Unserved};
+use super::pace::{Effort, MS, SECOND};
+use crate::Unserved;
 use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -49,7 +49,7 @@ impl Core {
     /// Sends one more copy; false if no broker is ready.
     fn send(&mut self, number: u64) -> bool {
         let now = self.now.monotonic;
-        if self.awaits_locks(number) {
+        if self.awaits_admit_by(number) || self.awaits_locks(number) {
             return true;
         }
         let Some(job) = self.jobs.table.get(&number) else { return true };
@@ -66,7 +66,7 @@ impl Core {
         let Some(job) = self.jobs.table.get_mut(&number) else { return true };
         let repeat = tried.iter().position(|other| *other == peer);
         if let Some(old) = repeat.or((tried.len() == REMEMBERED_ATTEMPTS).then_some(0)) {
-            job.strayed |= job.attempts.remove(old).excuse.is_none();
+            job.attempts.remove(old);
         }
         job.attempts.push(Attempt { peer, session, at: now, excuse: None });
         match job.sends {
@@ -87,6 +87,26 @@ impl Core {
         };
         let due = now + wait.min(LONGEST_GAP.max(patience));
         (job.sends, job.wait) = (job.sends + 1, Wait::Until(due));
+        self.jobs.timers.push(Reverse((due, number)));
+        true
+    }
+
+    /// Whether the job is an order that was turned away, and whose fate is not yet worth asking.
+    /// More copies would add to the overload, and might trade at a price that is seconds old.
+    fn awaits_admit_by(&mut self, number: u64) -> bool {
+        let job = &self.jobs.table[&number];
+        let open = match &job.work {
+            Work::Request { open, body, .. } if job.turned_away.is_some() && body.only_trades() => {
+                open
+            }
+            _ => return false,
+        };
+        let admit_by = open.iter().map(|id| id.admit_by).max().unwrap_or(0);
+        let Some(left) = admit_by.checked_sub(self.group_time(self.now, job.group)) else {
+            return false;
+        };
+        let due = self.now.monotonic.saturating_add(left.saturating_add(1).saturating_mul(MS));
+        self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
         self.jobs.timers.push(Reverse((due, number)));
         true
     }
@@ -183,14 +203,14 @@ impl Core {
     }
 
     fn overdue(&mut self, number: u64) {
-        if self.wait_on(number) || self.accept_excuses(number) {
+        if self.awaits_admit_by(number) || self.wait_on(number) || self.accept_excuses(number) {
             return;
         }
         if self.is_stranded(&self.jobs.table[&number]) {
             return self.resend(number);
         }
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
-        if let Some(last) = job.attempts.last()
+        if let Some(last) = job.attempts.last().filter(|_| job.turned_away.is_none())
             && let Some(broker) = self.pool.get_mut(last.peer)
         {
             broker.doubt(last.at, self.now.monotonic);
@@ -224,6 +244,12 @@ impl Core {
         }
     }
 
+    /// Whether enough brokers have said that nobody keeps what `job` fetches.
+    pub(super) fn is_pruned(&self, job: &Job) -> bool {
+        let denials = job.attempts.iter().filter(|it| it.excuse == Some(Excuse::NoSuchHistory));
+        denials.count() >= AGREE_ON_NO_HISTORY.min(self.pool.most_brokers()).max(1)
+    }
+
     /// `peer` says that it will not answer a job.
     pub(super) fn excused(&mut self, number: u64, peer: PeerId, excuse: Excuse) {
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
@@ -238,6 +264,9 @@ impl Core {
         if self.accept_excuses(number) || !is_last || !is_young || overloads >= AGREE_ON_REJECTION {
             return;
         }
+        if self.jobs.table[&number].turned_away.is_some() {
+            return;
+        }
         if has_other {
             self.resend(number);
         } else {
@@ -246,7 +275,8 @@ impl Core {
         }
     }
 
-    /// Ends a job if enough brokers have given an excuse that the caller should hear.
+    /// Tells the caller an excuse that enough brokers have given. That ends any job but a request.
+    /// Returns whether the job is now not to be sent.
     fn accept_excuses(&mut self, number: u64) -> bool {
         let now = self.now.monotonic;
         let job = &self.jobs.table[&number];
@@ -254,6 +284,7 @@ impl Core {
         let Some(last) = excuses().next_back() else { return false };
         let agreed = |least: usize, count: usize| count >= least.min(self.pool.most_brokers());
         match (&job.work, last) {
+            (Work::Request { .. }, _) if job.turned_away.is_some() => return false,
             (Work::Request { open, .. }, _) => {
                 let undenied = || job.attempts.iter().filter(|attempt| attempt.excuse.is_none());
                 let is_under_way = now < job.first_sent + LONGEST_GAP
@@ -267,18 +298,16 @@ impl Core {
                 if is_under_way || !(is_agreed || is_known) {
                     return false;
                 }
-                let is_foreign = |id| self.actions.get(id).is_some_and(|action| !action.is_new);
-                let disowned =
-                    !job.strayed && undenied().count() == 0 && !open.iter().any(is_foreign);
+                let reason = excuses().rfind(|it| it.is_overload()).and_then(Excuse::reason);
+                let Some(reason) = reason else { return false };
                 let (group, open) = (job.group, open.clone());
                 if is_agreed {
                     self.jobs.overloaded_at = Some(now);
                     self.jobs.budgets.entry(group).or_default().overloaded_at = Some(now);
                 }
-                for id in open {
-                    self.finish(id, Outcome::Overloaded { disowned });
-                }
-                self.jobs.remove(number);
+                open.into_iter().for_each(|id| self.tell_overloaded(id, reason));
+                self.jobs.table.entry(number).and_modify(|job| job.turned_away = Some(reason));
+                return self.awaits_admit_by(number);
             }
             (_, Excuse::Rejected(Reason::CatchingUp)) => return false,
             (Work::Read(_, purpose) | Work::Match(_, purpose) | Work::Fetch(_, purpose), _) => {

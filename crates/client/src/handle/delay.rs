@@ -23,6 +23,9 @@ pub(super) fn describe(id: ActionId, delay: Delay) -> String {
             "{id} was admitted, but its group is cut off from the others in its fill; its funds stay \
              locked until it reaches them or a quorum of all groups, so do not sign anew"
         ),
+        Delay::Pruned => {
+            format!("{id} has been answered, but history no longer keeps that; ask for its fate")
+        }
         Delay::Unproven => {
             format!(
                 "{id} has run, but a group with part of its proof is out of reach; do not sign anew"
@@ -40,7 +43,7 @@ impl Sent {
     pub(super) async fn outcome(mut self) -> Result<Outcome, Error> {
         tokio::select! {
             biased;
-            ended = &mut self.outcome => ended.map_err(|_| Error::Unresolved(self.id)),
+            ended = &mut self.outcome => ended.unwrap_or(Err(Error::Unresolved(self.id))),
             delay = self.client.find_delay(self.id, self.explain_at) => Err(Error::Delayed { id: self.id, delay }),
         }
     }

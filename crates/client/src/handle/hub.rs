@@ -1,6 +1,6 @@
 //! The task behind a client. It runs the handles' commands and routes the core's events to them.
 
-use super::{LateFill, Sent};
+use super::{Error, LateFill, Sent};
 use crate::{Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
 use harbourline_types::{ActionId, SignedRequest, Topic};
 use hashbrown::HashMap;
@@ -19,7 +19,12 @@ struct Awaited {
     deadline: Instant,
     /// Set if it was signed elsewhere, so that several callers may bring it.
     request: Option<Arc<SignedRequest>>,
-    waiters: Vec<oneshot::Sender<Outcome>>,
+    waiters: Vec<Waiter>,
+}
+
+struct Waiter {
+    sender: oneshot::Sender<Result<Outcome, Error>>,
+    ends_at_overload: bool,
 }
 
 pub struct Hub {
@@ -71,8 +76,8 @@ impl Hub {
         let awaited =
             self.actions.entry(id).or_insert(Awaited { deadline, request, waiters: Vec::new() });
         awaited.deadline = awaited.deadline.max(deadline);
-        awaited.waiters.retain(|waiter| !waiter.is_closed());
-        awaited.waiters.push(sender);
+        awaited.waiters.retain(|waiter| !waiter.sender.is_closed());
+        awaited.waiters.push(Waiter { sender, ends_at_overload: client.ends_at_overload });
         Sent { id, outcome, explain_at: Instant::now() + client.explain_after, client }
     }
 
@@ -99,7 +104,17 @@ impl Hub {
         match event {
             Event::Outcome { id, outcome, .. } => {
                 for waiter in self.actions.remove(&id).into_iter().flat_map(|a| a.waiters) {
-                    drop(waiter.send(outcome.clone()));
+                    drop(waiter.sender.send(Ok(outcome.clone())));
+                }
+            }
+            Event::Overloaded { id, reason, .. } => {
+                let Some(Awaited { waiters, .. }) = self.actions.get_mut(&id) else { return };
+                for waiter in waiters.extract_if(.., |waiter| waiter.ends_at_overload) {
+                    drop(waiter.sender.send(Err(Error::Overloaded { id, reason })));
+                }
+                if waiters.is_empty() {
+                    self.actions.remove(&id);
+                    self.driver.core().abandon(id);
                 }
             }
             Event::Reply { ticket, result, .. } => {

@@ -56,13 +56,12 @@ pub enum Error {
     NeverRan { id: ActionId, proof: Arc<Proven>, hint: Option<Reason> },
     #[error("{0} is too old for its group to know; it placed, filled and moved nothing")]
     Forgotten(ActionId),
-    /// Not a failure: see [`crate::Outcome::Overloaded`].
+    /// Not a failure. Only a handle from [`Client::ending_at_overload`] gives this.
     #[error(
-        "the brokers are overloaded{}; {id} may still run until {}, so ask for its fate",
-        if *.disowned { " and say that they dropped it" } else { "" },
+        "brokers say that {reason}; {id} may still run until {}, so ask for its fate",
         crate::time_text(.id.admit_by)
     )]
-    Overloaded { id: ActionId, disowned: bool },
+    Overloaded { id: ActionId, reason: Reason },
     #[error("the certified answer to {0} does not fit what was signed; was its id used twice?")]
     Conflict(ActionId),
     /// Not a failure: the action may have run, or may yet. Ask for its fate.
@@ -147,6 +146,7 @@ pub struct Client {
     action_timeout: Duration,
     /// From when on a wait for an action ends with what holds it up.
     explain_after: Duration,
+    ends_at_overload: bool,
     observer: Option<Arc<dyn Fn(ActionId) + Send + Sync>>,
 }
 
@@ -168,6 +168,7 @@ impl Client {
             read_timeout,
             action_timeout,
             explain_after: EXPLAIN_AFTER,
+            ends_at_overload: false,
             observer: None,
         })
     }
@@ -178,6 +179,13 @@ impl Client {
         let timeout = timeout.min(LONGEST_WAIT);
         let (read_timeout, action_timeout, explain_after) = (timeout, timeout, timeout);
         Client { read_timeout, action_timeout, explain_after, ..self.clone() }
+    }
+
+    /// A handle whose wait for an action ends as soon as brokers turn it away for overload. That is
+    /// for a caller who passes the word on, or learns the fate itself. By default the wait goes on,
+    /// since the action may still trade (journal 160).
+    pub fn ending_at_overload(&self) -> Client {
+        Client { ends_at_overload: true, ..self.clone() }
     }
 
     /// A handle that gives `observer` the id of each action that it signs, before that is sent. A

@@ -1,5 +1,6 @@
 //! The calls that a trader signs.
 
+use super::past::unless_pruned;
 use super::{Client, Error};
 use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, Unserved, admitting_group};
 use harbourline_types::{
@@ -13,13 +14,15 @@ use tokio::task::JoinSet;
 
 /// The pause between two questions about an earlier try that is still pending.
 const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
-/// If an answer this young is not served, a member is catching up: it has not been pruned.
-const SURELY_KEPT_MS: Millis = 120_000;
+/// A young answer that members do not serve may be on its way to them, so it is asked for this often
+/// more, a second apart.
+const YOUNG_MS: Millis = 120_000;
+const TRIES_WHILE_YOUNG: usize = 3;
 
 /// An action that is under way. Dropping this does not stop it.
 pub struct Sent {
     pub id: ActionId,
-    pub(super) outcome: oneshot::Receiver<Outcome>,
+    pub(super) outcome: oneshot::Receiver<Result<Outcome, Error>>,
     pub(super) explain_at: tokio::time::Instant,
     /// Keeps the connection open.
     pub(super) client: Client,
@@ -53,7 +56,6 @@ impl Sent {
             Outcome::Answered(answer) => unless_refused(*answer),
             Outcome::NeverRan { proof, hint } => Err(Error::NeverRan { id, proof, hint }),
             Outcome::Forgotten => Err(Error::Forgotten(id)),
-            Outcome::Overloaded { disowned } => Err(Error::Overloaded { id, disowned }),
             Outcome::OfferGone(proof) => Err(Error::OfferGone { id, proof }),
             Outcome::Conflict => Err(Error::Conflict(id)),
         }
@@ -96,25 +98,24 @@ impl Client {
     /// The answer to `first`, which an earlier try sent, once it has one.
     pub async fn first_answer(&self, first: ActionId, mut fate: Fate) -> Result<Answer, Error> {
         let deadline = tokio::time::Instant::now() + self.action_timeout;
-        let found = async {
-            while matches!(fate, Fate::Pending { .. }) && tokio::time::Instant::now() < deadline {
-                tokio::time::sleep(POLL_GAP).await;
-                fate = self.fate_alone(first).await.ok()?.value;
+        let unresolved = |_| Error::Unresolved(first);
+        while matches!(fate, Fate::Pending { .. }) && tokio::time::Instant::now() < deadline {
+            tokio::time::sleep(POLL_GAP).await;
+            fate = self.fate_alone(first).await.map_err(unresolved)?.value;
+        }
+        let Fate::Answered { answer: at, .. } = fate else { return Err(Error::Unresolved(first)) };
+        for tries_left in (0..=TRIES_WHILE_YOUNG).rev() {
+            let found = unless_pruned(self.answer_at(first, at).await).map_err(unresolved)?;
+            if let Some(answer) = found {
+                return unless_refused(Answer { is_repeat: true, ..answer });
             }
-            let Fate::Answered { answer, .. } = fate else { return None };
-            Some(self.answer_at(first, answer).await)
-        };
-        let kept_until = first.admit_by.saturating_add(SURELY_KEPT_MS);
-        let answer = match found.await {
-            Some(Ok(answer)) => answer,
-            Some(Err(pruned @ Error::Unserved(Unserved::NoSuchHistory)))
-                if self.time(first.group).await.is_ok_and(|now| now > kept_until) =>
-            {
-                return Err(pruned);
+            let now = self.time(first.group).await.map_err(unresolved)?;
+            if tries_left == 0 || now > first.admit_by.saturating_add(YOUNG_MS) {
+                break;
             }
-            _ => return Err(Error::Unresolved(first)),
-        };
-        unless_refused(Answer { is_repeat: true, ..answer })
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+        Err(Unserved::NoSuchHistory.into())
     }
 
     /// Changes an open order's price or size. It goes to the back of its price, under a new id.

@@ -128,7 +128,9 @@ fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
     set_short(&mut net, MEMBERS[3], true);
     let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
     let refused = net.submit(0, sell, Options::default());
-    assert!(matches!(net.outcome(refused), Some((_, Outcome::Overloaded { .. }))));
+    net.run(1_000);
+    let is_told = |event: &_| matches!(event, harbourline_client::Event::Overloaded { id, .. } if *id == refused);
+    assert!(net.events.iter().any(|(_, event)| is_told(event)));
     assert!(status(&net, MEMBERS[0]).problems[0].contains("the group is short of disk space"));
     act(&mut net, 0, Action::Cancel { order: first });
     let buy = order(limit(0, Side::Buy, 11, 2), TimeInForce::Ioc);

@@ -63,16 +63,12 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
                 recorded.is_none_or(|(_, record)| matches!(record, Record::Refused { .. }))
             }
             Some(Outcome::Forgotten) => recorded.is_none_or(|(_, record)| leaves_no_trace(record)),
-            Some(Outcome::Overloaded { .. }) => {
-                let excused = world.plan.disturbed.contains(&id.group);
-                ensure!(
-                    excused,
-                    "{id} met overload: its group stalled with at most one faulty member"
-                );
-                true
-            }
             _ => false,
         };
+        ensure!(
+            !sent.met_overload || world.plan.disturbed.contains(&id.group),
+            "{id} met overload: its group stalled with at most one faulty member"
+        );
         let lost_a_group = answer(sent).and_then(Answer::refusal).filter(|reason| {
             matches!(reason, Reason::FillAborted | Reason::GroupUnreachable | Reason::Overloaded)
         });

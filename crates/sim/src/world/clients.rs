@@ -32,6 +32,7 @@ pub struct Sent {
     /// When it was called for, and a number that orders calls of one moment.
     pub called: (Micros, u64),
     pub ended: Option<(Micros, Outcome)>,
+    pub met_overload: bool,
 }
 
 impl Client {
@@ -112,7 +113,10 @@ impl World<'_> {
         };
         match submitted {
             Err(SubmitError::Duplicate) => {}
-            id => self.sent.push(Sent { id: id?, act, at: self.now, called, ended: None }),
+            id => {
+                let (at, ended, met_overload) = (self.now, None, false);
+                self.sent.push(Sent { id: id?, act, at, called, ended, met_overload })
+            }
         }
         Ok(())
     }
@@ -182,6 +186,9 @@ impl World<'_> {
                     self.follow_up(client, answer);
                 }
                 self.sent[tag as usize - self.forgotten].ended = Some((self.now, outcome));
+            }
+            Event::Overloaded { tag, .. } => {
+                self.sent[tag as usize - self.forgotten].met_overload = true;
             }
             Event::Reply { ticket, result, .. } => {
                 if let Ok(Reply::Reading(_, proof)) = &result {

@@ -101,6 +101,7 @@ impl Load<'_> {
             keys: Keys::default(),
             outcomes: Vec::with_capacity(share.actions.len()),
             actions: share.actions,
+            overloaded_us: Default::default(),
             next_send_us: 0,
             last_event_us: 0,
             mean_wait_us: 0,
@@ -117,6 +118,8 @@ struct Sender<'a> {
     actions: Vec<&'a Timed>,
     /// One for each action sent so far.
     outcomes: Vec<Outcome>,
+    /// When brokers turned away the actions whose outcomes have yet to come, by tag.
+    overloaded_us: std::collections::HashMap<u64, Micros>,
     next_send_us: Micros,
     last_event_us: Micros,
     mean_wait_us: Micros,
@@ -209,7 +212,19 @@ impl Sender<'_> {
             self.last_event_us = now_us;
         }
         match event {
+            Event::Overloaded { tag, .. } => _ = self.overloaded_us.insert(tag, now_us),
             Event::Outcome { id, tag, outcome } => {
+                // An action that was turned away, and proves not to have run, was refused then.
+                if let (
+                    Some(told_us),
+                    client::Outcome::NeverRan { .. } | client::Outcome::Forgotten,
+                ) = (self.overloaded_us.remove(&tag), &outcome)
+                {
+                    let outcome = &mut self.outcomes[tag as usize];
+                    (outcome.answered_us, outcome.refusal) =
+                        (Some(told_us), Some(Reason::Overloaded));
+                    return;
+                }
                 let refusal = match outcome {
                     client::Outcome::Answered(answer) => {
                         self.witness(&answer.evidence);
@@ -221,7 +236,6 @@ impl Sender<'_> {
                         Some(Reason::OfferGone)
                     }
                     client::Outcome::NeverRan { hint, .. } => Some(hint.unwrap_or(Reason::TooLate)),
-                    client::Outcome::Overloaded { .. } => Some(Reason::Overloaded),
                     // The client has no certified answer, so the action stays unanswered.
                     client::Outcome::Forgotten | client::Outcome::Conflict => return,
                 };
