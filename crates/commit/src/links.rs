@@ -3,7 +3,7 @@
 use crate::{Event, bundles::Bundles, inbox::Inbox, outbox::Outbox, world::World};
 use harbourline_types::{
     Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
-    Record, RecordRef, SignedRequest, Ticks, Verifier, version::Rule,
+    Record, RecordRef, SignedRequest, Ticks, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -117,7 +117,7 @@ impl World for Live<'_> {
     }
 
     fn appeal(&mut self, to: GroupId, appeal: Appeal) {
-        if to != self.me && appeal.step.is_bare() && self.out.rules().has(Rule::FullPanel) {
+        if to != self.me && appeal.step.is_bare() {
             self.links.with(to).bundles.add(appeal);
         } else {
             self.send(to, Message::Panel(Box::new(appeal)));

@@ -1,13 +1,10 @@
 //! What a proposer notes about each place on its panel.
 
-use harbourline_types::{DRAWN_GROUPS, version};
 use serde::{Deserialize, Serialize};
 
 /// A set of places, with a bit for each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Places(
-    #[serde(deserialize_with = "version::changed_in_2::<_, [u8; 1], _>")] Vec<u8>,
-);
+pub(crate) struct Places(Vec<u8>);
 
 impl Places {
     pub fn has(&self, place: usize) -> bool {
@@ -26,10 +23,7 @@ impl Places {
 
 /// For each place that refused a ballot, the number that it has promised.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Refusals(
-    #[serde(deserialize_with = "version::changed_in_2::<_, [Option<u64>; DRAWN_GROUPS], _>")]
-    Vec<Option<u64>>,
-);
+pub(crate) struct Refusals(Vec<Option<u64>>);
 
 impl Refusals {
     pub fn note(&mut self, place: usize, promised: u64) {
@@ -43,21 +37,5 @@ impl Refusals {
             .iter()
             .enumerate()
             .filter_map(|(place, number)| number.filter(|_| !agreed.has(place)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use harbourline_types::{codec, version::Rules};
-
-    #[test]
-    fn an_appeal_that_the_first_release_saved_goes_on() {
-        let saved =
-            codec::encode(&(0b101_u8, [Some(7_u64), Some(9), None, None, None, None, None, None]));
-        let read = || codec::decode::<(Places, Refusals)>(&saved);
-        let (agreed, refusals) = version::decoding(Rules::FIRST, read).unwrap();
-        assert_eq!([0, 1, 2, 8].map(|place| agreed.has(place)), [true, false, true, false]);
-        assert_eq!(refusals.numbers_outside(&agreed).collect::<Vec<_>>(), [9]);
     }
 }

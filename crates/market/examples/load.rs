@@ -3,7 +3,7 @@
 //!     cargo run --release -p harbourline-market --example load -- assets=60,rate=40000,seconds=20
 //!
 //! Groups commit every 20 ms, and every input travels for 5 to 25 ms of made-up time. A second
-//! argument multiplies those times, and a third, `first`, runs the first rules.
+//! argument multiplies those times.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/harness/mod.rs"]
@@ -24,9 +24,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut generator = Generator::new(&spec)?;
     let slow: Millis = std::env::args().nth(2).map_or(Ok(1), |factor| factor.parse())?;
     let (commit_ms, delay_ms) = (20 * slow, (5 * slow, 25 * slow));
-    let revised = std::env::args().nth(3).is_none_or(|rules| rules != "first");
-    let conditions =
-        Conditions { commit_ms, delay_ms, revised, history: false, ..Conditions::CALM };
+    let conditions = Conditions { commit_ms, delay_ms, history: false, ..Conditions::CALM };
     let mut player = Player::new(generator.setup(), conditions, 1);
     let mut sent = BTreeMap::<_, Vec<_>>::new();
     let (mut began, mut frozen) = (None, (0, Vec::new()));

@@ -3,12 +3,10 @@
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::orders::prefetch::Ahead;
 use crate::state::snapshot::{self, Parts};
-use crate::state::{Exchange, Origin, Revised, Timer};
-use crate::tables::Mark;
+use crate::state::{Exchange, Origin, Timer};
 use harbourline_seal::Sealing;
 use harbourline_types::{
-    Bytes, Input, Machine, Millis, Output, Query, Read, Reason, Record, Rule, Seat,
-    codec::DecodeError,
+    Bytes, Input, Machine, Millis, Output, Reason, Record, Seat, codec::DecodeError,
 };
 use std::borrow::Cow;
 
@@ -20,21 +18,19 @@ const RECORDS_PER_ACTION: usize = 1;
 impl Exchange {
     fn take_input(&mut self, seat: Seat, input: &Input, ahead: &mut Ahead, out: &mut Output) {
         match input {
-            Input::Request { request, broker } => self.admit(request, (seat, *broker), ahead, out),
+            Input::Request { request, .. } => self.admit(request, ahead, out),
             Input::Stream(extract)
                 if !self.core.members.believes(&self.genesis, &extract.header) => {}
             Input::Stream(extract) => self.engine.receive(extract, out),
-            Input::Read(read) if out.rules().has(Rule::OwnFills) => self.hold_read(seat, read, out),
-            Input::Read(read) => self.read(read, Vec::new(), out),
+            Input::Read(read) => self.hold_read(seat, read, out),
             Input::Match(hint) => self.take_hint(hint, out),
             Input::Approval(approval) => {
-                self.core.members.approve((&self.genesis, self.group), (seat, approval), out);
+                self.core.members.approve((&self.genesis, self.group), (seat, approval));
             }
             Input::Membership(input) => {
                 self.core.members.take((&self.genesis, self.group), (seat, input), out);
             }
-            Input::Revise => self.revise(out),
-            Input::Sealed { .. } | Input::Unsealing(_) => {}
+            Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) => {}
             Input::Signer(report) => self.take_report(seat, report, out),
         }
     }
@@ -46,9 +42,6 @@ impl Exchange {
 
     /// The inputs that run in this commit, in their order (J4).
     fn sequence<'a>(&mut self, inputs: Vec<(Seat, &'a Input)>) -> Vec<(Seat, Cow<'a, Input>)> {
-        if !self.core.rules.has(Rule::Sealing) {
-            return inputs.into_iter().map(|(seat, input)| (seat, Cow::Borrowed(input))).collect();
-        }
         let committee = self.core.members.succession.committee(&self.genesis, self.group);
         self.core.sealing.sequence(self.engine.verifier(), committee, &inputs)
     }
@@ -58,19 +51,6 @@ impl Exchange {
         if std::mem::replace(&mut self.core.rules, out.rules()) != out.rules() {
             out.push(Record::Rules(out.rules()));
         }
-        if out.rules().has(Rule::Revised) {
-            self.revise(out);
-        }
-        if out.rules().has(Rule::Stars) {
-            self.engine.track_lateness();
-        }
-    }
-
-    fn revise(&mut self, out: &Output) {
-        self.revised.get_or_insert_with(|| {
-            let (named, shelters) = Default::default();
-            Revised { since: Mark::next(out), named, shelters }
-        });
     }
 
     /// Follows the last step through: fills first, then the offers that they freed or used up,
@@ -128,9 +108,7 @@ impl Machine for Exchange {
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
         self.core.now = out.time();
         self.adopt_rules(out);
-        if out.rules().has(Rule::LastingFates) {
-            self.core.horizon.note_commit(out.time(), self.genesis.timings.fate_retention_ms);
-        }
+        self.core.horizon.note_commit(out.time(), self.genesis.timings.fate_retention_ms);
         let sequenced = self.sequence(inputs.collect());
         let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();
         let due = self.take_turns(&mut fresh);
@@ -140,24 +118,14 @@ impl Machine for Exchange {
         self.scratch.claim_work = Default::default();
         self.scratch.closes_left = CLOSES_PER_COMMIT;
         // These come before the inputs, since no input may use an order whose time has passed.
-        if out.rules().has(Rule::Stops)
-            && self.switches.first().is_some_and(|due| due.0 <= out.time())
-        {
+        if self.switches.first().is_some_and(|due| due.0 <= out.time()) {
             self.fire_switches(out);
             self.give_up_stopped_fills(out);
         }
         self.expire(out);
         self.serve_deferred(out);
-        let mut balance_reads = Vec::new();
         for (seat, input) in inputs {
-            match input {
-                Input::Read(read @ Read { query: Query::Balances(_), .. })
-                    if !out.rules().has(Rule::OwnFills) =>
-                {
-                    balance_reads.push(read)
-                }
-                _ => self.take_input(seat, input, &mut ahead, out),
-            }
+            self.take_input(seat, input, &mut ahead, out);
             self.follow_through(out);
         }
         self.engine.on_time(out);
@@ -173,8 +141,6 @@ impl Machine for Exchange {
         self.publish_gone(out);
         self.engine.end_commit(out);
         self.accounts.chain(out);
-        // Only now does each account's sequence number cover its amounts.
-        balance_reads.into_iter().for_each(|read| self.read(read, Vec::new(), out));
         self.resume_reads(out);
         self.core.members.conclude(out);
         if let Some(Record::Handover(handover)) = out.records().last() {

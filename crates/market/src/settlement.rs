@@ -8,7 +8,7 @@ use crate::tables::Mark;
 use harbourline_commit::Event;
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Fee, FillId, FillKind, FillStage, Filled, GroupId, Limit, Output,
-    Party, Reason, Record, RecordRef, Rule, Trade, limits::MAX_TRADES, participants,
+    Party, Reason, Record, RecordRef, Trade, limits::MAX_TRADES, participants,
 };
 use std::collections::BTreeMap;
 
@@ -94,9 +94,7 @@ impl Exchange {
             }
             self.print(fill, at, trade);
         }
-        if out.rules().has(Rule::OwnFills) {
-            self.tally(with, &filled.terms);
-        }
+        self.tally(with, &filled.terms);
         self.credit(&filled, at);
         out.push(Record::Filled(filled));
         for (order, (from, to, amount)) in fees {

@@ -1,8 +1,7 @@
 //! Everything that depends on a version. The wire, the disk and the ledger's rules each have a
 //! number, and none of them is part of the network's id.
 
-use serde::{Deserialize, Deserializer, Serialize};
-use std::cell::Cell;
+use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
 /// The versions of the messages between peers, and with clients, that this build speaks.
@@ -28,7 +27,7 @@ impl Rules {
     /// Every group starts under these. They are kept only to replay stored logs.
     pub const FIRST: Rules = Rules(1);
     /// The rules that this build states in its blocks.
-    pub const NEWEST: Rules = Rules(2);
+    pub const NEWEST: Rules = Rules(3);
 
     pub fn has(self, rule: Rule) -> bool {
         self >= rule.since()
@@ -91,58 +90,5 @@ pub enum Rule {
 impl Rule {
     fn since(self) -> Rules {
         Rules(2)
-    }
-}
-
-thread_local! {
-    static DECODING: Cell<Rules> = const { Cell::new(Rules::NEWEST) };
-}
-
-/// Runs `decode` on state that was saved by a build whose newest rules were `saved_by`. Serde
-/// gives a derived field no context, so the version is kept beside the thread.
-pub fn decoding<T>(saved_by: Rules, decode: impl FnOnce() -> T) -> T {
-    let outer = DECODING.replace(saved_by);
-    let decoded = decode();
-    DECODING.set(outer);
-    decoded
-}
-
-/// For `#[serde(deserialize_with)]` on a field of checkpointed state that version 1 lacks. In a
-/// checkpoint of that version it reads nothing, and gives the default.
-pub fn added_in_2<'de, D, T>(deserializer: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de> + Default,
-{
-    if DECODING.get() < Rules(2) { Ok(T::default()) } else { T::deserialize(deserializer) }
-}
-
-/// The same for a field that had the type `Old` in version 1.
-pub fn changed_in_2<'de, D, Old, T>(deserializer: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    Old: Deserialize<'de> + Into<T>,
-    T: Deserialize<'de>,
-{
-    if DECODING.get() < Rules(2) {
-        Old::deserialize(deserializer).map(Into::into)
-    } else {
-        T::deserialize(deserializer)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::codec;
-
-    #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    struct State(u8, #[serde(deserialize_with = "added_in_2")] u64, u8);
-
-    #[test]
-    fn an_added_field_is_absent_from_old_state_only() {
-        let old = decoding(Rules::FIRST, || codec::decode::<State>(&[7, 9]));
-        assert_eq!(old.unwrap(), State(7, 0, 9));
-        assert_eq!(codec::decode::<State>(&[7, 8, 9]).unwrap(), State(7, 8, 9));
     }
 }

@@ -9,7 +9,7 @@ use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::settings::Settings;
 use crate::tables::Paged;
 use harbourline_types::{
-    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, version,
+    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record,
 };
 use serde::{Deserialize, Serialize};
 use std::hint::black_box;
@@ -34,7 +34,6 @@ pub struct Saved {
     balance: Balance,
     open_orders: u32,
     settings: Option<Box<Settings>>,
-    #[serde(deserialize_with = "version::added_in_2")]
     tally: u64,
 }
 

@@ -1,6 +1,6 @@
 //! What an owner has set for its account.
 
-use harbourline_types::{Millis, PublicKey, Stamp, version};
+use harbourline_types::{Millis, PublicKey, Stamp};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,20 +14,14 @@ pub struct Settings {
     pub switch: Option<Millis>,
     /// The admit-by time of the request that last set the switch.
     pub switch_as_of: Millis,
-    /// When the account's aborts will be paid off (C6).
-    pub debt_until: Millis,
     /// When the switch's setting was signed (O5).
-    #[serde(deserialize_with = "version::added_in_2")]
     pub switch_signed: Option<Stamp>,
     /// When each session's latest grant or revocation of each key was signed, in the order in which
     /// they ran. One session's are ordered exactly, so another's must not stand in for them.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub keys_signed: Vec<(PublicKey, Stamp)>,
     /// No grant that was signed before this takes effect. It stands for entries that were dropped.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub no_grants_before: Millis,
     /// The latest that the switch's setting can have been signed.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub switch_signed_by: Millis,
 }
 

@@ -7,14 +7,14 @@ use crate::bounds::{
 };
 use crate::claims::plan::{Decision, Reach};
 use crate::state::{Exchange, Hold, Timer};
-use harbourline_types::{Account, ActionId, MarketId, Output, Reason, Rule, limits::MAX_TRADES};
+use harbourline_types::{Account, ActionId, MarketId, Output, Reason, limits::MAX_TRADES};
 
 impl Exchange {
     /// How many offers a claim may use now, and what becomes of it if it needs more.
     pub(crate) fn reach(&self, hold: &Hold) -> Reach {
         let whole = Reach { offers: MAX_TRADES, past_it: Decision::Refuse(Reason::TooManyOffers) };
         let work = &self.scratch.claim_work;
-        if work.all == 0 || !self.core.rules.has(Rule::CommitBudget) {
+        if work.all == 0 {
             return whole;
         }
         let market = self.made_here(&hold.open).next().unwrap_or(hold.first_leg()).limit.market;
@@ -46,14 +46,12 @@ impl Exchange {
     /// Opens an ioc's next fill once its trader's earlier ones have ended. Side by side they would
     /// only share one allowance, in far more fills.
     pub(crate) fn continue_in_turn(&mut self, order: ActionId, out: &mut Output) {
-        if out.rules().has(Rule::CommitBudget) {
-            let line = self.core.continuing.entry(self.line_of(&order)).or_default();
-            if line.front() != Some(&order) {
-                line.push_back(order);
-            }
-            if line.front() != Some(&order) {
-                return;
-            }
+        let line = self.core.continuing.entry(self.line_of(&order)).or_default();
+        if line.front() != Some(&order) {
+            line.push_back(order);
+        }
+        if line.front() != Some(&order) {
+            return;
         }
         self.attempt(order, out);
     }

@@ -2,7 +2,7 @@
 
 use crate::bounds::{MAX_BACKLOG, OPENED_ACTIONS, OPENED_WORK, REQUEST_WORK_PER_COMMIT};
 use crate::state::Exchange;
-use harbourline_types::{Action, Input, Rule, SEATS, Seat, participants};
+use harbourline_types::{Action, Input, SEATS, Seat, participants};
 
 /// The work of a request apart from its actions, or of a hint.
 const INPUT_WORK: usize = 2;
@@ -30,9 +30,6 @@ impl Exchange {
     /// Takes out of `inputs` those that must wait, and gives those whose wait is over.
     pub(crate) fn take_turns(&mut self, inputs: &mut Vec<(Seat, &Input)>) -> Vec<(Seat, Input)> {
         let (mut due, mut spent) = (Vec::new(), [0; SEATS]);
-        if !self.core.rules.has(Rule::CommitBudget) {
-            return due;
-        }
         for (seat, backlog) in Seat::ALL.into_iter().zip(&mut self.core.backlogs) {
             while spent[seat.index()] < REQUEST_WORK_PER_COMMIT
                 && let Some((work, input)) = backlog.inputs.pop_front()

@@ -4,7 +4,7 @@ use crate::accounts::AccountNo;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
     Atoms, CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef,
-    Side, Ticks, version,
+    Side, Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -42,7 +42,6 @@ pub struct Offer {
     pub activity: Option<Box<Activity>>,
 }
 
-/// One byte, which version 1 stored as the bool for post-only.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Flags(u8);
 
@@ -94,10 +93,8 @@ pub struct Activity {
     /// Set once it must close as soon as no fill holds it (O4).
     pub closing: Option<CloseCause>,
     /// What the orders that it replaced took off its signed size (O3).
-    #[serde(deserialize_with = "version::added_in_2")]
     pub counted: Lots,
     /// In escrow besides its cost, until it ends (O13).
-    #[serde(deserialize_with = "version::added_in_2")]
     pub bond: Atoms,
 }
 

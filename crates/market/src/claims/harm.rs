@@ -6,16 +6,16 @@
 use crate::book::offer::rank;
 use crate::claims::plan::{Decision, Plan};
 use crate::state::Exchange;
-use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason, Rule};
+use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason};
 
 /// A trader owes this many times what it kept another claim waiting.
 const COST: Millis = 10;
 /// The debt past which its sweeps are refused, and the most that it can owe.
-pub(crate) const LIMIT_MS: Millis = 30_000;
+const LIMIT_MS: Millis = 30_000;
 const MOST_DEBT_MS: Millis = 2 * LIMIT_MS;
 const PRUNE_EVERY_MS: Millis = 1_000;
 
-pub(crate) fn is_network_failure(reason: Reason) -> bool {
+fn is_network_failure(reason: Reason) -> bool {
     matches!(reason, Reason::GroupUnreachable | Reason::FillAborted | Reason::Overloaded)
 }
 
@@ -52,9 +52,6 @@ impl Exchange {
 
     /// Marks the sweeps that keep the claim `fill` from offers which it would have had.
     pub(super) fn note_harm(&mut self, fill: FillId, decision: Decision, plan: &Plan) {
-        if !self.core.rules.has(Rule::Stars) {
-            return;
-        }
         let queued_on = plan.offers.iter().filter(|_| decision == Decision::Queue);
         let obstacles = queued_on.flat_map(|(slot, _)| &self.offers[*slot].activity().obstacles);
         let others = obstacles.copied().chain(self.ties_passed_over(fill, plan));
@@ -77,7 +74,7 @@ impl Exchange {
         let legs = (0..).zip(&self.core.holds[&fill].open.legs);
         legs.filter(|(_, leg)| leg.offers.is_empty()).flat_map(move |(position, leg)| {
             let rank = |price| rank(leg.limit.side.opposite(), price);
-            let shelter = self.revised.as_ref().and_then(|all| all.shelters.get(&leg.limit.market));
+            let shelter = self.core.shelters.get(&leg.limit.market);
             let ties = shelter.map(|shelter| &shelter.ties).filter(|ties| !ties.is_empty());
             let beyond = ties.map_or(0, |_| {
                 let trades = || plan.trades.iter().filter(|trade| trade.leg == position);

@@ -9,7 +9,7 @@ use crate::state::Hold;
 use crate::state::Timer;
 use harbourline_types::{
     CloseCause, FillId, FillKind, GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading,
-    Reason, Record, Rule, Side, Ticks, limits,
+    Reason, Record, Side, Ticks, limits,
 };
 
 /// The pause after a match that cleared nothing. It doubles with each further one, up to the cap.
@@ -143,7 +143,7 @@ impl Exchange {
         self.serves(hint.market)
             && self.core.crosses.get(&hint.market).is_some_and(is_due)
             && self.crossing(hint.market).next().is_some()
-            && (!self.core.rules.has(Rule::WholeAnswers) || self.names_a_cross(hint))
+            && self.names_a_cross(hint)
     }
 
     /// Whether this group's offer in `hint` is one that would claim. It cannot see the other's.

@@ -4,7 +4,7 @@ use crate::book::offer::{Offer, Slot};
 use crate::state::Exchange;
 use crate::state::Hold;
 use foldhash::HashMap;
-use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Rule, Trade};
+use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Trade};
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
 pub const MAX_DEAD: usize = 512;
@@ -88,7 +88,7 @@ impl Exchange {
         };
         let is_short =
             matches!(decision, Decision::Queue | Decision::Refuse(Reason::NotEnoughOffered));
-        let may_fit = is_short && hold.is_all_or_none() && self.core.rules.has(Rule::FittedLegs);
+        let may_fit = is_short && hold.is_all_or_none();
         if !(may_fit && planner().shares_a_market()) {
             return (decision, plan);
         }
@@ -202,10 +202,7 @@ impl<'a> Planner<'a> {
 
     /// A take of an offer that is all reserved may have its refusal already (C9), so it must change nothing.
     fn may_be_refused_at_home(&self, leg: &Leg, offer: &Offer) -> bool {
-        self.exchange.core.rules.has(Rule::Stars)
-            && self.hold.open.kind == FillKind::Partial
-            && leg.offers.len() == 1
-            && offer.unreserved() == 0
+        self.hold.open.kind == FillKind::Partial && leg.offers.len() == 1 && offer.unreserved() == 0
     }
 
     /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).

@@ -4,7 +4,7 @@ use crate::book::offer::Slot;
 use crate::claims::plan::{Decision, Plan};
 use crate::state::Exchange;
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, FillKind, MarketId, Note, Open, Output, Reason, Record, Rule,
+    ClaimResult, Claimed, FillId, FillKind, MarketId, Note, Open, Output, Reason, Record,
 };
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ impl Exchange {
     /// Serves the claims that were held up, until one is held up again. Markets take turns to be first.
     pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
         let mut markets: Vec<_> = std::mem::take(&mut self.core.deferred).into_iter().collect();
-        if out.rules().has(Rule::CommitBudget) && !markets.is_empty() {
+        if !markets.is_empty() {
             let first = out.height() as usize % markets.len();
             markets.rotate_left(first);
         }
@@ -92,14 +92,11 @@ impl Exchange {
         let own_offers = plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
         self.send_note(fill, Note { own_offers, ..Note::default() }, out);
         let leg = self.core.holds[&fill].first_leg();
-        if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..])
-            && out.rules().has(Rule::WholeAnswers)
-        {
+        if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..]) {
             self.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
         }
         match self.core.holds[&fill].open.kind {
-            FillKind::Sweep(_) | FillKind::Star(_) => self.set_aside(fill, plan),
-            FillKind::Whole if out.rules().has(Rule::WholeAnswers) => self.set_aside(fill, plan),
+            FillKind::Sweep(_) | FillKind::Star(_) | FillKind::Whole => self.set_aside(fill, plan),
             _ => plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out)),
         }
     }

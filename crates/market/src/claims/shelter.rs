@@ -11,7 +11,7 @@ use crate::state::Exchange;
 use crate::state::Hold;
 use crate::state::Timer;
 use crate::state::{Shelter, Tie, Waiter};
-use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Output, Rule};
+use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Output};
 
 /// A market owes this many times what was tied in vain, and the debt drains in real time. So it
 /// can be tied for a tenth of the time before it is sheltered.
@@ -23,11 +23,11 @@ const WAITERS_COMPARED: usize = 64;
 
 impl Exchange {
     fn shelter(&self, market: MarketId) -> Option<&Shelter> {
-        self.revised.as_ref()?.shelters.get(&market)
+        self.core.shelters.get(&market)
     }
 
-    fn shelter_mut(&mut self, market: MarketId) -> Option<&mut Shelter> {
-        Some(self.revised.as_mut()?.shelters.entry(market).or_default())
+    fn shelter_mut(&mut self, market: MarketId) -> &mut Shelter {
+        self.core.shelters.entry(market).or_default()
     }
 
     /// The rank of the best price that a claim could get by waiting, if the market is sheltered.
@@ -68,7 +68,7 @@ impl Exchange {
         // A tie lasts for one claim's wait and a few hops at most.
         let until = self.core.now.saturating_add(self.genesis.timings.claim_wait_ms / 2 * 3);
         self.core.timers.insert((until, Timer::Market(market)));
-        let Some(shelter) = self.shelter_mut(market) else { return false };
+        let shelter = self.shelter_mut(market);
         let turn = shelter.next_turn();
         shelter.waiters.push_back(Waiter { turn, fill, until });
         true
@@ -97,8 +97,7 @@ impl Exchange {
                 && (leg.offers.len() != 1 || leg.offers[0] == id)
         };
         let mut holds = shelter.waiters.iter().filter_map(|it| self.core.holds.get(&it.fill));
-        !self.core.rules.has(Rule::Stars)
-            || shelter.waiters.len() > WAITERS_COMPARED
+        shelter.waiters.len() > WAITERS_COMPARED
             || holds.any(|hold| self.made_here(&hold.open).any(could_take))
     }
 
@@ -113,7 +112,7 @@ impl Exchange {
         {
             let offer = &self.offers[slot];
             let (market, best, key) = (offer.market, offer.priority().0, offer.key);
-            let Some(shelter) = self.shelter_mut(market) else { return };
+            let shelter = self.shelter_mut(market);
             let turn = shelter.next_turn();
             let tie =
                 shelter.ties.entry(fill).or_insert(Tie { turn, since, best, offers: Vec::new() });
@@ -125,7 +124,9 @@ impl Exchange {
     /// Ends a fill's ties in the markets shared with one other group, which pay if it `failed`.
     pub(crate) fn untie(&mut self, fill: FillId, with: GroupId, failed: bool) {
         let hold = &self.core.holds[&fill];
-        let Some(revised) = self.revised.as_mut().filter(|_| hold.is_all_or_none()) else { return };
+        if !hold.is_all_or_none() {
+            return;
+        }
         let now = self.core.now;
         let is_shared = |id: &MarketId| {
             self.genesis
@@ -133,7 +134,7 @@ impl Exchange {
                 .is_some_and(|market| [market.base, market.quote].contains(&with))
         };
         for market in hold.open.legs.iter().map(|leg| leg.limit.market).filter(is_shared) {
-            let Some(shelter) = revised.shelters.get_mut(&market) else { continue };
+            let Some(shelter) = self.core.shelters.get_mut(&market) else { continue };
             let Some(tie) = shelter.ties.remove(&fill) else { continue };
             self.offers.touched.insert(market);
             if failed {
@@ -149,7 +150,7 @@ impl Exchange {
 
     /// Serves, in order, the waiters whose ties are over or whose time is up.
     pub(crate) fn serve_waiters(&mut self, out: &mut Output) {
-        let shelters = self.revised.iter().flat_map(|revised| &revised.shelters);
+        let shelters = self.core.shelters.iter();
         let markets: Vec<_> =
             shelters.filter(|(_, s)| !s.waiters.is_empty()).map(|(market, _)| *market).collect();
         let now = self.core.now;
@@ -157,15 +158,12 @@ impl Exchange {
             let ties = self.shelter(market).into_iter().flat_map(|shelter| shelter.ties.values());
             let first_tie = ties.map(|tie| tie.turn).min().unwrap_or(u64::MAX);
             let is_due = |waiter: &mut Waiter| waiter.turn < first_tie || waiter.until <= now;
-            while let Some(waiter) =
-                self.shelter_mut(market).and_then(|s| s.waiters.pop_front_if(is_due))
-            {
+            while let Some(waiter) = self.shelter_mut(market).waiters.pop_front_if(is_due) {
                 self.serve_waiter(waiter.fill, out);
                 self.follow_through(out);
             }
-            if let Some(Shelter { waiters, kept, .. }) = self.shelter_mut(market) {
-                kept.retain(|_, turn| waiters.front().is_some_and(|first| first.turn <= *turn));
-            }
+            let Shelter { waiters, kept, .. } = self.shelter_mut(market);
+            kept.retain(|_, turn| waiters.front().is_some_and(|first| first.turn <= *turn));
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use crate::book::offer::Slot;
 use crate::state::Exchange;
-use harbourline_types::{ActionId, Fate, FillId, FillKind, Lots, Note, Output, Rule};
+use harbourline_types::{ActionId, Fate, FillId, FillKind, Lots, Note, Output};
 
 /// The holders that are looked through for a race. With more, its losers wait for their answers.
 const MAX_WINNERS: usize = 1024;
@@ -41,8 +41,7 @@ impl Exchange {
                 && hold.own.is_empty()
                 && self.engine.has_pledged(*holder)
         };
-        if out.rules().has(Rule::Stars)
-            && self.core.holds[&fill].open.kind == FillKind::Partial
+        if self.core.holds[&fill].open.kind == FillKind::Partial
             && (queue.len(), offer.unreserved()) == (1, 0)
             && holders.len() <= MAX_WINNERS
             && holders.iter().all(is_decided_at_home)

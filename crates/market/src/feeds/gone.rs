@@ -13,11 +13,7 @@ const PRUNE_EVERY_MS: Millis = 1_000;
 impl Exchange {
     /// Notes the named claims among the `trades` that are being granted.
     pub(crate) fn note_named(&mut self, open: &Open, trades: &[Trade]) {
-        let Some(NamedGrants { latest, floor, pruned_at }) =
-            self.revised.as_mut().map(|revised| &mut revised.named)
-        else {
-            return;
-        };
+        let NamedGrants { latest, floor, pruned_at } = &mut self.core.named;
         let now = self.core.now;
         if now >= *pruned_at + PRUNE_EVERY_MS {
             let past = latest.extract_if(.., |_, admit_by| *admit_by < now);
@@ -31,23 +27,17 @@ impl Exchange {
 
     /// A take that cancels its owner's offer has had an effect, which no early refusal may hide.
     pub(crate) fn note_evicted_by_name(&mut self, offer: Key, take: ActionId) {
-        if let Some(revised) = &mut self.revised {
-            let until = revised.named.latest.entry(offer).or_default();
-            *until = take.admit_by.max(*until);
-        }
+        let until = self.core.named.latest.entry(offer).or_default();
+        *until = take.admit_by.max(*until);
     }
 
     /// Adds an offer that has just been removed to this commit's list.
     pub(crate) fn list_gone(&mut self, offer: &Offer) {
-        let Some(revised) = &mut self.revised else { return };
-        let latest = revised.named.latest.remove(&offer.key);
+        let latest = self.core.named.latest.remove(&offer.key);
         let named_until = if offer.activity().places == 0 {
             latest.unwrap_or(0)
-        } else if offer.receipt < revised.since {
-            // Some of its claims came before grants were noted.
-            Millis::MAX
         } else {
-            latest.unwrap_or(0).max(revised.named.floor)
+            latest.unwrap_or(0).max(self.core.named.floor)
         };
         self.scratch.gone.push(GoneOffer { offer: offer.key.id(self.group), named_until });
     }

@@ -119,6 +119,11 @@ impl Exchange {
         &self.core.members
     }
 
+    /// The fills that this group has had to appeal, ascending.
+    pub fn fills_in_doubt(&self) -> Vec<FillId> {
+        self.engine.in_doubt()
+    }
+
     /// How many prices this group's half of a known market lists.
     pub fn levels(&self, market: MarketId) -> usize {
         self.offers.book(market).levels.len()

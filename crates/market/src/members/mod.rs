@@ -5,11 +5,10 @@ mod inquiries;
 mod succession;
 
 use election::Election;
-use harbourline_types::version::added_in_2;
 use harbourline_types::{
     Approval, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship, Membership, Millis,
-    Output, Reading, Replacement, Roster, Rule, SEATS, Seat, SignedHeader, Warrant, codec,
-    group_of, lineage_digest,
+    Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant, codec, group_of,
+    lineage_digest,
 };
 use inquiries::Inquiries;
 use serde::{Deserialize, Serialize};
@@ -23,14 +22,10 @@ const READING_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
     pub(crate) succession: Succession,
-    #[serde(deserialize_with = "added_in_2")]
     election: Election,
     /// The other groups' handovers.
-    #[serde(deserialize_with = "added_in_2")]
     pinned: Roster,
-    #[serde(deserialize_with = "added_in_2")]
     pub(crate) inquiries: Inquiries,
-    #[serde(deserialize_with = "added_in_2")]
     revision: u64,
     #[serde(skip)]
     checks: [u8; SEATS],
@@ -126,10 +121,9 @@ impl Members {
         &mut self,
         (genesis, group): (&Genesis, GroupId),
         (author, approval): (Seat, &Approval),
-        out: &Output,
     ) {
         let is_due = self.to_approve(approval.by) == Some(&approval.replacement);
-        if !out.rules().has(Rule::SafeHandovers) || is_due && self.may_check(author) {
+        if is_due && self.may_check(author) {
             self.succession.approve(genesis, group, approval);
         }
     }

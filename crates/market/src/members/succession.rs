@@ -5,9 +5,6 @@ use harbourline_types::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Replacements that one member may have approved in an epoch, under the first rules. A further one drops its oldest.
-const APPROVALS_PER_SEAT: usize = 8;
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Succession {
     lineage: Vec<Handover>,
@@ -43,11 +40,6 @@ impl Succession {
         let key = committee.key(*by).filter(|_| committee.admits(replacement));
         if !key.is_some_and(|key| key.verify(&replacement.message(genesis.id()), signature)) {
             return;
-        }
-        let own: Vec<_> =
-            (0..self.approvals.len()).filter(|at| self.approvals[*at].by == *by).collect();
-        if own.len() >= APPROVALS_PER_SEAT {
-            self.approvals.remove(own[0]);
         }
         self.approvals.push(approval.clone());
         let agreeing = self.approvals.iter().filter(|a| a.replacement == *replacement);

@@ -4,12 +4,11 @@ use crate::orders::placing::Manner;
 use crate::orders::prefetch::Ahead;
 use crate::state::Ended;
 use crate::state::Exchange;
-use crate::state::Source;
 use crate::tables::Key;
 use foldhash::{HashSet, HashSetExt};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fate, Lots, Millis, Output, Party, Reason, Record, Request,
-    Rule, SignedRequest,
+    SignedRequest,
 };
 use std::sync::Arc;
 
@@ -20,7 +19,6 @@ impl Exchange {
     pub(crate) fn admit(
         &mut self,
         signed: &Arc<SignedRequest>,
-        source: Source,
         ahead: &mut Ahead,
         out: &mut Output,
     ) {
@@ -47,7 +45,7 @@ impl Exchange {
             }
             let party = Party { order: id, owner: request.owner };
             if self.take_client_id(party, (request, position), out) {
-                self.run_or_wait(party, (signed, position), source, out);
+                self.run_or_wait(party, (signed, position), out);
             }
             self.follow_through(out);
         }
@@ -61,7 +59,7 @@ impl Exchange {
         ids: impl Iterator<Item = ActionId>,
     ) -> Record {
         let request = signed.clone();
-        if request.request.actions.len() == 1 || !self.core.rules.has(Rule::WholeAnswers) {
+        if request.request.actions.len() == 1 {
             return Record::Admitted(request);
         }
         let mut new = HashSet::with_capacity(request.request.actions.len());
@@ -86,7 +84,6 @@ impl Exchange {
         &mut self,
         party: Party,
         (signed, position): (&Arc<SignedRequest>, usize),
-        source: Source,
         out: &mut Output,
     ) -> Verdict {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
@@ -110,7 +107,7 @@ impl Exchange {
             }
             Action::Cancel { order } => self.cancel(party, order, out),
             Action::Take { limit, offer, fee } => self.take(party, (limit, offer, fee), told, out),
-            Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, source, out),
+            Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, out),
             Action::Transfer { to, amount } => self.transfer(party, to, *amount, out),
             Action::CancelAll { market } => self.cancel_all(party, *market, stamp, out),
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, stamp, out),
@@ -121,7 +118,7 @@ impl Exchange {
 
     /// Refuses an account or a key that nobody can sign for.
     pub(crate) fn check_usable(&mut self, key: Option<&Account>) -> Verdict {
-        match key.filter(|_| self.core.rules.has(Rule::UsableAccounts)) {
+        match key {
             Some(key) if !self.usable.contains(key) => Err(Reason::UnusableAccount),
             _ => Ok(()),
         }

@@ -6,7 +6,7 @@ use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use crate::state::Purge;
 use crate::tables::Mark;
-use harbourline_types::{ActionId, MarketId, Output, Party, Reason, Rule, Stamp};
+use harbourline_types::{ActionId, MarketId, Output, Party, Reason, Stamp};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -54,10 +54,10 @@ impl Exchange {
             scanning: true,
             closed: 0,
             closing: Vec::new(),
-            withdrawing: out.rules().has(Rule::PromptExpiry),
+            withdrawing: true,
             withdrawn_through: None,
             // Until they are counted, at the end of the commit.
-            takers: out.rules().has(Rule::Stops).into(),
+            takers: 1,
         };
         let purges = self.core.purges.entry(owner).or_default();
         let at = purges.len();
@@ -132,7 +132,7 @@ impl Exchange {
         };
         purge.closed += u32::from(self.offers[slot].activity().closing.is_none());
         self.close(slot, purge.cause(), out);
-        if (purge.id.is_some() || out.rules().has(Rule::Stops)) && self.offers.get(slot).is_some() {
+        if self.offers.get(slot).is_some() {
             purge.closing.push(key);
         }
     }

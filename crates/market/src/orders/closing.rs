@@ -46,7 +46,7 @@ impl Exchange {
     }
 
     /// O5: makes sure that an order which could still be admitted never is.
-    pub(crate) fn bar_if_unseen(&mut self, party: Party) -> Verdict {
+    fn bar_if_unseen(&mut self, party: Party) -> Verdict {
         if self.fate(&party.order) != Fate::NotYet {
             return Ok(());
         }

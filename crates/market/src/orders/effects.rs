@@ -5,7 +5,7 @@ use crate::money;
 use crate::state::{Exchange, SideEffects};
 use harbourline_types::{
     ActionId, Effects, FillId, FillKind, GroupId, Note, Output, Party, Record, RecordRef, Replaced,
-    Rule, Side, Totals, Trade, limits,
+    Side, Totals, Trade, limits,
 };
 
 impl Exchange {
@@ -16,11 +16,9 @@ impl Exchange {
         replaced: Option<Replaced>,
         told: bool,
     ) {
-        if self.core.rules.has(Rule::WholeAnswers) {
-            let (own_offers, totals) = (Vec::new(), Some(Totals::default()));
-            let effects = SideEffects { replaced, own_offers, told, fills: 0, totals };
-            self.core.effects.insert(order, effects);
-        }
+        let (own_offers, totals) = (Vec::new(), Some(Totals::default()));
+        let effects = SideEffects { replaced, own_offers, told, fills: 0, totals };
+        self.core.effects.insert(order, effects);
     }
 
     /// Whether the order has changed something, so that it can no longer be refused.
@@ -62,7 +60,7 @@ impl Exchange {
     /// Tells a claim's home what its trades will not show.
     pub(crate) fn send_note(&mut self, fill: FillId, note: Note, out: &mut Output) {
         let is_match = self.core.holds[&fill].open.kind == FillKind::Match;
-        if note == Note::default() || is_match || !out.rules().has(Rule::WholeAnswers) {
+        if note == Note::default() || is_match {
         } else if fill.home == self.group {
             self.take_note(self.group, fill, note, out);
         } else {

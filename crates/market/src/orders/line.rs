@@ -6,7 +6,7 @@
 use crate::state::{Exchange, Timer, Turn};
 use harbourline_types::{
     ActionId, FillId, FillKind, Filled, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason,
-    Rule, limits::MAX_NAMED_OFFERS,
+    limits::MAX_NAMED_OFFERS,
 };
 
 /// The later fills among which the home looks for a race's losers. Any others wait for their answer.
@@ -22,7 +22,7 @@ impl Exchange {
     /// Whether `order` may open a fill now. If not, it has a timer. It keeps its turn through its
     /// retries.
     pub(crate) fn has_turn(&mut self, order: ActionId, open: &Open) -> bool {
-        if !self.core.rules.has(Rule::Stars) || !self.is_spanning(open) {
+        if !self.is_spanning(open) {
             return true;
         }
         let (now, rivals) = (self.core.now, &mut self.core.rivals);
@@ -95,7 +95,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let is_sure = note.counting_from.is_none_or(|first| self.engine.were_in_time(first));
-        if !self.core.rules.has(Rule::Stars) || !is_sure {
+        if !is_sure {
             return;
         }
         let theirs = note.left.iter().take(MAX_NAMED_OFFERS).filter(|(id, _)| id.group == from);

@@ -1,7 +1,6 @@
 //! A trader's actions in the group that pays, from admission to the order's end (O).
 
 pub mod admission;
-mod budget;
 mod cancel_all;
 mod client_ids;
 mod closing;

@@ -7,7 +7,7 @@ use crate::state::Exchange;
 use crate::tables::Mark;
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Lots, Open, Order,
-    Output, Party, Reason, Record, Replaced, Rule, TimeInForce,
+    Output, Party, Reason, Record, Replaced, TimeInForce,
 };
 
 /// What the request says of how to place an order.
@@ -78,7 +78,7 @@ impl Exchange {
             }
         };
         self.expect_effects(party.order, old, manner.told);
-        self.stake(owner, Open::new(kind, vec![leg]), order.fee, None, out);
+        self.stake(owner, Open::new(kind, vec![leg]), order.fee, out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -98,7 +98,7 @@ impl Exchange {
         self.can_claim(limit)?;
         let legs = vec![self.leg(party, *limit, vec![*offer])];
         self.expect_effects(party.order, None, told);
-        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, None, out);
+        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -109,22 +109,11 @@ impl Exchange {
     }
 
     /// The open offer that a new order replaces. A fok has none, since it may be refused later.
-    fn replaceable(
-        &mut self,
-        party: Party,
-        old: ActionId,
-        tif: TimeInForce,
-    ) -> Result<Slot, Reason> {
-        let refusals_are_clean = self.core.rules.has(Rule::WholeAnswers);
-        if refusals_are_clean && tif == TimeInForce::Fok {
+    fn replaceable(&self, party: Party, old: ActionId, tif: TimeInForce) -> Result<Slot, Reason> {
+        if tif == TimeInForce::Fok {
             return Err(Reason::Malformed);
         }
-        let Some(slot) = self.slot_of(&old) else {
-            if !refusals_are_clean && old.group == self.group && old != party.order {
-                self.bar_if_unseen(Party { order: old, ..party })?;
-            }
-            return Err(Reason::NothingToReplace);
-        };
+        let slot = self.slot_of(&old).ok_or(Reason::NothingToReplace)?;
         let offer = &self.offers[slot];
         if *self.accounts.key(offer.owner) != party.owner {
             return Err(Reason::NotAuthorised);
@@ -201,9 +190,7 @@ impl Exchange {
         let activity = self.offers[slot].activity();
         let is_over = activity.closing.is_some() && activity.reserved == 0;
         match aborted {
-            Some(Reason::FillAborted) if is_over && out.rules().has(Rule::Stops) => {
-                self.complete_arrival(slot, 0, out)
-            }
+            Some(Reason::FillAborted) if is_over => self.complete_arrival(slot, 0, out),
             _ => self.continue_arrival(slot, more, out),
         }
     }

@@ -5,16 +5,12 @@ use crate::accounts::AccountNo;
 use crate::book::offer::Slot;
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_ORDERS_PER_ACCOUNT};
 use crate::state::{Bond, Exchange};
-use harbourline_types::{Account, Atoms, Output, Party, Reason, Record, Rule, limits};
+use harbourline_types::{Account, Atoms, Output, Party, Reason, Record, limits};
 
 /// Accounts whose settings each commit clears of changes that no request can overtake any more.
 const TIDIED_PER_COMMIT: u32 = 32;
 
 impl Exchange {
-    fn has_paid_room(&self) -> bool {
-        self.core.rules.has(Rule::PaidRoom)
-    }
-
     /// What the issuer still holds belongs to no trader, so it does not raise the bond.
     fn bond(&self) -> Atoms {
         let asset = &self.genesis.assets[self.group.index()];
@@ -25,7 +21,7 @@ impl Exchange {
     /// Whether the account holds enough to tell it from a key that was made for nothing.
     pub(crate) fn is_backed(&self, account: &Account) -> bool {
         let balance = self.balance(account);
-        !self.has_paid_room() || balance.free + balance.escrowed >= self.bond()
+        balance.free + balance.escrowed >= self.bond()
     }
 
     /// Checks that `owner` has a bond free, besides what it is about to spend.
@@ -49,9 +45,8 @@ impl Exchange {
         replaced: Option<Slot>,
         (escrow, freed): (Atoms, Atoms),
     ) -> Result<Atoms, Reason> {
-        let most = if self.has_paid_room() { self.room.most_orders } else { self.room.free_orders };
         let is_full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
-            || self.offers.len() >= most;
+            || self.offers.len() >= self.room.most_orders;
         let (bond, returned) = match replaced.map(|slot| self.offers[slot].activity()) {
             Some(old) => (old.bond, if old.reserved == 0 { old.bond } else { 0 }),
             None if is_full => return Err(Reason::TooManyOpen),
@@ -72,11 +67,10 @@ impl Exchange {
         to: &Account,
         amount: Atoms,
     ) -> Result<Atoms, Reason> {
-        if self.accounts.len() < self.room.free_accounts || self.accounts.find(to).is_some() {
-            Ok(0)
-        } else if !self.has_paid_room() {
-            Err(Reason::Overloaded)
-        } else if self.balance(to).free > 0 {
+        if self.accounts.len() < self.room.free_accounts
+            || self.accounts.find(to).is_some()
+            || self.balance(to).free > 0
+        {
             Ok(0)
         } else {
             self.afford_bond(from, self.bond(), amount)
@@ -89,9 +83,6 @@ impl Exchange {
         owner: &Account,
         adds_key: bool,
     ) -> Result<Atoms, Reason> {
-        if !self.has_paid_room() {
-            return self.room_for_payee(owner, owner, 0);
-        }
         let free = if self.is_backed(owner) {
             self.room.free_settings
         } else {
@@ -130,7 +121,7 @@ impl Exchange {
         }
         let (now, validity, accounts) =
             (self.core.now, self.longest_validity(), self.accounts.len());
-        for _ in 0..TIDIED_PER_COMMIT.min(accounts) * u32::from(self.has_paid_room()) {
+        for _ in 0..TIDIED_PER_COMMIT.min(accounts) {
             self.core.tidied = (self.core.tidied + 1) % accounts;
             let account = AccountNo(self.core.tidied);
             if self.accounts.settings(account).is_some_and(|it| it.has_stale_changes(now, validity))

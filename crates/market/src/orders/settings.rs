@@ -9,7 +9,7 @@ use crate::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
 use harbourline_types::{
-    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rule, Stamp,
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Stamp,
 };
 
 impl Exchange {
@@ -53,8 +53,7 @@ impl Exchange {
 
     /// The owner's key signs whatever the ledger says, so it can be neither granted nor revoked.
     fn check_trading_key(&self, party: Party, key: &PublicKey) -> Verdict {
-        let is_own = *key == party.owner && self.core.rules.has(Rule::WholeAnswers);
-        if is_own { Err(Reason::Malformed) } else { Ok(()) }
+        if *key == party.owner { Err(Reason::Malformed) } else { Ok(()) }
     }
 
     pub(crate) fn grant_key(
@@ -86,7 +85,7 @@ impl Exchange {
 
     /// Puts an action that moved nothing in the history of its owner, if that has an account here.
     pub(crate) fn note(&self, Party { order: id, owner }: Party, action: Action, out: &mut Output) {
-        if out.rules().has(Rule::FullStatements) && self.accounts.find(&owner).is_some() {
+        if self.accounts.find(&owner).is_some() {
             out.push(Record::Noted { id, owner, action: action.into() });
         }
     }
@@ -113,7 +112,7 @@ impl Exchange {
         } else {
             settings.note_change(*key, signed);
         }
-        self.acknowledge(party, (was_granted && out.rules().has(Rule::WholeAnswers)).into(), out);
+        self.acknowledge(party, was_granted.into(), out);
         self.note(party, Action::RevokeKey { key: *key }, out);
         Ok(())
     }
@@ -143,8 +142,7 @@ impl Exchange {
     pub(crate) fn fire_switches(&mut self, out: &mut Output) {
         for _ in 0..CLOSES_PER_COMMIT {
             let due = self.switches.first().filter(|(due, _)| *due <= out.time());
-            let has_time = self.scratch.closes_left > 0 || out.rules().has(Rule::Stops);
-            let Some(&(_, account)) = due.filter(|_| has_time) else { return };
+            let Some(&(_, account)) = due else { return };
             self.switches.pop_first();
             self.accounts.settings_mut(account).switch = None;
             self.stop(*self.accounts.key(account), None, None, out);

@@ -8,7 +8,7 @@ use crate::state::{Exchange, Hold, Purge, Timer};
 use crate::tables::Mark;
 use harbourline_types::{
     Account, Action, ActionId, CloseCause, FillId, Leg, MarketId, Millis, Output, Reason, Record,
-    Request, Rule, Stamp,
+    Request, Stamp,
 };
 
 /// How long a stop lets a fill run from its start. A trader who could end any fill at once could
@@ -33,11 +33,9 @@ impl Exchange {
         by: Option<(ActionId, Option<Stamp>)>,
         out: &mut Output,
     ) {
-        if out.rules().has(Rule::Stops) {
-            out.push(Record::Stopped { owner, market, by: by.map(|(id, _)| id) });
-            self.memory.stops.add(self.core.now, owner, market, by.and_then(|(_, stamp)| stamp));
-            self.stop_waiting_orders(&owner, market, out);
-        }
+        out.push(Record::Stopped { owner, market, by: by.map(|(id, _)| id) });
+        self.memory.stops.add(self.core.now, owner, market, by.and_then(|(_, stamp)| stamp));
+        self.stop_waiting_orders(&owner, market, out);
     }
 
     /// Refuses an order that was signed before a stop. Its stamp is in the time of the group that
@@ -64,7 +62,7 @@ impl Exchange {
         (owner, receipt): (AccountNo, Mark),
         is_in: impl Fn(MarketId) -> bool,
     ) -> impl Iterator<Item = &Purge> {
-        let purges = self.core.purges.get(&owner).filter(|_| self.core.rules.has(Rule::Stops));
+        let purges = self.core.purges.get(&owner);
         purges.into_iter().flatten().filter(move |purge| purge.covers(receipt, &is_in))
     }
 
@@ -133,7 +131,7 @@ impl Exchange {
             fill.home == self.group && hold.open.legs.iter().any(has_expired)
         });
         let due = own.filter_map(|(fill, _)| Some((*fill, self.engine.undecided_since(*fill)?)));
-        let due: Vec<_> = due.filter(|_| out.rules().has(Rule::PromptExpiry)).collect();
+        let due: Vec<_> = due.collect();
         for (fill, since) in due {
             if self.core.now < since + GRACE_MS {
                 self.core.timers.insert((since + GRACE_MS, Timer::Stop));
@@ -146,7 +144,7 @@ impl Exchange {
 
     /// Notes which purges must wait for an order that never rests. Each counts those that it finds.
     pub(crate) fn note_stopped_takers(&mut self, out: &Output) {
-        if self.core.purges.is_empty() || !out.rules().has(Rule::Stops) {
+        if self.core.purges.is_empty() {
             return;
         }
         self.core.purges.values_mut().flatten().for_each(|purge| purge.takers = 0);

@@ -4,10 +4,9 @@ use crate::accounts::AccountNo;
 use crate::money;
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
-use crate::state::Source;
 use harbourline_types::{
     Action, ActionId, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record,
-    Rule, SignedRequest, SweepLeg, participants,
+    SignedRequest, SweepLeg, participants,
 };
 use std::sync::Arc;
 
@@ -18,27 +17,21 @@ impl Exchange {
         legs: &[SweepLeg],
         fee: &Option<Fee>,
         signed: &Arc<SignedRequest>,
-        source: Source,
         out: &mut Output,
     ) -> Verdict {
         let legs: Vec<_> =
             legs.iter().map(|l| self.leg(party, l.limit, l.offers.clone())).collect();
-        let is_star = out.rules().has(Rule::Stars);
-        let kind = if is_star { FillKind::Star } else { FillKind::Sweep };
-        let open = Open::new(kind(signed.clone()), legs);
+        let open = Open::new(FillKind::Star(signed.clone()), legs);
         let owner = self.afford(&open, fee)?;
         let groups = participants(&self.genesis, open.legs.iter().map(|leg| leg.limit.market));
         let mut others = groups.into_iter().flatten().filter(|group| *group != self.group);
         others.try_for_each(|group| self.engine.admits(group, self.core.now))?;
         // Only a sweep that one group can fail while another has granted costs others anything.
-        let is_spanning = self.is_spanning(&open);
-        if is_spanning && self.is_in_debt(self.group, party.owner) {
+        if self.is_spanning(&open) && self.is_in_debt(self.group, party.owner) {
             return Err(Reason::AbortBudget);
         }
-        let source = (is_spanning && !is_star).then_some(source);
-        source.map_or(Ok(()), |source| self.check_budget(&party.owner, source))?;
         self.expect_effects(party.order, None, signed.request.stamp.is_some());
-        self.stake(owner, open, *fee, source, out);
+        self.stake(owner, open, *fee, out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -85,7 +78,7 @@ impl Exchange {
         self.check_stops(&signed.request, action, open.legs[0].escrowed_at)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
-        self.stake(owner, open.clone(), *fee, None, out).fill = Some(fill);
+        self.stake(owner, open.clone(), *fee, out).fill = Some(fill);
         self.hold(fill, open).locked = true;
         self.engine.fund(fill, out);
         Ok(())

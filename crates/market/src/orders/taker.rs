@@ -3,7 +3,6 @@
 use crate::accounts::AccountNo;
 use crate::money;
 use crate::state::Exchange;
-use crate::state::Source;
 use crate::state::Taker;
 use crate::state::Timer;
 use harbourline_types::{
@@ -39,7 +38,6 @@ impl Exchange {
         owner: AccountNo,
         open: impl Into<Arc<Open>>,
         fee: Option<Fee>,
-        source: Option<Source>,
         out: &mut Output,
     ) -> &mut Taker {
         let open = open.into();
@@ -53,7 +51,6 @@ impl Exchange {
             open,
             staked,
             fee,
-            source,
             receipt: out.push(Record::Escrowed(receipt)).into(),
             fill: None,
             attempts: 0,
@@ -144,7 +141,6 @@ impl Exchange {
         if let Some(reason) = refusal {
             self.charge_harm((self.group, taker.party().owner), kept, reason);
             self.core.effects.remove(order);
-            self.charge(&taker, reason);
             self.refuse(taker.party(), reason, out);
             self.answer_watchers(order, out);
         }

@@ -4,21 +4,19 @@ use crate::accounts::AccountNo;
 use crate::book::offer::Slot;
 use crate::bounds::WITHDRAWALS_PER_COMMIT;
 use crate::state::{Exchange, Purge};
-use harbourline_types::{CloseCause, Output, Rule};
+use harbourline_types::{CloseCause, Output};
 
 impl Exchange {
     /// Whether a book may still list an offer that has expired or been stopped.
     pub(crate) fn lists_dead_offers(&self) -> bool {
         let mut expired = self.offers.expired(self.core.withdrawn_through, self.core.now);
-        self.core.rules.has(Rule::PromptExpiry)
-            && (expired.next().is_some()
-                || self.core.purges.values().flatten().any(|p| p.withdrawing))
+        expired.next().is_some() || self.core.purges.values().flatten().any(|p| p.withdrawing)
     }
 
     /// Withdraws the expired offers that this commit had no time to close.
     pub(crate) fn withdraw_expired(&mut self, out: &mut Output) {
         let is_behind = self.offers.next_expiry().is_some_and(|(time, _)| time <= self.core.now);
-        if !is_behind || !out.rules().has(Rule::PromptExpiry) {
+        if !is_behind {
             self.core.withdrawn_through = None;
             return;
         }

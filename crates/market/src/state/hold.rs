@@ -2,7 +2,7 @@
 
 use crate::book::offer::Slot;
 use crate::tables::Key;
-use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open, version};
+use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -24,10 +24,8 @@ pub struct Hold {
     /// The trader's own offers that lay in the way of all or none. They close if it settles (O6).
     pub own: Vec<Key>,
     /// In the home, what the maker groups have said of the claim.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub noted: Note,
     /// Since when a sweep has kept another claim from an offer here (C6).
-    #[serde(deserialize_with = "version::added_in_2")]
     pub in_the_way_since: Option<Millis>,
 }
 

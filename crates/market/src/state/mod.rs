@@ -20,7 +20,7 @@ pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
 pub(crate) use memory::{Bond, Ended};
 pub(crate) use purge::Purge;
 pub(crate) use rivals::Turn;
-pub(crate) use taker::{SideEffects, Source, Taker};
+pub(crate) use taker::{SideEffects, Taker};
 pub(crate) use waits::{Arrival, UnfundedSweep, WaitingRequest, Waits};
 
 use crate::accounts::usable::UsableKeys;
@@ -29,11 +29,10 @@ use crate::book::offer::Slot;
 use crate::book::offers::{Expiry, Offers};
 use crate::bounds::Room;
 use crate::members::Members;
-use crate::tables::Mark;
 use harbourline_commit::Engine;
 use harbourline_types::{
     Account, ActionId, FillId, Genesis, GoneOffer, GroupId, Height, Market, MarketId, Millis,
-    Opening, Rules, SEATS, Side, version,
+    Opening, Rules, SEATS, Side,
 };
 use memory::Memory;
 use serde::{Deserialize, Serialize};
@@ -58,7 +57,6 @@ pub struct Exchange {
     pub(crate) offers: Offers,
     pub(crate) memory: Memory,
     pub(crate) core: Core,
-    pub(crate) revised: Option<Revised>,
     /// The armed dead man's switches, by when they fire. It follows from the accounts.
     pub(crate) switches: BTreeSet<(Millis, AccountNo)>,
     pub(crate) scratch: Scratch,
@@ -84,44 +82,24 @@ pub(crate) struct Core {
     pub crosses: BTreeMap<MarketId, Cross>,
     pub feeds: BTreeMap<MarketId, Feed>,
     pub timers: BTreeSet<(Millis, Timer)>,
-    /// When each broker's aborts will be paid off. Only the first rules keep this.
-    pub debts: BTreeMap<Source, Millis>,
     pub members: Members,
-    #[serde(deserialize_with = "version::added_in_2")]
     pub sealing: harbourline_seal::Sealing,
     /// The rules of the last commit.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub rules: Rules,
-    #[serde(deserialize_with = "version::added_in_2")]
     pub waits: Waits,
     /// For each arriving order, what it has done so far to its owner's other orders.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub effects: BTreeMap<ActionId, SideEffects>,
     /// The offers that expire up to here are in no book.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub withdrawn_through: Option<Expiry>,
     /// When the group will have paid for the young fills that switches ended (O8).
-    #[serde(deserialize_with = "version::added_in_2")]
     pub haste_debt: Millis,
-    #[serde(deserialize_with = "version::added_in_2")]
     pub backlogs: [Backlog; SEATS],
     /// A trader's iocs in a market that need further fills. Only the first claims (B2).
-    #[serde(deserialize_with = "version::added_in_2")]
     pub continuing: BTreeMap<(AccountNo, MarketId), VecDeque<ActionId>>,
     /// The last account whose settings were cleared of stale changes.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub tidied: u32,
-    #[serde(deserialize_with = "version::added_in_2")]
     pub horizon: horizon::Horizon,
-    #[serde(deserialize_with = "version::added_in_2")]
     pub rivals: rivals::Rivals,
-}
-
-/// The state of the rules that hold from the log's first [`Input::Revise`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Revised {
-    /// The place of the first record after it.
-    pub since: Mark,
     pub named: NamedGrants,
     pub shelters: BTreeMap<MarketId, Shelter>,
 }

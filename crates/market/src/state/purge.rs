@@ -1,7 +1,7 @@
 //! How far a cancel-all has come.
 
 use crate::tables::{Key, Mark};
-use harbourline_types::{ActionId, CloseCause, MarketId, version};
+use harbourline_types::{ActionId, CloseCause, MarketId};
 use serde::{Deserialize, Serialize};
 
 /// A cancel-all, or a dead man's switch that has fired.
@@ -19,12 +19,9 @@ pub struct Purge {
     /// Offers that fills still held when their turn came.
     pub closing: Vec<Key>,
     /// Whether a book may still list one of its offers, and the last that was looked at for that.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub withdrawing: bool,
-    #[serde(deserialize_with = "version::added_in_2")]
     pub withdrawn_through: Option<Key>,
     /// The orders that never rest and have yet to end.
-    #[serde(deserialize_with = "version::added_in_2")]
     pub takers: u32,
 }
 

@@ -5,13 +5,13 @@ use crate::accounts::directory::Directory;
 use crate::book::half::Levels;
 use crate::book::offers::{Offers, Stored};
 use crate::bounds::Room;
+use crate::state::Core;
 use crate::state::memory::Memory;
-use crate::state::{Core, Revised};
 use crate::state::{Exchange, Origin};
 use crate::tables::{Expiring, Keyed, Paged};
 use harbourline_commit::{Engine, State};
 use harbourline_types::codec::{self, DecodeError};
-use harbourline_types::{Bytes, MarketId, Millis, Rules, version};
+use harbourline_types::{Bytes, MarketId, Millis};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// A chunk ends with the first cell that takes it past this size.
@@ -19,7 +19,7 @@ const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
 
 /// Starts a chunk, and says what the rest of it holds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-enum Section {
+pub enum Section {
     /// The next bytes of the encoded [`Head`]. The sections of tables hold whole cells.
     Head,
     Accounts,
@@ -28,10 +28,6 @@ enum Section {
     Prompt(Millis),
     Late(Millis),
     Barred(Millis),
-    /// The next bytes of the encoded [`Revised`], if there is one.
-    Revised,
-    /// The first chunk: the newest rules of the build that saved it. Version 1 has none.
-    Version,
     Named,
     Lapsing(Millis),
     Stops(Millis),
@@ -49,7 +45,6 @@ struct Head {
 /// A ledger that has yet to index its offers.
 pub struct Parts {
     head: Head,
-    revised: Option<Revised>,
     accounts: Accounts,
     offers: Stored,
     memory: Memory,
@@ -58,9 +53,7 @@ pub struct Parts {
 pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
     let (offers, published) = exchange.offers.freeze();
     let (core, engine) = (exchange.core.clone(), exchange.engine.state().clone());
-    let chunks = whole(Section::Version, Some(Rules::NEWEST))
-        .chain(whole(Section::Head, Some(Head { core, engine, published })))
-        .chain(whole(Section::Revised, exchange.revised.clone()))
+    let chunks = whole(Section::Head, Some(Head { core, engine, published }))
         .chain(table(Section::Accounts, exchange.accounts.freeze()))
         .chain(table(Section::Offers, offers.table.into_cells()))
         .chain(table(Section::Vacant, offers.vacant.into_cells()))
@@ -74,14 +67,16 @@ pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
     Box::new(chunks)
 }
 
-fn whole(section: Section, value: Option<impl Serialize>) -> impl Iterator<Item = Bytes> {
+/// The chunks of a section that holds one value.
+pub fn whole(section: Section, value: Option<impl Serialize>) -> impl Iterator<Item = Bytes> {
     value.into_iter().flat_map(move |value| {
         let chunk = |part: &[u8]| Bytes::from([&codec::encode(&section), part].concat());
         codec::encode(&value).chunks(CHUNK_BYTES).map(chunk).collect::<Vec<_>>()
     })
 }
 
-fn table<T: Serialize>(
+/// The chunks of a section that holds cells.
+pub fn table<T: Serialize>(
     section: Section,
     mut cells: impl ExactSizeIterator<Item = Option<T>>,
 ) -> impl Iterator<Item = Bytes> {
@@ -140,25 +135,15 @@ impl Parts {
     /// The state at genesis.
     pub fn new(origin: &Origin) -> Parts {
         let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
-        let (head, revised, offers, memory) = Default::default();
-        Parts { head, revised, accounts, offers, memory }
+        let (head, offers, memory) = Default::default();
+        Parts { head, accounts, offers, memory }
     }
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
-        let saved_by = match chunks.first().map(|first| postcard::take_from_bytes(first)) {
-            Some(Ok((Section::Version, rules))) => codec::decode(rules)?,
-            _ => Rules::FIRST,
-        };
-        version::decoding(saved_by, || Parts::decode_sections(origin, chunks))
-    }
-
-    fn decode_sections(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
-        let (mut parts, mut head, mut revised) = (Parts::new(origin), Vec::new(), Vec::new());
+        let (mut parts, mut head) = (Parts::new(origin), Vec::new());
         for chunk in chunks {
             match postcard::take_from_bytes(chunk)? {
-                (Section::Version, _) => {}
                 (Section::Head, bytes) => head.extend_from_slice(bytes),
-                (Section::Revised, bytes) => revised.extend_from_slice(bytes),
                 (Section::Accounts, bytes) => read_accounts(bytes, &mut parts.accounts)?,
                 (Section::Offers, bytes) => read_table(bytes, &mut parts.offers.table)?,
                 (Section::Vacant, bytes) => read_table(bytes, &mut parts.offers.vacant)?,
@@ -176,7 +161,6 @@ impl Parts {
             }
         }
         parts.head = codec::decode(&head)?;
-        parts.revised = (!revised.is_empty()).then(|| codec::decode(&revised)).transpose()?;
         if parts.can_be_indexed(origin) {
             Ok(parts)
         } else {
@@ -209,7 +193,6 @@ impl Parts {
             offers: Offers::new(genesis.markets.len(), self.offers, self.head.published),
             memory: self.memory,
             core: self.head.core,
-            revised: self.revised,
             scratch: Default::default(),
             usable: Default::default(),
             room: Room::STANDARD,

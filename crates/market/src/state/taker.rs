@@ -3,14 +3,10 @@
 use crate::accounts::AccountNo;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Fee, FillId, Lots, MarketId, Open, Party, PeerId, RecordRef, Replaced, Seat, Totals,
+    ActionId, Fee, FillId, Lots, MarketId, Open, Party, RecordRef, Replaced, Totals,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-/// A broker, as named by the member that ordered the request. Counting each member's word apart
-/// keeps a lying member from running up an honest broker's debt.
-pub type Source = (Seat, PeerId);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Taker {
@@ -20,8 +16,6 @@ pub struct Taker {
     /// For each leg, the lots that this group still holds escrow for.
     pub staked: Vec<Lots>,
     pub fee: Option<Fee>,
-    /// Who is charged if the order reserves offers and then fails (C6).
-    pub source: Option<Source>,
     pub receipt: Mark,
     /// The attempt that is open.
     pub fill: Option<FillId>,

@@ -1,6 +1,5 @@
 //! The actions and reads whose answers wait for another group (S).
 
-use super::Source;
 use harbourline_types::{
     Account, ActionId, FillId, Height, MarketId, Millis, Open, Read, Seat, SignedRequest,
 };
@@ -41,7 +40,6 @@ pub struct Arrival {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitingRequest {
     pub signed: Arc<SignedRequest>,
-    pub source: Source,
     pub arrival: Arrival,
     /// The action that waits, and those that keep their turn behind it, each with its position.
     pub actions: VecDeque<(ActionId, usize)>,

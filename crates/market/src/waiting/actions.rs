@@ -4,10 +4,9 @@
 use super::arrival;
 use crate::accounts::AccountNo;
 use crate::bounds::MAX_WAITING_ACTIONS;
-use crate::state::{Arrival, Exchange, Source, Subject, UnfundedSweep, WaitingRequest};
+use crate::state::{Arrival, Exchange, Subject, UnfundedSweep, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, Rule,
-    SignedRequest,
+    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,9 +32,6 @@ impl Exchange {
     /// undecided fills could make up what it lacks.
     pub(crate) fn funded(&mut self, owner: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
         self.accounts.funded(owner, amount).map_err(|reason| {
-            if !self.core.rules.has(Rule::OwnFills) {
-                return reason;
-            }
             let lacking = amount - self.accounts.balance(owner).free;
             if self.exposure_of_balance(owner).most >= lacking { Reason::InDoubt } else { reason }
         })
@@ -46,7 +42,6 @@ impl Exchange {
         &mut self,
         party: Party,
         (signed, position): (&Arc<SignedRequest>, usize),
-        source: Source,
         out: &mut Output,
     ) {
         if position == 0 {
@@ -57,13 +52,13 @@ impl Exchange {
         let latest = self.core.waits.requests.get_mut(&party.owner).and_then(|all| all.last_mut());
         if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
             request.actions.push_back((party.order, position));
-        } else if self.try_action(party, (signed, position), source, arrival(out), out) {
+        } else if self.try_action(party, (signed, position), arrival(out), out) {
             return;
         } else if self.core.waits.held + signed.request.actions.len() > MAX_WAITING_ACTIONS {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
-            self.keep(WaitingRequest { signed, source, arrival: arrival(out), actions });
+            self.keep(WaitingRequest { signed, arrival: arrival(out), actions });
         }
         self.core.waiting.insert(party.order, None);
     }
@@ -81,7 +76,6 @@ impl Exchange {
         &mut self,
         party: Party,
         (signed, position): (&Arc<SignedRequest>, usize),
-        source: Source,
         arrival: Arrival,
         out: &mut Output,
     ) -> bool {
@@ -95,10 +89,10 @@ impl Exchange {
         {
             return false;
         }
-        let Err(reason) = self.run(party, (signed, position), source, out) else { return true };
+        let Err(reason) = self.run(party, (signed, position), out) else { return true };
         let ruling = match (reason, action) {
             (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, arrival),
-            (Reason::WouldTake, Action::Place(order)) if out.rules().has(Rule::OwnFills) => {
+            (Reason::WouldTake, Action::Place(order)) => {
                 self.rule_on_cross(order.limit.market, arrival, out)
             }
             _ => Ruling::Refuse(reason),
@@ -117,8 +111,7 @@ impl Exchange {
     /// Whether an order that is still arriving here may have been told that some of it rests (N2).
     fn may_have_answer(&mut self, order: ActionId, arrival: Arrival) -> bool {
         let offer = self.slot_of(&order).map(|slot| &self.offers[slot]);
-        self.core.rules.has(Rule::Countersigning)
-            && offer.is_some_and(|offer| offer.activity().arriving.is_some())
+        offer.is_some_and(|offer| offer.activity().arriving.is_some())
             && self.exposure([Subject::Order(order)]).awaited_by(arrival.height).is_some()
     }
 
@@ -172,13 +165,15 @@ impl Exchange {
     }
 
     fn resume(&mut self, request: &mut WaitingRequest, out: &mut Output) {
-        let WaitingRequest { signed, source, arrival, actions } = request;
+        let WaitingRequest { signed, arrival, actions } = request;
         while let Some(&(order, position)) = actions.front() {
             let party = Party { order, owner: signed.request.owner };
-            if !self.try_action(party, (signed, position), *source, *arrival, out) {
+            // The action may go on to wait for something else, and then makes its own entry.
+            self.core.waiting.remove(&order);
+            if !self.try_action(party, (signed, position), *arrival, out) {
+                self.core.waiting.insert(order, None);
                 break;
             }
-            self.core.waiting.remove(&order);
             actions.pop_front();
             self.follow_through(out);
         }

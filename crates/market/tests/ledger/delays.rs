@@ -60,6 +60,27 @@ fn a_cancel_in_another_market_passes_a_full_request_of_delayed_ones() {
 }
 
 #[test]
+fn a_cancel_that_is_resent_after_its_delay_while_a_fill_holds_the_offer_runs_once() {
+    for way in [0, 2] {
+        let mut s = script();
+        let offer = s.rest(0, sell(100, 2));
+        let cancel = s.request(0, BASE, vec![ways_back(offer)[way].clone()]);
+        let id = s.submit(0, &cancel);
+        s.place(1, buy(100, 1), Ioc);
+        while !s.records(BASE).any(|record| matches!(record, Record::Claimed(_))) {
+            s.run_for(1);
+        }
+        s.cut.insert(QUOTE);
+        s.run_for(2 * DELAY);
+        assert!(matches!(s.groups[0].exchange.fate(&id), Fate::Pending { .. }), "{way}");
+        s.submit(0, &cancel);
+        s.finish();
+        let is_it = |it: &&Record| matches!(it, Record::Admitted(it) if it.request == cancel);
+        assert_eq!(s.records(BASE).filter(is_it).count(), 1, "{way}");
+    }
+}
+
+#[test]
 fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
     let plain = fixture::small_network(2, 1, FUNDS).0;
     let with = |name: &str, delay| {

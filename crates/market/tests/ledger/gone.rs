@@ -44,8 +44,12 @@ fn an_offer_is_listed_once_when_it_ends_and_never_excludes_a_claim_that_had_some
 
 #[test]
 fn nothing_is_listed_before_the_mark_and_an_earlier_claim_is_never_excluded() {
-    let mut s =
-        Script::with(2, 2, Conditions { revised: false, restores: 0.2, ..Conditions::CALM }, 1);
+    let mut s = Script::with(
+        2,
+        2,
+        Conditions { rules: Rules::FIRST, restores: 0.2, ..Conditions::CALM },
+        1,
+    );
     let [early, claimed, untouched] = [1, 2, 3].map(|price| s.rest(0, sell(price, 2)));
     s.cancel(0, early);
     let take = s.take(1, buy(2, 1), claimed);

@@ -1,6 +1,6 @@
 //! Replacing a member, pinning other groups' handovers, and vouching for old headers.
 
-use harbourline_market::{Exchange, Origin};
+use harbourline_market::Origin;
 use harbourline_types::fixture::{self, Succession};
 use harbourline_types::*;
 
@@ -10,7 +10,7 @@ const OTHER: GroupId = GroupId(1);
 /// One ledger, whose inputs each name the member that ordered them.
 struct Ledger {
     origin: Origin,
-    exchange: Exchange,
+    exchange: harbourline_upgrade::Ledger,
     keys: [SecretKey; SEATS],
     rules: Rules,
     now: Millis,
@@ -27,7 +27,7 @@ impl Ledger {
         let (genesis, opening) = fixture::small_network(2, 1, 1);
         let origin = Origin { genesis, opening, group: OURS };
         let keys = Seat::ALL.map(|seat| fixture::peer_key(PeerId::new(OURS, seat)));
-        Ledger { exchange: Exchange::new(&origin), origin, keys, rules: Rules::NEWEST, now: 1 }
+        Ledger { exchange: Machine::new(&origin), origin, keys, rules: Rules::NEWEST, now: 1 }
     }
 
     /// Applies one commit, and goes on from a snapshot of the result.
@@ -36,7 +36,7 @@ impl Ledger {
         let mut out = Output::new(OURS, 1, self.now).under(self.rules);
         self.exchange.apply(inputs.iter().map(|(by, input)| (Seat(*by), input)), &mut out);
         let chunks: Vec<_> = self.exchange.snapshot().collect();
-        self.exchange = Exchange::restore(&self.origin, &chunks).unwrap();
+        self.exchange = Machine::restore(&self.origin, &chunks).unwrap();
         out.into_records()
     }
 

@@ -128,7 +128,8 @@ impl Run {
     }
 }
 
-fn run(seed: u64, revised: bool) -> Script {
+/// With `upgrades`, each group takes up the newest rules at a step of its own.
+fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
     let conditions = Conditions {
         commit_ms: 1 + seed % 3 * 7,
         delay_ms: (1, 5 + seed % 5 * 15),
@@ -136,7 +137,7 @@ fn run(seed: u64, revised: bool) -> Script {
         losses: if seed % 4 == 3 { 0.02 } else { 0.0 },
         restores: 0.05,
         history: true,
-        revised,
+        rules,
     };
     let groups = [2, 3, 4, 7, 3, 4, 5][seed as usize % 7];
     let s = Script::with(groups, TRADERS as u32, conditions, seed);
@@ -147,6 +148,11 @@ fn run(seed: u64, revised: bool) -> Script {
             run.s.cut.insert(group);
         } else if step == 300 {
             run.s.cut.clear();
+        }
+        for (group, number) in run.s.groups.iter_mut().zip(0..) {
+            if upgrades && step == 40 + (seed * 53 + number * 97) % 280 {
+                group.rules = Rules::NEWEST;
+            }
         }
         run.step();
         let longest = if run.s.cut.is_empty() { 8 } else { 120 };
@@ -163,22 +169,33 @@ fn run(seed: u64, revised: bool) -> Script {
 
 #[test]
 fn every_promise_holds_in_random_runs() {
-    for_each_seed("0..14", |seed| drop(run(seed, true)));
+    for_each_seed("0..14", |seed| drop(run(seed, Rules::NEWEST, false)));
 }
 
-/// Members replay their logs, so these headers are already certified somewhere. The digest is
-/// what the released program gives.
 #[test]
-fn logs_under_the_first_rules_give_what_the_first_release_gave() {
-    let mut all = Vec::new();
-    for seed in 0..4 {
-        let s = run(seed, false);
-        for group in &s.groups {
-            all.extend(group.history.last().map(|last| codec::encode(&last.header.header)));
+fn every_promise_holds_through_upgrades_of_busy_ledgers() {
+    for_each_seed("0..12", |seed| drop(run(seed, Rules(1 + (seed / 2 % 2) as u8), true)));
+}
+
+/// Members replay their logs, so these headers are already certified somewhere. Each digest is
+/// what the program that was released with those rules gives.
+#[test]
+fn logs_under_old_rules_give_what_their_releases_gave() {
+    let digest = |rules| {
+        let mut all = Vec::new();
+        for seed in 0..4 {
+            for group in &run(seed, rules, false).groups {
+                all.extend(group.history.last().map(|last| codec::encode(&last.header.header)));
+            }
         }
-    }
+        Digest::of(&all.concat()).to_string()
+    };
     assert_eq!(
-        Digest::of(&all.concat()).to_string(),
+        digest(Rules(1)),
         "731f535075616f5e08753f238ec6e623434d3fd8f993a07ab4e0a612bf2e87fb"
+    );
+    assert_eq!(
+        digest(Rules(2)),
+        "97c1c35e9bcb2e72f785b1f34f4e0b484e4e765f67e6c7e9a7a0e3eeb6b92551"
     );
 }

@@ -72,7 +72,7 @@ impl Script {
     }
 
     pub fn on(network: (Arc<Genesis>, Arc<Opening>), conditions: Conditions, seed: u64) -> Script {
-        let session = conditions.revised.then_some(1);
+        let session = (conditions.rules > Rules::FIRST).then_some(1);
         Script { net: Net::new(network, conditions, seed), sent: 0, session }
     }
 

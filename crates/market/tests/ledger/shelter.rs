@@ -41,8 +41,8 @@ fn leg(market: u16, limit: Limit, offers: &[ActionId]) -> SweepLeg {
 }
 
 impl Siege {
-    fn new(revised: bool, delay_ms: (Millis, Millis)) -> Siege {
-        let conditions = Conditions { revised, delay_ms, restores: 0.002, ..Conditions::CALM };
+    fn new(rules: Rules, delay_ms: (Millis, Millis)) -> Siege {
+        let conditions = Conditions { rules, delay_ms, restores: 0.002, ..Conditions::CALM };
         let mut s = Script::with(4, KEYS as u32 + 2, conditions, 1);
         let offers = [100, 101].map(|price| s.rest(MAKER, on(VICTIM, sell(price, LOTS))));
         let deep = s.rest(MAKER, on(VICTIM, sell(200, 1_000_000)));
@@ -114,7 +114,7 @@ const SIEGES: [(Trick, (Millis, Millis)); 4] = [
 #[test]
 fn without_the_rule_a_trader_with_many_keys_shuts_most_takers_out() {
     for (trick, delay_ms) in SIEGES {
-        let filled = Siege::new(false, delay_ms).run(trick, taker(Ioc)).len();
+        let filled = Siege::new(Rules::FIRST, delay_ms).run(trick, taker(Ioc)).len();
         println!("{trick:?} {delay_ms:?}: {filled} of 40");
         assert!(filled < 20, "{trick:?} {delay_ms:?}: {filled}");
     }
@@ -124,7 +124,7 @@ fn without_the_rule_a_trader_with_many_keys_shuts_most_takers_out() {
 fn every_kind_of_taker_fills_while_a_trader_with_many_keys_ties_the_offers() {
     let take = |siege: &mut Siege| siege.s.take(TAKER, on(VICTIM, buy(100, 2)), siege.offers[0]);
     for (trick, delay_ms) in SIEGES {
-        let siege = || Siege::new(true, delay_ms);
+        let siege = || Siege::new(Rules::NEWEST, delay_ms);
         let orders = [Ioc, Fok, Gtc].map(|tif| siege().run(trick, taker(tif)));
         for (kind, waits) in orders.into_iter().chain([siege().run(trick, take)]).enumerate() {
             let longest = waits.iter().max().copied().unwrap_or(0);
@@ -137,7 +137,7 @@ fn every_kind_of_taker_fills_while_a_trader_with_many_keys_ties_the_offers() {
 
 #[test]
 fn a_sweep_with_no_rival_fills_at_once_in_a_market_under_siege() {
-    let mut siege = Siege::new(true, (10, 25));
+    let mut siege = Siege::new(Rules::NEWEST, (10, 25));
     let wanted = [VICTIM, OTHER].map(|market| siege.s.rest(MAKER, on(market, sell(300, 40))));
     let waits = siege.run(Trick::Spanning, |siege| {
         taker(Ioc)(siege);
@@ -151,7 +151,7 @@ fn a_sweep_with_no_rival_fills_at_once_in_a_market_under_siege() {
 
 #[test]
 fn a_rival_sweep_gets_its_turn_in_a_market_under_siege() {
-    let mut siege = Siege::new(true, (10, 25));
+    let mut siege = Siege::new(Rules::NEWEST, (10, 25));
     let other = siege.s.rest(MAKER, on(OTHER, sell(300, 40)));
     let waits = siege.run(Trick::Spanning, |siege| {
         taker(Ioc)(siege);

@@ -20,10 +20,10 @@ use crate::shared::Shared;
 use crate::wire::DiskReport;
 use crate::wire::PeerMessage;
 use disk_health::{DiskHealth, starts_business};
-use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskOp, DiskReply, JobResult};
 use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
+use harbourline_upgrade::Ledger;
 use overload::Overload;
 use throttle::Throttle;
 
@@ -38,7 +38,7 @@ const CUT_OFF_AFTER: Micros = 1_000_000;
 const STALL: Micros = 1_000_000;
 
 pub struct Member {
-    pub replica: Replica<Exchange>,
+    pub replica: Replica<Ledger>,
     pub cache: RecordCache,
     pub searches: Searches,
     pub repair: Repair,
@@ -51,7 +51,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(me: Seat, replica: Replica<Exchange>) -> Member {
+    pub fn new(me: Seat, replica: Replica<Ledger>) -> Member {
         let (cache, searches, disk, overload, throttle) = Default::default();
         Member {
             replica,

@@ -1,11 +1,13 @@
 //! Runs each group as one ledger, on a made-up clock and a seeded network.
 
+mod machine;
 mod player;
 
+use machine::Tested;
 pub use player::Player;
 
 use foldhash::HashMap;
-use harbourline_market::{Exchange, Origin, bounds::Room};
+use harbourline_market::{Origin, bounds::Room};
 use harbourline_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,8 +35,8 @@ pub struct Conditions {
     pub restores: f64,
     /// Whether every commit is signed and kept.
     pub history: bool,
-    /// Whether the ledgers run under the newest rules, or the first, until an [`Input::Revise`].
-    pub revised: bool,
+    /// The rules that the ledgers start under.
+    pub rules: Rules,
 }
 
 impl Conditions {
@@ -45,19 +47,19 @@ impl Conditions {
         losses: 0.0,
         restores: 0.0,
         history: true,
-        revised: true,
+        rules: Rules::NEWEST,
     };
 }
 
 pub struct Group {
     pub origin: Origin,
-    pub exchange: Exchange,
+    pub exchange: Tested,
     pub rules: Rules,
     /// How far its clock is ahead.
     pub ahead: Millis,
     room: Room,
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
-    twin: Option<Exchange>,
+    twin: Option<Tested>,
     inbox: Vec<(Seat, Input)>,
     height: Height,
     pub history: Vec<StoredCommit>,
@@ -92,12 +94,11 @@ impl Net {
         let (genesis, opening) = network;
         let group = |group| {
             let origin = Origin { genesis: genesis.clone(), opening: opening.clone(), group };
-            let (exchange, twin) = (Exchange::new(&origin), None);
+            let (exchange, twin) = (Tested::new(&origin, conditions.rules), None);
             let (height, history, records, applied, actions) = Default::default();
-            let rules = if conditions.revised { Rules::NEWEST } else { Rules::FIRST };
             let inbox = Vec::new();
             Group {
-                rules,
+                rules: conditions.rules,
                 ahead: 0,
                 room: Room::STANDARD,
                 origin,
@@ -252,7 +253,7 @@ fn processor_time() -> Duration {
 impl Group {
     fn apply(&mut self, now: Millis) -> Vec<Record> {
         let inputs = std::mem::take(&mut self.inbox);
-        let run = |exchange: &mut Exchange| {
+        let run = |exchange: &mut Tested| {
             let mut output = Output::new(self.origin.group, self.height + 1, now).under(self.rules);
             exchange.apply(inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
             output.into_records()
@@ -277,7 +278,7 @@ impl Group {
         if let Some(twin) = &self.twin {
             assert!(twin.snapshot().eq(chunks.iter().cloned()), "a restored ledger has drifted");
         }
-        let twin = Exchange::restore(&self.origin, &chunks).expect("a snapshot restores");
+        let twin = Tested::restore(&self.origin, &chunks);
         self.twin.insert(twin).set_room(self.room);
     }
 }

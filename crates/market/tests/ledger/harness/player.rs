@@ -112,8 +112,7 @@ impl Player {
                 };
                 let legs: Vec<_> = legs.iter().map(leg).collect();
                 // The first asset shares every leg of a generated sweep, so clients would pick it.
-                let may_be_home = if self.net.conditions.revised { &legs[..] } else { &legs[..1] };
-                let home = may_be_home.iter().map(|leg| payer(&leg.limit)).min().unwrap();
+                let home = legs.iter().map(|leg| payer(&leg.limit)).min().unwrap();
                 (trader, home, Action::Sweep { legs, fee: None })
             }
             Op::Transfer { trader, to, asset, amount, .. } => {

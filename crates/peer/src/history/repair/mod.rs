@@ -12,10 +12,10 @@ use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
 use crate::wire::RepairMessage;
 use donor::Donor;
-use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::DiskReply;
 use harbourline_types::{Micros, PeerId, Seat};
+use harbourline_upgrade::Ledger;
 use pass::Pass;
 
 impl RepairMessage {
@@ -46,7 +46,7 @@ impl Repair {
     pub fn handle_message(
         &mut self,
         cx: &mut Context,
-        replica: &Replica<Exchange>,
+        replica: &Replica<Ledger>,
         from: Seat,
         message: RepairMessage,
     ) {
@@ -76,7 +76,7 @@ impl Repair {
     }
 
     /// The replica's commits so far must have been given to the disk.
-    pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Exchange>) {
+    pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Ledger>) {
         self.pass.poll(replica, cx);
         self.donor.poll(replica.certified_height(), cx);
     }

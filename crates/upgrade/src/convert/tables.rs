@@ -1,0 +1,68 @@
+//! The ledger's large tables, row by row. A new table that starts empty needs nothing here.
+
+use crate::frozen::market::Exchange;
+use crate::frozen::market::accounts::{Saved, settings::Settings};
+use crate::frozen::market::book::offer::Offer;
+use crate::frozen::market::tables::Paged;
+use harbourline_market::checkpoint::{Section, table};
+use harbourline_types::{Bytes, Millis};
+use serde::Serialize;
+use std::convert::identity;
+
+pub fn all(old: &Exchange) -> impl Iterator<Item = Bytes> {
+    let (offers, memory) = (old.offers.freeze().0, &old.memory);
+    table(Section::Accounts, old.accounts.freeze().map(|cell| cell.map(account)))
+        .chain(rows(Section::Offers, offers.table, offer))
+        .chain(rows(Section::Vacant, offers.vacant, identity))
+        .chain(buckets(Section::Prompt, memory.prompt.freeze(), identity))
+        .chain(buckets(Section::Late, memory.late.freeze(), identity))
+        .chain(buckets(Section::Barred, memory.barred.freeze(), identity))
+        .chain(rows(Section::Named, memory.names.freeze(), identity))
+        .chain(buckets(Section::Lapsing, memory.names.lapsing.freeze(), identity))
+        .chain(buckets(Section::Stops, memory.stops.0.freeze(), identity))
+        .chain(buckets(Section::Bonds, memory.bonds.freeze(), identity))
+}
+
+fn account(old: Saved) -> impl Serialize {
+    fields![
+        old.account,
+        old.balance,
+        old.open_orders,
+        old.settings.map(|old| settings(*old)),
+        old.tally,
+    ]
+}
+
+fn settings(old: Settings) -> impl Serialize {
+    fields![
+        old.keys,
+        old.revoked,
+        old.no_grants_until,
+        old.switch,
+        old.switch_as_of,
+        old.switch_signed,
+        old.keys_signed,
+        old.no_grants_before,
+        old.switch_signed_by
+    ]
+}
+
+fn offer(old: Offer) -> impl Serialize {
+    old
+}
+
+fn rows<T: Clone, Live: Serialize>(
+    section: Section,
+    old: Paged<T>,
+    row: impl Fn(T) -> Live,
+) -> impl Iterator<Item = Bytes> {
+    table(section, old.into_cells().map(move |cell| cell.map(&row)))
+}
+
+fn buckets<T: Clone, Live: Serialize>(
+    section: fn(Millis) -> Section,
+    old: Vec<(Millis, Paged<T>)>,
+    row: impl Fn(T) -> Live + Copy,
+) -> impl Iterator<Item = Bytes> {
+    old.into_iter().flat_map(move |(time, entries)| rows(section(time), entries, row))
+}

@@ -1,0 +1,310 @@
+//! The ledger's handle on the protocol, which joins it to the streams and to the commit's records.
+
+use crate::frozen::commit::{
+    Event, Undecided,
+    fill::Fill,
+    limits::MESSAGE_BYTES,
+    links::{Links, Live},
+    protocol::Protocol,
+    round::{Round, Scope},
+    world::{Origin, Source, World},
+};
+use harbourline_types::{
+    Bench, Envelope, Extract, FillId, Genesis, GroupId, Height, MarketId, Message, Millis, Note,
+    Open, Output, PanelStep, Reason, Record, Rule, Seat, SignerReport, Step, Ticks, Trade,
+    Verifier, codec,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, sync::Arc};
+
+/// All that an engine remembers. Equal histories give equal bytes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub links: Links,
+    pub protocol: Protocol,
+    pub events: VecDeque<Event>,
+}
+
+/// One group's streams, fills and appeals.
+///
+/// In each commit the ledger calls [`Engine::receive`] and [`Engine::open`] as its inputs require,
+/// then [`Engine::on_time`], and last [`Engine::end_commit`]. After each call it acts on all that
+/// [`Engine::poll`] gives.
+pub struct Engine {
+    pub me: GroupId,
+    pub verifier: Verifier,
+    pub state: State,
+}
+
+impl Engine {
+    pub fn restore(genesis: Arc<Genesis>, me: GroupId, state: State) -> Engine {
+        Engine { me, verifier: Verifier::new(genesis), state }
+    }
+
+    /// So that the ledger shares its caches.
+    pub fn verifier(&mut self) -> &mut Verifier {
+        &mut self.verifier
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Runs `work`, and then the messages that this group sent itself as one of its own panel.
+    fn run<T>(
+        &mut self,
+        out: &mut Output,
+        work: impl FnOnce(&mut Protocol, &mut Live<'_>) -> T,
+    ) -> T {
+        let State { links, protocol, events } = &mut self.state;
+        let (me, verifier, looped) = (self.me, &mut self.verifier, VecDeque::new());
+        let mut live = Live { me, verifier, links, events, out, looped };
+        let result = work(protocol, &mut live);
+        while let Some((at, message)) = live.looped.pop_front() {
+            protocol.hear(&mut live, Origin::own(at), message);
+        }
+        result
+    }
+
+    /// Applies another group's records, whose signatures have been checked. Those that are not for
+    /// this group, repeats and nonsense have no effect (R2).
+    pub fn receive(&mut self, extract: &Extract, out: &mut Output) {
+        let header = &extract.header.header;
+        if header.group == self.me
+            || self.verifier.genesis().asset(header.group).is_none()
+            || !self.state.links.with(header.group).inbox.accepts_epoch(header.epoch)
+        {
+            return;
+        }
+        self.run(out, |protocol, live| {
+            apply(protocol, live, extract);
+            while let Some(kept) = live.links.with(header.group).inbox.take_next() {
+                apply(protocol, live, &kept);
+            }
+        });
+    }
+
+    /// Takes the report of the member in `seat`, whose signatures have been checked (N).
+    pub fn report(&mut self, seat: Seat, report: &SignerReport, out: &mut Output) {
+        self.run(out, |protocol, live| protocol.report(live, seat, report));
+    }
+
+    /// Forgets the reports from a seat that has been handed over (N4).
+    pub fn unseat(&mut self, seat: Seat) {
+        self.state.protocol.signers.unseat(seat);
+    }
+
+    /// Whether a fill toward `other` could open now (F6).
+    pub fn admits(&self, other: GroupId, now: Millis) -> Result<(), Reason> {
+        if !self.state.links.reach(other, now) {
+            return Err(Reason::GroupUnreachable);
+        }
+        if self.state.protocol.has_room((self.me, other)) {
+            Ok(())
+        } else {
+            Err(Reason::Overloaded)
+        }
+    }
+
+    /// Opens a fill, for which the funds of the legs that this group pays are locked.
+    pub fn open(&mut self, mut open: Open, out: &mut Output) -> Result<FillId, Reason> {
+        if !out.rules().has(Rule::FullPanel) {
+            open.bench = Bench::Drawn;
+        }
+        self.run(out, |protocol, live| protocol.open(live, Arc::new(open)))
+    }
+
+    /// Answers [`Event::FundsWanted`]: the funds are locked.
+    pub fn fund(&mut self, fill: FillId, out: &mut Output) {
+        self.update(fill, out, |fill, live| {
+            let open = fill.pledges.open.digest(live.genesis().id());
+            fill.pledge(live, Step::Funded(open));
+        });
+    }
+
+    /// Answers [`Event::GrantWanted`] with the trades of all legs that this group makes, by leg.
+    pub fn grant(&mut self, fill: FillId, trades: Vec<Trade>, out: &mut Output) {
+        self.recall_note(fill, out);
+        self.update(fill, out, |fill, live| fill.pledge(live, Step::Granted(trades.into())));
+    }
+
+    /// Refuses to fund or grant. It has no effect once this group has pledged all that it owes.
+    pub fn refuse(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
+        self.recall_note(fill, out);
+        self.update(fill, out, |fill, live| fill.refuse(live, reason));
+    }
+
+    /// When `fill` opened here, if this group could still give it up.
+    pub fn undecided_since(&self, fill: FillId) -> Option<Millis> {
+        self.state.protocol.fill(fill)?.without_stance_since()
+    }
+
+    /// Brings the deadline of `fill` forward to now (F4). It has no effect once this group is Ready.
+    pub fn give_up(&mut self, fill: FillId, out: &mut Output) {
+        self.update(fill, out, |fill, _| fill.pass_deadline());
+    }
+
+    /// Whether each fill of two groups that this group has opened, from number `first` on, has its
+    /// certificate as soon as its grant is here (C9).
+    pub fn were_in_time(&self, first: u64) -> bool {
+        self.state.protocol.last_late.is_some_and(|last| last < first)
+    }
+
+    /// Starts to keep track for [`Engine::were_in_time`]. Any fill so far may have been late.
+    pub fn track_lateness(&mut self) {
+        let opened = self.state.protocol.last_opened(self.me);
+        self.state.protocol.last_late.get_or_insert(opened);
+    }
+
+    /// Whether `fill` is open, and this group has locked all that it owes.
+    pub fn has_pledged(&self, fill: FillId) -> bool {
+        let own = self.state.protocol.fill(fill).and_then(|fill| fill.pledges.of(self.me));
+        own.is_some_and(|own| !own.owes())
+    }
+
+    /// Ends a fill of this group's as if its one maker group had refused, as that is bound to (C9).
+    pub fn presume_refused(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
+        self.update(fill, out, |fill, _| fill.presume_refused(reason));
+    }
+
+    /// Tells the home of `fill` what its claim met here.
+    pub fn send_note(&mut self, fill: FillId, note: Note, out: &mut Output) {
+        self.state.links.send(fill.home, Message::Note(fill, note), out);
+        let height = out.height();
+        self.update(fill, out, |fill, _| _ = fill.noted_at.get_or_insert(height));
+    }
+
+    /// A countersigner sees only the commit that answers a claim, so an empty note there says
+    /// that an earlier commit had one (N2).
+    fn recall_note(&mut self, fill: FillId, out: &mut Output) {
+        let noted_at = self.state.protocol.fill(fill).and_then(|fill| fill.noted_at);
+        if noted_at.is_some_and(|height| height < out.height()) {
+            self.send_note(fill, Note::default(), out);
+        }
+    }
+
+    fn update(
+        &mut self,
+        id: FillId,
+        out: &mut Output,
+        change: impl FnOnce(&mut Fill, &mut Live<'_>),
+    ) {
+        self.run(out, |protocol, live| protocol.update(live, id, change));
+    }
+
+    /// Tells `to` our best price at the end of the commit, or when it is back in reach. Only the
+    /// latest price of a market is kept (M3).
+    pub fn send_top(&mut self, to: GroupId, market: MarketId, price: Option<Ticks>) {
+        self.state.links.hold_top(to, market, price);
+    }
+
+    /// Asks `to` for its best price as it is now (S3).
+    pub fn ask_top(&mut self, to: GroupId, market: MarketId, out: &mut Output) {
+        self.state.links.send(to, Message::AskTop { market, height: out.height() }, out);
+    }
+
+    /// Answers [`Event::TopWanted`], in place of any price that is yet to be sent.
+    pub fn answer_top(
+        &mut self,
+        to: GroupId,
+        (market, height): (MarketId, Height),
+        price: Option<Ticks>,
+        out: &mut Output,
+    ) {
+        self.state.links.drop_top(to, market);
+        self.state.links.send(to, Message::FreshTop { market, price, height }, out);
+    }
+
+    /// Fires the fills' timers that are due.
+    pub fn on_time(&mut self, out: &mut Output) {
+        self.run(out, |protocol, live| protocol.on_time(live));
+    }
+
+    /// Sends prices, overdue messages and acknowledgements.
+    pub fn end_commit(&mut self, out: &mut Output) {
+        self.state.links.flush(out);
+    }
+
+    /// The group time at which an empty commit would next do something.
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.state.links.next_timer().into_iter().chain(self.state.protocol.next_timer()).min()
+    }
+
+    /// The next thing for the ledger to do. A request for a fill that has since ended is skipped.
+    pub fn poll(&mut self) -> Option<Event> {
+        let State { events, protocol, .. } = &mut self.state;
+        std::iter::from_fn(|| events.pop_front()).find(|event| match event {
+            Event::FundsWanted { fill, .. } | Event::GrantWanted { fill, .. } => {
+                protocol.fill(*fill).is_some_and(|fill| fill.owing(self.me).is_some())
+            }
+            _ => true,
+        })
+    }
+
+    /// Whether a fill waits for no offer in any group, as is true of one that has ended (C5).
+    pub fn has_all_grants(&self, fill: FillId) -> bool {
+        self.state.protocol.fill(fill).is_none_or(Fill::has_all_grants)
+    }
+
+    /// The fills in which this group has locked all that it owes. Any of them may have a
+    /// certificate that this group has yet to hear of (S1).
+    pub fn undecided(&self) -> impl Iterator<Item = Undecided<'_>> {
+        let fills = self.state.protocol.fills();
+        fills.filter_map(|fill| Undecided::of(self.verifier.genesis(), self.me, fill))
+    }
+
+    /// Whether `fill` still waits for this group's funds.
+    pub fn wants_funds(&self, fill: FillId) -> bool {
+        let own = self.state.protocol.fill(fill).and_then(|fill| fill.owing(self.me));
+        own.is_some_and(|own| own.owes_funds())
+    }
+
+    pub fn open_fills(&self) -> usize {
+        self.state.protocol.fills().len()
+    }
+
+    /// Whether this group holds locks for a fill that it has had to appeal.
+    pub fn is_in_doubt(&self, fill: FillId) -> bool {
+        self.state.protocol.fill(fill).is_some_and(|fill| fill.rounds().any(Round::is_appealed))
+    }
+
+    /// The fills that are in doubt, ascending.
+    pub fn in_doubt(&self) -> Vec<FillId> {
+        let fills = self.state.protocol.fills();
+        fills.filter(|fill| fill.rounds().any(Round::is_appealed)).map(|f| f.pledges.fill).collect()
+    }
+}
+
+/// Takes the acknowledgements in an extract, and applies its messages that are next in the stream.
+/// All are counted before any is applied, so that the first answer acknowledges them all.
+fn apply(protocol: &mut Protocol, live: &mut Live<'_>, extract: &Extract) {
+    let (source, from, now) = (Source::new(extract), extract.header.header.group, live.now());
+    let (me, link) = (live.me, live.links.with(from));
+    let (mut next, mut told) = (Vec::with_capacity(extract.records.len()), Vec::new());
+    for (index, bytes) in &extract.records {
+        let Ok(Record::Sent(Envelope { to, sequence, ack, message })) = codec::decode(bytes) else {
+            continue;
+        };
+        if to != me {
+            continue;
+        }
+        link.outbox.acknowledge(ack, now, |message| {
+            if let Some((scope, fill, Step::Decided(_))) = Scope::of(message, from) {
+                told.push((fill, scope));
+            }
+        });
+        // A group that does not take our answers may not ask for more.
+        let (heeded, origin) = (sequence > 0 && !link.outbox.is_full(), source.origin(*index));
+        if heeded && link.inbox.admit(sequence, origin, now) && bytes.len() <= MESSAGE_BYTES {
+            next.push((origin, message));
+        }
+    }
+    for (origin, message) in next {
+        // A Promise can be far larger than its Prepare, and Paxos is safe without it.
+        let prepare = matches!(message.panel_step(), Some(PanelStep::Prepare(_)));
+        if !(prepare && live.links.with(from).outbox.is_full()) {
+            protocol.hear(live, origin, message);
+        }
+    }
+    told.into_iter().for_each(|key| protocol.told(live, from, key));
+}

@@ -1,0 +1,37 @@
+//! What the engine asks of the ledger.
+
+use harbourline_types::{
+    FillId, Filled, GroupId, Height, MarketId, Millis, Note, Open, Reason, Ticks,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Something that the ledger must act on, in the order given.
+///
+/// For each group with which a fill has legs here, there is one [`Event::Settle`] or one
+/// [`Event::Release`]. [`Event::Ended`] comes last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// Lock the funds for the legs of this sweep that we pay, and call `fund` or `refuse` (F1). The
+    /// signature is valid, and the legs are those signed.
+    FundsWanted { fill: FillId, open: Arc<Open> },
+    /// Reserve offers for the legs that we make, and call `grant` or `refuse`, now or later (F2).
+    GrantWanted { fill: FillId, open: Arc<Open> },
+    /// A fill of three or more groups has its certificate. Nothing moves yet (F7).
+    Certified(Filled),
+    /// Move our asset for these trades, and free all else that is held for the legs shared `with`
+    /// that group.
+    Settle { with: GroupId, filled: Filled },
+    /// Free all that is held or queued for the legs shared `with` that group.
+    Release { fill: FillId, with: GroupId, reason: Reason },
+    /// The fill is over here. `aborted` is set if none of it settled.
+    Ended { fill: FillId, aborted: Option<Reason>, held_ms: Millis },
+    /// The best price in another group's half of a market that we share with it (M3).
+    Top { from: GroupId, market: MarketId, price: Option<Ticks> },
+    /// That group wants our best price as it is now. Answer with `answer_top` (S3).
+    TopWanted { market: MarketId, height: Height },
+    /// The [`Event::Top`] before this one answers what we asked up to this height.
+    TopAnswered { market: MarketId, height: Height },
+    /// What that group says of a claim of ours. The ledger must judge whether it may.
+    Note { from: GroupId, fill: FillId, note: Note },
+}

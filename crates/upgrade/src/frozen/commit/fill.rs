@@ -1,0 +1,365 @@
+//! One fill in one participant, from its Open to its end (F1-F5, F7).
+
+use crate::frozen::commit::{
+    Event,
+    guard::Guard,
+    pledges::{Pledge, Pledges},
+    round::{Closing, Outcome, Round, Scope},
+    shape,
+    world::{Origin, World},
+};
+use crate::frozen::version;
+use harbourline_types::{
+    Bench, Case, FillId, FillKind, FillStage, Filled, Genesis, GroupId, Height, Millis, Open,
+    PanelStep, Reason, Seat, Step,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The appeals that are over, and that the panel still keeps.
+pub type Closings = BTreeMap<(FillId, Scope), Closing>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fill {
+    pub pledges: Pledges,
+    pub opened_at: Millis,
+    /// The agreement among all participants, until it ends.
+    pub first: Option<Round>,
+    /// In a fill of three or more groups, the pairs that have yet to end (F7).
+    pub pairs: Vec<Round>,
+    pub asked_funds: bool,
+    pub asked_grant: bool,
+    pub past_deadline: bool,
+    pub settled: bool,
+    /// Why it aborts, if it does.
+    pub reason: Reason,
+    /// In its home, set while members may have countersigned it (N3).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub guard: Option<Guard>,
+    /// In a maker group, the first commit in which a note went to the home.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub noted_at: Option<Height>,
+}
+
+impl Fill {
+    /// `pledges` must have this group among its participants.
+    pub fn new(world: &impl World, pledges: Pledges) -> Fill {
+        let me = world.me();
+        let paired = |other: &GroupId| {
+            let mut legs = shape::ends(world.genesis(), &pledges.open);
+            pledges.is_wide() && *other != me && legs.any(|leg| leg.touch(me) && leg.touch(*other))
+        };
+        let pair =
+            |other| Round::new(Scope::Pair(other), smallvec![me.min(other), me.max(other)], me);
+        Fill {
+            opened_at: world.now(),
+            first: Some(Round::new(Scope::All, pledges.groups().collect(), me)),
+            pairs: pledges.groups().filter(paired).map(pair).collect(),
+            pledges,
+            asked_funds: false,
+            asked_grant: false,
+            past_deadline: false,
+            settled: false,
+            reason: Reason::FillAborted,
+            guard: None,
+            noted_at: None,
+        }
+    }
+
+    /// Lets members countersign it, if it is for one arriving order.
+    pub fn set_guard(&mut self) {
+        let is_single = matches!(self.pledges.open.kind, FillKind::Partial | FillKind::Whole);
+        self.guard = is_single.then(Guard::default);
+    }
+
+    /// Its guard, while that keeps this group from giving up.
+    pub fn guard(&self) -> Option<Guard> {
+        self.guard.filter(|_| self.without_stance_since().is_some())
+    }
+
+    /// Whether only its guard keeps this group from giving up.
+    pub fn is_overdue(&self) -> bool {
+        self.past_deadline && self.guard().is_some()
+    }
+
+    pub fn renounce(&mut self, seat: Seat) {
+        self.guard = self.guard.and_then(|guard| guard.without(seat));
+    }
+
+    pub fn rounds(&self) -> impl Iterator<Item = &Round> {
+        self.first.iter().chain(&self.pairs)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.rounds().next().is_none()
+    }
+
+    /// Whether it waits for no offer in any group (C5).
+    pub fn has_all_grants(&self) -> bool {
+        self.first.is_none() || self.pledges.are_complete()
+    }
+
+    /// What this group has yet to lock, if the fill still wants it.
+    pub fn owing(&self, me: GroupId) -> Option<&Pledge> {
+        self.pledges.of(me).filter(|own| self.first.is_some() && own.owes())
+    }
+
+    /// Sends the Open, Funded or Granted that we owe. A grant that breaks the Open is a refusal.
+    pub fn pledge(&mut self, world: &mut impl World, step: Step) {
+        let (Some(own), Some(first)) = (self.owing(world.me()), &self.first) else { return };
+        if let Step::Granted(trades) = &step {
+            if !(own.owes_grant() && self.asked_grant) {
+                return;
+            }
+            if !shape::is_grant(world.genesis(), &self.pledges.open, world.me(), trades) {
+                return self.refuse(world, Reason::Malformed);
+            }
+        } else if !own.owes_funds() {
+            return;
+        }
+        let at = first.tell_neighbours(world, &self.pledges, step.clone());
+        self.pledges.note(world.genesis(), Origin::own(at), &step);
+    }
+
+    /// Refuses what we owe (F3). No sound group can then be Ready in any round with us, so all is
+    /// released at once.
+    pub fn refuse(&mut self, world: &mut impl World, reason: Reason) {
+        if self.owing(world.me()).is_none() {
+            return;
+        }
+        let (fill, Some(first)) = (self.pledges.fill, self.first.take()) else { return };
+        first.tell_neighbours(world, &self.pledges, Step::Refused(reason));
+        self.reason = reason;
+        let pairs = std::mem::take(&mut self.pairs);
+        let rounds = if self.pledges.is_wide() { &pairs } else { std::slice::from_ref(&first) };
+        for with in rounds.iter().flat_map(Round::others) {
+            world.emit(Event::Release { fill, with, reason });
+        }
+    }
+
+    /// Ends a fill of two groups whose maker is known never to grant, as its Refused would (C9).
+    /// Members may have countersigned another reason, so a guarded fill waits for the real one.
+    pub fn presume_refused(&mut self, reason: Reason) {
+        if self.guard.is_none() && !self.pledges.is_wide() {
+            self.pledges.presume_refused(reason);
+        }
+    }
+
+    /// Whether it may abort even though every pledge arrives.
+    pub fn is_late(&self) -> bool {
+        self.past_deadline || self.first.as_ref().is_some_and(Round::is_past_waiting)
+    }
+
+    /// Takes another participant's step.
+    pub fn hear(&mut self, world: &mut impl World, scope: Scope, origin: Origin<'_>, step: Step) {
+        use Step::{Funded, Gathered, Granted, Open, Refused};
+        if let Open(_) | Funded(_) | Granted(_) | Gathered(_) | Refused(_) = step {
+            if scope == Scope::All {
+                self.pledges.hear(world, origin, &step);
+            }
+        } else if let Some(round) =
+            self.first.iter_mut().chain(&mut self.pairs).find(|r| r.scope == scope)
+        {
+            round.hear(world, &mut self.pledges, origin, step);
+        }
+    }
+
+    /// Takes a panel group's answer.
+    pub fn hear_panel(
+        &mut self,
+        world: &mut impl World,
+        origin: Origin<'_>,
+        case: &Case,
+        step: PanelStep,
+    ) {
+        let mut rounds = self.first.iter_mut().chain(&mut self.pairs);
+        if let Some(round) = rounds.find(|round| round.parties[..] == case.parties[..]) {
+            round.hear_panel(world, &mut self.pledges, origin, step);
+        }
+    }
+
+    /// When it opened here, while this group has no stance.
+    pub fn without_stance_since(&self) -> Option<Millis> {
+        self.first.as_ref().is_some_and(|first| !first.has_stance()).then_some(self.opened_at)
+    }
+
+    /// The deadline, while it still matters (F4).
+    pub fn deadline(&self, world: &impl World) -> Option<Millis> {
+        let since = self.without_stance_since().filter(|_| !self.past_deadline)?;
+        Some(since + world.genesis().timings.fill_deadline_ms)
+    }
+
+    /// No safety rule depends on when the deadline comes, so it may come early.
+    pub fn pass_deadline(&mut self) {
+        self.past_deadline |= self.without_stance_since().is_some();
+    }
+
+    pub fn next_timer(&self, world: &impl World) -> Option<Millis> {
+        self.rounds().filter_map(|round| round.appeal_at).chain(self.deadline(world)).min()
+    }
+
+    /// Fires the timers that are due and that `chosen` picks: the deadline as `None`, or a round's.
+    pub fn on_time(&mut self, world: &mut impl World, chosen: impl Fn(Option<Scope>) -> bool) {
+        let now = world.now();
+        let due = |at: Option<Millis>| at.is_some_and(|at| at <= now);
+        self.past_deadline |= due(self.deadline(world)) && chosen(None);
+        for round in self.first.iter_mut().chain(&mut self.pairs) {
+            if due(round.appeal_at) && chosen(Some(round.scope)) {
+                round.appeal(world, &self.pledges);
+            }
+        }
+    }
+
+    /// Does all that has become possible.
+    pub fn advance(&mut self, world: &mut impl World, closings: &mut Closings) {
+        if self.owing(world.me()).is_some() {
+            self.seek_pledges(world);
+        }
+        if self.owing(world.me()).is_none() {
+            self.advance_first(world, closings);
+            if self.first.is_none() {
+                self.advance_pairs(world, closings);
+            }
+        }
+        if self.is_over() {
+            let aborted = (!self.settled).then_some(self.reason);
+            world.emit(Event::Ended {
+                fill: self.pledges.fill,
+                aborted,
+                held_ms: self.held(world),
+            });
+        }
+    }
+
+    fn held(&self, world: &impl World) -> Millis {
+        world.now().saturating_sub(self.opened_at)
+    }
+
+    /// Asks the ledger for what we owe, or refuses it if the fill is lost (F1-F3).
+    fn seek_pledges(&mut self, world: &mut impl World) {
+        // A pair's GiveUp is not heeded here: it may have overtaken the Refused that says why.
+        let refusal = self.pledges.refusal(self.pledges.groups());
+        if let Some(reason) = refusal.or(self.is_late().then_some(Reason::FillAborted)) {
+            return self.refuse(world, reason);
+        }
+        let (me, Pledges { fill, open, .. }) = (world.me(), &self.pledges);
+        let (fill, open): (FillId, &Arc<Open>) = (*fill, open);
+        let Some(own) = self.pledges.of(me) else { return };
+        if own.owes_funds() && !self.asked_funds {
+            self.asked_funds = true;
+            world.emit(Event::FundsWanted { fill, open: open.clone() });
+        }
+        if own.owes_grant() && !self.asked_grant && self.pledges.are_funded_for(world.genesis(), me)
+        {
+            self.asked_grant = true;
+            world.emit(Event::GrantWanted { fill, open: open.clone() });
+        }
+        if own.owes_gathering
+            && let Some(first) = &self.first
+            && let Some(all) = self.pledges.gather(world.genesis())
+        {
+            let at = first.tell(world, fill, Step::Gathered(all.clone()));
+            self.pledges.note_gathered(world, Origin::own(at), &all);
+        }
+    }
+
+    fn advance_first(&mut self, world: &mut impl World, closings: &mut Closings) {
+        let (Some(first), pledges) = (&mut self.first, &self.pledges) else { return };
+        let refusal = pledges.refusal(first.others());
+        let lost = (self.past_deadline && self.guard.is_none()) || first.is_past_waiting();
+        if !first.has_stance() && refusal.is_none() && (lost || pledges.are_complete()) {
+            let genesis = world.genesis();
+            let terms = pledges.terms(genesis, &first.parties).filter(|_| !lost);
+            let terms = terms.map(|terms| terms.digest(genesis.id()));
+            first.stand(world, pledges, terms, appeal_time(genesis, &pledges.open, self.opened_at));
+        }
+        let Some(outcome) = first.outcome(world, pledges) else { return };
+        let Some(first) = self.first.take() else { return };
+        self.reason = refusal.unwrap_or(self.reason);
+        if !self.pledges.is_wide() {
+            return self.conclude(world, closings, first, outcome);
+        }
+        let outcome = self.close(world, closings, first, outcome);
+        self.stand_pairs(world, outcome.is_some());
+        if let Some((terms, proof)) = outcome {
+            let held_ms = self.held(world);
+            world.emit(Event::Certified(Filled {
+                terms,
+                proof,
+                stage: FillStage::Certified,
+                held_ms,
+            }));
+        }
+    }
+
+    /// Takes the first outcome as our stance toward each partner (F7).
+    fn stand_pairs(&mut self, world: &mut impl World, commit: bool) {
+        for pair in &mut self.pairs {
+            if self.pledges.refusal(pair.others()).is_some() {
+                continue;
+            }
+            let genesis = world.genesis();
+            let terms = commit.then(|| self.pledges.terms(genesis, &pair.parties)).flatten();
+            let terms = terms.map(|terms| terms.digest(genesis.id()));
+            let reached = pair.others().all(|other| world.reaches(other));
+            let wait = if reached { genesis.timings.appeal_after_ms * 2 / 5 } else { 0 };
+            pair.stand(world, &self.pledges, terms, world.now() + wait);
+        }
+    }
+
+    fn advance_pairs(&mut self, world: &mut impl World, closings: &mut Closings) {
+        for mut pair in std::mem::take(&mut self.pairs) {
+            match pair.outcome(world, &self.pledges) {
+                Some(outcome) => self.conclude(world, closings, pair, outcome),
+                None => self.pairs.push(pair),
+            }
+        }
+    }
+
+    fn close(
+        &self,
+        world: &mut impl World,
+        closings: &mut Closings,
+        round: Round,
+        mut outcome: Outcome,
+    ) -> Outcome {
+        let key = (self.pledges.fill, round.scope);
+        closings
+            .extend(round.close(world, &self.pledges, &mut outcome).map(|closing| (key, closing)));
+        outcome
+    }
+
+    /// Settles or releases the legs of a round between two groups (F5).
+    fn conclude(
+        &mut self,
+        world: &mut impl World,
+        closings: &mut Closings,
+        round: Round,
+        outcome: Outcome,
+    ) {
+        let (scope, Some(with)) = (round.scope, round.others().next()) else { return };
+        let Some((terms, proof)) = self.close(world, closings, round, outcome) else {
+            return world.emit(Event::Release {
+                fill: self.pledges.fill,
+                with,
+                reason: self.reason,
+            });
+        };
+        let (stage, proof) = match scope {
+            Scope::All => (FillStage::Settled, proof),
+            Scope::Pair(_) => (FillStage::PairSettled, Vec::new()),
+        };
+        self.settled = true;
+        let filled = Filled { terms, proof, stage, held_ms: self.held(world) };
+        world.emit(Event::Settle { with, filled });
+    }
+}
+
+/// When a fill that opened at `opened_at` is late (P1). Before the full panel it waits for the
+/// next of a few set times, so that many appeal in one commit (P6).
+fn appeal_time(genesis: &Genesis, open: &Open, opened_at: Millis) -> Millis {
+    let wait = genesis.timings.appeal_after_ms;
+    let gap = if open.bench == Bench::Full { (wait / 5).max(1) } else { 1 };
+    (opened_at + wait).next_multiple_of(gap)
+}

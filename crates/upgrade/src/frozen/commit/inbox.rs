@@ -1,0 +1,68 @@
+//! The receiving end of the stream from one group (R2).
+
+use crate::frozen::commit::{
+    limits::{ACK_DELAY_MS, REORDER_BYTES, weight},
+    world::Origin,
+};
+use harbourline_types::{Extract, Millis};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inbox {
+    pub epoch: u32,
+    pub applied: u64,
+    /// Records that came before their turn, each as an extract of its own.
+    pub ahead: BTreeMap<u64, Extract>,
+    pub bytes: usize,
+    pub ack_at: Option<Millis>,
+}
+
+impl Inbox {
+    /// Whether `epoch` is the latest seen. The source says again, under its new committee, whatever
+    /// an earlier one signed and we refuse here.
+    pub fn accepts_epoch(&mut self, epoch: u32) -> bool {
+        self.epoch = self.epoch.max(epoch);
+        self.epoch == epoch
+    }
+
+    /// Whether the message is next, and so counts as applied. A later one is kept if there is room.
+    pub fn admit(&mut self, sequence: u64, origin: Origin<'_>, now: Millis) -> bool {
+        let next = self.applied + 1;
+        if sequence <= next {
+            // A repeat may mean that our acknowledgement was lost.
+            self.ack_at.get_or_insert(now + ACK_DELAY_MS);
+        }
+        if sequence == next {
+            self.applied = next;
+            self.take(next);
+        } else if sequence > next
+            && self.bytes < REORDER_BYTES
+            && !self.ahead.contains_key(&sequence)
+            && let Some(witness) = origin.witness()
+        {
+            self.bytes += weight(&witness);
+            self.ahead.insert(sequence, witness);
+        }
+        sequence == next
+    }
+
+    /// Takes the kept record whose turn has come.
+    pub fn take_next(&mut self) -> Option<Extract> {
+        self.take(self.applied + 1)
+    }
+
+    fn take(&mut self, sequence: u64) -> Option<Extract> {
+        self.ahead.remove(&sequence).inspect(|witness| self.bytes -= weight(witness))
+    }
+
+    /// The acknowledgement for an envelope that is about to go.
+    pub fn acknowledge(&mut self) -> u64 {
+        self.ack_at = None;
+        self.applied
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.ack_at
+    }
+}

@@ -1,0 +1,37 @@
+//! Each bound and timer of this crate, and what happens at it.
+
+use harbourline_types::Millis;
+
+/// How long an acknowledgement waits for a message to ride on.
+pub const ACK_DELAY_MS: Millis = 150;
+/// How long a stream goes without progress before its oldest messages are said again.
+pub const RESEND_MS: Millis = 500;
+/// The age of an unacknowledged message at which its destination counts as out of reach (F6).
+pub const UNREACHABLE_MS: Millis = 2_000;
+/// Messages said again while the destination is silent. Each answer allows eight times as many.
+pub const PROBE_MESSAGES: usize = 8;
+/// The most messages said again in one commit, to one destination.
+pub const REPAIR_MESSAGES: usize = 8_192;
+/// Bytes in a message. A larger one is acknowledged and ignored. It also caps one repair.
+pub const MESSAGE_BYTES: usize = 2 << 20;
+/// Unacknowledged bytes to a group at which its own messages are no longer applied.
+pub const BACKLOG_BYTES: usize = 32 << 20;
+/// Bytes held from a group that arrived out of order. More are dropped, and come again.
+pub const REORDER_BYTES: usize = 8 << 20;
+/// Open fills that one home may have with one other group (F6). More are refused.
+pub const WINDOW: u32 = 16_384;
+/// Bytes of one group's steps kept for one home's Opens that have yet to arrive. Past it the oldest
+/// are dropped, and their fills will be refused.
+pub const EARLY_BYTES: usize = 512 << 10;
+/// Bytes that a panel group stores for one proposer (P4). Past it, its new ballots are refused.
+pub const PANEL_BYTES: usize = 128 << 20;
+/// The share of that for its cases with one partner, or for all its cases of three or more groups.
+/// So a partner that never lets its cases close cannot block appeals about other pairs.
+pub const PANEL_SHARE_BYTES: usize = 40 << 20;
+/// Fills whose timers fire in one commit. The rest wait for the next.
+pub const TIMERS_PER_COMMIT: usize = 1_024;
+
+/// What `value` counts against a bound in bytes: its encoding, and its upkeep in memory.
+pub fn weight(value: &impl serde::Serialize) -> usize {
+    96 + postcard::experimental::serialized_size(value).expect("our types have known lengths")
+}

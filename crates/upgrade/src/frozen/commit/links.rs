@@ -1,0 +1,148 @@
+//! The streams to and from all other groups (R2), and the protocol's view of them in a commit.
+
+use crate::frozen::commit::{Event, bundles::Bundles, inbox::Inbox, outbox::Outbox, world::World};
+use harbourline_types::{
+    Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
+    Record, RecordRef, Rule, SignedRequest, Ticks, Verifier,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Link {
+    pub outbox: Outbox,
+    pub inbox: Inbox,
+    /// The prices that are yet to be sent.
+    pub tops: BTreeMap<MarketId, Option<Ticks>>,
+    /// Empty between commits.
+    #[serde(skip)]
+    pub bundles: Bundles,
+}
+
+impl Link {
+    fn send(&mut self, to: GroupId, message: Message, out: &mut Output) -> RecordRef {
+        let sequence = self.outbox.push(message.clone(), out.time());
+        self.say(to, sequence, message, out)
+    }
+
+    fn say(&mut self, to: GroupId, sequence: u64, message: Message, out: &mut Output) -> RecordRef {
+        out.push(Record::Sent(Envelope { to, sequence, ack: self.inbox.acknowledge(), message }))
+    }
+
+    fn flush(&mut self, to: GroupId, out: &mut Output) {
+        let now = out.time();
+        if !self.bundles.is_empty() {
+            for message in std::mem::take(&mut self.bundles).into_messages() {
+                self.send(to, message, out);
+            }
+        }
+        for (sequence, message) in self.outbox.overdue(now) {
+            self.say(to, sequence, message, out);
+        }
+        while self.outbox.flows(now)
+            && let Some((market, price)) = self.tops.pop_first()
+        {
+            self.send(to, Message::Top { market, price }, out);
+        }
+        if self.inbox.next_timer().is_some_and(|at| at <= now) {
+            self.say(to, 0, Message::Ack, out);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Links(BTreeMap<GroupId, Link>);
+
+impl Links {
+    pub fn with(&mut self, group: GroupId) -> &mut Link {
+        self.0.entry(group).or_default()
+    }
+
+    pub fn reach(&self, to: GroupId, now: Millis) -> bool {
+        self.0.get(&to).is_none_or(|link| link.outbox.flows(now))
+    }
+
+    pub fn hold_top(&mut self, to: GroupId, market: MarketId, price: Option<Ticks>) {
+        self.with(to).tops.insert(market, price);
+    }
+
+    pub fn drop_top(&mut self, to: GroupId, market: MarketId) {
+        self.with(to).tops.remove(&market);
+    }
+
+    pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {
+        self.with(to).send(to, message, out);
+    }
+
+    pub fn flush(&mut self, out: &mut Output) {
+        self.0.iter_mut().for_each(|(to, link)| link.flush(*to, out));
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        let timers = |link: &Link| [link.outbox.next_timer(), link.inbox.next_timer()];
+        self.0.values().flat_map(timers).flatten().min()
+    }
+}
+
+/// The protocol's surroundings while a commit is applied.
+pub struct Live<'a> {
+    pub me: GroupId,
+    pub verifier: &'a mut Verifier,
+    pub links: &'a mut Links,
+    pub events: &'a mut VecDeque<Event>,
+    pub out: &'a mut Output,
+    /// What this group has sent itself.
+    pub looped: VecDeque<(RecordRef, Message)>,
+}
+
+impl World for Live<'_> {
+    fn me(&self) -> GroupId {
+        self.me
+    }
+
+    fn now(&self) -> Millis {
+        self.out.time()
+    }
+
+    fn genesis(&self) -> &Genesis {
+        self.verifier.genesis()
+    }
+
+    fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel {
+        Panel::of(self.genesis(), bench, parties)
+    }
+
+    fn appeal(&mut self, to: GroupId, appeal: Appeal) {
+        if to != self.me && appeal.step.is_bare() && self.out.rules().has(Rule::FullPanel) {
+            self.links.with(to).bundles.add(appeal);
+        } else {
+            self.send(to, Message::Panel(Box::new(appeal)));
+        }
+    }
+
+    fn send(&mut self, to: GroupId, message: Message) -> RecordRef {
+        if to != self.me {
+            return self.links.with(to).send(to, message, self.out);
+        }
+        let envelope = Envelope { to, sequence: 0, ack: 0, message: message.clone() };
+        let at = self.out.push(Record::Sent(envelope));
+        self.looped.push_back((at, message));
+        at
+    }
+
+    fn reaches(&self, to: GroupId) -> bool {
+        self.links.reach(to, self.now())
+    }
+
+    fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    fn certified(&mut self, extract: &Extract) -> bool {
+        self.verifier.all_valid([extract])
+    }
+
+    fn signed(&mut self, request: &SignedRequest) -> bool {
+        self.verifier.all_valid([request])
+    }
+}

@@ -1,0 +1,245 @@
+//! What each participant has locked for a fill (F1-F3), and the terms that follow from it.
+//!
+//! Terms are only ever built from pledges that were checked against the Open and signed by their
+//! own group. No outcome, however it arrives, can make a group settle anything else (F4).
+
+pub mod star;
+
+use crate::frozen::commit::{
+    limits::{MESSAGE_BYTES, weight},
+    shape,
+    world::{Origin, World, sole_message},
+};
+use crate::frozen::version;
+use harbourline_types::{
+    Commitment, Digest, Extract, FillId, Genesis, GroupId, Message, Open, PanelStep, Reason,
+    RecordRef, Step, Terms, Trade, limits::MAX_TRADES,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+/// One participant's part.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pledge {
+    pub group: GroupId,
+    pub pays: bool,
+    pub makes: bool,
+    pub funded: Option<RecordRef>,
+    pub granted: Option<(RecordRef, Arc<[Trade]>)>,
+    /// Set if it refused, or pledged something that the Open does not allow.
+    pub refused: Option<Reason>,
+    /// In a fill of three or more groups, what proves the pledge to the others.
+    pub witnesses: Vec<Extract>,
+    /// Whether it is the home of a star, and has yet to say Gathered. Until then it may refuse.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub owes_gathering: bool,
+}
+
+impl Pledge {
+    fn new(group: GroupId) -> Pledge {
+        let (pays, makes, funded, granted, refused, witnesses, owes_gathering) = Default::default();
+        Pledge { group, pays, makes, funded, granted, refused, witnesses, owes_gathering }
+    }
+
+    pub fn owes_funds(&self) -> bool {
+        self.pays && self.funded.is_none()
+    }
+
+    pub fn owes_grant(&self) -> bool {
+        self.makes && self.granted.is_none()
+    }
+
+    /// The last record in which it pledged.
+    pub fn record(&self) -> Option<RecordRef> {
+        self.funded.max(self.granted.as_ref().map(|granted| granted.0))
+    }
+
+    /// The trades that it has granted, if it has.
+    pub fn trades(&self) -> Option<&[Trade]> {
+        self.granted.as_ref().map(|granted| &granted.1[..])
+    }
+
+    pub fn owes(&self) -> bool {
+        self.owes_funds() || self.owes_grant() || self.owes_gathering
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pledges {
+    pub fill: FillId,
+    pub open: Arc<Open>,
+    /// By ascending group.
+    pub all: SmallVec<[Pledge; 2]>,
+}
+
+impl Pledges {
+    pub fn new(genesis: &Genesis, fill: FillId, open: Arc<Open>) -> Pledges {
+        let mut all: SmallVec<[Pledge; 2]> = SmallVec::new();
+        for ends in shape::ends(genesis, &open) {
+            for group in [ends.payer, ends.maker] {
+                let at = all.binary_search_by_key(&group, |p| p.group).unwrap_or_else(|at| {
+                    all.insert(at, Pledge::new(group));
+                    at
+                });
+                all[at].pays |= group == ends.payer;
+                all[at].makes |= group == ends.maker;
+            }
+        }
+        let mut pledges = Pledges { fill, open, all };
+        let is_star = pledges.is_star();
+        pledges.all.iter_mut().for_each(|p| p.owes_gathering = is_star && p.group == fill.home);
+        pledges
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> + '_ {
+        self.all.iter().map(|pledge| pledge.group)
+    }
+
+    /// Whether the fill has three or more groups (F7).
+    pub fn is_wide(&self) -> bool {
+        self.all.len() > 2
+    }
+
+    pub fn of(&self, group: GroupId) -> Option<&Pledge> {
+        self.all.iter().find(|pledge| pledge.group == group)
+    }
+
+    pub fn are_complete(&self) -> bool {
+        !self.all.iter().any(Pledge::owes)
+    }
+
+    /// The reason of the first refusal among `groups`.
+    pub fn refusal(&self, mut groups: impl Iterator<Item = GroupId>) -> Option<Reason> {
+        groups.find_map(|group| self.of(group)?.refused)
+    }
+
+    /// Whether every leg that `maker` makes has its funds (F2).
+    pub fn are_funded_for(&self, genesis: &Genesis, maker: GroupId) -> bool {
+        let mut legs = shape::ends(genesis, &self.open).filter(|leg| leg.maker == maker);
+        legs.all(|leg| self.of(leg.payer).is_some_and(|payer| !payer.owes_funds()))
+    }
+
+    /// Notes any pledge or refusal.
+    pub fn hear(&mut self, world: &mut impl World, origin: Origin<'_>, step: &Step) {
+        match step {
+            Step::Gathered(all) => self.note_gathered(world, origin, all),
+            _ => self.note(world.genesis(), origin, step),
+        }
+    }
+
+    /// Notes an Open, Funded, Granted or Refused. A group that has pledged all cannot take it back.
+    pub fn note(&mut self, genesis: &Genesis, origin: Origin<'_>, step: &Step) {
+        let (wide, from, open) = (self.is_wide(), origin.sender(), &self.open);
+        let owing = |p: &&mut Pledge| p.group == from && p.owes() && p.refused.is_none();
+        let Some(pledge) = self.all.iter_mut().find(owing) else { return };
+        let valid = match step {
+            Step::Open(other) if pledge.owes_funds() => from == self.fill.home && other == open,
+            Step::Funded(digest) if pledge.owes_funds() => *digest == open.digest(genesis.id()),
+            Step::Granted(all) if pledge.owes_grant() => shape::is_grant(genesis, open, from, all),
+            Step::Refused(reason) => return pledge.refused = Some(*reason),
+            _ => return,
+        };
+        match step {
+            _ if !valid => return pledge.refused = Some(Reason::Malformed),
+            Step::Granted(trades) => pledge.granted = Some((origin.at, trades.clone())),
+            _ => pledge.funded = Some(origin.at),
+        }
+        pledge.witnesses.extend(wide.then(|| origin.witness()).flatten());
+    }
+
+    /// Counts a grant that another group owes the home as refused.
+    pub fn presume_refused(&mut self, reason: Reason) {
+        for pledge in self.all.iter_mut().filter(|p| p.group != self.fill.home && p.owes_grant()) {
+            pledge.refused.get_or_insert(reason);
+        }
+    }
+
+    /// Learns the pledges that `witnesses` prove. Those inside a proposal are learnt first.
+    pub fn learn(&mut self, world: &mut impl World, witnesses: &[Extract]) {
+        self.learn_nested(world, witnesses, 2);
+    }
+
+    fn learn_nested(&mut self, world: &mut impl World, witnesses: &[Extract], depth: u8) {
+        for witness in witnesses.iter().take(2 * self.all.len() + usize::from(self.is_star())) {
+            let from = witness.header.header.group;
+            if from == world.me() || !self.of(from).is_some_and(Pledge::owes) {
+                continue;
+            }
+            let Some((at, message)) = sole_message(witness) else { continue };
+            if weight(witness) > MESSAGE_BYTES / 2 || !world.certified(witness) {
+                continue;
+            }
+            match message {
+                Message::Fill(fill, step) if fill == self.fill => {
+                    let source = crate::frozen::commit::world::Source::new(witness);
+                    self.hear(world, source.origin(at.index), &step);
+                }
+                Message::Panel(appeal) if appeal.case.fill == self.fill && depth > 0 => {
+                    if let PanelStep::Propose(_, Some(commitment)) = &appeal.step {
+                        self.learn_nested(world, &commitment.pledges, depth - 1);
+                        self.note_proposal(world.genesis(), witness, commitment);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Notes the pledge that a group states in its own proposal, `witness`.
+    fn note_proposal(&mut self, genesis: &Genesis, witness: &Extract, commitment: &Commitment) {
+        let (wide, from, open) = (self.is_wide(), witness.header.header.group, &self.open);
+        let Some(pledge) = self.all.iter_mut().find(|p| p.group == from && p.owes()) else {
+            return;
+        };
+        let Commitment { funded, granted, .. } = commitment;
+        if commitment.open == open.digest(genesis.id())
+            && (funded.is_some(), granted.is_some()) == (pledge.pays, pledge.makes)
+            && granted.as_ref().is_none_or(|(_, all)| shape::is_grant(genesis, open, from, all))
+        {
+            (pledge.funded, pledge.granted) = (*funded, granted.clone());
+            pledge.owes_gathering = false;
+            pledge.witnesses = wide.then(|| witness.clone()).into_iter().collect();
+        }
+    }
+
+    /// The terms of the legs among `groups`, once all of those have pledged.
+    pub fn terms(&self, genesis: &Genesis, groups: &[GroupId]) -> Option<Terms> {
+        let mut trades = Vec::new();
+        for group in groups {
+            let pledge = self.of(*group).filter(|pledge| !pledge.owes())?;
+            let paid_here = |trade: &&Trade| {
+                let market = genesis.market(trade.market);
+                market.is_some_and(|market| groups.contains(&market.paying_group(trade.side)))
+            };
+            if let Some((_, granted)) = &pledge.granted {
+                trades.extend(granted.iter().filter(paid_here));
+            }
+        }
+        trades.sort_by_key(|trade: &Trade| trade.leg);
+        (trades.len() <= MAX_TRADES).then_some(Terms { fill: self.fill, trades })
+    }
+
+    /// The records in which the pledges were made.
+    pub fn records(&self) -> impl Iterator<Item = RecordRef> + '_ {
+        self.all.iter().flat_map(|p| p.funded.into_iter().chain(p.granted.as_ref().map(|g| g.0)))
+    }
+
+    /// What proves the pledges of `groups` to one another. Two need only each other's word.
+    pub fn witnesses(&self, groups: &[GroupId]) -> Vec<Extract> {
+        let needed = self.all.iter().filter(|_| groups.len() > 2);
+        needed.flat_map(|pledge| pledge.witnesses.iter().cloned()).collect()
+    }
+
+    /// Our proposal that `groups` commit to `terms`.
+    pub fn commitment(&self, world: &impl World, groups: &[GroupId], terms: Digest) -> Commitment {
+        let own = self.of(world.me());
+        Commitment {
+            terms,
+            open: self.open.digest(world.genesis().id()),
+            funded: own.and_then(|own| own.funded),
+            granted: own.and_then(|own| own.granted.clone()),
+            pledges: self.witnesses(groups),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! A participant's side of an appeal: the Paxos proposer (P1, P2).
+
+use crate::frozen::commit::{
+    acceptor::highest_number,
+    places::{Places, Refusals},
+    pledges::Pledges,
+    world::{Origin, World, sole_message},
+};
+use harbourline_types::{
+    Appeal, Ballot, Bench, Case, Digest, Extract, GroupId, Message, Millis, Panel, PanelStep,
+    RecordRef, Report,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The digest of the terms to commit to, or `None` to abort.
+pub type Value = Option<Digest>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Phase {
+    /// With the highest accepted proposal shown so far.
+    Preparing(Option<(Ballot, Value)>),
+    /// With the acceptances so far.
+    Proposing(Value, Vec<RecordRef>),
+}
+
+/// What a panel group's answer has led to.
+pub enum Progress {
+    Outbid,
+    Decided(Value, Vec<RecordRef>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposer {
+    pub case: Case,
+    pub panel: Panel,
+    pub ballot: Ballot,
+    pub phase: Phase,
+    /// Those that were ever sent anything, and so must be told to forget.
+    pub called: Places,
+    /// Those that were sent this phase's message, and those that agreed to it.
+    pub asked: Places,
+    pub agreed: Places,
+    pub outbid: Refusals,
+    /// Once set, the group may not concede (F5).
+    pub proposed_commit: bool,
+    /// The other groups' certified acceptances of this ballot's proposal to commit.
+    pub acceptances: Vec<Extract>,
+}
+
+impl Proposer {
+    pub fn new(world: &impl World, bench: Bench, case: Case) -> Proposer {
+        Proposer {
+            panel: world.panel(bench, &case.parties),
+            case,
+            ballot: Ballot { number: 1, by: world.me() },
+            phase: Phase::Preparing(None),
+            called: Places::default(),
+            asked: Places::default(),
+            agreed: Places::default(),
+            outbid: Default::default(),
+            proposed_commit: false,
+            acceptances: Vec::new(),
+        }
+    }
+
+    /// How long to wait after a refusal. It is short, so that the number that we were shown is still
+    /// the one to beat, and uneven, so that rivals fall out of step (P4).
+    pub fn backoff(&self, world: &impl World) -> Millis {
+        let unit = world.genesis().timings.appeal_after_ms / 25;
+        let spread = self.ballot.number.wrapping_mul(u64::from(self.ballot.by.0) + 1) % 5;
+        unit + unit * spread / 2
+    }
+
+    /// Starts a higher ballot if a quorum has answered but not agreed, and asks those not yet asked.
+    pub fn press(&mut self, world: &mut impl World, pledges: &Pledges) {
+        let mut promised: Vec<u64> = self.outbid.numbers_outside(&self.agreed).collect();
+        promised.sort_unstable();
+        // Bid only what wins a quorum, since the highest number may be an over-faulted group's lie.
+        let lacking = self.panel.quorum().saturating_sub(self.agreed.count());
+        if let Some(rival) = lacking.checked_sub(1).and_then(|last| promised.get(last)) {
+            self.ballot.number = self.ballot.number.max(highest_number(world).min(*rival)) + 1;
+            self.outbid = Default::default();
+            self.enter(Phase::Preparing(None));
+        }
+        self.ask(world, pledges);
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        (self.phase, self.asked, self.agreed) = (phase, Places::default(), Places::default());
+        self.acceptances.clear();
+    }
+
+    /// A group that is out of reach is asked later, so that its stream does not grow meanwhile.
+    fn ask(&mut self, world: &mut impl World, pledges: &Pledges) {
+        let mut step = None;
+        for (place, group) in self.panel.groups.iter().enumerate() {
+            if !self.asked.has(place) && world.reaches(*group) {
+                self.asked.add(place);
+                self.called.add(place);
+                let step = step.get_or_insert_with(|| self.request(world, pledges)).clone();
+                send(world, *group, &self.case, step);
+            }
+        }
+    }
+
+    fn request(&self, world: &impl World, pledges: &Pledges) -> PanelStep {
+        let Phase::Proposing(value, _) = self.phase else { return PanelStep::Prepare(self.ballot) };
+        let commitment = |terms| Arc::new(pledges.commitment(world, &self.case.parties, terms));
+        PanelStep::Propose(self.ballot, value.map(commitment))
+    }
+
+    /// Takes a panel group's answer. `stance` is ours, to propose if the panel shows no other.
+    pub fn hear(
+        &mut self,
+        world: &mut impl World,
+        pledges: &mut Pledges,
+        stance: Value,
+        origin: Origin<'_>,
+        step: PanelStep,
+    ) -> Option<Progress> {
+        let place = self.panel.groups.iter().position(|group| *group == origin.sender())?;
+        if !self.asked.has(place) || self.agreed.has(place) {
+            return None;
+        }
+        match (step, &mut self.phase) {
+            (PanelStep::Outbid(ballot, number), _) if ballot == self.ballot => {
+                self.outbid.note(place, number);
+                return Some(Progress::Outbid);
+            }
+            (PanelStep::Promise(ballot, report), Phase::Preparing(best))
+                if ballot == self.ballot =>
+            {
+                let check = |report| believe(world, pledges, &self.case, origin.sender(), report);
+                *best = (*best).max(report.and_then(check));
+            }
+            (PanelStep::Accepted(ballot, terms), Phase::Proposing(value, proof))
+                if (ballot, terms) == (self.ballot, *value) =>
+            {
+                proof.insert(proof.partition_point(|other| *other < origin.at), origin.at);
+                self.acceptances.extend(terms.and_then(|_| origin.witness()));
+                self.acceptances.sort_by_key(|acceptance| acceptance.header.header.group);
+            }
+            _ => return None,
+        }
+        self.agreed.add(place);
+        if self.agreed.count() < self.panel.quorum() {
+            return None;
+        }
+        match &self.phase {
+            Phase::Proposing(value, proof) => Some(Progress::Decided(*value, proof.clone())),
+            Phase::Preparing(best) => {
+                let value = best.map_or(stance, |(_, value)| value);
+                self.proposed_commit |= value.is_some();
+                self.enter(Phase::Proposing(value, Vec::new()));
+                self.ask(world, pledges);
+                None
+            }
+        }
+    }
+
+    /// The panel groups that may be keeping this case for us.
+    pub fn called(&self) -> Vec<GroupId> {
+        let places = self.panel.groups.iter().enumerate();
+        places.filter(|(place, _)| self.called.has(*place)).map(|(_, g)| *g).collect()
+    }
+}
+
+/// The proposal in `report`, if a participant signed it and its terms follow from the pledges.
+fn believe(
+    world: &mut impl World,
+    pledges: &mut Pledges,
+    case: &Case,
+    reporter: GroupId,
+    report: Report,
+) -> Option<(Ballot, Value)> {
+    let (author, ballot, commitment) = match &report {
+        Report::Own(ballot, commitment) => (reporter, *ballot, commitment.clone()),
+        Report::Signed(witness) => {
+            let (at, message) = sole_message(witness)?;
+            let (step, is_of_case) = match message {
+                Message::Panel(appeal) => (appeal.step, appeal.case == *case),
+                Message::Appeals(all) if all.is_well_formed() => {
+                    (all.step, all.cases.contains(case))
+                }
+                _ => return None,
+            };
+            let PanelStep::Propose(ballot, commitment) = step else { return None };
+            (is_of_case && world.certified(witness)).then_some(())?;
+            (at.group, ballot, commitment)
+        }
+    };
+    if ballot.by != author || !case.parties.contains(&author) {
+        return None;
+    }
+    let Some(commitment) = commitment else { return Some((ballot, None)) };
+    pledges.learn(world, &commitment.pledges);
+    if let Report::Signed(witness) = report {
+        pledges.learn(world, &[witness]);
+    }
+    let terms = pledges.terms(world.genesis(), &case.parties)?.digest(world.genesis().id());
+    (terms == commitment.terms).then_some((ballot, Some(terms)))
+}
+
+/// Sends one step of an appeal.
+pub fn send(world: &mut impl World, to: GroupId, case: &Case, step: PanelStep) {
+    world.appeal(to, Appeal { case: case.clone(), step });
+}

@@ -1,0 +1,320 @@
+//! All of a group's fills and appeals: admits them, routes messages to them and runs their timers.
+
+use crate::frozen::commit::{
+    Event,
+    acceptor::Acceptor,
+    early::Early,
+    fill::{Closings, Fill},
+    guard::Signers,
+    limits::{TIMERS_PER_COMMIT, WINDOW},
+    pledges::Pledges,
+    proposer,
+    round::Scope,
+    shape,
+    world::{Origin, Source, World, sole_message},
+};
+use crate::frozen::version;
+use harbourline_types::{
+    Appeal, Extract, FillId, GroupId, MarketId, Message, Millis, Open, PanelStep, Reason, Record,
+    RecordRef, Seat, SignerReport, Step,
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub fill: Fill,
+    /// Its place in `timers`, which is never later than its next timer.
+    pub wake_at: Option<Millis>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Protocol {
+    pub fills: BTreeMap<FillId, Box<Entry>>,
+    pub timers: BTreeSet<(Millis, FillId)>,
+    /// The sequence number of the last Open from each home, this group included.
+    pub last_open: BTreeMap<GroupId, u64>,
+    /// How many fills are open from a home to another group (F6). One of the two is this group.
+    pub windows: BTreeMap<(GroupId, GroupId), u32>,
+    pub early: Early,
+    pub closings: Closings,
+    pub acceptor: Acceptor,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub signers: Signers,
+    /// The last of this group's own fills that may have been late, once the rules keep track (C9).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub last_late: Option<u64>,
+}
+
+/// The windows that a fill counts against.
+fn windows(pledges: &Pledges, me: GroupId) -> impl Iterator<Item = (GroupId, GroupId)> + '_ {
+    let home = pledges.fill.home;
+    let counted = move |group: &GroupId| *group != home && (home == me || *group == me);
+    pledges.groups().filter(counted).map(move |group| (home, group))
+}
+
+impl Protocol {
+    pub fn fill(&self, id: FillId) -> Option<&Fill> {
+        self.fills.get(&id).map(|entry| &entry.fill)
+    }
+
+    pub fn fills(&self) -> impl ExactSizeIterator<Item = &Fill> {
+        self.fills.values().map(|entry| &entry.fill)
+    }
+
+    pub fn has_room(&self, window: (GroupId, GroupId)) -> bool {
+        self.windows.get(&window).is_none_or(|open| *open < WINDOW)
+    }
+
+    /// F6.
+    fn admit(&self, world: &impl World, pledges: &Pledges) -> Result<(), Reason> {
+        if !pledges.groups().all(|group| world.reaches(group)) {
+            return Err(Reason::GroupUnreachable);
+        }
+        let room = windows(pledges, world.me()).all(|window| self.has_room(window));
+        if room { Ok(()) } else { Err(Reason::Overloaded) }
+    }
+
+    /// Opens a fill with this group as its home.
+    pub fn open(&mut self, world: &mut impl World, open: Arc<Open>) -> Result<FillId, Reason> {
+        let home = world.me();
+        shape::check_open(world.genesis(), home, &open)?;
+        let id = FillId { home, sequence: self.last_opened(home) + 1 };
+        let pledges = Pledges::new(world.genesis(), id, open.clone());
+        self.admit(world, &pledges)?;
+        self.last_open.insert(home, id.sequence);
+        self.insert(world, pledges);
+        let is_guarded = self.signers.are_willing();
+        self.update(world, id, |fill, world| {
+            if is_guarded {
+                fill.set_guard();
+            }
+            fill.pledge(world, Step::Open(open));
+        });
+        Ok(id)
+    }
+
+    /// Takes a member's report (N1, N3). The steps that it shows pass any hole in their stream,
+    /// since their sender may be out of reach.
+    pub fn report(&mut self, world: &mut impl World, seat: Seat, report: &SignerReport) {
+        let home = world.me();
+        let next = self.last_opened(home) + 1;
+        let Some(signer) = self.signers.note(seat, (report.memory, report.willing), next) else {
+            return;
+        };
+        for steps in &report.shown {
+            let source = Source::new(steps);
+            let is_wanted = |(sequence, ..): &(u64, _, _)| self.signers.overdue.contains(sequence);
+            for (_, at, message) in steps_for(home, steps).filter(is_wanted).collect::<Vec<_>>() {
+                self.hear(world, source.origin(at.index), message);
+            }
+        }
+        for &sequence in report.renounced.iter().filter(|sequence| **sequence >= signer.since) {
+            if self.signers.overdue.contains(&sequence) {
+                self.update(world, FillId { home, sequence }, |fill, _| fill.renounce(seat));
+            }
+        }
+    }
+
+    fn insert(&mut self, world: &impl World, pledges: Pledges) {
+        for window in windows(&pledges, world.me()) {
+            *self.windows.entry(window).or_default() += 1;
+        }
+        let id = pledges.fill;
+        self.fills.insert(id, Box::new(Entry { fill: Fill::new(world, pledges), wake_at: None }));
+    }
+
+    /// Changes a fill if it is open, lets it advance, and keeps its timer and its windows in step.
+    pub fn update<W: World>(
+        &mut self,
+        world: &mut W,
+        id: FillId,
+        change: impl FnOnce(&mut Fill, &mut W),
+    ) {
+        let Some(Entry { fill, wake_at }) = self.fills.get_mut(&id).map(Box::as_mut) else {
+            return;
+        };
+        change(fill, world);
+        if id.home == world.me() && fill.is_late() {
+            self.last_late = self.last_late.map(|last| last.max(id.sequence));
+        }
+        fill.advance(world, &mut self.closings);
+        if fill.is_overdue() {
+            self.signers.overdue.insert(id.sequence);
+        } else if id.home == world.me() {
+            self.signers.overdue.remove(&id.sequence);
+        }
+        let next = fill.next_timer(world);
+        if next.is_none() || wake_at.is_none() || next < *wake_at {
+            if let Some(at) = std::mem::replace(wake_at, next) {
+                self.timers.remove(&(at, id));
+            }
+            self.timers.extend(next.map(|at| (at, id)));
+        }
+        if fill.is_over() {
+            for window in windows(&fill.pledges, world.me()) {
+                self.windows.entry(window).and_modify(|open| *open -= 1);
+            }
+            self.fills.remove(&id);
+        }
+    }
+
+    /// Applies the next message of a stream.
+    pub fn hear(&mut self, world: &mut impl World, origin: Origin<'_>, message: Message) {
+        let (from, me) = (origin.sender(), world.me());
+        match message {
+            Message::Fill(id, Step::Open(open)) => self.hear_open(world, origin, id, open),
+            Message::Note(fill, note) => world.emit(Event::Note { from, fill, note }),
+            Message::Panel(appeal) => self.hear_appeal(world, origin, *appeal),
+            Message::Appeals(all) if all.is_well_formed() => {
+                for case in all.cases {
+                    self.hear_appeal(world, origin, Appeal { case, step: all.step.clone() });
+                }
+            }
+            Message::Top { market, price } if shares(world, market, from) => {
+                world.emit(Event::Top { from, market, price });
+            }
+            Message::AskTop { market, height } if shares(world, market, from) => {
+                world.emit(Event::TopWanted { market, height });
+            }
+            Message::FreshTop { market, price, height } if shares(world, market, from) => {
+                world.emit(Event::Top { from, market, price });
+                world.emit(Event::TopAnswered { market, height });
+            }
+            other => {
+                let Some((scope, id, step)) = Scope::of(other, from) else { return };
+                if self.has_opened(id) {
+                    self.update(world, id, |fill, world| fill.hear(world, scope, origin, step));
+                } else if ![me, from].contains(&id.home)
+                    && world.genesis().asset(id.home).is_some()
+                    && let Some(witness) = origin.witness()
+                {
+                    self.early.keep(id, witness);
+                }
+            }
+        }
+    }
+
+    fn has_opened(&self, id: FillId) -> bool {
+        id.sequence <= self.last_opened(id.home)
+    }
+
+    /// The number of the last Open from `home`.
+    pub fn last_opened(&self, home: GroupId) -> u64 {
+        self.last_open.get(&home).copied().unwrap_or(0)
+    }
+
+    fn hear_open(
+        &mut self,
+        world: &mut impl World,
+        origin: Origin<'_>,
+        id: FillId,
+        open: Arc<Open>,
+    ) {
+        if id.home != origin.sender() || self.has_opened(id) {
+            return;
+        }
+        self.last_open.insert(id.home, id.sequence);
+        let pledges = match check_foreign(world, id, &open) {
+            Ok(pledges) => pledges,
+            Err(reason) => return refuse_unopened(world, id, [], reason),
+        };
+        let third_parties = || pledges.groups().filter(|group| *group != id.home);
+        let early = third_parties().map(|group| self.early.take(id, group));
+        let early = early.collect::<Option<Vec<_>>>().ok_or(Reason::FillAborted);
+        let early = match self.admit(world, &pledges).and(early) {
+            Ok(early) => early,
+            Err(reason) => return refuse_unopened(world, id, third_parties(), reason),
+        };
+        self.insert(world, pledges);
+        self.update(world, id, |fill, world| {
+            fill.hear(world, Scope::All, origin, Step::Open(open));
+            for witness in early.iter().flatten() {
+                let Some((at, message)) = sole_message(witness) else { continue };
+                let Some((scope, _, step)) = Scope::of(message, at.group) else { continue };
+                fill.hear(world, scope, Source::new(witness).origin(at.index), step);
+            }
+        });
+    }
+
+    fn hear_appeal(&mut self, world: &mut impl World, origin: Origin<'_>, appeal: Appeal) {
+        let Appeal { case, step } = appeal;
+        if let PanelStep::Prepare(_) | PanelStep::Propose(..) | PanelStep::Forget = step {
+            self.acceptor.hear(world, origin, case, step);
+        } else {
+            self.update(world, case.fill, |fill, world| {
+                fill.hear_panel(world, origin, &case, step)
+            });
+        }
+    }
+
+    /// Learns that group `to` has applied our Decided. Once all have, the panel may forget (P5).
+    pub fn told(&mut self, world: &mut impl World, to: GroupId, key: (FillId, Scope)) {
+        let Some(closing) = self.closings.get_mut(&key) else { return };
+        closing.untold.retain(|group| *group != to);
+        if closing.untold.is_empty() {
+            for group in &closing.panel {
+                proposer::send(world, *group, &closing.case, PanelStep::Forget);
+            }
+            self.closings.remove(&key);
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.timers.first().map(|(at, _)| *at)
+    }
+
+    pub fn on_time(&mut self, world: &mut impl World) {
+        let due = self.timers.iter().take_while(|(at, _)| *at <= world.now());
+        for (at, id) in due.take(TIMERS_PER_COMMIT).copied().collect::<Vec<_>>() {
+            self.timers.remove(&(at, id));
+            self.fills.entry(id).and_modify(|entry| entry.wake_at = None);
+            self.update(world, id, |fill, world| fill.on_time(world, |_| true));
+        }
+    }
+}
+
+/// Whether this group and `other` hold the two halves of `market`.
+fn shares(world: &impl World, market: MarketId, other: GroupId) -> bool {
+    let ends = world.genesis().market(market).map(|market| [market.base, market.quote]);
+    ends == Some([other, world.me()]) || ends == Some([world.me(), other])
+}
+
+/// Checks another home's Open, and the trader's signature if it is a sweep (F1).
+fn check_foreign(world: &mut impl World, id: FillId, open: &Arc<Open>) -> Result<Pledges, Reason> {
+    shape::check_open(world.genesis(), id.home, open)?;
+    let pledges = Pledges::new(world.genesis(), id, open.clone());
+    let pays = pledges.of(world.me()).ok_or(Reason::WrongGroup)?.owes_funds();
+    match open.kind.sweep() {
+        Some(request) if pays && !world.signed(request) => Err(Reason::BadSignature),
+        _ => Ok(pledges),
+    }
+}
+
+/// Refuses a fill without keeping it. A participant that is out of reach is not told, so that a
+/// home cannot make our stream to it grow; it will learn the abort from the panel.
+fn refuse_unopened(
+    world: &mut impl World,
+    id: FillId,
+    others: impl IntoIterator<Item = GroupId>,
+    reason: Reason,
+) {
+    let reached = others.into_iter().filter(|group| *group != world.me() && world.reaches(*group));
+    for to in reached.chain([id.home]).collect::<Vec<_>>() {
+        world.send(to, Message::Fill(id, Step::Refused(reason)));
+    }
+}
+
+/// The messages in `extract` to `home` about its fills, each with the fill's number.
+fn steps_for(home: GroupId, extract: &Extract) -> impl Iterator<Item = (u64, RecordRef, Message)> {
+    extract.decoded().filter_map(move |(at, record)| {
+        let Record::Sent(envelope) = record else { return None };
+        let (Message::Fill(fill, _) | Message::Note(fill, _)) = envelope.message else {
+            return None;
+        };
+        (envelope.to == home && fill.home == home).then_some((fill.sequence, at, envelope.message))
+    })
+}

@@ -1,0 +1,292 @@
+//! One agreement to commit or abort, among a fill's participants or one pair of them (F4, F5, P3).
+
+use crate::frozen::commit::{
+    pledges::Pledges,
+    proposer::{Progress, Proposer, Value},
+    world::{Origin, World},
+};
+use harbourline_types::{
+    Bench, Case, Decision, Digest, FillId, GroupId, Message, Millis, PanelStep, RecordRef, Step,
+    Terms,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+/// Which of a fill's agreements: among all participants, or between this group and one other (F7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    All,
+    Pair(GroupId),
+}
+
+impl Scope {
+    /// The scope, fill and step of a message to or from `other`.
+    pub fn of(message: Message, other: GroupId) -> Option<(Scope, FillId, Step)> {
+        match message {
+            Message::Fill(fill, step) => Some((Scope::All, fill, step)),
+            Message::Pair(fill, step) => Some((Scope::Pair(other), fill, step)),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stance {
+    Undecided,
+    Ready(Digest, RecordRef),
+    GaveUp,
+}
+
+/// How a round ends: with the terms and the records that certify them, or with an abort.
+pub type Outcome = Option<(Terms, Vec<RecordRef>)>;
+
+/// An appeal whose round is over. The panel keeps it until all others have our Decided (P5).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Closing {
+    pub case: Case,
+    pub untold: Vec<GroupId>,
+    pub panel: Vec<GroupId>,
+}
+
+/// A decision that came from the panel, or from another participant.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Verdict {
+    pub terms: Value,
+    pub proof: Vec<RecordRef>,
+    /// Whether the proof still lacks a participant's Decided.
+    pub ours: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Round {
+    pub scope: Scope,
+    /// Ascending.
+    pub parties: SmallVec<[GroupId; 8]>,
+    pub stances: SmallVec<[Stance; 2]>,
+    /// Our place among the parties.
+    pub place: usize,
+    pub verdict: Option<Box<Verdict>>,
+    pub proposer: Option<Box<Proposer>>,
+    /// When to appeal, or to press the appeal.
+    pub appeal_at: Option<Millis>,
+}
+
+impl Round {
+    pub fn new(scope: Scope, parties: SmallVec<[GroupId; 8]>, me: GroupId) -> Round {
+        let stances = smallvec![Stance::Undecided; parties.len()];
+        let place = parties.partition_point(|group| *group < me);
+        Round { scope, parties, stances, place, verdict: None, proposer: None, appeal_at: None }
+    }
+
+    /// Sends `step` to the other parties, and gives one of its records.
+    pub fn tell(&self, world: &mut impl World, fill: FillId, step: Step) -> RecordRef {
+        self.tell_these(world, fill, step, self.others())
+    }
+
+    /// Sends a pledge or a refusal to those that must have it at first hand (F8).
+    pub fn tell_neighbours(&self, world: &mut impl World, all: &Pledges, step: Step) -> RecordRef {
+        let neighbours = |to: &GroupId| all.are_neighbours(world.genesis(), world.me(), *to);
+        let to: SmallVec<[GroupId; 8]> = self.others().filter(neighbours).collect();
+        self.tell_these(world, all.fill, step, to)
+    }
+
+    fn tell_these(
+        &self,
+        world: &mut impl World,
+        fill: FillId,
+        step: Step,
+        groups: impl IntoIterator<Item = GroupId>,
+    ) -> RecordRef {
+        let message = match self.scope {
+            Scope::All => Message::Fill(fill, step),
+            Scope::Pair(_) => Message::Pair(fill, step),
+        };
+        let records = groups.into_iter().map(|to| world.send(to, message.clone()));
+        records.min().expect("a market has two groups")
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = GroupId> + '_ {
+        self.parties.iter().copied().filter(|group| *group != self.parties[self.place])
+    }
+
+    /// The group that counts the Readys for all, if this is the first round of a star (F8).
+    fn counter(&self, pledges: &Pledges) -> Option<GroupId> {
+        (self.scope == Scope::All && pledges.is_star()).then_some(pledges.fill.home)
+    }
+
+    pub fn has_stance(&self) -> bool {
+        self.stances[self.place] != Stance::Undecided
+    }
+
+    /// Whether some party has given up, or a verdict is in.
+    pub fn is_past_waiting(&self) -> bool {
+        self.verdict.is_some() || self.stances.contains(&Stance::GaveUp)
+    }
+
+    pub fn is_appealed(&self) -> bool {
+        self.proposer.is_some()
+    }
+
+    /// Takes our one stance (F4). The parties appeal in turn from `appeal_from` on (P4).
+    pub fn stand(
+        &mut self,
+        world: &mut impl World,
+        pledges: &Pledges,
+        terms: Value,
+        appeal_from: Millis,
+    ) {
+        let at = match (terms, self.counter(pledges)) {
+            (Some(terms), Some(home)) => {
+                // The home's own Ready must be on record too.
+                let to = if home == world.me() { self.others().next() } else { Some(home) };
+                self.tell_these(world, pledges.fill, Step::Ready(terms), to)
+            }
+            _ => self.tell(world, pledges.fill, terms.map_or(Step::GiveUp, Step::Ready)),
+        };
+        self.stances[self.place] = terms.map_or(Stance::GaveUp, |terms| Stance::Ready(terms, at));
+        let turn = world.genesis().timings.appeal_after_ms / 5 * (self.place as u64).min(3);
+        self.appeal_at = Some(appeal_from + turn);
+    }
+
+    /// Takes another party's Ready, GiveUp, Concede, Decided or Certified.
+    pub fn hear(
+        &mut self,
+        world: &mut impl World,
+        pledges: &mut Pledges,
+        origin: Origin<'_>,
+        step: Step,
+    ) {
+        let Ok(place) = self.parties.binary_search(&origin.sender()) else { return };
+        match (step, self.stances[place]) {
+            (Step::Ready(terms), Stance::Undecided) => {
+                self.stances[place] = Stance::Ready(terms, origin.at);
+            }
+            (Step::GiveUp | Step::Concede, _) => self.stances[place] = Stance::GaveUp,
+            (Step::Decided(decision), _) if self.verdict.is_none() => {
+                let Decision { terms, mut proof, pledges: witnesses } = *decision;
+                pledges.learn(world, &witnesses);
+                let votes = match pledges.open.bench {
+                    Bench::Drawn => 16,
+                    Bench::Full => world.genesis().assets.len() + 8,
+                };
+                proof.truncate(3 * self.parties.len() + votes);
+                proof.push(origin.at);
+                self.decide(Verdict { terms, proof, ours: false });
+            }
+            (Step::Certified(proof), _)
+                if self.counter(pledges) == Some(origin.sender())
+                    && self.verdict.is_none()
+                    && self.ready().is_some() =>
+            {
+                let proof = proof.iter().take(self.parties.len()).copied().collect();
+                self.decide(Verdict { terms: self.ready(), proof, ours: false });
+            }
+            _ => {}
+        }
+    }
+
+    fn decide(&mut self, verdict: Verdict) {
+        (self.verdict, self.appeal_at) = (Some(Box::new(verdict)), None);
+    }
+
+    /// Appeals, or presses the appeal (P1).
+    pub fn appeal(&mut self, world: &mut impl World, pledges: &Pledges) {
+        let case = || Case { fill: pledges.fill, parties: self.parties.to_vec() };
+        let proposer = self
+            .proposer
+            .get_or_insert_with(|| Box::new(Proposer::new(world, pledges.open.bench, case())));
+        proposer.press(world, pledges);
+        self.appeal_at = Some(world.now() + world.genesis().timings.appeal_after_ms * 2 / 5);
+    }
+
+    /// Takes a panel group's answer.
+    pub fn hear_panel(
+        &mut self,
+        world: &mut impl World,
+        pledges: &mut Pledges,
+        origin: Origin<'_>,
+        step: PanelStep,
+    ) {
+        let stance = self.ready();
+        let Some(proposer) = self.proposer.as_mut().filter(|_| self.verdict.is_none()) else {
+            return;
+        };
+        match proposer.hear(world, pledges, stance, origin, step) {
+            Some(Progress::Outbid) => {
+                self.appeal_at = self.appeal_at.min(Some(world.now() + proposer.backoff(world)));
+            }
+            Some(Progress::Decided(terms, mut proof)) => {
+                proof.extend(pledges.records());
+                self.decide(Verdict { terms, proof, ours: true });
+            }
+            None => {}
+        }
+    }
+
+    fn ready(&self) -> Value {
+        match self.stances[self.place] {
+            Stance::Ready(terms, _) => Some(terms),
+            _ => None,
+        }
+    }
+
+    /// Concedes if it can, and gives the outcome if there is one (F5, P3).
+    pub fn outcome(&mut self, world: &mut impl World, pledges: &Pledges) -> Option<Outcome> {
+        if pledges.refusal(self.others()).is_some() {
+            return Some(None);
+        }
+        if let Some(verdict) = &self.verdict {
+            // Only an over-faulted party decides on terms that were not pledged.
+            let (genesis, proof) = (world.genesis(), verdict.proof.clone());
+            let terms = verdict.terms.and_then(|_| pledges.terms(genesis, &self.parties));
+            let terms = terms.filter(|terms| Some(terms.digest(genesis.id())) == verdict.terms);
+            return Some(terms.map(|terms| (terms, proof)));
+        }
+        let bound = self.proposer.as_ref().is_some_and(|proposer| proposer.proposed_commit);
+        if self.ready().is_some() && self.stances.contains(&Stance::GaveUp) && !bound {
+            self.tell(world, pledges.fill, Step::Concede);
+            self.stances[self.place] = Stance::GaveUp;
+        }
+        if self.stances.iter().all(|stance| *stance == Stance::GaveUp) {
+            return Some(None);
+        }
+        let ours = self.ready()?;
+        let record = |stance: &Stance| match *stance {
+            Stance::Ready(terms, at) if terms == ours => Some(at),
+            _ => None,
+        };
+        let proof: Vec<_> = self.stances.iter().map(record).collect::<Option<_>>()?;
+        let terms = pledges.terms(world.genesis(), &self.parties)?;
+        if self.counter(pledges) == Some(world.me()) {
+            self.tell(world, pledges.fill, Step::Certified(proof[..].into()));
+        }
+        Some(Some((terms, proof)))
+    }
+
+    /// Ends the round. A party that has called the panel tells the others the outcome (P3, P5).
+    pub fn close(
+        self,
+        world: &mut impl World,
+        pledges: &Pledges,
+        outcome: &mut Outcome,
+    ) -> Option<Closing> {
+        let proposer = self.proposer.as_ref()?;
+        let panel = Some(proposer.called()).filter(|called| !called.is_empty())?;
+        let mut decision = Decision { terms: None, proof: Vec::new(), pledges: Vec::new() };
+        if let Some((terms, proof)) = outcome {
+            decision.terms = Some(terms.digest(world.genesis().id()));
+            (decision.proof, decision.pledges) = (proof.clone(), pledges.witnesses(&self.parties));
+            // An over-faulted panel group could later deny its vote, so the participant keeps it.
+            if self.verdict.as_ref().is_some_and(|verdict| verdict.ours) {
+                decision.pledges.extend_from_slice(&proposer.acceptances);
+            }
+        }
+        let at = self.tell(world, pledges.fill, Step::Decided(Box::new(decision)));
+        if let Some((_, proof)) = outcome
+            && self.verdict.as_ref().is_some_and(|verdict| verdict.ours)
+        {
+            proof.push(at);
+        }
+        Some(Closing { case: proposer.case.clone(), untold: self.others().collect(), panel })
+    }
+}

@@ -1,0 +1,78 @@
+//! All that the protocol sees of its surroundings. The engine and the model check both supply it.
+
+use crate::frozen::commit::Event;
+use harbourline_types::merkle::PartialTree;
+use harbourline_types::{
+    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
+};
+use std::cell::OnceCell;
+
+pub trait World {
+    fn me(&self) -> GroupId;
+    fn now(&self) -> Millis;
+    fn genesis(&self) -> &Genesis;
+    fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel;
+    /// Puts `message` on the stream to a group, which may be this one.
+    fn send(&mut self, to: GroupId, message: Message) -> RecordRef;
+    /// Sends a step of an appeal, which may wait for others of this commit (P6).
+    fn appeal(&mut self, to: GroupId, appeal: Appeal) {
+        self.send(to, Message::Panel(Box::new(appeal)));
+    }
+    /// Whether the stream to a group has no old unacknowledged message (F6).
+    fn reaches(&self, to: GroupId) -> bool;
+    fn emit(&mut self, event: Event);
+    /// Checks an extract that came inside a message.
+    fn certified(&mut self, extract: &Extract) -> bool;
+    fn signed(&mut self, request: &SignedRequest) -> bool;
+}
+
+/// An extract from which single records can be cut, to show to other groups.
+pub struct Source<'a> {
+    pub extract: &'a Extract,
+    pub tree: OnceCell<Option<PartialTree>>,
+}
+
+impl<'a> Source<'a> {
+    pub fn new(extract: &'a Extract) -> Source<'a> {
+        Source { extract, tree: OnceCell::new() }
+    }
+
+    pub fn origin(&self, index: u32) -> Origin<'_> {
+        Origin { at: self.extract.place(index), source: Some(self) }
+    }
+}
+
+/// The record in which a message came.
+#[derive(Clone, Copy)]
+pub struct Origin<'a> {
+    pub at: RecordRef,
+    pub source: Option<&'a Source<'a>>,
+}
+
+impl Origin<'_> {
+    /// A record of this group, which has no signatures yet.
+    pub fn own(at: RecordRef) -> Origin<'static> {
+        Origin { at, source: None }
+    }
+
+    pub fn sender(&self) -> GroupId {
+        self.at.group
+    }
+
+    /// The certificate of this record alone; `None` for one of our own.
+    pub fn witness(&self) -> Option<Extract> {
+        let Source { extract, tree } = self.source?;
+        if extract.records.len() == 1 {
+            return Some((*extract).clone());
+        }
+        extract.part(tree.get_or_init(|| extract.tree()).as_ref()?, &[self.at.index])
+    }
+}
+
+/// The message in an extract of one record, and where it stands. The signatures are not checked.
+pub fn sole_message(witness: &Extract) -> Option<(RecordRef, Message)> {
+    match witness.decoded().next().filter(|_| witness.records.len() == 1)? {
+        (at, harbourline_types::Record::Sent(envelope)) => Some((at, envelope.message)),
+        _ => None,
+    }
+}

@@ -1,0 +1,240 @@
+//! Balances in the group's asset (G6). Every move here keeps their sum.
+
+pub mod directory;
+pub mod opening;
+pub mod settings;
+pub mod usable;
+
+use crate::frozen::market::accounts::directory::{Directory, Entry, Name, Names};
+use crate::frozen::market::accounts::settings::Settings;
+use crate::frozen::market::tables::Paged;
+use crate::frozen::version;
+use harbourline_types::{
+    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record,
+};
+use serde::{Deserialize, Serialize};
+use std::hint::black_box;
+
+/// An account's position in this group's table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AccountNo(pub u32);
+
+/// An account that something has happened to.
+#[derive(Clone, Debug)]
+pub struct Holder {
+    pub name: Name,
+    pub open_orders: u32,
+    pub balance: Balance,
+    pub tally: u64,
+}
+
+/// An account as a snapshot holds it.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub account: Account,
+    pub balance: Balance,
+    pub open_orders: u32,
+    pub settings: Option<Box<Settings>>,
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub tally: u64,
+}
+
+pub struct Accounts {
+    pub table: Paged<Holder>,
+    /// By account, for the few that have any.
+    pub settings: Paged<Box<Settings>>,
+    /// The accounts that have settings, and their trading keys.
+    pub settings_kept: u32,
+    pub directory: Directory,
+    /// Guesses at the numbers of accounts changed of late, which spare a trip to the large index.
+    pub recent: Vec<u32>,
+}
+
+const RECENT: usize = 4096;
+
+fn recent(account: &Account) -> usize {
+    usize::from(u16::from_le_bytes([account.0[0], account.0[1]])) % RECENT
+}
+
+fn add(to: &mut Atoms, amount: Atoms) {
+    *to = to.checked_add(amount).expect("balances sum to the supply, which fits");
+}
+
+impl Accounts {
+    pub fn new(directory: Directory) -> Accounts {
+        let (table, settings) = Default::default();
+        Accounts { table, settings, settings_kept: 0, directory, recent: vec![0; RECENT] }
+    }
+
+    /// The accounts as they are now, in order of their numbers.
+    pub fn freeze(&self) -> impl ExactSizeIterator<Item = Option<Saved>> + use<> {
+        let names = self.directory.names().clone();
+        let save = move |(holder, settings): (Option<Holder>, _)| {
+            let Holder { name, open_orders, balance, tally } = holder?;
+            Some(Saved { account: names[name], balance, open_orders, settings, tally })
+        };
+        self.table.clone().into_cells().zip(self.settings.clone().into_cells()).map(save)
+    }
+
+    /// Gives an account the next number.
+    pub fn push(&mut self, saved: Saved) -> AccountNo {
+        let Saved { account, balance, open_orders, settings, tally } = saved;
+        let name = self.directory.file(&account, AccountNo(self.len()));
+        self.settings_kept += settings.as_ref().map_or(0, |it| 1 + it.keys.len() as u32);
+        self.settings.push(settings);
+        AccountNo(self.table.push(Some(Holder { name, open_orders, balance, tally })))
+    }
+
+    pub fn len(&self) -> u32 {
+        self.table.len()
+    }
+
+    fn names(&self) -> &Names {
+        self.directory.names()
+    }
+
+    pub fn key(&self, number: AccountNo) -> &Account {
+        &self.names()[self.get(number).name]
+    }
+
+    pub fn get(&self, number: AccountNo) -> &Holder {
+        self.table.get(number.0).expect("accounts are never removed")
+    }
+
+    pub fn get_mut(&mut self, number: AccountNo) -> &mut Holder {
+        let holder = self.table.cell(number.0).as_mut().expect("accounts are never removed");
+        self.recent[recent(&self.directory.names()[holder.name])] = number.0;
+        holder
+    }
+
+    pub fn settings(&self, number: AccountNo) -> Option<&Settings> {
+        self.settings.get(number.0).map(Box::as_ref)
+    }
+
+    pub fn settings_mut(&mut self, number: AccountNo) -> &mut Settings {
+        let settings = self.settings.cell(number.0);
+        self.settings_kept += u32::from(settings.is_none());
+        settings.get_or_insert_default()
+    }
+
+    /// The armed dead man's switches, and when each fires.
+    pub fn switches(&self) -> impl Iterator<Item = (Millis, AccountNo)> {
+        self.settings.iter().filter_map(|(at, settings)| Some((settings.switch?, AccountNo(at))))
+    }
+
+    pub fn find(&self, account: &Account) -> Option<AccountNo> {
+        let mut numbers = self.directory.candidates(account).filter_map(Entry::number);
+        numbers.find(|number| self.key(*number) == account)
+    }
+
+    pub fn warm_index(&self, account: &Account) {
+        self.directory.warm(account);
+    }
+
+    /// Nearly always the account's own entry, without reading the table.
+    pub fn guess(&self, account: &Account) -> Option<Entry> {
+        self.directory.candidates(account).next()
+    }
+
+    pub fn warm(&self, number: AccountNo) {
+        self.table.warm(number.0, |holder| _ = black_box((holder.name, holder.balance)));
+    }
+
+    pub fn warm_key(&self, entry: Entry) {
+        black_box(match entry {
+            Entry::Numbered(number) => *self.key(number),
+            Entry::Unused(name) => self.names()[name],
+        });
+    }
+
+    fn create(&mut self, account: &Account, free: Atoms) -> AccountNo {
+        let balance = Balance { free, ..Balance::default() };
+        self.push(Saved { account: *account, balance, open_orders: 0, settings: None, tally: 0 })
+    }
+
+    /// The account's number, which it gets now if it has none.
+    pub fn enter(&mut self, account: &Account) -> AccountNo {
+        let found = self.find(account);
+        found.unwrap_or_else(|| self.create(account, self.directory.opening_balance(account)))
+    }
+
+    /// As [`Accounts::enter`], for an account whose balance has probably just changed.
+    fn enter_recent(&mut self, account: &Account) -> AccountNo {
+        let guess = AccountNo(self.recent[recent(account)]);
+        if guess.0 < self.len() && self.key(guess) == account { guess } else { self.enter(account) }
+    }
+
+    /// The number of an account that has at least `amount` free. A refusal leaves no state.
+    pub fn funded(&mut self, account: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
+        let number = match self.find(account) {
+            Some(number) => (self.get(number).balance.free >= amount).then_some(number),
+            None => Some(self.directory.opening_balance(account))
+                .filter(|free| *free >= amount)
+                .map(|free| self.create(account, free)),
+        };
+        number.ok_or(Reason::InsufficientFunds)
+    }
+
+    pub fn balance(&self, account: &Account) -> Balance {
+        match self.find(account) {
+            Some(number) => self.get(number).balance,
+            None => Balance { free: self.directory.opening_balance(account), ..Balance::default() },
+        }
+    }
+
+    pub fn holding(&self, account: &Account) -> Holding {
+        let tally = self.find(account).map_or(0, |number| self.get(number).tally);
+        Holding { balance: self.balance(account), tally }
+    }
+
+    pub fn add_to_tally(&mut self, number: AccountNo, share: u64) {
+        let tally = &mut self.get_mut(number).tally;
+        *tally = tally.wrapping_add(share);
+    }
+
+    /// Moves free atoms into escrow.
+    pub fn lock(&mut self, number: AccountNo, amount: Atoms) {
+        let balance = &mut self.get_mut(number).balance;
+        balance.free = balance.free.checked_sub(amount).expect("the funds were checked");
+        add(&mut balance.escrowed, amount);
+    }
+
+    /// Moves escrowed atoms back.
+    pub fn unlock(&mut self, number: AccountNo, amount: Atoms) {
+        let balance = &mut self.get_mut(number).balance;
+        balance.escrowed = balance.escrowed.checked_sub(amount).expect("that much was locked");
+        add(&mut balance.free, amount);
+    }
+
+    /// Moves free atoms between accounts.
+    pub fn pay(&mut self, from: AccountNo, to: AccountNo, amount: Atoms) {
+        let free = &mut self.get_mut(from).balance.free;
+        *free = free.checked_sub(amount).expect("the funds were checked");
+        add(&mut self.get_mut(to).balance.free, amount);
+    }
+
+    /// Ends a commit with one link in the chain of each account that its records concern.
+    pub fn chain(&mut self, out: &mut Output) {
+        let mut mentions = Vec::with_capacity(out.records().len());
+        for (index, record) in out.records().iter().enumerate() {
+            record.for_each_account(|account| {
+                mentions.push((self.enter_recent(account), index as u32))
+            });
+        }
+        mentions.sort_unstable();
+        mentions.dedup();
+        for run in mentions.chunk_by(|a, b| a.0 == b.0) {
+            let account = *self.key(run[0].0);
+            let balance = &mut self.get_mut(run[0].0).balance;
+            balance.sequence += 1;
+            out.push(Record::Account(AccountChange {
+                account,
+                sequence: balance.sequence,
+                previous: std::mem::replace(&mut balance.height, out.height()),
+                records: run.len() as u32,
+                free: balance.free,
+                escrowed: balance.escrowed,
+            }));
+        }
+    }
+}

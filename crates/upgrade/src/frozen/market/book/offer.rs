@@ -1,0 +1,194 @@
+//! An order that has a place in the book.
+
+use crate::frozen::market::accounts::AccountNo;
+use crate::frozen::market::tables::{Key, Mark};
+use crate::frozen::version;
+use harbourline_types::{
+    Atoms, CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef,
+    Side, Ticks,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+
+/// An offer's position in the table of open ones. It is used again once the offer has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u32);
+
+/// Sorts one half of a book: by price, best first, and then by receipt (O3).
+pub type Priority = (u64, Mark);
+
+/// Orders the prices of offers on `side`, best first. It is its own inverse.
+pub fn rank(side: Side, price: Ticks) -> u64 {
+    match side {
+        Side::Buy => !price,
+        Side::Sell => price,
+    }
+}
+
+/// A gtc or post-only order. Most are cancelled untouched, so the rest of their state is apart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub key: Key,
+    pub owner: AccountNo,
+    pub market: MarketId,
+    pub side: Side,
+    pub flags: Flags,
+    pub price: Ticks,
+    /// As its receipt has it.
+    pub lots: Lots,
+    pub receipt: Mark,
+    pub escrowed_at: Millis,
+    /// [`NEVER`] if it does not expire.
+    pub expires_at: Millis,
+    pub activity: Option<Box<Activity>>,
+}
+
+/// One byte, which version 1 stored as the bool for post-only.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flags(u8);
+
+impl Flags {
+    const POST_ONLY: u8 = 1;
+    const WITHDRAWN: u8 = 2;
+
+    pub fn new(post_only: bool) -> Flags {
+        Flags(if post_only { Flags::POST_ONLY } else { 0 })
+    }
+
+    pub fn is_post_only(self) -> bool {
+        self.0 & Flags::POST_ONLY != 0
+    }
+
+    /// Whether the offer is dead and out of its book, and waits to be closed (O11).
+    pub fn is_withdrawn(self) -> bool {
+        self.0 & Flags::WITHDRAWN != 0
+    }
+
+    pub fn withdraw(&mut self) {
+        self.0 |= Flags::WITHDRAWN;
+    }
+}
+
+pub const NEVER: Millis = Millis::MAX;
+
+/// What has happened to an offer since its receipt, and its fee.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Activity {
+    pub fee: Option<Fee>,
+    pub filled: Lots,
+    /// Given back while the offer is closing.
+    pub released: Lots,
+    pub reserved: Lots,
+    /// The fills that hold the reserved size.
+    pub holders: BTreeSet<FillId>,
+    /// The claims that wait, in order of place (C3).
+    pub queue: VecDeque<FillId>,
+    /// The holders and queued claims that may themselves wait on another group (C5).
+    pub obstacles: Vec<FillId>,
+    /// Places given to claims so far (C1).
+    pub places: u32,
+    pub last_claim: Option<Mark>,
+    /// Set while the order is still taking on arrival: its fills so far.
+    pub arriving: Option<Vec<RecordRef>>,
+    /// Its Completed record, if it took on arrival.
+    pub completed: Option<Mark>,
+    /// Set once it must close as soon as no fill holds it (O4).
+    pub closing: Option<CloseCause>,
+    /// What the orders that it replaced took off its signed size (O3).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub counted: Lots,
+    /// In escrow besides its cost, until it ends (O13).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub bond: Atoms,
+}
+
+const UNTOUCHED: Activity = Activity {
+    fee: None,
+    filled: 0,
+    released: 0,
+    reserved: 0,
+    holders: BTreeSet::new(),
+    queue: VecDeque::new(),
+    obstacles: Vec::new(),
+    places: 0,
+    last_claim: None,
+    arriving: None,
+    completed: None,
+    closing: None,
+    counted: 0,
+    bond: 0,
+};
+
+/// How an offer appears in its book.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// A new claim could take some of it now.
+    pub free: bool,
+    /// Some of it is reserved or queued for, and may come back.
+    pub held: bool,
+    /// What it adds to the published depth.
+    pub shown: Lots,
+}
+
+impl Offer {
+    pub fn activity(&self) -> &Activity {
+        static NONE: Activity = UNTOUCHED;
+        self.activity.as_deref().unwrap_or(&NONE)
+    }
+
+    pub fn activity_mut(&mut self) -> &mut Activity {
+        self.activity.get_or_insert_with(|| Box::new(UNTOUCHED))
+    }
+
+    pub fn priority(&self) -> Priority {
+        (rank(self.side, self.price), self.receipt)
+    }
+
+    /// The size that is still in escrow.
+    pub fn remaining(&self) -> Lots {
+        self.lots - self.activity().filled - self.activity().released
+    }
+
+    pub fn unreserved(&self) -> Lots {
+        self.remaining() - self.activity().reserved
+    }
+
+    /// The order's limit, for `lots`.
+    pub fn limit(&self, lots: Lots) -> Limit {
+        Limit { market: self.market, side: self.side, price: self.price, lots }
+    }
+
+    /// Whether it is still on offer at `now`, unless its owner has been stopped.
+    pub fn is_live(&self, now: Millis) -> bool {
+        self.activity().closing.is_none() && !self.flags.is_withdrawn() && now < self.expires_at
+    }
+
+    pub fn standing(&self) -> Standing {
+        let activity = self.activity();
+        if activity.closing.is_some() || self.flags.is_withdrawn() {
+            return Standing::default();
+        }
+        Standing {
+            free: self.unreserved() > 0 && activity.queue.is_empty(),
+            held: activity.reserved > 0 || !activity.queue.is_empty(),
+            shown: if activity.arriving.is_some() { 0 } else { self.remaining() },
+        }
+    }
+
+    /// The record that answered the order.
+    pub fn answer(&self) -> Mark {
+        self.activity().completed.unwrap_or(self.receipt)
+    }
+
+    pub fn view(&self, group: GroupId) -> OpenOrder {
+        let activity = self.activity();
+        OpenOrder {
+            id: self.key.id(group),
+            limit: self.limit(self.lots),
+            filled: activity.filled,
+            reserved: activity.reserved,
+            expires_at: Some(self.expires_at).filter(|time| *time != NEVER),
+            last_claim: activity.last_claim.map(|mark| mark.record(group)),
+        }
+    }
+}

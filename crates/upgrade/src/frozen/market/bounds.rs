@@ -1,0 +1,70 @@
+//! The ledger's own limits. They shape its records, so every member of a group must share them.
+
+use harbourline_types::Millis;
+
+/// How much a group holds before more takes a bond (O13).
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub free_orders: u32,
+    /// Past this an order is refused, bond or none.
+    pub most_orders: u32,
+    /// A trade may add an account past this with no bond, since it cannot be refused.
+    pub free_accounts: u32,
+    /// Trading keys, and accounts with settings.
+    pub free_settings: u32,
+    /// The same for an owner who holds less than a bond.
+    pub unbacked_settings: u32,
+}
+
+impl Room {
+    pub const STANDARD: Room = Room {
+        free_orders: 8_000_000,
+        most_orders: 12_000_000,
+        free_accounts: 16_000_000,
+        free_settings: 4_000_000,
+        unbacked_settings: 250_000,
+    };
+}
+
+/// Open orders of one account in one group.
+pub const MAX_ORDERS_PER_ACCOUNT: u32 = 1_000_000;
+/// Trading keys of one account in one group.
+pub const MAX_KEYS: usize = 16;
+/// Claims queued on one offer.
+pub const MAX_QUEUE: usize = 4096;
+/// Offers that one claim queues on.
+pub const MAX_PLACES: usize = 256;
+/// Cancels that wait on one order, and cancel-alls under way for one account.
+pub const MAX_WAITING: usize = 256;
+/// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
+pub const MAX_WAITING_ACTIONS: usize = 16_384;
+/// One seat's reads that wait, a read of balances counting once for each account (S2). Past it, one that must
+/// wait gets a provisional answer.
+pub const MAX_WAITING_READS: usize = 16_384;
+
+/// The work of one seat's requests in a commit: more than an honest block holds (B1).
+pub const REQUEST_WORK_PER_COMMIT: usize = 8192;
+/// The work of one seat's requests that may wait. Any more are dropped, as if never ordered.
+pub const MAX_BACKLOG: usize = 16 * REQUEST_WORK_PER_COMMIT;
+/// A request that is opened never waits in a seat's line, where all could read it, if it has at
+/// most this much work and so many actions. A block's limit on seals bounds what that costs (J4).
+pub const OPENED_WORK: usize = 256;
+pub const OPENED_ACTIONS: usize = 8;
+/// Offers that the claims of one commit visit: in all, and past each claim's first few (B2).
+pub const CLAIM_WORK_PER_COMMIT: usize = 16_384;
+pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 2048;
+/// Offers that a claim may use when long claims have had their share, and when its trader has.
+pub const LEAST_OFFERS: usize = 16;
+pub const SPENT_OFFERS: usize = 4;
+/// Entries in a commit's answers to one seat's short reads, and again to its long ones (B3).
+pub const READ_WORK_PER_COMMIT: usize = 4096;
+pub const LONG_READ: usize = 64;
+
+/// Orders that one commit closes by expiry, and again by cancel-all. The rest wait for the next.
+pub const CLOSES_PER_COMMIT: usize = 1024;
+/// Dead offers that one commit takes out of the books for expiry, and again for stops (O11).
+pub const WITHDRAWALS_PER_COMMIT: usize = 65_536;
+/// The owner's own offers that an order's answer lists. Its account's history has any more.
+pub const MAX_OWN_OFFERS: usize = 4096;
+/// How long a best price that got worse may go untold (M3).
+pub const LAZY_TOP_MS: Millis = 100;

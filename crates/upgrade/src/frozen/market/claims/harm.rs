@@ -1,0 +1,92 @@
+//! Rations sweeps that keep others from offers and then fail (C6).
+//!
+//! A stale sweep and one that is built to fail look alike, so neither pays for failing. A sweep
+//! pays for the time in which it stood in another claim's way, in the group where it did.
+
+use crate::frozen::market::book::offer::rank;
+use crate::frozen::market::claims::plan::{Decision, Plan};
+use crate::frozen::market::state::Exchange;
+use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason, Rule};
+
+/// A trader owes this many times what it kept another claim waiting.
+const COST: Millis = 10;
+/// The debt past which its sweeps are refused, and the most that it can owe.
+pub const LIMIT_MS: Millis = 30_000;
+const MOST_DEBT_MS: Millis = 2 * LIMIT_MS;
+const PRUNE_EVERY_MS: Millis = 1_000;
+
+pub fn is_network_failure(reason: Reason) -> bool {
+    matches!(reason, Reason::GroupUnreachable | Reason::FillAborted | Reason::Overloaded)
+}
+
+impl Exchange {
+    /// Whether the sweeps that `home` opens for `owner` have done too much harm here.
+    pub fn is_in_debt(&self, home: GroupId, owner: Account) -> bool {
+        let until = self.core.rivals.debts.get(&(home, owner));
+        until.is_some_and(|until| *until > self.core.now + LIMIT_MS)
+    }
+
+    pub fn charge_harm(&mut self, debtor: (GroupId, Account), kept: Millis, why: Reason) {
+        if kept == 0 || is_network_failure(why) {
+            return;
+        }
+        // No claim waits for longer, and the rest is the network's doing.
+        let kept = kept.min(self.genesis.timings.claim_wait_ms);
+        let (now, rivals) = (self.core.now, &mut self.core.rivals);
+        if now >= rivals.debts_pruned_at + PRUNE_EVERY_MS {
+            rivals.debts.retain(|_, until| *until > now);
+            rivals.debts_pruned_at = now;
+        }
+        let until = rivals.debts.entry(debtor).or_default();
+        *until = (now.max(*until) + COST * kept).min(now + MOST_DEBT_MS);
+    }
+
+    /// Charges a sweep whose legs here have been released, if it was in anyone's way.
+    pub fn charge_hold(&mut self, fill: FillId, reason: Reason) {
+        let hold = self.hold_mut(fill);
+        if let Some(since) = hold.in_the_way_since.take() {
+            let debtor = (fill.home, hold.first_leg().claimant.owner);
+            self.charge_harm(debtor, self.core.now - since, reason);
+        }
+    }
+
+    /// Marks the sweeps that keep the claim `fill` from offers which it would have had.
+    pub(super) fn note_harm(&mut self, fill: FillId, decision: Decision, plan: &Plan) {
+        if !self.core.rules.has(Rule::Stars) {
+            return;
+        }
+        let queued_on = plan.offers.iter().filter(|_| decision == Decision::Queue);
+        let obstacles = queued_on.flat_map(|(slot, _)| &self.offers[*slot].activity().obstacles);
+        let others = obstacles.copied().chain(self.ties_passed_over(fill, plan));
+        for other in others.filter(|other| *other != fill).collect::<Vec<_>>() {
+            let is_new =
+                |hold: &&crate::frozen::market::state::Hold| hold.in_the_way_since.is_none();
+            if self
+                .core
+                .holds
+                .get(&other)
+                .filter(is_new)
+                .is_some_and(|it| self.is_spanning(&it.open))
+            {
+                self.hold_mut(other).in_the_way_since = Some(self.core.now);
+            }
+        }
+    }
+
+    /// The fills that tie offers which a book claim would rather have had than what it got.
+    fn ties_passed_over(&self, fill: FillId, plan: &Plan) -> impl Iterator<Item = FillId> {
+        let legs = (0..).zip(&self.core.holds[&fill].open.legs);
+        legs.filter(|(_, leg)| leg.offers.is_empty()).flat_map(move |(position, leg)| {
+            let rank = |price| rank(leg.limit.side.opposite(), price);
+            let shelter = self.revised.as_ref().and_then(|all| all.shelters.get(&leg.limit.market));
+            let ties = shelter.map(|shelter| &shelter.ties).filter(|ties| !ties.is_empty());
+            let beyond = ties.map_or(0, |_| {
+                let trades = || plan.trades.iter().filter(|trade| trade.leg == position);
+                let is_whole = trades().map(|trade| trade.lots).sum::<Lots>() == leg.limit.lots;
+                let worst = trades().map(|trade| rank(trade.price)).max().filter(|_| is_whole);
+                worst.unwrap_or(rank(leg.limit.price).saturating_add(1))
+            });
+            ties.into_iter().flatten().filter(move |(_, tie)| tie.best < beyond).map(|(id, _)| *id)
+        })
+    }
+}

@@ -1,0 +1,283 @@
+//! Works out what a claim could get from this group's offers, and changes nothing (C2-C4, O6).
+
+use crate::frozen::market::book::offer::{Offer, Slot};
+use crate::frozen::market::state::Exchange;
+use crate::frozen::market::state::Hold;
+use foldhash::HashMap;
+use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Rule, Trade};
+
+/// Dead offers that one claim may pass over before it waits for them to be cleared.
+pub const MAX_DEAD: usize = 512;
+
+/// What to do with a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Grant,
+    /// It is short only by size that other fills hold or queue for.
+    Queue,
+    /// The commit has no room for it, or too many dead offers lie before the live ones.
+    Defer(MarketId),
+    Refuse(Reason),
+}
+
+/// How many offers a claim may use, and what becomes of one that needs more (B2). One that takes
+/// what there is keeps what it has found.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    pub offers: usize,
+    pub past_it: Decision,
+}
+
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// Whether it ended for want of reach.
+    pub is_cut: bool,
+    /// Offers that were looked at besides those below.
+    pub searched: usize,
+    pub trades: Vec<Trade>,
+    /// The offers that the claim could use, best first in each leg, with the lots it can have now.
+    pub offers: Vec<(Slot, Lots)>,
+    /// Offers that may not trade with the claim, and give way to it.
+    pub evicted: Vec<(Slot, CloseCause)>,
+}
+
+pub(super) struct Planner<'a> {
+    pub exchange: &'a Exchange,
+    fill: FillId,
+    pub hold: &'a Hold,
+    plan: Plan,
+    /// Each offer's position in the plan, where several legs could want it; none once evicted.
+    seen: HashMap<Slot, Option<usize>>,
+    dead: usize,
+    pub reach: Reach,
+}
+
+/// What one leg found: lots to be had now, and lots if all that is held came back.
+#[derive(Default)]
+pub struct Found {
+    pub now: Lots,
+    pub at_best: Lots,
+}
+
+impl Exchange {
+    pub fn plan(&self, fill: FillId, hold: &Hold) -> (Decision, Plan) {
+        let reach = self.reach(hold);
+        let planner = || {
+            let (plan, seen) = Default::default();
+            Planner { exchange: self, fill, hold, plan, seen, dead: 0, reach }
+        };
+        let attempt = |with_held| {
+            let mut planner = planner();
+            let decision = if hold.is_all_or_none() {
+                planner.all_or_none(with_held)
+            } else {
+                planner.what_there_is()
+            };
+            (decision, planner.plan)
+        };
+        if reach.offers == 0 {
+            return (reach.past_it, Plan::default());
+        }
+        // Free size is usually enough, and then the claim need not walk past all that is reserved.
+        let is_queued = hold.wait_until.is_some();
+        let (decision, plan) = match attempt(is_queued) {
+            (Decision::Queue | Decision::Refuse(_), _) if hold.is_all_or_none() && !is_queued => {
+                attempt(true)
+            }
+            answer => answer,
+        };
+        let is_short =
+            matches!(decision, Decision::Queue | Decision::Refuse(Reason::NotEnoughOffered));
+        let may_fit = is_short && hold.is_all_or_none() && self.core.rules.has(Rule::FittedLegs);
+        if !(may_fit && planner().shares_a_market()) {
+            return (decision, plan);
+        }
+        match planner().share_out() {
+            (Some(shared), searched) => (Decision::Grant, Plan { searched, ..shared }),
+            (None, searched) => (decision, Plan { searched, ..plan }),
+        }
+    }
+
+    /// The live offers that a leg names and could trade with, in order of priority.
+    pub fn named(&self, leg: &Leg) -> Vec<Slot> {
+        let mut slots: Vec<_> = leg.offers.iter().filter_map(|id| self.slot_of(id)).collect();
+        slots.retain(|slot| {
+            let offer = &self.offers[*slot];
+            offer.market == leg.limit.market && self.is_live(offer)
+        });
+        slots.sort_unstable_by_key(|slot| self.offers[*slot].priority());
+        slots.dedup();
+        slots
+    }
+}
+
+impl<'a> Planner<'a> {
+    pub(super) fn legs(&self) -> impl Iterator<Item = (u16, &'a Leg)> + use<'a> {
+        let exchange = self.exchange;
+        (0..).zip(&self.hold.open.legs).filter(move |(_, l)| exchange.maker_of(l) == exchange.group)
+    }
+
+    fn what_there_is(&mut self) -> Decision {
+        let mut otherwise = Decision::Refuse(Reason::NotEnoughOffered);
+        for (position, leg) in self.legs() {
+            let is_named = !leg.offers.is_empty();
+            let free = self.exchange.offers.free(leg.limit.market);
+            let found =
+                if is_named { self.named(position, leg) } else { self.walk(position, leg, free) };
+            match found {
+                Err(_) if self.plan.is_cut && !self.plan.trades.is_empty() => {}
+                Err(Decision::Defer(market)) => return Decision::Defer(market),
+                Err(stop) => otherwise = stop,
+                Ok(found) if is_named && found.at_best > 0 => otherwise = Decision::Queue,
+                // The legs of a match are in order of priority, so none may pass a short one.
+                Ok(found) if found.now == leg.limit.lots => continue,
+                Ok(_) => {}
+            }
+            break;
+        }
+        if self.plan.trades.is_empty() { otherwise } else { Decision::Grant }
+    }
+
+    fn all_or_none(&mut self, with_held: bool) -> Decision {
+        let mut decision = Decision::Grant;
+        for (position, leg) in self.legs() {
+            let (offers, market) = (&self.exchange.offers, leg.limit.market);
+            let found = match (leg.offers.is_empty(), with_held) {
+                (true, true) => self.walk(position, leg, offers.all(market)),
+                (true, false) => self.walk(position, leg, offers.free(market)),
+                (false, _) => self.named(position, leg),
+            };
+            match found {
+                Err(stop) => return stop,
+                Ok(found) if found.now == leg.limit.lots => {}
+                Ok(found) if found.at_best >= leg.limit.lots => decision = Decision::Queue,
+                Ok(_) => return Decision::Refuse(Reason::NotEnoughOffered),
+            }
+        }
+        decision
+    }
+
+    fn named(&mut self, position: u16, leg: &Leg) -> Result<Found, Decision> {
+        let slots = self.exchange.named(leg);
+        if slots.is_empty() {
+            return Err(Decision::Refuse(Reason::OfferGone));
+        }
+        self.walk(position, leg, slots.into_iter())
+    }
+
+    /// Takes from `offers`, which are in order of priority, until the leg has its size.
+    fn walk(
+        &mut self,
+        position: u16,
+        leg: &Leg,
+        offers: impl Iterator<Item = Slot>,
+    ) -> Result<Found, Decision> {
+        let mut found = Found::default();
+        for slot in offers {
+            let offer = &self.exchange.offers[slot];
+            if found.now == leg.limit.lots || !leg.limit.side.accepts(leg.limit.price, offer.price)
+            {
+                break;
+            }
+            if self.gives_way(leg, slot, offer)? {
+                continue;
+            }
+            if self.plan.offers.len().max(self.plan.trades.len()) >= self.reach.offers {
+                self.plan.is_cut = true;
+                return Err(self.reach.past_it);
+            }
+            let entry = self.entry(slot);
+            let planned = self.plan.offers[entry].1;
+            let (now, at_best) = self.available(slot, offer);
+            let lots = (now - planned).min(leg.limit.lots - found.now);
+            found.now += lots;
+            found.at_best += at_best - planned;
+            if lots > 0 {
+                self.plan.offers[entry].1 += lots;
+                self.plan.trades.push(self.trade(position, leg, slot, lots));
+            }
+        }
+        Ok(found)
+    }
+
+    /// A take of an offer that is all reserved may have its refusal already (C9), so it must change nothing.
+    fn may_be_refused_at_home(&self, leg: &Leg, offer: &Offer) -> bool {
+        self.exchange.core.rules.has(Rule::Stars)
+            && self.hold.open.kind == FillKind::Partial
+            && leg.offers.len() == 1
+            && offer.unreserved() == 0
+    }
+
+    /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
+    fn gives_way(&mut self, leg: &Leg, slot: Slot, offer: &Offer) -> Result<bool, Decision> {
+        let is_own = *self.exchange.accounts.key(offer.owner) == leg.claimant.owner;
+        let cause = match (self.is_newer(leg, offer), is_own) {
+            _ if !self.exchange.is_live(offer) => None,
+            _ if self.seen.get(&slot) == Some(&None) => return Ok(true),
+            (true, _) if offer.flags.is_post_only() => Some(CloseCause::WouldTake),
+            (false, _) if leg.post_only => return Err(Decision::Refuse(Reason::WouldTake)),
+            (true, true) => return Err(Decision::Refuse(Reason::SelfTrade)),
+            (false, true) if self.may_be_refused_at_home(leg, offer) => {
+                return Err(Decision::Refuse(Reason::SelfTrade));
+            }
+            (false, true) => Some(CloseCause::SelfTrade),
+            (_, false) => return Ok(false),
+        };
+        // An earlier leg of a match may be trading with it. The next match will find it again.
+        if self.seen.contains_key(&slot) {
+            return Err(Decision::Refuse(Reason::NotEnoughOffered));
+        }
+        if let Some(cause) = cause {
+            self.seen.insert(slot, None);
+            self.plan.evicted.push((slot, cause));
+        }
+        self.dead += 1;
+        if self.hold.is_all_or_none() && self.plan.evicted.len() > MAX_DEAD / 2 {
+            // It may evict nothing until it is granted, so waiting would not clear these.
+            return Err(Decision::Refuse(Reason::TooManyOffers));
+        }
+        if self.dead > MAX_DEAD { Err(Decision::Defer(offer.market)) } else { Ok(true) }
+    }
+
+    /// M2: only in a match can the offer be newer than the claimant. A tie goes to the home.
+    fn is_newer(&self, leg: &Leg, offer: &Offer) -> bool {
+        self.hold.open.kind == FillKind::Match && offer.escrowed_at >= leg.escrowed_at
+    }
+
+    fn entry(&mut self, slot: Slot) -> usize {
+        if let Some(Some(entry)) = self.seen.get(&slot) {
+            return *entry;
+        }
+        let entry = self.plan.offers.len();
+        self.plan.offers.push((slot, 0));
+        if self.hold.open.legs.len() > 1 {
+            self.seen.insert(slot, Some(entry));
+        }
+        entry
+    }
+
+    /// What the offer has for this claim now, and at best. A claim queues only once, so it may
+    /// then hope for no offer but those.
+    pub(super) fn available(&self, slot: Slot, offer: &Offer) -> (Lots, Lots) {
+        let is_next = offer.activity().queue.front().is_none_or(|first| *first == self.fill);
+        let now = if is_next { offer.unreserved() } else { 0 };
+        let Hold { wait_until, places, .. } = self.hold;
+        let may_wait = wait_until.is_none() || places.binary_search_by_key(&slot, |p| p.0).is_ok();
+        (now, if may_wait { offer.remaining() } else { now })
+    }
+
+    pub(super) fn trade(&self, position: u16, leg: &Leg, slot: Slot, lots: Lots) -> Trade {
+        let offer = &self.exchange.offers[slot];
+        let offer_is_taker = self.is_newer(leg, offer);
+        Trade {
+            leg: position,
+            market: offer.market,
+            side: leg.limit.side,
+            price: if offer_is_taker { leg.limit.price } else { offer.price },
+            lots,
+            claimant: leg.claimant,
+            offer: self.exchange.party(slot),
+            offer_is_taker,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Serves other groups' claims on this group's offers, in certified order (C1, F2).
+
+use crate::frozen::market::book::offer::Slot;
+use crate::frozen::market::claims::plan::{Decision, Plan};
+use crate::frozen::market::state::Exchange;
+use harbourline_types::{
+    ClaimResult, Claimed, FillId, FillKind, MarketId, Note, Open, Output, Reason, Record, Rule,
+};
+use std::sync::Arc;
+
+impl Exchange {
+    /// A claim has arrived, with its funds locked.
+    pub fn take_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
+        let is_blocked = |market: &MarketId| self.core.deferred.contains_key(market);
+        let blocked = self.made_here(&open).map(|leg| leg.limit.market).find(is_blocked);
+        self.hold(fill, open).owes_grant = true;
+        match blocked {
+            Some(market) => self.core.deferred.entry(market).or_default().push_back(fill),
+            None => self.serve(fill, out),
+        }
+    }
+
+    /// Gives a claim its answer, if it has none and there is one to give.
+    pub fn serve(&mut self, fill: FillId, out: &mut Output) {
+        self.serve_or_defer(fill, true, out);
+    }
+
+    /// The same for a claim that has had its wait in a sheltered market (C7).
+    pub fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
+        self.serve_or_defer(fill, false, out);
+    }
+
+    fn serve_or_defer(&mut self, fill: FillId, may_wait: bool, out: &mut Output) {
+        if let Some(market) = self.try_serve(fill, may_wait, out) {
+            self.core.deferred.entry(market).or_default().push_back(fill);
+        }
+    }
+
+    /// Serves the claims that were held up, until one is held up again. Markets take turns to be first.
+    pub fn serve_deferred(&mut self, out: &mut Output) {
+        let mut markets: Vec<_> = std::mem::take(&mut self.core.deferred).into_iter().collect();
+        if out.rules().has(Rule::CommitBudget) && !markets.is_empty() {
+            let first = out.height() as usize % markets.len();
+            markets.rotate_left(first);
+        }
+        for (market, mut claims) in markets {
+            while claims.front().is_some_and(|fill| self.try_serve(*fill, true, out).is_none()) {
+                claims.pop_front();
+                self.follow_through(out);
+            }
+            if !claims.is_empty() {
+                claims.extend(self.core.deferred.remove(&market).unwrap_or_default());
+                self.core.deferred.insert(market, claims);
+            }
+        }
+    }
+
+    /// Returns the market in which the claim must wait for a later commit, if it must.
+    fn try_serve(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Option<MarketId> {
+        let hold = self.core.holds.get(&fill).filter(|hold| hold.owes_grant)?;
+        let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
+        if !is_queued && self.is_spanning(&hold.open) && self.is_in_debt(fill.home, owner) {
+            self.turn_down(fill, Reason::AbortBudget, out);
+            return None;
+        }
+        let (mut decision, mut plan) = self.plan(fill, hold);
+        self.note_harm(fill, decision, &plan);
+        self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
+        if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
+            return None;
+        } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
+            decision = Decision::Refuse(Reason::Contended);
+        }
+        let hold = &self.core.holds[&fill];
+        // An all-or-none claim that fails leaves its owner's offers alone.
+        let evicts = decision == Decision::Grant || !hold.is_all_or_none();
+        if evicts {
+            self.evict(fill, &mut plan, out);
+        }
+        match decision {
+            Decision::Grant => self.grant(fill, plan, out),
+            Decision::Queue if is_queued => {}
+            Decision::Queue => self.queue(fill, &plan, out),
+            Decision::Defer(market) => return Some(market),
+            Decision::Refuse(reason) => self.turn_down(fill, reason, out),
+        }
+        None
+    }
+
+    /// O6: makes the offers that may not trade with a claim give way, and tells its home of them.
+    fn evict(&mut self, fill: FillId, plan: &mut Plan, out: &mut Output) {
+        let own_offers = plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
+        self.send_note(fill, Note { own_offers, ..Note::default() }, out);
+        let leg = self.core.holds[&fill].first_leg();
+        if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..])
+            && out.rules().has(Rule::WholeAnswers)
+        {
+            self.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
+        }
+        match self.core.holds[&fill].open.kind {
+            FillKind::Sweep(_) | FillKind::Star(_) => self.set_aside(fill, plan),
+            FillKind::Whole if out.rules().has(Rule::WholeAnswers) => self.set_aside(fill, plan),
+            _ => plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out)),
+        }
+    }
+
+    /// A claim for all or none may yet be refused, so its trader's own offers are only reserved.
+    fn set_aside(&mut self, fill: FillId, plan: &mut Plan) {
+        let evicted = || plan.evicted.iter().map(|(slot, _)| (*slot, &self.offers[*slot]));
+        let free = evicted().filter(|(_, offer)| offer.standing().free);
+        plan.offers.extend(free.map(|(slot, offer)| (slot, offer.unreserved())));
+        plan.offers.sort_by_key(|(slot, _)| self.offers[*slot].priority());
+        self.hold_mut(fill).own = evicted().map(|(_, offer)| offer.key).collect();
+    }
+
+    fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {
+        self.note_tie(fill, Decision::Grant, &plan);
+        let open = self.core.holds[&fill].open.clone();
+        let is_spanning = self.is_spanning(&open);
+        self.note_named(&open, &plan.trades);
+        let mut places = self.stop_waiting(fill);
+        for (slot, lots) in plan.offers.into_iter().filter(|(_, lots)| *lots > 0) {
+            let queued = places.binary_search_by_key(&slot, |place| place.0).ok();
+            let place = queued.map(|at| places.remove(at).1);
+            self.reserve(fill, slot, lots);
+            self.record_claim(fill, slot, place, ClaimResult::Reserved(lots), out);
+            if is_spanning {
+                self.offers.update(slot, |offer| offer.activity_mut().obstacles.push(fill));
+            }
+        }
+        self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
+        self.send_note(fill, Note { more: plan.is_cut, ..self.sizes_named(fill) }, out);
+        self.engine.grant(fill, plan.trades, out);
+    }
+
+    /// Refuses a claim for good (F3), with a record on each offer that it named or queued on.
+    pub fn turn_down(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
+        let hold = &self.core.holds[&fill];
+        if hold.wait_until.is_none() {
+            let mut named: Vec<_> = hold.open.legs.iter().flat_map(|leg| self.named(leg)).collect();
+            named.sort_unstable();
+            named.dedup();
+            for slot in named {
+                self.record_claim(fill, slot, None, ClaimResult::Refused(reason), out);
+            }
+        }
+        self.withdraw(fill, reason, out);
+        self.send_note(fill, self.sizes_named(fill), out);
+        self.engine.refuse(fill, reason, out);
+    }
+
+    /// Drops a claim that will get no grant.
+    pub fn withdraw(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
+        let places = self.stop_waiting(fill);
+        self.give_up_places(fill, places, reason, out);
+    }
+
+    fn give_up_places(
+        &mut self,
+        fill: FillId,
+        places: Vec<(Slot, u32)>,
+        reason: Reason,
+        out: &mut Output,
+    ) {
+        for (slot, place) in places {
+            self.record_claim(fill, slot, Some(place), ClaimResult::Refused(reason), out);
+        }
+    }
+
+    /// Adds to an offer's chain of results, at a claim's old place or else the next. Returns it.
+    pub fn record_claim(
+        &mut self,
+        fill: FillId,
+        slot: Slot,
+        place: Option<u32>,
+        result: ClaimResult,
+        out: &mut Output,
+    ) -> u32 {
+        let group = self.group;
+        self.offers.update(slot, |offer| {
+            let (id, activity) = (offer.key.id(group), offer.activity_mut());
+            activity.places = activity.places.wrapping_add(place.is_none().into());
+            let place = place.unwrap_or(activity.places);
+            let previous = activity.last_claim.map(|mark| mark.record(group));
+            let claimed = Claimed { offer: id, place, previous, fill, result };
+            activity.last_claim = Some(out.push(Record::Claimed(claimed)).into());
+            place
+        })
+    }
+}

@@ -1,0 +1,134 @@
+//! Certified reads (R3), and the uncertified hints that a peer may take from its own copy.
+
+use crate::frozen::market::book::offer::Slot;
+use crate::frozen::market::state::Exchange;
+use crate::frozen::market::state::names::Name;
+use crate::frozen::market::tables::Key;
+use harbourline_market::Counts;
+use harbourline_types::{
+    Account, Action, Balance, FillId, Holding, MarketId, OrderDetail, Output, Query, Read, Reading,
+    Record, Request, TimeInForce, Which, limits::MAX_PAGE,
+};
+
+impl Exchange {
+    /// Answers a read now. The answer is provisional if it leaves out fills that are `in_doubt`.
+    pub fn read(&mut self, read: &Read, in_doubt: Vec<FillId>, out: &mut Output) {
+        let is_too_long = matches!(&read.query, Query::Balances(all) | Query::Holdings(all) if all.len() > MAX_PAGE as usize);
+        if read.id.group != self.group || is_too_long {
+            return;
+        }
+        let reading = match &read.query {
+            Query::Handovers(known) if known.len() > 2 * self.genesis.assets.len() => return,
+            Query::Handovers(known) => self.core.members.read_handovers(known),
+            Query::Header(height) => {
+                return self.core.members.inquiries.ask(read.id, *height, out.time());
+            }
+            Query::Health => Reading::Health {
+                open_fills: self.engine.open_fills() as u64,
+                in_doubt: self.engine.in_doubt().into_iter().take(MAX_PAGE as usize).collect(),
+                resting_offers: self.offers.len().into(),
+            },
+            Query::Balances(all) => {
+                Reading::Balances(all.iter().map(|a| self.balance(a)).collect())
+            }
+            Query::Holdings(all) => {
+                Reading::Holdings(all.iter().map(|a| self.holding(a)).collect())
+            }
+            Query::Locks => {
+                let committee = self.core.members.succession.committee(&self.genesis, self.group);
+                Reading::Locks(self.core.sealing.locks(committee).map(|signed| signed.locks))
+            }
+            Query::Fate(id) => Reading::Fate(self.fate(id)),
+            Query::OpenOrders { owner, after, limit } => {
+                let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });
+                let view = |slot| self.offers[slot].view(self.group);
+                Reading::OpenOrders(page.into_iter().map(view).collect())
+            }
+            Query::Keys(owner) => {
+                let settings = self.accounts.find(owner).and_then(|at| self.accounts.settings(at));
+                Reading::Keys(settings.map(|settings| settings.keys.clone()).unwrap_or_default())
+            }
+            Query::Orders { owner, which } => Reading::Orders(
+                self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
+            ),
+            Query::Book { market, after, levels } => self.read_book(*market, *after, *levels, out),
+        };
+        let (id, query) = (read.id, read.query.clone());
+        out.push(match in_doubt.is_empty() {
+            true => Record::Reading { id, query, reading },
+            false => Record::Provisional { id, query, reading, in_doubt },
+        });
+    }
+
+    fn orders(&self, owner: &Account, which: &Which) -> Vec<Slot> {
+        let Some(number) = self.accounts.find(owner) else { return Vec::new() };
+        let one = match which {
+            Which::Page { after, limit } => {
+                let owned = self.offers.owned(number, after.as_ref().map(Key::from));
+                return owned
+                    .take(MAX_PAGE.min(*limit) as usize)
+                    .map(|(_, slot, _)| slot)
+                    .collect();
+            }
+            Which::Id(order) => self.slot_of(order),
+            Which::Named { signer, client_id } => {
+                let name = Name::new(&Request::namer_of(owner, signer.as_ref()), client_id);
+                self.memory.names.open(&name).and_then(|named| self.offers.find(&named.key))
+            }
+        };
+        one.into_iter().filter(|slot| self.offers[*slot].owner == number).collect()
+    }
+
+    fn detail(&self, slot: Slot) -> OrderDetail {
+        let offer = &self.offers[slot];
+        OrderDetail {
+            open: offer.view(self.group),
+            post_only: offer.flags.is_post_only(),
+            fee: offer.activity().fee,
+            placed_at: offer.escrowed_at,
+            counted: offer.activity().counted,
+            client_id: self.memory.names.of(&offer.key).and_then(|named| named.text.parse().ok()),
+        }
+    }
+
+    /// An account's holdings, as of the last commit.
+    pub fn balance(&self, account: &Account) -> Balance {
+        self.accounts.balance(account)
+    }
+
+    /// The same, with the account's tally (S4).
+    pub fn holding(&self, account: &Account) -> Holding {
+        self.accounts.holding(account)
+    }
+
+    pub fn fills_in_doubt(&self) -> Vec<FillId> {
+        self.engine.in_doubt()
+    }
+
+    /// How many prices this group's half of a known market lists.
+    pub fn levels(&self, market: MarketId) -> usize {
+        self.offers.book(market).levels.len()
+    }
+
+    /// Whether `request` would probably go on to wait for another group.
+    pub fn would_claim(&self, request: &Request) -> bool {
+        request.actions.iter().any(|(_, action)| match action {
+            Action::Place(order) => match order.tif {
+                TimeInForce::Gtc | TimeInForce::PostOnly => self.crosses(&order.limit),
+                TimeInForce::Ioc | TimeInForce::Fok => true,
+            },
+            other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
+        })
+    }
+
+    /// Takes time in proportion to the fills in flight.
+    pub fn counts(&self) -> Counts {
+        Counts {
+            accounts: self.accounts.len().into(),
+            open_orders: self.offers.len().into(),
+            queued_claims: self.core.holds.values().filter(|hold| hold.owes_grant).count() as u64,
+            remembered_actions: self.memory.prompt.len() + self.memory.late.len(),
+            open_fills: self.engine.open_fills() as u64,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! From operators' consents to the one replacement that ends an epoch (T5).
+//!
+//! Three signatures on a replacement are a handover that anyone can show, so they cannot be taken
+//! back. Operators therefore sign consents, which can, and peers sign only what is chosen here.
+
+use harbourline_types::{
+    Candidate, Candidates, Committee, Consent, Member, Millis, QUORUM, Replacement, SEATS, Seat,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How long an answer to the roll call counts, and an operator's sight of a candidate running.
+const PRESENT_FOR: Millis = 3_000;
+const RUNNING_FOR: Millis = 30_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub candidate: Member,
+    pub running_at: Option<Millis>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Election {
+    pub sequences: [u64; SEATS],
+    /// By the seat to be filled, and then the seat that consents.
+    pub standing: BTreeMap<(Seat, Seat), Standing>,
+    pub present_at: [Option<Millis>; SEATS],
+    pub chosen: Option<Replacement>,
+}
+
+fn replacement(committee: &Committee, seat: Seat, member: &Member) -> Replacement {
+    let (group, epoch) = (committee.group(), committee.epoch() + 1);
+    Replacement { group, epoch, seat, member: member.clone() }
+}
+
+impl Election {
+    pub fn chosen(&self) -> Option<&Replacement> {
+        self.chosen.as_ref()
+    }
+
+    pub fn candidates(&self) -> Candidates {
+        let mut all = Vec::<Candidate>::new();
+        for (&(seat, by), Standing { candidate, .. }) in &self.standing {
+            let is_chosen = self.chosen().is_some_and(|c| (c.seat, &c.member) == (seat, candidate));
+            match all.iter_mut().find(|known| (known.seat, &known.member) == (seat, candidate)) {
+                Some(known) => known.approved_by.push(by),
+                None => all.push(Candidate {
+                    seat,
+                    member: candidate.clone(),
+                    approved_by: vec![by],
+                    is_chosen,
+                }),
+            }
+        }
+        Candidates { sequences: self.sequences, all }
+    }
+
+    fn approved(&self) -> impl Iterator<Item = Candidate> + use<> {
+        self.candidates().all.into_iter().filter(|each| each.approved_by.len() >= QUORUM)
+    }
+
+    /// Whether `consent` is worth the check of its signature. None changes a choice that is made.
+    pub fn is_next(&self, consent: &Consent) -> bool {
+        self.sequences.get(consent.by.index()).is_some_and(|last| consent.sequence == last + 1)
+            && self.chosen().is_none_or(|chosen| chosen.seat != consent.seat)
+    }
+
+    pub fn consent(&mut self, committee: &Committee, consent: &Consent, now: Millis) {
+        let Consent { by, seat, candidate, is_running, sequence, .. } = consent.clone();
+        self.sequences[by.index()] = sequence;
+        self.standing.remove(&(seat, by));
+        let fits = |member: &Member| committee.admits(&replacement(committee, seat, member));
+        if let Some(candidate) = candidate.filter(fits) {
+            let running_at = is_running.then_some(now);
+            self.standing.insert((seat, by), Standing { candidate, running_at });
+        }
+        // Only answers that come after the last consent count.
+        self.present_at = Default::default();
+    }
+
+    /// Notes an answer to the roll call. Returns whether that has led to a choice.
+    pub fn attend(&mut self, committee: &Committee, seat: Seat, now: Millis) -> bool {
+        if self.present_at[seat.index()].replace(now) == Some(now) || self.chosen.is_some() {
+            return false;
+        }
+        let workable = self.approved().filter(|each| self.working_after(each, now) >= QUORUM);
+        let mut next = workable.map(|each| replacement(committee, each.seat, &each.member));
+        self.chosen = next.find(|replacement| committee.admits(replacement));
+        self.chosen.is_some()
+    }
+
+    /// How many members are known to be running, of those that `candidate` would sit with.
+    fn working_after(&self, candidate: &Candidate, now: Millis) -> usize {
+        let within = |at: Option<Millis>, span| at.is_some_and(|at| now.abs_diff(at) <= span);
+        let stays = |seat: &Seat| {
+            *seat != candidate.seat && within(self.present_at[seat.index()], PRESENT_FOR)
+        };
+        let saw_it =
+            |by: &Seat| within(self.standing[&(candidate.seat, *by)].running_at, RUNNING_FOR);
+        Seat::ALL.into_iter().filter(stays).count()
+            + usize::from(candidate.approved_by.iter().any(saw_it))
+    }
+
+    /// Other consents stand, but for those of the member that has left.
+    pub fn begin_epoch(&mut self, done: &Replacement) {
+        self.standing.retain(|(seat, by), standing| {
+            ![*seat, *by].contains(&done.seat) && standing.candidate.key != done.member.key
+        });
+        (self.chosen, self.present_at) = Default::default();
+    }
+}

@@ -1,0 +1,70 @@
+//! Counts the members' signatures on a replacement. The third ends the epoch.
+
+use harbourline_types::{
+    Approval, Committee, Genesis, GroupId, Handover, Output, Record, Replacement, Seat, Signatures,
+};
+use serde::{Deserialize, Serialize};
+
+/// Replacements that one member may have approved in an epoch, under the first rules. A further one drops its oldest.
+const APPROVALS_PER_SEAT: usize = 8;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Succession {
+    pub lineage: Vec<Handover>,
+    /// For the next epoch, oldest first.
+    pub approvals: Vec<Approval>,
+    /// What this commit will end with.
+    pub decided: Option<Handover>,
+    /// Follows from the lineage.
+    #[serde(skip)]
+    pub committee: Option<Committee>,
+}
+
+impl Succession {
+    pub fn committee(&mut self, genesis: &Genesis, group: GroupId) -> &Committee {
+        self.committee.get_or_insert_with(|| {
+            let after = |committee: Committee, next| committee.after(genesis.id(), next);
+            let founding = genesis.committee(group);
+            let present = founding.and_then(|first| self.lineage.iter().try_fold(first, after));
+            present.expect("the ledger's own handovers verify")
+        })
+    }
+
+    pub fn has(&self, by: Seat, replacement: &Replacement) -> bool {
+        self.approvals.iter().any(|a| a.by == by && a.replacement == *replacement)
+    }
+
+    pub fn approve(&mut self, genesis: &Genesis, group: GroupId, approval: &Approval) {
+        let Approval { replacement, by, signature } = approval;
+        if self.has(*by, replacement) || self.decided.is_some() {
+            return;
+        }
+        let committee = self.committee(genesis, group);
+        let key = committee.key(*by).filter(|_| committee.admits(replacement));
+        if !key.is_some_and(|key| key.verify(&replacement.message(genesis.id()), signature)) {
+            return;
+        }
+        let own: Vec<_> =
+            (0..self.approvals.len()).filter(|at| self.approvals[*at].by == *by).collect();
+        if own.len() >= APPROVALS_PER_SEAT {
+            self.approvals.remove(own[0]);
+        }
+        self.approvals.push(approval.clone());
+        let agreeing = self.approvals.iter().filter(|a| a.replacement == *replacement);
+        let mut signatures: Vec<_> = agreeing.map(|a| (a.by, a.signature)).collect();
+        signatures.sort_unstable();
+        if let Ok(approvals) = Signatures::try_from(signatures) {
+            self.decided = Some(Handover { replacement: replacement.clone(), approvals });
+        }
+    }
+
+    /// Ends the commit with the handover that it decided, if any.
+    pub fn conclude(&mut self, out: &mut Output) -> Option<&Replacement> {
+        let handover = self.decided.take()?;
+        out.push(Record::Handover(Box::new(handover.clone())));
+        self.lineage.push(handover);
+        self.approvals.clear();
+        self.committee = None;
+        self.lineage.last().map(|last| &last.replacement)
+    }
+}

@@ -1,0 +1,241 @@
+//! Limit orders and takes as they arrive (O2, O3).
+
+use crate::frozen::market::book::offer::{Activity, Flags, NEVER, Offer, Slot};
+use crate::frozen::market::money;
+use crate::frozen::market::orders::admission::Verdict;
+use crate::frozen::market::state::Exchange;
+use crate::frozen::market::tables::Mark;
+use harbourline_types::{
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Lots, Open, Order,
+    Output, Party, Reason, Record, Replaced, Rule, TimeInForce,
+};
+
+/// What the request says of how to place an order.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    /// Whether its signer can read the record of its effects.
+    pub told: bool,
+    /// Whether its size includes what the order that it replaces has filled (O3).
+    pub counts_fills: bool,
+}
+
+impl Exchange {
+    /// Checks a limit that this group would pay for, and returns its escrow.
+    fn escrow_for(&mut self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
+        money::check(&self.genesis, limit, fee.as_ref())?;
+        if self.payer_of(limit) != self.group {
+            return Err(Reason::WrongGroup);
+        }
+        self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
+        Ok(money::escrow(&self.genesis, limit, fee.as_ref()))
+    }
+
+    /// F6: whether a fill in this limit's market could open now.
+    pub fn can_claim(&self, limit: &Limit) -> Verdict {
+        self.engine.admits(self.half(limit.market).1, self.core.now)
+    }
+
+    pub fn place(
+        &mut self,
+        party: Party,
+        signed: &Order,
+        manner: Manner,
+        out: &mut Output,
+    ) -> Verdict {
+        self.escrow_for(&signed.limit, &signed.fee)?;
+        if signed.expires_at.is_some_and(|time| time <= self.core.now) {
+            return Err(Reason::Expired);
+        }
+        let replaced =
+            signed.replaces.map(|old| self.replaceable(party, old, signed.tif)).transpose()?;
+        let old = replaced.map(|slot| self.as_replaced(slot, &signed.limit, manner));
+        let lots = signed.limit.lots.saturating_sub(old.map_or(0, |old| old.counted));
+        if lots == 0 {
+            return Err(Reason::AlreadyFilled);
+        }
+        let order = &Order { limit: Limit { lots, ..signed.limit }, ..*signed };
+        let amount = money::escrow(&self.genesis, &order.limit, order.fee.as_ref());
+        let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
+        let owner = self.funded(&party.owner, amount.saturating_sub(freed))?;
+        let bond = match order.tif {
+            TimeInForce::Ioc | TimeInForce::Fok => self.can_claim(&order.limit).map(|()| 0)?,
+            _ => self.room_for_offer(owner, replaced, (amount, freed))?,
+        };
+        if order.tif == TimeInForce::PostOnly && self.crosses(&order.limit) {
+            return Err(Reason::WouldTake);
+        }
+        if let Some(slot) = replaced {
+            self.close(slot, CloseCause::Replaced, out);
+        }
+        let leg = self.leg(party, order.limit, Vec::new());
+        let kind = match order.tif {
+            TimeInForce::Ioc => FillKind::Partial,
+            TimeInForce::Fok => FillKind::Whole,
+            TimeInForce::Gtc | TimeInForce::PostOnly => {
+                self.accounts.lock(owner, amount + bond);
+                self.rest(party, (order, amount + bond, bond), old, manner.told, out);
+                return Ok(());
+            }
+        };
+        self.expect_effects(party.order, old, manner.told);
+        self.stake(owner, Open::new(kind, vec![leg]), order.fee, None, out);
+        self.attempt(party.order, out);
+        Ok(())
+    }
+
+    pub fn take(
+        &mut self,
+        party: Party,
+        (limit, offer, fee): (&Limit, &ActionId, &Option<Fee>),
+        told: bool,
+        out: &mut Output,
+    ) -> Verdict {
+        let amount = self.escrow_for(limit, fee)?;
+        if offer.group != self.half(limit.market).1 {
+            return Err(Reason::OfferGone);
+        }
+        let owner = self.funded(&party.owner, amount)?;
+        self.can_claim(limit)?;
+        let legs = vec![self.leg(party, *limit, vec![*offer])];
+        self.expect_effects(party.order, None, told);
+        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, None, out);
+        self.attempt(party.order, out);
+        Ok(())
+    }
+
+    /// A leg of an order that is escrowed now.
+    pub fn leg(&self, claimant: Party, limit: Limit, offers: Vec<ActionId>) -> Leg {
+        Leg { claimant, limit, offers, escrowed_at: self.core.now, post_only: false }
+    }
+
+    /// The open offer that a new order replaces. A fok has none, since it may be refused later.
+    fn replaceable(
+        &mut self,
+        party: Party,
+        old: ActionId,
+        tif: TimeInForce,
+    ) -> Result<Slot, Reason> {
+        let refusals_are_clean = self.core.rules.has(Rule::WholeAnswers);
+        if refusals_are_clean && tif == TimeInForce::Fok {
+            return Err(Reason::Malformed);
+        }
+        let Some(slot) = self.slot_of(&old) else {
+            if !refusals_are_clean && old.group == self.group && old != party.order {
+                self.bar_if_unseen(Party { order: old, ..party })?;
+            }
+            return Err(Reason::NothingToReplace);
+        };
+        let offer = &self.offers[slot];
+        if *self.accounts.key(offer.owner) != party.owner {
+            return Err(Reason::NotAuthorised);
+        }
+        if self.is_live(offer) { Ok(slot) } else { Err(Reason::NothingToReplace) }
+    }
+
+    /// Reserved size counts as filled, so that the orders together can never pass the new size.
+    fn as_replaced(&self, slot: Slot, by: &Limit, manner: Manner) -> Replaced {
+        let offer = &self.offers[slot];
+        let Activity { filled, reserved, counted, .. } = *offer.activity();
+        let counts = manner.counts_fills && offer.market == by.market;
+        let counted = if counts { counted + filled + reserved } else { 0 };
+        Replaced { order: offer.key.id(self.group), filled, reserved, counted }
+    }
+
+    /// Gives an escrowed order its place in the book, and lets it take first if it crosses (M3).
+    fn rest(
+        &mut self,
+        party: Party,
+        (order, amount, bond): (&Order, Atoms, Atoms),
+        old: Option<Replaced>,
+        told: bool,
+        out: &mut Output,
+    ) {
+        let Limit { market, side, price, lots } = order.limit;
+        let takes = self.crosses(&order.limit) && self.can_claim(&order.limit).is_ok();
+        if takes {
+            self.match_if_due(market, out);
+        }
+        // A receipt cannot say what the replaced order had filled, so a Completed record follows.
+        let claiming = takes || (told && old.is_some_and(|old| !old.was_untouched()));
+        let Party { order: id, owner } = party;
+        let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };
+        let mut offer = Offer {
+            key: (&id).into(),
+            owner: self.accounts.enter(&owner),
+            market,
+            side,
+            flags: Flags::new(order.tif == TimeInForce::PostOnly),
+            price,
+            lots,
+            receipt: out.push(Record::Escrowed(receipt)).into(),
+            escrowed_at: self.core.now,
+            expires_at: order.expires_at.unwrap_or(NEVER),
+            activity: None,
+        };
+        if order.fee.is_some() || bond > 0 {
+            let activity = offer.activity_mut();
+            (activity.fee, activity.bond) = (order.fee, bond);
+        }
+        if claiming {
+            let activity = offer.activity_mut();
+            (activity.arriving, activity.counted) =
+                (Some(Vec::new()), old.map_or(0, |old| old.counted));
+            self.expect_effects(id, old, told);
+        }
+        self.accounts.get_mut(offer.owner).open_orders += 1;
+        let slot = self.offers.insert(offer);
+        if claiming {
+            self.continue_arrival(slot, takes, out);
+        }
+    }
+
+    /// Goes on with an arriving offer whose fill has ended. One that was closed and gave the fill
+    /// up is not said to rest. After any other end, members may have countersigned that it does.
+    pub fn after_claim(
+        &mut self,
+        slot: Slot,
+        aborted: Option<Reason>,
+        more: bool,
+        out: &mut Output,
+    ) {
+        let activity = self.offers[slot].activity();
+        let is_over = activity.closing.is_some() && activity.reserved == 0;
+        match aborted {
+            Some(Reason::FillAborted) if is_over && out.rules().has(Rule::Stops) => {
+                self.complete_arrival(slot, 0, out)
+            }
+            _ => self.continue_arrival(slot, more, out),
+        }
+    }
+
+    /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
+    fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
+        let offer = &self.offers[slot];
+        let wants = more && offer.unreserved() > 0 && self.is_live(offer);
+        if wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok() {
+            return;
+        }
+        self.complete_arrival(slot, self.offers[slot].remaining(), out);
+    }
+
+    fn complete_arrival(&mut self, slot: Slot, resting: Lots, out: &mut Output) {
+        let (group, Party { order: id, owner }) = (self.group, self.party(slot));
+        let effects = self.tell_effects(Party { order: id, owner }, out);
+        self.offers.update(slot, |offer| {
+            let receipt = offer.receipt.record(group);
+            let activity = offer.activity_mut();
+            let (mut fills, filled) =
+                (activity.arriving.take().unwrap_or_default(), activity.filled);
+            fills.extend(effects);
+            let completed = Completed { id, owner, receipt, fills, filled, resting };
+            activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
+        });
+        self.scratch.stirred.push_back(slot);
+    }
+
+    /// An offer's id and owner.
+    pub fn party(&self, slot: Slot) -> Party {
+        let offer = &self.offers[slot];
+        Party { order: offer.key.id(self.group), owner: *self.accounts.key(offer.owner) }
+    }
+}

@@ -1,0 +1,85 @@
+//! Reads ahead in a commit. A large ledger spends most of an action's time waiting for memory, one
+//! miss after another. The misses of many actions can overlap, so they are taken together first.
+//! Nothing here changes the state.
+
+use crate::frozen::market::accounts::directory::Entry;
+use crate::frozen::market::state::Exchange;
+use crate::frozen::market::tables::Key;
+use harbourline_types::{Account, Action, ActionId, GroupId, Input, Request};
+
+/// Actions read ahead at a time: enough to overlap their misses, and few enough to stay in cache.
+const WINDOW: usize = 48;
+
+pub struct Coming<'a> {
+    pub id: ActionId,
+    pub owner: &'a Account,
+    /// The order that it would close.
+    pub closes: Option<Key>,
+}
+
+/// The actions of one commit's requests to one group, in order.
+pub struct Ahead<'a> {
+    pub actions: Vec<Coming<'a>>,
+    pub taken: usize,
+}
+
+impl<'a> Ahead<'a> {
+    pub fn new(group: GroupId, inputs: impl Iterator<Item = &'a Input> + Clone) -> Ahead<'a> {
+        let requests = inputs.filter_map(|input| match input {
+            Input::Request { request, .. } => Some(&request.request).filter(|r| r.group == group),
+            _ => None,
+        });
+        let ids = Request::ids(requests.clone());
+        let mut actions = Vec::with_capacity(ids.len());
+        let each = requests.flat_map(|r| r.actions.iter().map(|(_, action)| (&r.owner, action)));
+        actions.extend(ids.into_iter().zip(each).map(|(id, (owner, action))| {
+            let closes = match action {
+                Action::Cancel { order } => Some(order),
+                Action::Place(order) => order.replaces.as_ref(),
+                _ => None,
+            };
+            Coming { id, owner, closes: closes.map(Key::from) }
+        }));
+        Ahead { actions, taken: 0 }
+    }
+
+    pub fn actions(&self) -> usize {
+        self.actions.len()
+    }
+
+    /// The ids of `count` actions, starting with the one last taken.
+    pub fn ids(&self, count: usize) -> impl Iterator<Item = ActionId> {
+        self.actions[self.taken - 1..].iter().take(count).map(|coming| coming.id)
+    }
+
+    /// The id of the next action.
+    pub fn next(&mut self, exchange: &Exchange) -> ActionId {
+        let rest = &self.actions[self.taken..];
+        if self.taken.is_multiple_of(WINDOW) {
+            warm(exchange, &rest[..rest.len().min(WINDOW)]);
+        }
+        self.taken += 1;
+        rest[0].id
+    }
+}
+
+/// Each pass reads what the one before has brought in.
+fn warm(Exchange { accounts, offers, memory, .. }: &Exchange, window: &[Coming]) {
+    for Coming { id, owner, closes } in window {
+        accounts.warm_index(owner);
+        for key in [Key::from(id)].iter().chain(closes) {
+            offers.warm_index(key);
+            memory.prompt.warm(key.admit_by, key);
+        }
+    }
+    let mut found = [(None, None); WINDOW];
+    for (Coming { owner, closes, .. }, found) in window.iter().zip(&mut found) {
+        *found = (accounts.guess(owner), closes.and_then(|key| offers.guess(&key)));
+    }
+    for (entry, slot) in found {
+        let number = entry.and_then(Entry::number);
+        number.into_iter().for_each(|number| accounts.warm(number));
+        offers.warm(number, slot);
+    }
+    found.iter().filter_map(|(entry, _)| *entry).for_each(|entry| accounts.warm_key(entry));
+}

@@ -1,0 +1,138 @@
+//! Room is free while a group has plenty. After that, whatever lasts takes a small bond, so that a
+//! trader can fill only as much as its share of the asset pays for (O13).
+
+use crate::frozen::market::accounts::AccountNo;
+use crate::frozen::market::book::offer::Slot;
+use crate::frozen::market::bounds::{CLOSES_PER_COMMIT, MAX_ORDERS_PER_ACCOUNT};
+use crate::frozen::market::state::{Bond, Exchange};
+use harbourline_types::{Account, Atoms, Output, Party, Reason, Record, Rule, limits};
+
+/// Accounts whose settings each commit clears of changes that no request can overtake any more.
+const TIDIED_PER_COMMIT: u32 = 32;
+
+impl Exchange {
+    fn has_paid_room(&self) -> bool {
+        self.core.rules.has(Rule::PaidRoom)
+    }
+
+    /// What the issuer still holds belongs to no trader, so it does not raise the bond.
+    fn bond(&self) -> Atoms {
+        let asset = &self.genesis.assets[self.group.index()];
+        let unissued = asset.reserve.map_or(0, |reserve| self.balance(&reserve).free);
+        limits::bond_for(asset.supply - unissued)
+    }
+
+    /// Whether the account holds enough to tell it from a key that was made for nothing.
+    pub fn is_backed(&self, account: &Account) -> bool {
+        let balance = self.balance(account);
+        !self.has_paid_room() || balance.free + balance.escrowed >= self.bond()
+    }
+
+    /// Checks that `owner` has a bond free, besides what it is about to spend.
+    fn afford_bond(
+        &mut self,
+        owner: &Account,
+        bond: Atoms,
+        spends: Atoms,
+    ) -> Result<Atoms, Reason> {
+        match self.funded(owner, spends.saturating_add(bond)) {
+            Ok(_) => Ok(bond),
+            Err(Reason::InsufficientFunds) => Err(Reason::BondNeeded),
+            Err(other) => Err(other),
+        }
+    }
+
+    /// The bond that a new offer adds to its escrow. One that replaces another takes over its room.
+    pub fn room_for_offer(
+        &mut self,
+        owner: AccountNo,
+        replaced: Option<Slot>,
+        (escrow, freed): (Atoms, Atoms),
+    ) -> Result<Atoms, Reason> {
+        let most = if self.has_paid_room() { self.room.most_orders } else { self.room.free_orders };
+        let is_full = self.accounts.get(owner).open_orders >= MAX_ORDERS_PER_ACCOUNT
+            || self.offers.len() >= most;
+        let (bond, returned) = match replaced.map(|slot| self.offers[slot].activity()) {
+            Some(old) => (old.bond, if old.reserved == 0 { old.bond } else { 0 }),
+            None if is_full => return Err(Reason::TooManyOpen),
+            None if self.offers.len() >= self.room.free_orders => (self.bond(), 0),
+            None => (0, 0),
+        };
+        if bond > 0 {
+            let (owner, needed) = (*self.accounts.key(owner), escrow.saturating_add(bond));
+            self.afford_bond(&owner, 0, needed.saturating_sub(freed + returned))?;
+        }
+        Ok(bond)
+    }
+
+    /// The bond that the sender of `amount` must post, if the payee is new to this group.
+    pub fn room_for_payee(
+        &mut self,
+        from: &Account,
+        to: &Account,
+        amount: Atoms,
+    ) -> Result<Atoms, Reason> {
+        if self.accounts.len() < self.room.free_accounts || self.accounts.find(to).is_some() {
+            Ok(0)
+        } else if !self.has_paid_room() {
+            Err(Reason::Overloaded)
+        } else if self.balance(to).free > 0 {
+            Ok(0)
+        } else {
+            self.afford_bond(from, self.bond(), amount)
+        }
+    }
+
+    /// The bond that `owner` must post to keep settings, with one more key if `adds_key`.
+    pub fn room_for_setting(&mut self, owner: &Account, adds_key: bool) -> Result<Atoms, Reason> {
+        if !self.has_paid_room() {
+            return self.room_for_payee(owner, owner, 0);
+        }
+        let free = if self.is_backed(owner) {
+            self.room.free_settings
+        } else {
+            self.room.unbacked_settings
+        };
+        let grows = adds_key || self.settings(owner).is_none();
+        if grows && self.accounts.settings_kept >= free {
+            self.afford_bond(owner, self.bond(), 0)
+        } else {
+            Ok(0)
+        }
+    }
+
+    /// Locks a bond that has been afforded. Accounts and settings never end, so it ends by itself.
+    pub fn post_bond(&mut self, party: Party, amount: Atoms, out: &mut Output) {
+        if amount > 0 {
+            let Party { order: id, owner } = party;
+            let until = self.core.now.saturating_add(limits::BOND_MS);
+            let account = self.accounts.enter(&owner);
+            self.accounts.lock(account, amount);
+            self.memory.bonds.insert(until, Bond { key: (&id).into(), owner: account, amount });
+            out.push(Record::Bonded { id, owner, amount, until });
+        }
+    }
+
+    /// Returns the bonds whose time is up, and frees what settings need no longer.
+    pub fn tend_room(&mut self, out: &mut Output) {
+        for _ in 0..CLOSES_PER_COMMIT {
+            let Some(Bond { key, owner, amount }) = self.memory.bonds.pop_before(self.core.now)
+            else {
+                break;
+            };
+            self.accounts.unlock(owner, amount);
+            let (order, owner) = (key.id(self.group), *self.accounts.key(owner));
+            out.push(Record::Released { order, owner, amount });
+        }
+        let (now, validity, accounts) =
+            (self.core.now, self.longest_validity(), self.accounts.len());
+        for _ in 0..TIDIED_PER_COMMIT.min(accounts) * u32::from(self.has_paid_room()) {
+            self.core.tidied = (self.core.tidied + 1) % accounts;
+            let account = AccountNo(self.core.tidied);
+            if self.accounts.settings(account).is_some_and(|it| it.has_stale_changes(now, validity))
+            {
+                self.accounts.settings_mut(account).forget_changes();
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! An account's trading keys and its dead man's switch.
+//!
+//! Requests may overtake each other, and a broker may hold one back. So of two settings, the one
+//! that was signed later holds (O5).
+
+use crate::frozen::market::accounts::AccountNo;
+use crate::frozen::market::accounts::settings::{Settings, Signed};
+use crate::frozen::market::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
+use crate::frozen::market::orders::admission::Verdict;
+use crate::frozen::market::state::Exchange;
+use harbourline_types::{
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rule, Stamp,
+};
+
+impl Exchange {
+    pub fn settings(&self, account: &Account) -> Option<&Settings> {
+        self.accounts.settings(self.accounts.find(account)?)
+    }
+
+    /// Checks that the request's signer may do `action` for the owner. A trading key may neither
+    /// transfer nor change keys.
+    pub fn authorise(&self, request: &Request, action: &Action) -> Verdict {
+        let Some(signer) = request.signer.filter(|signer| *signer != request.owner) else {
+            return Ok(());
+        };
+        let may = match action {
+            Action::Transfer { .. } | Action::GrantKey { .. } | Action::RevokeKey { .. } => false,
+            _ => self.settings(&request.owner).is_some_and(|s| s.keys.contains(&signer)),
+        };
+        if may { Ok(()) } else { Err(Reason::NotAuthorised) }
+    }
+
+    fn signed(&self, party: Party, stamp: Option<Stamp>) -> Signed {
+        Signed {
+            stamp,
+            admit_by: party.order.admit_by,
+            now: self.core.now,
+            is_backed: self.is_backed(&party.owner),
+        }
+    }
+
+    /// Finds room for a setting. Only an account that has settings already can be refused after this.
+    fn enter_for_setting(
+        &mut self,
+        party: Party,
+        adds_key: bool,
+        out: &mut Output,
+    ) -> Result<AccountNo, Reason> {
+        let bond = self.room_for_setting(&party.owner, adds_key)?;
+        self.post_bond(party, bond, out);
+        Ok(self.accounts.enter(&party.owner))
+    }
+
+    /// The owner's key signs whatever the ledger says, so it can be neither granted nor revoked.
+    fn check_trading_key(&self, party: Party, key: &PublicKey) -> Verdict {
+        let is_own = *key == party.owner && self.core.rules.has(Rule::WholeAnswers);
+        if is_own { Err(Reason::Malformed) } else { Ok(()) }
+    }
+
+    pub fn grant_key(
+        &mut self,
+        party: Party,
+        key: &PublicKey,
+        stamp: Option<Stamp>,
+        out: &mut Output,
+    ) -> Verdict {
+        self.check_trading_key(party, key)?;
+        self.check_usable(Some(key))?;
+        let (signed, none) = (self.signed(party, stamp), Settings::default());
+        let known = self.settings(&party.owner).unwrap_or(&none);
+        let is_new = !known.keys.contains(key);
+        if (is_new || stamp.is_none()) && known.bars_grant(key, signed) {
+            return Err(Reason::Superseded);
+        } else if is_new && known.keys.len() >= MAX_KEYS {
+            return Err(Reason::TooManyOpen);
+        }
+        let account = self.enter_for_setting(party, is_new, out)?;
+        self.accounts.settings_kept += u32::from(is_new);
+        let settings = self.accounts.settings_mut(account);
+        settings.keys.extend(is_new.then_some(*key));
+        settings.note_change(*key, signed);
+        self.acknowledge(party, 0, out);
+        self.note(party, Action::GrantKey { key: *key }, out);
+        Ok(())
+    }
+
+    /// Puts an action that moved nothing in the history of its owner, if that has an account here.
+    pub fn note(&self, Party { order: id, owner }: Party, action: Action, out: &mut Output) {
+        if out.rules().has(Rule::FullStatements) && self.accounts.find(&owner).is_some() {
+            out.push(Record::Noted { id, owner, action: action.into() });
+        }
+    }
+
+    /// The answer counts the key if it had been granted.
+    pub fn revoke_key(
+        &mut self,
+        party: Party,
+        key: &PublicKey,
+        stamp: Option<Stamp>,
+        out: &mut Output,
+    ) -> Verdict {
+        self.check_trading_key(party, key)?;
+        let account = self.enter_for_setting(party, false, out)?;
+        // If it is unclear which of a grant and a revocation was signed later, the key loses.
+        let signed = self.signed(party, stamp).at_the_latest();
+        let settings = self.accounts.settings_mut(account);
+        let was_granted = settings.keys.contains(key);
+        if !settings.has_later_change(key, signed) {
+            settings.revoke(*key, signed);
+            self.accounts.settings_kept -= u32::from(was_granted);
+        } else if was_granted {
+            return Err(Reason::Superseded);
+        } else {
+            settings.note_change(*key, signed);
+        }
+        self.acknowledge(party, (was_granted && out.rules().has(Rule::WholeAnswers)).into(), out);
+        self.note(party, Action::RevokeKey { key: *key }, out);
+        Ok(())
+    }
+
+    pub fn set_switch(
+        &mut self,
+        party: Party,
+        after_ms: Option<Millis>,
+        stamp: Option<Stamp>,
+        out: &mut Output,
+    ) -> Verdict {
+        let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
+        let due = due.transpose()?;
+        let account = self.enter_for_setting(party, false, out)?;
+        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
+        if !settings.order_switch(due.is_some(), signed) {
+            return Err(Reason::Superseded);
+        }
+        if let Some(old) = std::mem::replace(&mut settings.switch, due) {
+            self.switches.remove(&(old, account));
+        }
+        self.switches.extend(due.map(|due| (due, account)));
+        self.acknowledge(party, 0, out);
+        Ok(())
+    }
+
+    pub fn fire_switches(&mut self, out: &mut Output) {
+        for _ in 0..CLOSES_PER_COMMIT {
+            let due = self.switches.first().filter(|(due, _)| *due <= out.time());
+            let has_time = self.scratch.closes_left > 0 || out.rules().has(Rule::Stops);
+            let Some(&(_, account)) = due.filter(|_| has_time) else { return };
+            self.switches.pop_first();
+            self.accounts.settings_mut(account).switch = None;
+            self.stop(*self.accounts.key(account), None, None, out);
+            self.start_purge(account, None, None, out);
+        }
+    }
+}

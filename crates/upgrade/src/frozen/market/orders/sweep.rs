@@ -1,0 +1,100 @@
+//! Funds a sweep, at its home and in the other groups that pay for its legs (F1).
+
+use crate::frozen::market::accounts::AccountNo;
+use crate::frozen::market::money;
+use crate::frozen::market::orders::admission::Verdict;
+use crate::frozen::market::state::Exchange;
+use crate::frozen::market::state::Source;
+use harbourline_types::{
+    Action, ActionId, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record,
+    Rule, SignedRequest, SweepLeg, participants,
+};
+use std::sync::Arc;
+
+impl Exchange {
+    pub fn sweep(
+        &mut self,
+        party: Party,
+        legs: &[SweepLeg],
+        fee: &Option<Fee>,
+        signed: &Arc<SignedRequest>,
+        source: Source,
+        out: &mut Output,
+    ) -> Verdict {
+        let legs: Vec<_> =
+            legs.iter().map(|l| self.leg(party, l.limit, l.offers.clone())).collect();
+        let is_star = out.rules().has(Rule::Stars);
+        let kind = if is_star { FillKind::Star } else { FillKind::Sweep };
+        let open = Open::new(kind(signed.clone()), legs);
+        let owner = self.afford(&open, fee)?;
+        let groups = participants(&self.genesis, open.legs.iter().map(|leg| leg.limit.market));
+        let mut others = groups.into_iter().flatten().filter(|group| *group != self.group);
+        others.try_for_each(|group| self.engine.admits(group, self.core.now))?;
+        // Only a sweep that one group can fail while another has granted costs others anything.
+        let is_spanning = self.is_spanning(&open);
+        if is_spanning && self.is_in_debt(self.group, party.owner) {
+            return Err(Reason::AbortBudget);
+        }
+        let source = (is_spanning && !is_star).then_some(source);
+        source.map_or(Ok(()), |source| self.check_budget(&party.owner, source))?;
+        self.expect_effects(party.order, None, signed.request.stamp.is_some());
+        self.stake(owner, open, *fee, source, out);
+        self.attempt(party.order, out);
+        Ok(())
+    }
+
+    /// Checks every leg, and that the owner can pay for this group's share of them.
+    fn afford(&mut self, open: &Open, fee: &Option<Fee>) -> Result<AccountNo, Reason> {
+        let legs = &open.legs[..];
+        let first = legs.first().ok_or(Reason::Malformed)?;
+        let mut lots: Lots = 0;
+        for leg in legs {
+            money::check(&self.genesis, &leg.limit, fee.as_ref())?;
+            lots = lots.checked_add(leg.limit.lots).ok_or(Reason::Overflow)?;
+        }
+        let may_be_home = if matches!(open.kind, FillKind::Star(_)) { legs } else { &legs[..1] };
+        if may_be_home.iter().all(|leg| self.payer_of(&leg.limit) != first.claimant.order.group) {
+            return Err(Reason::WrongGroup);
+        }
+        self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
+        let amount = self.stake_of(legs, &self.share(legs), fee).ok_or(Reason::Overflow)?;
+        self.funded(&first.claimant.owner, amount)
+    }
+
+    /// The last time at which this group funds an attempt at another group's sweep.
+    fn fundable_until(&self, sweep: &ActionId) -> Millis {
+        sweep.admit_by.saturating_add(self.genesis.timings.retry_for_ms)
+    }
+
+    /// Funds this group's legs of another group's sweep, whose signature has been checked.
+    pub fn fund(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) -> Verdict {
+        let signed = open.kind.sweep().ok_or(Reason::Malformed)?;
+        let [(_, action @ Action::Sweep { fee, .. })] = signed.request.actions.as_slice() else {
+            return Err(Reason::Malformed);
+        };
+        let party = open.legs[0].claimant;
+        let until = self.fundable_until(&party.order);
+        self.authorise(&signed.request, action)?;
+        if party.order.group != fill.home {
+            return Err(Reason::WrongGroup);
+        } else if self.core.now > until || self.memory.is_barred(until, &party) {
+            return Err(Reason::TooLate);
+        } else if self.core.takers.contains_key(&party.order) {
+            return Err(Reason::Contended);
+        }
+        self.check_stops(&signed.request, action, open.legs[0].escrowed_at)?;
+        let owner = self.afford(&open, fee)?;
+        out.push(Record::Admitted(signed.clone()));
+        self.stake(owner, open.clone(), *fee, None, out).fill = Some(fill);
+        self.hold(fill, open).locked = true;
+        self.engine.fund(fill, out);
+        Ok(())
+    }
+
+    /// Ends this group's part in an attempt at another group's sweep.
+    pub fn after_funding(&mut self, party: Party, out: &mut Output) {
+        if !self.unstake(&party.order, true, out).fills.is_empty() {
+            self.memory.bar(self.fundable_until(&party.order), party);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What this group holds for one fill: reservations, and places in offers' queues.
+
+use crate::frozen::market::book::offer::Slot;
+use crate::frozen::market::tables::Key;
+use crate::frozen::version;
+use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Note, Open};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub open: Arc<Open>,
+    /// Size reserved from this group's offers, whether they claim or are claimed.
+    pub reserved: Vec<(Slot, Lots)>,
+    /// Whether anything has been locked, so that an abort is worth a record.
+    pub locked: bool,
+    /// Whether the last grant was as large as it could be, so that there may be more to take.
+    pub brimming: bool,
+    /// Whether this group has yet to grant or refuse.
+    pub owes_grant: bool,
+    /// Set once the claim has queued: when its wait is over.
+    pub wait_until: Option<Millis>,
+    /// The offers on which it queues, with its place on each.
+    pub places: Vec<(Slot, u32)>,
+    /// The trader's own offers that lay in the way of all or none. They close if it settles (O6).
+    pub own: Vec<Key>,
+    /// In the home, what the maker groups have said of the claim.
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub noted: Note,
+    /// Since when a sweep has kept another claim from an offer here (C6).
+    #[serde(deserialize_with = "version::added_in_2")]
+    pub in_the_way_since: Option<Millis>,
+}
+
+/// Orders rival claims for wait-die (C5). An order keeps its age through its retries.
+pub type Age = (Millis, ActionId);
+
+impl Hold {
+    /// The leg of the order that the fill is for, or of the first of them in a match.
+    pub fn first_leg(&self) -> &Leg {
+        &self.open.legs[0]
+    }
+
+    pub fn is_all_or_none(&self) -> bool {
+        self.open.kind == FillKind::Whole || self.open.kind.sweep().is_some()
+    }
+
+    pub fn age(&self) -> Age {
+        (self.first_leg().escrowed_at, self.first_leg().claimant.order)
+    }
+}

@@ -1,0 +1,129 @@
+//! What a paying group knows of the offers that its traders name, and who is after them (C6, C8).
+
+use harbourline_types::{Account, ActionId, GroupId, Leg, Lots, Millis, Reason};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A size is kept for between one and two of these, or until a generation is full.
+const GENERATION_MS: Millis = 2_000;
+const GENERATION_OFFERS: usize = 65_536;
+/// Sweeps in line for one offer. A later one does not wait.
+const MAX_LINE: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rivals {
+    pub sizes: Sizes,
+    /// For each named offer, the sweeps that are after it, in order of arrival.
+    pub lines: BTreeMap<ActionId, Vec<Place>>,
+    pub turns: BTreeMap<ActionId, Turn>,
+    /// When each trader will have paid for the harm of its sweeps. An over-faulted home can put any
+    /// name on a sweep, so each home's word is counted apart.
+    pub debts: BTreeMap<(GroupId, Account), Millis>,
+    pub debts_pruned_at: Millis,
+}
+
+/// The most that offers can still give, on their own groups' word. The newer generation is first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sizes {
+    pub generations: [BTreeMap<ActionId, Lots>; 2],
+    pub started: Millis,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Place {
+    pub sweep: ActionId,
+    pub lots: Lots,
+    /// Whether this is the offer for which it waits.
+    pub waits: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Turn {
+    /// It looks again at this time, for which it has a timer.
+    Waits {
+        until: Millis,
+    },
+    Claims {
+        since: Millis,
+    },
+}
+
+impl Sizes {
+    pub fn of(&self, offer: &ActionId) -> Option<Lots> {
+        self.generations.iter().find_map(|sizes| sizes.get(offer)).copied()
+    }
+
+    /// Gives the least size that the offer is now known to have.
+    pub fn learn(&mut self, now: Millis, offer: ActionId, lots: Lots) -> Lots {
+        let [newer, older] = &mut self.generations;
+        if now >= self.started + GENERATION_MS || newer.len() >= GENERATION_OFFERS {
+            (*older, self.started) = (std::mem::take(newer), now);
+        }
+        let lots = self.of(&offer).map_or(lots, |known| known.min(lots));
+        self.generations[0].insert(offer, lots);
+        lots
+    }
+
+    /// Why one of `legs` can never get the `least` lots that it needs, if that is known.
+    pub fn doom(&self, legs: &[Leg], least: impl Fn(&Leg) -> Lots) -> Option<Reason> {
+        legs.iter().filter(|leg| !leg.offers.is_empty()).find_map(|leg| {
+            let add = |sum: Lots, offer| Some(sum.saturating_add(self.of(offer)?));
+            match leg.offers.iter().try_fold(0, add)? {
+                0 => Some(Reason::OfferGone),
+                most => (most < least(leg)).then_some(Reason::NotEnoughOffered),
+            }
+        })
+    }
+}
+
+fn named(legs: &[Leg]) -> impl Iterator<Item = (&ActionId, Lots)> {
+    legs.iter().flat_map(|leg| leg.offers.iter().map(|offer| (offer, leg.limit.lots)))
+}
+
+impl Rivals {
+    /// Puts a sweep last in line for each offer that it names, where there is room.
+    pub fn join(&mut self, sweep: ActionId, legs: &[Leg]) {
+        for (offer, lots) in named(legs) {
+            let line = self.lines.entry(*offer).or_default();
+            if let Some(own) = line.last_mut().filter(|last| last.sweep == sweep) {
+                own.lots = own.lots.saturating_add(lots);
+            } else if line.len() < MAX_LINE {
+                line.push(Place { sweep, lots, waits: false });
+            }
+        }
+    }
+
+    /// Has a sweep wait for the first offer that may not be enough for it and all before it.
+    /// Says whether there is one.
+    pub fn wait_for_rivals(&mut self, sweep: ActionId, legs: &[Leg]) -> bool {
+        named(legs).any(|(offer, _)| {
+            let Some(line) = self.lines.get_mut(offer) else { return false };
+            let Some(at @ 1..) = line.iter().position(|place| place.sweep == sweep) else {
+                return false;
+            };
+            let wanted = line[..=at].iter().map(|place| place.lots).fold(0, Lots::saturating_add);
+            line[at].waits = self.sizes.of(offer).is_none_or(|lots| lots < wanted);
+            line[at].waits
+        })
+    }
+
+    /// The sweeps that found `offer` short when they last looked at it.
+    pub fn waiting_for(&self, offer: &ActionId) -> Vec<ActionId> {
+        let line = self.lines.get(offer).into_iter().flatten();
+        line.filter(|place| place.waits).map(|place| place.sweep).collect()
+    }
+
+    /// Takes a sweep out of its lines, and gives those that must look again.
+    pub fn leave(&mut self, sweep: &ActionId, legs: &[Leg]) -> Vec<ActionId> {
+        let mut stirred = Vec::new();
+        for (offer, _) in named(legs) {
+            let Some(line) = self.lines.get_mut(offer) else { continue };
+            line.retain(|place| place.sweep != *sweep);
+            if line.is_empty() {
+                self.lines.remove(offer);
+            }
+            stirred.extend(self.waiting_for(offer));
+        }
+        stirred
+    }
+}

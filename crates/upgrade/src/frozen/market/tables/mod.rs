@@ -1,0 +1,14 @@
+//! Containers for state that grows to millions of entries. None stalls when it grows or shrinks,
+//! and each freezes for a checkpoint in microseconds (K3).
+
+pub mod expiring;
+pub mod index;
+pub mod lists;
+pub mod paged;
+pub mod short;
+
+pub use expiring::{Expiring, Keyed};
+pub use index::Index;
+pub use lists::{Links, List, merge};
+pub use paged::Paged;
+pub use short::{Key, Mark};

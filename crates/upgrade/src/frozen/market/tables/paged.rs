@@ -1,0 +1,97 @@
+//! A vector whose clones share their pages until one of them writes.
+
+use std::sync::Arc;
+
+/// Small, because the first commits after a checkpoint copy every page that they touch. With its
+/// reference counts, a page of 32 would just pass a size that the allocator has, and waste a sixth.
+const PAGE: usize = 31;
+/// Pages on a shelf. A clone touches only the shelves.
+const SHELF: usize = 62;
+
+type Page<T> = Arc<[Option<T>; PAGE]>;
+type Shelf<T> = Arc<[Option<Page<T>>; SHELF]>;
+
+/// Numbered cells, each full or empty.
+#[derive(Clone, Debug)]
+pub struct Paged<T> {
+    pub shelves: Vec<Shelf<T>>,
+    pub len: u32,
+}
+
+impl<T> Default for Paged<T> {
+    fn default() -> Self {
+        Paged { shelves: Vec::new(), len: 0 }
+    }
+}
+
+fn vacant<T, const N: usize>() -> Arc<[Option<T>; N]> {
+    Arc::new([const { None }; N])
+}
+
+impl<T: Clone> Paged<T> {
+    /// The number of cells, empty ones included.
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub fn get(&self, position: u32) -> Option<&T> {
+        let at = position as usize;
+        let page = self.shelves.get(at / PAGE / SHELF)?[at / PAGE % SHELF].as_ref()?;
+        page[at % PAGE].as_ref()
+    }
+
+    /// Starts to bring into the cache what a change to this cell will read.
+    pub fn warm(&self, position: u32, read: impl Fn(&T)) {
+        let at = position as usize;
+        let shelf = self.shelves.get(at / PAGE / SHELF);
+        if let Some(page) = shelf.and_then(|shelf| shelf[at / PAGE % SHELF].as_ref()) {
+            std::hint::black_box(Arc::strong_count(page));
+            page[at % PAGE].iter().for_each(read);
+        }
+    }
+
+    /// The cell at `position`, which must be below the length.
+    pub fn cell(&mut self, position: u32) -> &mut Option<T> {
+        assert!(position < self.len);
+        let at = position as usize;
+        let shelf = Arc::make_mut(&mut self.shelves[at / PAGE / SHELF]);
+        &mut Arc::make_mut(shelf[at / PAGE % SHELF].get_or_insert_with(vacant))[at % PAGE]
+    }
+
+    /// Adds a cell, and returns its position. A page takes no memory until one of its cells is full.
+    pub fn push(&mut self, value: Option<T>) -> u32 {
+        let position = self.len;
+        if position as usize == self.shelves.len() * SHELF * PAGE {
+            self.shelves.push(vacant());
+        }
+        self.len += 1;
+        if value.is_some() {
+            *self.cell(position) = value;
+        }
+        position
+    }
+
+    /// Removes the last cell.
+    pub fn pop(&mut self) -> Option<T> {
+        let value = self.cell(self.len.checked_sub(1)?).take();
+        self.len -= 1;
+        value
+    }
+
+    /// Every cell, in order. A frozen copy lets go of each shelf once it has been read, so that the
+    /// live one need not copy those pages.
+    pub fn into_cells(mut self) -> impl ExactSizeIterator<Item = Option<T>> {
+        (0..self.len).map(move |position| {
+            let at = position as usize;
+            if at > 0 && at.is_multiple_of(PAGE * SHELF) {
+                self.shelves[at / PAGE / SHELF - 1] = vacant();
+            }
+            self.get(position).cloned()
+        })
+    }
+
+    /// The full cells, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
+        (0..self.len).filter_map(|position| Some((position, self.get(position)?)))
+    }
+}
