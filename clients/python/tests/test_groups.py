@@ -8,9 +8,6 @@ from typing import Any
 
 from conftest import Dev, NewTrader
 
-import harbourline as hl
-from harbourline import wire
-from harbourline.answers import Answer
 from harbourline.clock import Instant
 
 MARKET, BTC, EUR, EVERYONE = "BTC/EUR", range(4), range(4, 8), range(12)

@@ -1,14 +1,14 @@
-//! A request, in either of its two forms.
+//! A request, in any of its three forms.
 
 use crate::wire::{Action, Bytes, Key};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 
-/// The fields of the second form, with its leading zero.
-const MOST_FIELDS: usize = 8;
+/// The fields of the third form, with its mark.
+const MOST_FIELDS: usize = 9;
 
-/// One with no stamp has the first release's form, and no extras.
+/// One with no stamp has the first form, and one that cites no height has the second.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     pub owner: Key,
@@ -18,6 +18,7 @@ pub struct Request {
     pub actions: Vec<(u64, Action)>,
     pub stamp: Option<Stamp>,
     pub extras: Vec<(u8, Extra)>,
+    pub seen: Vec<(u16, u64)>,
 }
 
 /// When a request was signed.
@@ -43,6 +44,11 @@ impl Request {
         })
     }
 
+    /// The height of `group` that its signer had seen.
+    pub fn seen_of(&self, group: u16) -> u64 {
+        self.seen.iter().find(|(cited, _)| *cited == group).map_or(0, |(_, height)| *height)
+    }
+
     /// Whether a replacement's size counts what the old order filled.
     pub fn counts_fills(&self) -> bool {
         self.stamp.is_some() && !self.extras.contains(&(0, Extra::FullSize))
@@ -53,7 +59,8 @@ impl Serialize for Request {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let common = (self.owner, self.signer, self.group, self.admit_by, &self.actions);
         match self.stamp {
-            Some(stamp) => (0u8, common, stamp, &self.extras).serialize(to),
+            Some(stamp) if self.seen.is_empty() => (0u8, common, stamp, &self.extras).serialize(to),
+            Some(stamp) => ([1u8, 3], common, stamp, &self.extras, &self.seen).serialize(to),
             None => common.serialize(to),
         }
     }
@@ -61,17 +68,17 @@ impl Serialize for Request {
 
 impl<'de> Deserialize<'de> for Request {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_tuple(MOST_FIELDS, EitherForm)
+        from.deserialize_tuple(MOST_FIELDS, AnyForm)
     }
 }
 
-struct EitherForm;
+struct AnyForm;
 
 fn field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| A::Error::custom("the request is short"))
 }
 
-impl<'de> Visitor<'de> for EitherForm {
+impl<'de> Visitor<'de> for AnyForm {
     type Value = Request;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -79,9 +86,10 @@ impl<'de> Visitor<'de> for EitherForm {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
-        // The second form's zero reads as an owner of no bytes.
+        // A mark reads as an owner that is too short.
         let first: Vec<u8> = field(&mut fields)?;
-        let stamped = first.is_empty();
+        let stamped = first.is_empty() || first == [3];
+        let cites = first == [3];
         let owner = match stamped {
             true => field(&mut fields)?,
             false => Bytes(first.try_into().map_err(|_| A::Error::custom("wrong length"))?),
@@ -91,6 +99,7 @@ impl<'de> Visitor<'de> for EitherForm {
             true => (Some(field(&mut fields)?), field(&mut fields)?),
             false => (None, Vec::new()),
         };
-        Ok(Request { owner, signer, group, admit_by, actions, stamp, extras })
+        let seen = if cites { field(&mut fields)? } else { Vec::new() };
+        Ok(Request { owner, signer, group, admit_by, actions, stamp, extras, seen })
     }
 }

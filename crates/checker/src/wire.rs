@@ -135,6 +135,7 @@ formats! {
         Round,
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },
         Noted { id: Id, owner: Key },
+        StopDone { id: Id, owner: Key, closed: u32, finished: Vec<(FillId, Id, u64)> },
     }
     #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
@@ -165,7 +166,7 @@ formats! {
         FeeTooHigh, TooLate, Expired, CancelledFirst, NothingToReplace, WouldTake, OfferGone, NotEnoughOffered,
         Contended, GroupUnreachable, FillAborted, TooManyOpen, AbortBudget, Overloaded, RateLimited, CatchingUp,
         SelfTrade, Superseded, TooManyOffers, InDoubt,
-        Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded,
+        Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped,
     }
 
     pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }
@@ -289,7 +290,8 @@ impl Record {
             | Self::NothingToCancel { id, .. }
             | Self::Transferred { id, .. }
             | Self::Duplicate { id, .. }
-            | Self::Acknowledged { id, .. } => Some(*id),
+            | Self::Acknowledged { id, .. }
+            | Self::StopDone { id, .. } => Some(*id),
             _ => None,
         }
     }
@@ -329,6 +331,7 @@ impl Record {
             | Self::Closed { owner, .. }
             | Self::NothingToCancel { owner, .. }
             | Self::Acknowledged { owner, .. }
+            | Self::StopDone { owner, .. }
             | Self::Closing { owner, .. }
             | Self::Released { owner, .. }
             | Self::Bonded { owner, .. }

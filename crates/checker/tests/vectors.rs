@@ -44,7 +44,7 @@ fn only_valid_extracts_open() {
 }
 
 #[test]
-fn requests_of_both_forms_encode_as_they_decode() {
+fn requests_of_each_form_encode_as_they_decode() {
     for vector in vectors()["requests"].as_array().unwrap() {
         let signed: (Request, Bytes<64>) = postcard::from_bytes(&encoded(vector)).unwrap();
         assert_eq!(encode(&signed), encoded(vector));

@@ -54,13 +54,18 @@ fn requests(genesis: &Genesis) -> Value {
     let place = vec![Action::Place(Order::new(LIMIT, TimeInForce::Ioc))];
     let sweep =
         vec![Action::Sweep { legs: vec![SweepLeg { limit: LIMIT, offers: vec![order] }], fee }];
-    let vector = |(trader, actions, stamp, extras): (u64, Vec<Action>, _, _)| {
+    let vector = |(trader, actions, stamp, extras, seen): (u64, Vec<Action>, _, _, Seen)| {
         let (key, owner) = (fixture::trader_key(trader), party(0, 1).owner);
         let (signer, actions) =
             (Some(key.public()).filter(|key| *key != owner), (1..).zip(actions).collect());
-        let signed =
-            Request { signer, stamp, extras, ..Request::new(owner, GroupId(1), TIME, actions) }
-                .sign(genesis.id(), &key);
+        let signed = Request {
+            signer,
+            stamp,
+            seen,
+            extras,
+            ..Request::new(owner, GroupId(1), TIME, actions)
+        }
+        .sign(genesis.id(), &key);
         json!({
             "seed": hex::encode(key.seed()),
             "request": signed.request,
@@ -73,10 +78,16 @@ fn requests(genesis: &Genesis) -> Value {
     let stamp = Some(Stamp { time: TIME - 15_000, session: 0xdead_beef, sequence: 300 });
     let named = |position, id: &str| (position, Extra::ClientId(id.parse().unwrap()));
     let extras = vec![named(0, "quote-17"), (0, Extra::FullSize), named(3, "42")];
-    let stamped = [(0, place.clone(), stamp, Vec::new()), (2, batch.clone(), stamp, extras)];
-    let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)];
-    let plain = plain.into_iter().map(|(trader, actions)| (trader, actions, None, Vec::new()));
-    plain.chain(stamped).map(vector).collect()
+    let citing = |heights: &[_]| heights.iter().map(|&(group, it)| (GroupId(group), it)).collect();
+    let stamped = [
+        (0, place.clone(), stamp, Vec::new(), Seen::default()),
+        (2, batch.clone(), stamp, extras.clone(), Seen::default()),
+        (2, batch.clone(), stamp, extras, citing(&[(1, 300)])),
+        (0, sweep.clone(), stamp, Vec::new(), citing(&[(1, 300), (2, 70_000)])),
+    ];
+    let plain = [(0, place.clone()), (2, place), (0, batch), (0, sweep)]
+        .map(|(trader, actions)| (trader, actions, None, Vec::new(), Seen::default()));
+    plain.into_iter().chain(stamped).map(vector).collect()
 }
 
 fn records() -> Vec<Record> {
@@ -210,6 +221,13 @@ fn records() -> Vec<Record> {
         Record::Refused { id, owner, reason: Reason::UnusableAccount },
         Record::Bonded { id, owner, amount: 11, until: TIME },
         Record::Refused { id, owner, reason: Reason::BondNeeded },
+        Record::Refused { id, owner, reason: Reason::Unstamped },
+        Record::StopDone {
+            id,
+            owner,
+            closed: 2,
+            finished: vec![Finished { fill, order: id, lots: 3 }],
+        },
         read(
             Query::Orders {
                 owner,

@@ -74,7 +74,9 @@ pub enum Reason {
     TooManyOffers,
     #[error("the free balance is too small, unless a fill that is still in doubt adds to it")]
     InDoubt,
-    #[error("the order was signed before a cancel-all, or before the dead man's switch fired")]
+    #[error(
+        "the order was signed before its signer had heard of a cancel-all or a fired dead man's switch; it is safe to sign it again"
+    )]
     Stopped,
     #[error("the order to replace has already filled the whole of the new size")]
     AlreadyFilled,
@@ -85,4 +87,6 @@ pub enum Reason {
     DiskFull,
     #[error("the group's free room is used up, and the free balance does not cover the bond")]
     BondNeeded,
+    #[error("the request has no stamp: upgrade the program that signed it")]
+    Unstamped,
 }

@@ -136,6 +136,22 @@ pub enum Record {
         owner: Account,
         action: Box<crate::Action>,
     },
+    /// As [`Record::Acknowledged`], for a cancel-all that had to wait for fills which then settled.
+    StopDone {
+        id: ActionId,
+        owner: Account,
+        closed: u32,
+        /// At most [`limits::MAX_FINISHED`]. The account's history has any more.
+        finished: Vec<Finished>,
+    },
+}
+
+/// What a stopped order still traded in one fill, which was under way at the stop (O8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finished {
+    pub fill: FillId,
+    pub order: ActionId,
+    pub lots: Lots,
 }
 
 /// The escrow receipt.
@@ -292,12 +308,18 @@ impl Record {
             | Record::NothingToCancel { id, .. }
             | Record::Transferred { id, .. }
             | Record::Acknowledged { id, .. }
+            | Record::StopDone { id, .. }
             | Record::Skipped { id, .. }
             | Record::Reading { id, .. }
             | Record::Provisional { id, .. } => Some(*id),
             Record::Duplicate(duplicate) => Some(duplicate.id),
             _ => None,
         }
+    }
+
+    /// The fills that finished while the cancel-all which this answers was waiting.
+    pub fn finished(&self) -> &[Finished] {
+        if let Record::StopDone { finished, .. } = self { finished } else { &[] }
     }
 
     /// This record as the answer to a read, if it is one.

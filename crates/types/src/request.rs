@@ -1,8 +1,8 @@
 //! What a trader signs (O1).
 
 use crate::{
-    Account, ActionId, Atoms, Digest, Domain, Extra, Extras, GroupId, Lots, MarketId, Millis,
-    NetworkId, PublicKey, SecretKey, Signature, Stamp, Tag, Ticks, limits,
+    Account, ActionId, Atoms, Digest, Domain, Extra, Extras, Genesis, GroupId, Lots, MarketId,
+    Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Tag, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,18 @@ pub enum Action {
     },
 }
 
+impl Action {
+    /// The group that pays for each of its legs in a known market.
+    pub fn payers<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = GroupId> + 'a {
+        self.limits().filter_map(|it| Some(genesis.market(it.market)?.paying_group(it.side)))
+    }
+
+    /// Whether it lifts a safeguard, and so must cite the height at which that was set (O5).
+    pub fn reverses(&self) -> bool {
+        matches!(self, Action::GrantKey { .. } | Action::CancelAllAfter { after_ms: None })
+    }
+}
+
 /// One or more actions for one group, under one signature. Each is admitted at most once, in
 /// order, and succeeds or fails by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -150,8 +162,10 @@ pub struct Request {
     pub admit_by: Millis,
     /// Each with the number that its id is made from.
     pub actions: Vec<(u64, Action)>,
-    /// Only requests in the first release's form lack one.
+    /// A request with none is refused. History from format 1 has them.
     pub stamp: Option<Stamp>,
+    /// It needs a stamp.
+    pub seen: Seen,
     /// Each with the position of its action, ascending. They need a stamp.
     pub extras: Vec<(u8, Extra)>,
 }
@@ -164,7 +178,15 @@ impl Request {
         admit_by: Millis,
         actions: Vec<(u64, Action)>,
     ) -> Request {
-        Request { owner, signer: None, group, admit_by, actions, stamp: None, extras: Vec::new() }
+        let (signer, stamp, seen, extras) = Default::default();
+        Request { owner, signer, group, admit_by, actions, stamp, seen, extras }
+    }
+
+    /// The groups whose stops can end it, and whose heights it should cite: its own, and those that
+    /// pay for a sweep. One may come more than once.
+    pub fn payers<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = GroupId> + 'a {
+        let sweep = self.actions.first().into_iter().flat_map(|(_, it)| it.payers(genesis));
+        std::iter::once(self.group).chain(sweep)
     }
 
     /// The extras of the action at `position`.
@@ -235,6 +257,8 @@ impl Request {
         (1..=limits::MAX_ACTIONS).contains(&self.actions.len())
             && self.actions.iter().all(fits)
             && self.extras_fit()
+            && self.seen.within_limits()
+            && (self.stamp.is_some() || self.seen.is_empty())
     }
 
     fn extras_fit(&self) -> bool {

@@ -1,20 +1,23 @@
-//! The two encodings of a [`Request`]. The first starts with the owner's key, and so with its
-//! length. The second has an empty string of bytes there, then the same fields, then its own.
+//! The three encodings of a [`Request`]. The first starts with the owner's key, and so with its
+//! length. The others have a mark there, which is a shorter string of bytes.
 
 use crate::{PublicKey, Request};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::{SerializeStruct, Serializer};
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The fields of the second form, with its mark.
-const MOST_FIELDS: usize = 8;
+/// The fields of the third form, with its mark.
+const MOST_FIELDS: usize = 9;
+/// The marks of the form that adds the stamp and extras, and of the one that also cites heights.
+const STAMPED: &[u8] = &[];
+const CITING: &[u8] = &[3];
 
 impl Serialize for Request {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let is_marked = self.stamp.is_some() && !to.is_human_readable();
         let mut fields = to.serialize_struct("Request", MOST_FIELDS)?;
         if is_marked {
-            fields.serialize_field("mark", "")?;
+            fields.serialize_field("mark", if self.seen.is_empty() { STAMPED } else { CITING })?;
         }
         fields.serialize_field("owner", &self.owner)?;
         fields.serialize_field("signer", &self.signer)?;
@@ -24,6 +27,9 @@ impl Serialize for Request {
         if let Some(stamp) = &self.stamp {
             fields.serialize_field("stamp", stamp)?;
             fields.serialize_field("extras", &self.extras)?;
+            if !self.seen.is_empty() {
+                fields.serialize_field("seen", &self.seen)?;
+            }
         }
         fields.end()
     }
@@ -31,17 +37,17 @@ impl Serialize for Request {
 
 impl<'de> Deserialize<'de> for Request {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Request, D::Error> {
-        from.deserialize_tuple(MOST_FIELDS, EitherForm)
+        from.deserialize_tuple(MOST_FIELDS, AnyForm)
     }
 }
 
-struct EitherForm;
+struct AnyForm;
 
 fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| A::Error::custom("a request ends early"))
 }
 
-impl<'de> Visitor<'de> for EitherForm {
+impl<'de> Visitor<'de> for AnyForm {
     type Value = Request;
 
     fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -51,13 +57,20 @@ impl<'de> Visitor<'de> for EitherForm {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
         let first: &[u8] = next(&mut fields)?;
         let owner = match first {
-            [] => next(&mut fields)?,
+            STAMPED | CITING => next(&mut fields)?,
             key => PublicKey(key.try_into().map_err(A::Error::custom)?),
         };
         let (signer, group, admit_by, actions) = next(&mut fields)?;
         let mut request = Request { signer, ..Request::new(owner, group, admit_by, actions) };
-        if first.is_empty() {
+        if matches!(first, STAMPED | CITING) {
             (request.stamp, request.extras) = (Some(next(&mut fields)?), next(&mut fields)?);
+        }
+        if first == CITING {
+            request.seen = next(&mut fields)?;
+            // A request has one encoding, since its signature is checked against that.
+            if request.seen.is_empty() {
+                return Err(A::Error::custom("a request of the third form cites no height"));
+            }
         }
         Ok(request)
     }
@@ -81,7 +94,11 @@ mod tests {
         let old = [&[32][..], &[9; 32], &[0, 1, 5, 2, 7, 5, 0, 7, 5, 0]].concat();
         let new = [&[0][..], &old, &[1, 2, 3, 1, 1, 0, 2, b'4', b'2']].concat();
         let named = stamped(vec![(1, Extra::ClientId(42.into()))]);
-        for (request, bytes) in [(plain(), old), (named, new)] {
+        let citing = Request { seen: Seen::from_iter([(GroupId(1), 9)]), ..named.clone() };
+        let third = |seen: &[u8]| [&[1, 3], &new[1..], seen].concat();
+        assert!(codec::decode::<Request>(&third(&[0])).is_err());
+        assert!(!codec::decode::<Request>(&third(&[2, 1, 9, 1, 8])).unwrap().within_limits());
+        for (request, bytes) in [(citing, third(&[1, 1, 9])), (plain(), old), (named, new)] {
             assert_eq!(codec::encode(&request), bytes);
             assert_eq!(codec::decode::<Request>(&bytes).unwrap(), request);
             assert!(codec::decode::<Request>(&bytes[..bytes.len() - 1]).is_err());

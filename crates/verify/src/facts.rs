@@ -375,7 +375,8 @@ impl Case<'_> {
                 self.answers(|action| *action == Action::Transfer { to, amount })?;
                 (from, Effect::Transferred { to, amount })
             }
-            &Record::Acknowledged { owner, closed, .. } => {
+            &Record::Acknowledged { owner, closed, .. }
+            | &Record::StopDone { owner, closed, .. } => {
                 self.answers(is_setting)?;
                 (owner, Effect::Acknowledged { closed })
             }

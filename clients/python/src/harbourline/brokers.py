@@ -70,7 +70,10 @@ class Brokers:
         extracts = await self._extracts(answer)
         await self.confirm(extracts)
         for extract in extracts:
-            self.clocks.reached(extract.header.group, extract.header.time)
+            header, heights = extract.header, self.clocks.heights
+            self.clocks.reached(header.group, header.time)
+            if not header.is_countersigned:
+                heights[header.group] = max(heights[header.group], header.height)
         return await self._evidence(extracts, into)
 
     async def confirm(self, extracts: Sequence[Extract]) -> None:

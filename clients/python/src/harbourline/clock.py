@@ -1,6 +1,7 @@
-"""Each group's time, as its fresh answers show it (G5). This machine's date never matters."""
+"""Each group's time and height, as its answers show them (G5). This machine's date never counts."""
 
 import time
+from collections import Counter
 from typing import NamedTuple, Self
 
 # A group whose clocks went back runs at half speed, so an older estimate could be far ahead.
@@ -36,6 +37,7 @@ class _Offset(NamedTuple):
 class GroupClocks:
     def __init__(self) -> None:
         self._offsets: dict[int, _Offset] = {}
+        self.heights: Counter[int] = Counter()
 
     def time(self, group: int) -> int | None:
         """A time that the group has reached. `None` unless it has answered lately."""

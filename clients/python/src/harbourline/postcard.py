@@ -162,28 +162,29 @@ def _codec(kind: Any) -> Codec:
         members = [False, True] if kind is bool else list(kind)
         return _mapped(_integer(32), members.__getitem__, members.index)
     fields = dataclasses.fields(kind)
-    first = [field for field in fields if "second_form" not in field.metadata]
-    if len(first) == len(fields):
-        return _struct(kind, fields)
-    return _two_forms(_struct(kind, first), _struct(kind, fields), fields[len(first)].name)
+    return _forms(kind, fields) if fields and fields[-1].metadata else _struct(kind, fields)
 
 
 def _struct(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
     names = [field.name for field in fields]
-    kinds = [field.metadata.get("second_form", field.type) for field in fields]
+    kinds = [field.metadata.get("type", field.type) for field in fields]
     return _fields(kinds, kind, lambda value: [getattr(value, name) for name in names])
 
 
-def _two_forms(first: Codec, second: Codec, added: str) -> Codec:
-    """The second form starts with a zero byte, and is used if the field `added` is set."""
+def _forms(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
+    """A struct that has grown. A value takes the first form that holds all its set fields."""
+    since = {field.name: field.metadata.get("form", 1) for field in fields}
+    marks = {3: b"\x01\x03", 2: b"\x00", 1: b""}
+    codecs = {n: _struct(kind, [it for it in fields if since[it.name] <= n]) for n in marks}
 
     def read(data: bytes, at: int) -> tuple[Any, int]:
-        return first[0](data, at) if data[at] else second[0](data, at + 1)
+        form = next(n for n, mark in marks.items() if data[at : at + len(mark)] == mark)
+        return codecs[form][0](data, at + len(marks[form]))
 
     def write(out: bytearray, value: Any) -> None:
-        is_second = getattr(value, added) is not None
-        out += bytes(is_second)
-        (second if is_second else first)[1](out, value)
+        form = max((n for name, n in since.items() if getattr(value, name)), default=1)
+        out += marks[form]
+        codecs[form][1](out, value)
 
     return read, write
 

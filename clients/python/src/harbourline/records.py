@@ -590,6 +590,22 @@ class Noted:
     action: Action
 
 
+@struct
+class Finished:
+    """What a stopped order still traded in one fill, which was under way at the stop."""
+
+    fill: FillId
+    order: Id
+    lots: int
+
+
+@struct
+class StopDone(Acknowledged):
+    """A cancel-all that had to wait for fills, which then settled."""
+
+    finished: tuple[Finished, ...]
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -622,6 +638,7 @@ Record = (
     | Round
     | Bonded
     | Noted
+    | StopDone
 )
 
 

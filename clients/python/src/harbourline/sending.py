@@ -4,10 +4,11 @@ import asyncio
 import itertools
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
 
-from . import wire
-from .answers import Outcome
+from . import records, wire
+from .answers import Answer, Outcome
 from .balances import read_balances
 from .brokers import Brokers
 from .clock import Instant
@@ -21,6 +22,7 @@ from .wire import Action, Extra, SignedRequest
 
 _ADMIT_WITHIN_MS = 15_000
 _TIME_WITHIN = 9.0
+_OTHER_PAYERS_WITHIN = 2.0
 _MOST_ACTIONS = 256
 _REQUESTS_AT_ONCE = 4
 # A group, an action for it, and that action's options.
@@ -70,6 +72,10 @@ class Sender:
             return [unsent] * len(items)
         signed_at = Instant.now()
         outcomes = await Submission(self._brokers, signed, self.sealers, signed_at).run()
+        if any(map(_is_stopped, outcomes)):
+            # The refusal shows the home's height, but the stop may be in another payer.
+            for payer in self._other_payers(signed.request.group, items[0][1]):
+                self._brokers.clocks.forget(payer)
         # So soon, this can only mean that our idea of the group's time was out of date.
         never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
         if retry and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
@@ -84,6 +90,11 @@ class Sender:
         group, numbers = items[0][0], [*map(_number, items)]
         if len(set(numbers)) < len(numbers):
             raise BadRequest("two transfers have the same client id")
+        clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
+        if any(map(_reverses, actions)):
+            clocks.forget(group)
+        if others:
+            await asyncio.gather(self._group_time(group), *map(self._hear_from, others))
         now = await self._group_time(group)
         request = wire.Request(
             self._owner,
@@ -93,8 +104,21 @@ class Sender:
             tuple(zip(numbers, actions, strict=True)),
             wire.Stamp(now, self._session, sequence),
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
+            tuple((payer, clocks.heights[payer]) for payer in sorted({group, *others})),
         )
         return SignedRequest(request, self._key.sign(network.message(Domain.REQUEST, request)))
+
+    def _other_payers(self, home: int, action: Action) -> set[int]:
+        markets = self._brokers.network.markets
+        limits = [leg.limit for leg in action.legs] if isinstance(action, wire.Sweep) else []
+        return {markets[it.market].payer(it.side) for it in limits if it.market < len(markets)} - {
+            home
+        }
+
+    async def _hear_from(self, payer: int) -> None:
+        """If it is out of reach, the sweep's home will say so."""
+        with suppress(TimeoutError, Unavailable):
+            await asyncio.wait_for(self._group_time(payer), _OTHER_PAYERS_WITHIN)
 
     async def _group_time(self, group: int) -> int:
         assets = self._brokers.network.assets
@@ -110,6 +134,16 @@ class Sender:
                     f"no broker reached the {symbol} group; nothing was signed"
                 ) from None
         return now
+
+
+def _reverses(action: Action) -> bool:
+    """Whether it lifts a safeguard, and so must cite the height at which that was set (O5)."""
+    return isinstance(action, wire.GrantKey) or action == wire.CancelAllAfter(None)
+
+
+def _is_stopped(outcome: Outcome) -> bool:
+    record = outcome.record if isinstance(outcome, Answer) else None
+    return isinstance(record, records.Refused) and record.reason == wire.Reason.STOPPED
 
 
 def _number(item: Item) -> int:

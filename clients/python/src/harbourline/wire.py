@@ -80,6 +80,7 @@ class Reason(StrEnum):
     UNUSABLE_ACCOUNT = auto()
     DISK_FULL = auto()
     BOND_NEEDED = auto()
+    UNSTAMPED = auto()
 
 
 @struct
@@ -281,15 +282,16 @@ class Stamp:
 
 @struct
 class Request:
-    """Only the first release's requests have no stamp."""
+    """One with no stamp is refused. `seen` has the newest height known of each group that pays."""
 
     owner: PublicKey
     signer: PublicKey | None
     group: U16
     admit_by: int
     actions: tuple[tuple[int, Action], ...]
-    stamp: Stamp | None = field(default=None, metadata={"second_form": Stamp})
-    extras: Extras = field(default=(), metadata={"second_form": Extras})
+    stamp: Stamp | None = field(default=None, metadata={"form": 2, "type": Stamp})
+    extras: Extras = field(default=(), metadata={"form": 2})
+    seen: tuple[tuple[U16, int], ...] = field(default=(), metadata={"form": 3})
 
 
 @struct

@@ -124,7 +124,9 @@ impl Replay {
                 self.nothing_to_cancel(id, owner, order, &fate)
             }
             Record::Transferred { id, from, to, amount } => self.transferred(id, from, to, amount),
-            Record::Acknowledged { id, owner, .. } => self.acknowledged(id, owner),
+            Record::Acknowledged { id, owner, .. } | Record::StopDone { id, owner, .. } => {
+                self.acknowledged(id, owner)
+            }
             Record::Skipped { id, fate } => self.actions.check_fate(id, &fate),
             Record::Claimed(claimed) => self.claimed(&claimed),
             Record::Sent(envelope) => self.sent(envelope),

@@ -122,6 +122,7 @@ impl<'a> Brokers<'a> {
             admit_by: now_ms() + ADMIT_WITHIN_MS,
             actions: vec![(rand::random(), action)],
             stamp,
+            seen: Vec::new(),
             extras: extras.into_iter().map(|extra| (0, extra)).collect(),
         };
         let signature = signer.sign(&message(Domain::Request, self.verifier.network, &request));

@@ -8,7 +8,7 @@
 //! suspended, and a group that mends its time runs at half or double speed, so what was learnt
 //! goes stale.
 
-use harbourline_types::{Micros, Millis, io::Now};
+use harbourline_types::{Height, Micros, Millis, io::Now};
 
 /// How long an answer vouches for the time.
 const FRESH_FOR_MS: u64 = 30_000;
@@ -23,6 +23,10 @@ pub struct GroupClock {
     synced: Option<Now>,
     /// The latest time in any of its headers, and when that came.
     latest: (Millis, Micros),
+    /// The greatest height of those headers.
+    pub height: Height,
+    /// When the question that it last answered was put.
+    pub asked: Micros,
 }
 
 fn offset(time: Millis, at: Micros) -> i128 {
@@ -46,7 +50,7 @@ impl GroupClock {
     /// The group said `time` in answer to a question that was first sent at `asked`.
     pub fn answered(&mut self, time: Millis, asked: Micros, now: Now) {
         self.offset = self.offset.min(Some(offset(time, asked)));
-        self.synced = Some(now);
+        (self.synced, self.asked) = (Some(now), self.asked.max(asked));
     }
 
     pub fn is_fresh(&self, now: Now) -> bool {

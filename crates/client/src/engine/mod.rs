@@ -76,7 +76,7 @@ impl Core {
             now: Now::default(),
             clocks: vec![Default::default(); genesis.assets.len()],
             pool: pool::Pool::new(&genesis, &config, random.number() as u16),
-            session: session::Session { id: random.number() as u32, sequence: 0 },
+            session: session::Session { id: random.number() as u32, sequence: 0, stopped_at: 0 },
             jobs: Jobs::default(),
             unsigned: Default::default(),
             actions: HashMap::new(),

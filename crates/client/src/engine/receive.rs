@@ -102,6 +102,7 @@ impl Core {
             let signed = &proven.extract().header;
             self.clocks[signed.header.group.index()]
                 .reached(signed.header.time, self.now.monotonic);
+            self.note_seen(proven);
             self.gone.learn(self.now.monotonic, proven);
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));
         }

@@ -1,11 +1,14 @@
 //! Stamps a client's requests, so that its stops and its orders need no clock to be ordered (O8).
 
 use super::Core;
-use harbourline_types::{Action, GroupId, Stamp, io::Now};
+use crate::Proven;
+use harbourline_types::{Action, GroupId, Micros, Reason, Record, Request, Seen, Stamp, io::Now};
 
 pub struct Session {
     pub id: u32,
     pub sequence: u64,
+    /// When one of its orders was last refused as stopped.
+    pub stopped_at: Micros,
 }
 
 /// Whether a group must know of other requests if they were signed before `action` or after.
@@ -20,6 +23,33 @@ impl Core {
     pub fn sequence(&mut self, action: &Action) -> u64 {
         self.session.sequence += u64::from(divides_time(action));
         self.session.sequence
+    }
+
+    /// The heights that `request` should cite if it is signed now.
+    pub fn seen(&self, request: &Request) -> Seen {
+        let height = |group: GroupId| self.clocks.get(group.index()).map_or(0, |it| it.height);
+        request.payers(&self.genesis).map(|group| (group, height(group))).collect()
+    }
+
+    /// Whether a sweep that `group` pays for can be signed without reading that group first. A
+    /// refusal comes from the sweep's home, so it shows nothing of a stop in another payer.
+    pub fn knows_stops(&self, now: Now, group: GroupId) -> bool {
+        self.knows_time(now, group) && self.clocks[group.index()].asked >= self.session.stopped_at
+    }
+
+    pub(super) fn note_seen(&mut self, proven: &Proven) {
+        let header = proven.header();
+        if header.countersigned().is_none() {
+            let clock = &mut self.clocks[header.group.index()];
+            clock.height = clock.height.max(header.height);
+        }
+        let is_stopped = |(_, record): &(_, Record)| {
+            matches!(record, Record::Refused { id, reason: Reason::Stopped, .. }
+                if self.actions.contains_key(id))
+        };
+        if proven.records().iter().any(is_stopped) {
+            self.session.stopped_at = self.now.monotonic;
+        }
     }
 
     /// The stamp for a request that is made now and signed elsewhere.
