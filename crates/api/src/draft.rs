@@ -189,18 +189,18 @@ impl Draft {
     }
 
     /// The request and the bytes to sign, as `/v1/prepare` gives them.
-    pub fn prepare(&self, genesis: &Genesis, stamp: Stamp) -> Result<Value> {
-        let request = self.build(genesis, stamp)?;
-        Ok(json!({
-            "request": BASE64_STANDARD.encode(codec::encode(&request)),
+    pub fn to_sign(genesis: &Genesis, request: &Request) -> Value {
+        json!({
+            "request": BASE64_STANDARD.encode(codec::encode(request)),
             "message": BASE64_STANDARD.encode(request.message(genesis.id())),
             "ids": request.identified().map(|(id, _)| text(id)).collect::<Value>(),
             "asset": genesis.assets[request.group.index()].symbol,
             "admit_by": request.admit_by,
-        }))
+        })
     }
 
-    fn build(&self, genesis: &Genesis, stamp: Stamp) -> Result<Request> {
+    /// The request, which has yet to cite any height.
+    pub fn build(&self, genesis: &Genesis, stamp: Stamp) -> Result<Request> {
         let group = self.group(genesis)?;
         let ahead = VALID_FOR_MS.min(genesis.timings.admit_window_ms / 2);
         let admit_by = self.admit_by.unwrap_or(stamp.time.saturating_add(ahead));

@@ -9,7 +9,8 @@ use harbourline_client::{
 };
 use harbourline_types::{
     Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis,
-    PeerId, Query, Reading, RecordRef, Select, SignedRequest, SignedSeal, Stamp, Tag, Topic,
+    PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal, Stamp,
+    Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -196,6 +197,11 @@ impl Gateway {
     /// The stamp for a request to `group` that is made now.
     pub async fn stamp(&self, group: GroupId) -> Result<Stamp> {
         Ok(self.connection()?.client.stamp(group).await?)
+    }
+
+    /// The heights that `request` should cite, from a fresh read.
+    pub async fn seen(&self, request: &Request) -> Result<Seen> {
+        Ok(self.connection()?.client.seen(request).await?)
     }
 
     /// How the action that `retry` repeats has ended; `None` if the peer cannot be asked.

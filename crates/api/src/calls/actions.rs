@@ -61,7 +61,9 @@ struct Hint {
 pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     let (app, draft) = (&*call.app, json_body::<Draft>(body).await?);
     let stamp = app.gateway.stamp(draft.group(&app.genesis)?).await?;
-    call.plain(draft.prepare(&app.genesis, stamp)?)
+    let mut request = draft.build(&app.genesis, stamp)?;
+    request.seen = app.gateway.seen(&request).await?;
+    call.plain(Draft::to_sign(&app.genesis, &request))
 }
 
 pub async fn submit(call: Call, body: Body) -> Result<Response> {

@@ -4,7 +4,7 @@ use super::{options::Online, report::Report};
 use anyhow::{Context, Result};
 use clap::Args;
 use harbourline_api::Draft;
-use harbourline_types::{Millis, Stamp};
+use harbourline_types::{Height, Millis, Request, Stamp};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -14,8 +14,16 @@ pub struct Prepare {
     /// The time of signing, in milliseconds since 1970; no peer is then asked [default: the group's certified time]
     #[arg(long, value_name = "MS")]
     time: Option<Millis>,
+    /// With --time: a certified height of an asset that pays, read since its last cancel-all or revocation
+    #[arg(long, value_name = "ASSET=HEIGHT", requires = "time", value_parser = asset_and_height)]
+    seen: Vec<(String, Height)>,
     #[command(flatten)]
     online: Online,
+}
+
+fn asset_and_height(text: &str) -> Result<(String, Height)> {
+    let (asset, height) = text.split_once('=').context("expected ASSET=HEIGHT")?;
+    Ok((asset.to_owned(), height.parse()?))
 }
 
 impl Prepare {
@@ -26,11 +34,21 @@ impl Prepare {
         };
         let draft = read().with_context(|| format!("cannot read {}", self.file.display()))?;
         let genesis = self.online.offline.genesis()?;
-        let stamp = match self.time {
-            Some(time) => Stamp { time, session: rand::random(), sequence: 0 },
-            None => self.online.connect()?.0.stamp(draft.group(&genesis)?).await?,
+        let request = match self.time {
+            Some(time) => {
+                let stamp = Stamp { time, session: rand::random(), sequence: 0 };
+                let cite =
+                    |(asset, height): &(String, _)| Ok((genesis.find_asset(asset)?.0, *height));
+                let seen = self.seen.iter().map(cite).collect::<Result<_>>()?;
+                Request { seen, ..draft.build(&genesis, stamp)? }
+            }
+            None => {
+                let client = self.online.connect()?.0;
+                let request = draft.build(&genesis, client.stamp(draft.group(&genesis)?).await?)?;
+                Request { seen: client.seen(&request).await?, ..request }
+            }
         };
-        let prepared = draft.prepare(&genesis, stamp)?;
+        let prepared = Draft::to_sign(&genesis, &request);
         self.online.print(Report::new(prepared.to_string(), prepared))
     }
 }

@@ -7,8 +7,8 @@ use harbourline_client::{
     time_text,
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Genesis, GroupId, Limit, Lots, MarketId, MarketScales,
-    Party, Side, Totals,
+    Account, Action, ActionId, Atoms, Fate, Finished, Genesis, GroupId, Limit, Lots, MarketId,
+    MarketScales, Party, Side, Totals,
 };
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -316,7 +316,18 @@ pub fn cancelled(answers: Vec<(GroupId, Answer)>) -> Report {
         _ => 0,
     });
     let closed: u64 = closed.sum();
-    Report::new(format!("orders cancelled: {closed}"), json!({ "cancelled": closed }))
+    let (mut text, mut json) =
+        (format!("orders cancelled: {closed}"), json!({ "cancelled": closed }));
+    let finished: Vec<_> =
+        answers.iter().flat_map(|(_, answer)| answer.record.finished()).collect();
+    for Finished { fill, order, lots } in &finished {
+        text += &format!("\n{order} still traded {lots} lots in fill {fill}, which was under way");
+    }
+    if !finished.is_empty() {
+        let row = |it: &&Finished| json!({ "fill": it.fill.to_string(), "order": it.order.to_string(), "lots": it.lots });
+        json["finished"] = finished.iter().map(row).collect();
+    }
+    Report::new(text, json)
 }
 
 /// Says where a revoked key had been granted.

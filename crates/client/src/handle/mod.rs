@@ -10,6 +10,7 @@ mod reads;
 mod repair;
 mod sealed;
 mod signers;
+mod stamping;
 mod trade;
 mod watch;
 

@@ -2,12 +2,11 @@
 
 use super::past::unless_pruned;
 use super::{Client, Error};
-use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, Unserved, admitting_group};
+use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, Unserved};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis, OpenOrder,
-    Order, OrderDetail, PublicKey, Record, SignedRequest, Stamp, SweepLeg, Ticks, TimeInForce,
+    Order, OrderDetail, PublicKey, Record, SignedRequest, SweepLeg, Ticks, TimeInForce,
 };
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -129,40 +128,6 @@ impl Client {
         self.place(trader, edit.of(&open.ok_or(Error::NotOpen(order))?)).await
     }
 
-    /// A group's time, from its certified headers. Use it for an order's `expires_at`.
-    pub async fn time(&self, group: GroupId) -> Result<Millis, Error> {
-        self.learn_times([group].into()).await?;
-        self.call(move |hub| {
-            let now = hub.driver.now();
-            hub.driver.core().group_time(now, group)
-        })
-        .await
-    }
-
-    /// The stamp for a request to `group` that is made now and signed elsewhere.
-    pub async fn stamp(&self, group: GroupId) -> Result<Stamp, Error> {
-        self.learn_times([group].into()).await?;
-        self.call(move |hub| {
-            let now = hub.driver.now();
-            hub.driver.core().stamp(now, group)
-        })
-        .await
-    }
-
-    async fn learn_times(&self, mut groups: BTreeSet<GroupId>) -> Result<(), Error> {
-        let unknown = self.call(move |hub| {
-            let now = hub.driver.now();
-            groups.retain(|group| !hub.driver.core().knows_time(now, *group));
-            groups
-        });
-        let mut reads = JoinSet::new();
-        for group in unknown.await? {
-            let client = self.clone();
-            reads.spawn(async move { client.learn_time(group).await });
-        }
-        reads.join_all().await.into_iter().collect()
-    }
-
     /// Sends a batch, with one signature for each group, and gives each action's id at once. Each
     /// action succeeds or fails by itself.
     pub async fn send(
@@ -171,29 +136,6 @@ impl Client {
         actions: Vec<(Action, Options)>,
     ) -> Result<Vec<Result<Sent, SubmitError>>, Error> {
         self.dispatch(trader, self.line_up(actions).await?).await
-    }
-
-    /// Fixes each action's place among this client's calls, and then learns its group's time. So
-    /// a cancel-all that is called for later ends it, however long the learning takes.
-    async fn line_up(
-        &self,
-        mut actions: Vec<(Action, Options)>,
-    ) -> Result<Vec<(Action, Options)>, Error> {
-        let lined_up = self.call(move |hub| {
-            let now = hub.driver.now();
-            let (core, mut unknown) = (hub.driver.core(), BTreeSet::new());
-            for (action, options) in &mut actions {
-                options.sequence.get_or_insert_with(|| core.sequence(action));
-                let group = admitting_group(core.genesis(), action, options.group).ok();
-                unknown.extend(group.filter(|group| !core.knows_time(now, *group)));
-            }
-            (actions, unknown)
-        });
-        let (actions, unknown) = lined_up.await?;
-        if !unknown.is_empty() {
-            self.learn_times(unknown).await?;
-        }
-        Ok(actions)
     }
 
     async fn dispatch(

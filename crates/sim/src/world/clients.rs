@@ -129,6 +129,7 @@ impl World<'_> {
         let actions = vec![(act.number, act.action.clone())];
         let request =
             Request { stamp, ..Request::new(key.public(), act.id.group, act.id.admit_by, actions) };
+        let request = Request { seen: core.seen(&request), ..request };
         let signed = Arc::new(request.sign(self.plan.network.genesis.id(), &key));
         self.call_at(self.now + act.held_for, Call::Held { act, called, signed });
     }

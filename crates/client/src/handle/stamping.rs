@@ -1,0 +1,100 @@
+//! Learns what a request must say of when it was signed: its group's time, and the heights of the
+//! groups that pay for it (O8).
+
+use super::{Client, Error};
+use crate::{Options, admitting_group};
+use harbourline_types::{Action, GroupId, Millis, Request, Seen, Stamp};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tokio::task::JoinSet;
+
+/// How long a request waits for a height that it can do without. If that group is out of reach,
+/// the request's own group will say so.
+const HEIGHTS_WITHIN: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// A group's time, from its certified headers. Use it for an order's `expires_at`.
+    pub async fn time(&self, group: GroupId) -> Result<Millis, Error> {
+        self.learn_times([group].into()).await?;
+        self.call(move |hub| {
+            let now = hub.driver.now();
+            hub.driver.core().group_time(now, group)
+        })
+        .await
+    }
+
+    /// The stamp for a request to `group` that is made now and signed elsewhere. It also needs
+    /// [`Client::seen`].
+    pub async fn stamp(&self, group: GroupId) -> Result<Stamp, Error> {
+        self.learn_times([group].into()).await?;
+        self.call(move |hub| {
+            let now = hub.driver.now();
+            hub.driver.core().stamp(now, group)
+        })
+        .await
+    }
+
+    /// The heights that `request` should cite. Its groups are read first, so it follows every stop
+    /// and setting that has been answered, whichever program made it.
+    pub async fn seen(&self, request: &Request) -> Result<Seen, Error> {
+        let is_ordered = |action: &Action| action.reverses() || action.limits().next().is_some();
+        if request.actions.iter().any(|(_, action)| is_ordered(action)) {
+            self.try_to_read(request.payers(&self.genesis).collect()).await;
+        }
+        self.seen_so_far(request.clone()).await
+    }
+
+    /// The same, with no read. A stop that this client has not heard of refuses the request's orders.
+    pub async fn seen_so_far(&self, request: Request) -> Result<Seen, Error> {
+        self.call(move |hub| hub.driver.core().seen(&request)).await
+    }
+
+    async fn learn_times(&self, mut groups: BTreeSet<GroupId>) -> Result<(), Error> {
+        let unknown = self.call(move |hub| {
+            let now = hub.driver.now();
+            groups.retain(|group| !hub.driver.core().knows_time(now, *group));
+            groups
+        });
+        self.read_each(unknown.await?).await
+    }
+
+    async fn read_each(&self, groups: BTreeSet<GroupId>) -> Result<(), Error> {
+        let mut reads = JoinSet::new();
+        for group in groups {
+            let client = self.clone();
+            reads.spawn(async move { client.learn_time(group).await });
+        }
+        reads.join_all().await.into_iter().collect()
+    }
+
+    async fn try_to_read(&self, groups: BTreeSet<GroupId>) {
+        _ = self.with_timeout(HEIGHTS_WITHIN).read_each(groups).await;
+    }
+
+    /// Fixes each action's place among this client's calls, and then learns what its stamp needs. So
+    /// a cancel-all that is called for later ends it, however long the learning takes.
+    pub(super) async fn line_up(
+        &self,
+        mut actions: Vec<(Action, Options)>,
+    ) -> Result<Vec<(Action, Options)>, Error> {
+        let lined_up = self.call(move |hub| {
+            let now = hub.driver.now();
+            let (core, mut needed, mut wanted) =
+                (hub.driver.core(), BTreeSet::new(), BTreeSet::new());
+            for (action, options) in &mut actions {
+                options.sequence.get_or_insert_with(|| core.sequence(action));
+                let home = admitting_group(core.genesis(), action, options.group).ok();
+                needed
+                    .extend(home.filter(|home| action.reverses() || !core.knows_time(now, *home)));
+                let others = action.payers(core.genesis()).filter(|payer| Some(*payer) != home);
+                wanted.extend(others.filter(|payer| !core.knows_stops(now, *payer)));
+            }
+            (actions, needed, wanted)
+        });
+        let (actions, needed, wanted) = lined_up.await?;
+        if !(needed.is_empty() && wanted.is_empty()) {
+            tokio::join!(self.read_each(needed), self.try_to_read(wanted)).0?;
+        }
+        Ok(actions)
+    }
+}
