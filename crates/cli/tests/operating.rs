@@ -2,11 +2,11 @@
 
 mod custodian;
 mod handing_over;
+mod released;
 mod sickness;
 
 use serde_json::{Value, json};
 use std::fs::{self, File};
-use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -67,15 +67,6 @@ impl Network {
             network.ok(&format!("member config {name} --genesis genesis.json"));
         }
         network
-    }
-
-    /// The network that `released/make` saved of that version.
-    fn released(version: &str) -> Network {
-        let (root, port) = (tempfile::tempdir().unwrap(), 17404);
-        let archive = format!("{}/tests/released/{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-        let unpacked = Command::new("tar").args(["-xJf", &archive]).current_dir(&root).status();
-        assert!(unpacked.unwrap().success());
-        Network { running: Vec::new(), root, port }
     }
 
     /// Loopback addresses made from the process id keep runs on one machine apart.
@@ -276,47 +267,4 @@ fn a_peer_stops_when_a_write_fails_and_loses_nothing() {
     }
     network.start_all();
     network.assert_bought(&format!("0.{trades:02}000000"));
-}
-
-#[test]
-fn what_the_first_release_stored_opens_whole_and_trading_goes_on() {
-    // The archive fixes the peers' addresses, so runs on one machine take turns.
-    let _turn = eventually("another run to end", || UdpSocket::bind("127.0.0.1:17404").ok());
-    let mut network = Network::released("0.1.0");
-    network.start_all();
-    let ready_at = Instant::now();
-    let has = |trader: &str, rows: Value| {
-        let row = |row: &Value| json!([row["asset"], row["free"], row["escrowed"]]);
-        eventually(&format!("{trader} to have {rows}"), || {
-            let found = network.json(&format!("balances --key {trader} --json"));
-            (found.as_array()?.iter().map(row).collect::<Value>() == rows).then_some(())
-        });
-    };
-    has("seller", json!([["BTC", "0.80000000", "0.12000000"], ["EUR", "4400.00", "0.00"]]));
-    has("buyer", json!([["BTC", "0.08000000", "0.00000000"], ["EUR", "91498.90", "4000.00"]]));
-    has("agent", json!([["EUR", "101.10", "0.00"]]));
-    for file in ["order-60000.json", "sweep-60000.json", "sweep-50000.json", "statement.csv"] {
-        network.ok(&format!("verify {file}"));
-    }
-
-    // The offer at 60000, the bid and the agent's grant are in checkpoints, and the rest in logs.
-    let offer = |price| fs::read_to_string(network.path(&format!("offer-{price}"))).unwrap();
-    network.ok_once_in_reach(&format!("take {} 0.06 --key buyer", offer(60000).trim()), ready_at);
-    network.ok("buy BTC/EUR 0.01 50000 --tif fok --key buyer");
-    network.ok(&format!("cancel {} --key seller", offer(50000).trim()));
-    let seller = network.ok("key show --key seller");
-    network
-        .ok(&format!("sell BTC/EUR 0.1 40000 --tif fok --key agent --account {}", seller.trim()));
-    has("seller", json!([["BTC", "0.75000000", "0.00000000"], ["EUR", "12500.00", "0.00"]]));
-    has("buyer", json!([["BTC", "0.25000000", "0.00000000"], ["EUR", "87398.90", "0.00"]]));
-    let statement = network.json("statement now.csv --key seller --json");
-    assert!((0..2).all(|asset| statement["assets"][asset]["earlier_changes"] == "0"));
-
-    for name in founders() {
-        assert_eq!(network.stop(&name, "TERM"), Some(0));
-        let log = fs::read_to_string(network.path(&name).join("log")).unwrap();
-        assert!(!log.contains("damaged"), "{log}");
-    }
-    let audit = network.ok("audit .");
-    assert!(audit.contains("11 fills, 0 open fills"), "{audit}");
 }

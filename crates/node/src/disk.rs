@@ -30,7 +30,7 @@ pub fn open(
     })?;
     if recovered.damaged {
         tracing::warn!(
-            "the disk is damaged or may be old; what it lacks will be fetched from the group"
+            "the disk may lack something that this peer signed; the group will be asked"
         );
     }
     let report = move |space| readings.send(event(DiskReply::Space(space)));

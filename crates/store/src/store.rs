@@ -173,6 +173,11 @@ fn recover(data: &Path) -> Result<(Checkpoints, Log, Recovered)> {
     if contents.copied {
         tracing::warn!("the data directory has been copied or restored, so it may be out of date");
     }
+    for (part, _) in
+        [("newest checkpoint", damaged), ("log", contents.damaged)].iter().filter(|it| it.1)
+    {
+        tracing::warn!("the {part} is damaged");
+    }
     if damaged || contents.damaged || contents.copied {
         doubt::set(data, true)?;
         checkpoints.remove_others()?;

@@ -1,0 +1,187 @@
+//! Today's peers open the networks that earlier programs stored, trade on, and pass the audit.
+//! `make` says what happened in each.
+
+use crate::*;
+use std::net::UdpSocket;
+
+/// A stored network, running.
+struct Stored {
+    network: Network,
+    peers: Vec<String>,
+    ready_at: Instant,
+    /// The archive fixes the peers' addresses, so runs on one machine take turns.
+    _turn: UdpSocket,
+}
+
+impl Stored {
+    fn start(commit: &str, port: u16) -> Stored {
+        let turn = eventually("another run to end", || UdpSocket::bind(("127.0.0.1", port)).ok());
+        let root = tempfile::tempdir().unwrap();
+        let archive = format!("{}/tests/released/{commit}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let unpacked = Command::new("tar").args(["-xJf", &archive]).current_dir(&root).status();
+        assert!(unpacked.unwrap().success());
+        let entries = fs::read_dir(&root).unwrap().map(Result::unwrap);
+        let peers = entries.filter(|entry| entry.path().join("node.toml").exists());
+        let peers: Vec<_> = peers.map(|entry| entry.file_name().into_string().unwrap()).collect();
+
+        let mut network = Network { running: Vec::new(), root, port };
+        peers.iter().for_each(|name| network.start(name, "true"));
+        eventually("every member to be ready", || {
+            let groups: Value = serde_json::from_str(&network.run("status --json").ok()?).ok()?;
+            groups.as_array()?.iter().all(|group| group["ready"] == 4).then_some(())
+        });
+        Stored { network, peers, ready_at: Instant::now(), _turn: turn }
+    }
+
+    fn ok(&self, arguments: &str) -> String {
+        self.network.ok(arguments)
+    }
+
+    fn ok_once_in_reach(&self, arguments: &str) {
+        self.network.ok_once_in_reach(arguments, self.ready_at);
+    }
+
+    /// The id or the JSON that `make` left in a file.
+    fn saved(&self, file: &str) -> String {
+        fs::read_to_string(self.network.path(file)).unwrap().trim().to_owned()
+    }
+
+    fn account(&self, trader: &str) -> String {
+        self.ok(&format!("key show --key {trader}")).trim().to_owned()
+    }
+
+    /// Each asset, with the free and the escrowed amount.
+    fn balances(&self, trader: &str) -> Value {
+        let row = |row: &Value| json!([row["asset"], row["free"], row["escrowed"]]);
+        let found = self.network.json(&format!("balances --key {trader} --json"));
+        found.as_array().unwrap().iter().map(row).collect()
+    }
+
+    fn has(&self, trader: &str, rows: Value) {
+        let what = format!("{trader} to have {rows}, and not {}", self.balances(trader));
+        eventually(&what, || (self.balances(trader) == rows).then_some(()));
+    }
+
+    fn assert_whole_statement(&self, trader: &str) {
+        let statement = self.network.json(&format!("statement {trader}.csv --key {trader} --json"));
+        let assets = statement["assets"].as_array().unwrap();
+        assert!(assets.len() >= 2 && assets.iter().all(|it| it["earlier_changes"] == "0"));
+        self.ok(&format!("verify {trader}.csv"));
+    }
+
+    /// What every archive holds. It makes three more fills.
+    fn trade_on(&self) {
+        let (btc, eur) =
+            (|free, held| json!(["BTC", free, held]), |free, held| json!(["EUR", free, held]));
+        self.has("seller", json!([btc("0.80000000", "0.12000000"), eur("4400.00", "0.00")]));
+        self.has("buyer", json!([btc("0.08000000", "0.00000000"), eur("91498.90", "4000.00")]));
+        self.has("agent", json!([eur("101.10", "0.00")]));
+        for file in ["order-60000.json", "sweep-60000.json", "sweep-50000.json", "statement.csv"] {
+            self.ok(&format!("verify {file}"));
+        }
+
+        // The offer at 60000, the bid and the agent's grant are in checkpoints, and the rest in logs.
+        self.ok_once_in_reach(&format!("take {} 0.06 --key buyer", self.saved("offer-60000")));
+        self.ok("buy BTC/EUR 0.01 50000 --tif fok --key buyer");
+        self.ok(&format!("cancel {} --key seller", self.saved("offer-50000")));
+        let seller = self.account("seller");
+        self.ok(&format!("sell BTC/EUR 0.1 40000 --tif fok --key agent --account {seller}"));
+        self.has("seller", json!([btc("0.75000000", "0.00000000"), eur("12500.00", "0.00")]));
+        self.has("buyer", json!([btc("0.25000000", "0.00000000"), eur("87398.90", "0.00")]));
+        self.assert_whole_statement("seller");
+    }
+
+    fn stop_and_audit(mut self, fills: usize) {
+        for name in &self.peers {
+            assert_eq!(self.network.stop(name, "TERM"), Some(0));
+            let log = fs::read_to_string(self.network.path(name).join("log")).unwrap();
+            assert!(!log.contains("damaged") && !log.contains("foreign"), "{log}");
+        }
+        let audit = self.ok("audit .");
+        assert!(audit.contains(&format!(" {fills} fills, 0 open fills")), "{audit}");
+    }
+}
+
+#[test]
+fn what_5e4ca25_stored_opens_whole_and_trading_goes_on() {
+    let stored = Stored::start("5e4ca25", 17404);
+    stored.trade_on();
+    stored.stop_and_audit(11);
+}
+
+#[test]
+fn what_bc3b83e_stored_opens_whole_and_trading_goes_on() {
+    let stored = Stored::start("bc3b83e", 17406);
+    stored.trade_on();
+    stored.stop_and_audit(11);
+}
+
+#[test]
+fn what_b46d470_stored_opens_whole_and_trading_goes_on() {
+    let stored = Stored::start("b46d470", 17407);
+    let has_filled = the_open_fills_end_on_all_legs_or_none(&stored);
+    keys_switches_and_client_ids_hold(&stored);
+    stored.trade_on();
+    stored.stop_and_audit(18 + usize::from(has_filled));
+}
+
+/// GOLD hears of its fill only past the deadline. BTC was ready for its own, which may go either way.
+fn the_open_fills_end_on_all_legs_or_none(stored: &Stored) -> bool {
+    let aborted = json!([["EUR", "100000.00", "0.00"]]);
+    let filled = json!([["BTC", "0.01000000", "0.00000000"], ["EUR", "99550.00", "0.00"]]);
+    let has_filled = eventually("the open fills to end", || {
+        let found = stored.balances("taker");
+        (found == aborted || found == filled).then(|| found == filled)
+    });
+    stored.ok(&format!("cancel {} --key maker", stored.saved("open-gold")));
+    let gold = json!(["GOLD", "10", "0"]);
+    if has_filled {
+        let [btc, eur] =
+            [json!(["BTC", "0.99000000", "0.00000000"]), json!(["EUR", "450.00", "0.00"])];
+        stored.has("maker", json!([btc, eur, gold]));
+    } else {
+        stored.ok(&format!("cancel {} --key maker", stored.saved("open-btc")));
+        stored.has("maker", json!([["BTC", "1.00000000", "0.00000000"], gold]));
+    }
+    has_filled
+}
+
+fn keys_switches_and_client_ids_hold(stored: &Stored) {
+    let dealer = stored.account("dealer");
+    let dealer_has = |eur: &str, free: &str, escrowed: &str| {
+        let btc = json!(["BTC", "0.98000000", "0.00000000"]);
+        stored.has("dealer", json!([btc, ["EUR", eur, "0.00"], ["GOLD", free, escrowed]]));
+    };
+    // The sleeper's switch fires. The dealer's was armed in a checkpoint, and disarmed in the log.
+    stored.has("sleeper", json!([["BTC", "1.00000000", "0.00000000"]]));
+    dealer_has("9602.00", "80", "16");
+    for file in ["order-2000", "sweep-2000", "limit-2000", "order-1900", "sweep-1900", "limit-1900"]
+    {
+        stored.ok(&format!("verify {file}.json"));
+    }
+    let trades = |json: &str| serde_json::from_str::<Value>(json).unwrap()["trades"].clone();
+    let listed = stored.ok("trades --key customer --json");
+    let ids =
+        |json| Vec::from_iter(trades(json).as_array().unwrap().iter().map(|t| t["id"].clone()));
+    let before = stored.saved("trades.json");
+    assert_eq!((ids(&listed), ids(&before).len()), (ids(&before), 6));
+
+    for price in [2000, 1900] {
+        let again = stored.network.json(&format!(
+            "sell GOLD/EUR 10 {price} --client-id offer-{price} --key robot --account {dealer} --json"
+        ));
+        let first = stored.saved(&format!("offer-{price}"));
+        assert!(again["repeat"] == true && again["id"] == first, "{again}");
+    }
+    let sell = format!("sell GOLD/EUR 1 3000 --key dismissed --account {dealer}");
+    assert!(stored.network.run(&sell).is_err_and(|error| error.contains("refused")));
+
+    // This market delays cancels, and its group is in its second epoch.
+    stored.ok_once_in_reach("buy GOLD/EUR 8 1900 --tif fok --key customer");
+    stored.ok(&format!("cancel {} --key robot --account {dealer}", stored.saved("offer-2000")));
+    dealer_has("24802.00", "88", "0");
+    let [btc, eur] =
+        [json!(["BTC", "0.02000000", "0.00000000"]), json!(["EUR", "75198.00", "0.00"])];
+    stored.has("customer", json!([btc, eur, ["GOLD", "12", "0"]]));
+    stored.assert_whole_statement("dealer");
+}
