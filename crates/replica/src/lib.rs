@@ -4,34 +4,28 @@
 //! A [`Replica`] has no I/O, clock or randomness. Give it events with `submit` and `handle_*`, call
 //! `tick` after each batch and at `next_wake`, and drain `poll_event`. The rules that the code cites
 //! are in `docs/protocol/ordering.md`.
+//!
+//! An input passes `order`, `unseal`, `execute` and `certify`, in turn. `fetch` and `checkpoint` bring a
+//! member up to date. Each part owns its state, and `replica` joins them.
 
 mod api;
-mod attendance;
 mod block;
-mod certifier;
+mod certify;
 mod checkpoint;
-mod clock;
+mod context;
 mod evidence;
-mod execution;
-mod fetcher;
+mod execute;
+mod fetch;
 mod flagged;
-mod lies;
+mod liars;
 mod log;
 mod message;
 mod order;
-mod pacing;
-mod position;
-mod queue;
 mod replica;
-mod round_trips;
-mod speculation;
 mod status;
 #[cfg(test)]
 mod tests;
-mod transfer;
-mod unacknowledged;
-mod waiting;
-mod wall_clock;
+mod unseal;
 mod work_budget;
 
 pub use api::*;
@@ -39,7 +33,6 @@ pub use block::{Evidence, Halves, Head, SignedHead};
 pub use evidence::{Accusation, Unproved};
 pub use flagged::Flagged;
 pub use message::{Message, Speculative};
-pub use order::{Round, Seats};
-pub use pacing::Pacing;
+pub use order::{Pacing, Round, Seats};
 pub use replica::Replica;
 pub use status::*;

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use harbourline_types::Height;
 use harbourline_types::io::DiskOp;
 
-use crate::order::BlockRef;
-use crate::position::Position;
+use crate::order::{BlockRef, Position};
 
 /// What an entry holds.
 #[derive(Clone, Copy, Debug)]

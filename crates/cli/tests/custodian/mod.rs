@@ -8,8 +8,8 @@ use std::process::{Command, Stdio};
 
 const TEST_CODE: [&str; 8] = [
     "harbourline_peer::liar::",
-    "harbourline_replica::lies::",
-    "harbourline_replica::replica::insider::",
+    "harbourline_replica::liars::messages::",
+    "harbourline_replica::liars::insider::",
     "harbourline_types::crypto::memo::Remembered",
     "harbourline_store::memory::",
     "harbourline_sim::",

@@ -1,15 +1,326 @@
-//! Ordering as pure functions of the DAG: no signatures, timers or messages.
+//! Ordering (G): inputs go in, and come out as commits, each with a time.
+//!
+//! Only this part knows of slots, votes and the spare. Of the parts after it, it knows just what
+//! [`Downstream`] says.
 
+mod attendance;
+mod checking;
+mod clock;
 mod dag;
-mod frontier;
-mod group_time;
-mod rule;
-mod schedule;
-#[cfg(test)]
-mod tests;
+mod decide;
+mod intake;
+mod joining;
+mod members;
+mod pacing;
+mod position;
+mod propose;
+mod queue;
+mod round_trips;
+mod signing;
+mod spare;
+mod supply;
+mod timing;
+mod waiting;
+mod wall_clock;
 
-pub use dag::{BlockRef, Dag, Round, Seats, Vertex};
-pub use frontier::{Frontier, ORDER_DEPTH};
-pub use group_time::GroupTime;
-pub use rule::{RoundDecision, decide_round, unresolved_conflict};
-pub use schedule::Schedule;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use harbourline_types::io::Now;
+use harbourline_types::{Committee, Digest, Input, Micros, Millis, PeerId, SEATS, Seat};
+
+use self::attendance::Attendance;
+use self::clock::Clock;
+use self::dag::{Dag, GroupTime};
+use self::members::Remote;
+use self::pacing::Pacer;
+use self::queue::InputQueue;
+use self::signing::Signing;
+use self::spare::{Rest, SPARE};
+use self::timing::Timing;
+use self::waiting::Waiting;
+use crate::block::{Block, EpochRound};
+use crate::context::Context;
+use crate::{Backlog, Event, Evidence, Phase, SubmitError, Urgency};
+
+pub use dag::{BlockRef, Frontier, Round, Seats, Vertex};
+pub use decide::{Commit, Decided};
+pub use pacing::{Demand, Pacing};
+pub use position::Position;
+pub use queue::Batch;
+pub use signing::Disk;
+
+/// A member is lagging when two others are more than this many rounds ahead of its DAG.
+const LAG_ROUNDS: Round = 4;
+/// The spare is always a little behind, and counts as caught up within this many rounds.
+const SPARE_LAG: Round = 256;
+
+/// How the parts that take commits stand, as far as that bears on making blocks.
+#[derive(Clone, Copy)]
+pub struct Downstream {
+    /// They can take no more.
+    pub is_full: bool,
+    /// The round of the oldest commit that another thread is executing.
+    pub executing: Option<Round>,
+    /// This member has something to say in a block, though it needs no commit.
+    pub needs_block: bool,
+    /// Since when a commit has lacked its certificate.
+    pub uncertified_since: Option<Micros>,
+    /// The group time at which the ledger next has something to do, if it has applied every commit.
+    pub timer: Option<Millis>,
+}
+
+/// Where a member gets its state from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    OwnLog,
+    Checkpoint,
+    Blocks,
+}
+
+pub struct Order {
+    position: Position,
+    committee: Arc<Committee>,
+    source: Source,
+    epoch: EpochState,
+    /// The end of the epoch before, for a while, since the spare is likely to need it at once.
+    last_epoch: Option<EpochState>,
+    /// The last waiting block that this tick has accepted, and the decided round at the time.
+    accepted: Option<(BlockRef, EpochRound)>,
+
+    queue: InputQueue,
+    pacer: Pacer,
+    clock: Clock,
+    signing: Signing,
+    /// This member's newest block, until that is on disk (G3).
+    unsynced: Option<Block>,
+    /// The same block, until the round that it votes on has been foreseen (R5).
+    vote: Option<(u32, Vertex)>,
+    /// Set until its first block, which brings group time up to date and marks its return, and
+    /// while a member that has lost data waits for it to run a round (K2).
+    returning: bool,
+
+    members: [Remote; SEATS],
+    timing: Timing,
+    rest: Rest,
+    evidence: Vec<Evidence>,
+}
+
+/// What starts afresh with each epoch, and after a checkpoint from another member.
+#[derive(Default)]
+struct EpochState {
+    dag: Dag<Block>,
+    dag_bytes: usize,
+    /// The round of each member's last block that has left memory, or that a checkpoint covered.
+    trimmed: [Round; SEATS],
+    waiting: Waiting,
+    attendance: Attendance,
+    /// The highest round with a quorum of blocks.
+    quorum: Round,
+    /// The highest round that lacks at most one working member, and since when.
+    opened: (Round, Micros),
+    /// The round of each member's last block that asks to be committed.
+    latest_work: [Round; SEATS],
+    work_seen_at: Option<Micros>,
+    /// Own blocks of this run whose inputs are not yet ordered.
+    own_unordered: VecDeque<BlockRef>,
+}
+
+impl EpochState {
+    fn at(position: &Position) -> EpochState {
+        let frontier = &position.frontier;
+        let obsolete = |author| frontier.floor(author).min(frontier.decided.saturating_sub(1));
+        EpochState { trimmed: std::array::from_fn(obsolete), ..EpochState::default() }
+    }
+}
+
+impl Order {
+    /// Starts at `position`, with a log still to be replayed.
+    pub fn new(
+        cx: &Context,
+        (position, committee): (Position, Arc<Committee>),
+        disk: Disk,
+        evidence: Vec<Evidence>,
+    ) -> Order {
+        let (last_epoch, accepted, queue, unsynced, vote, members, timing, rest) =
+            Default::default();
+        Order {
+            source: Source::OwnLog,
+            epoch: EpochState::at(&position),
+            pacer: Pacer::new(cx.settings.pacing),
+            clock: Clock::new(cx.now, cx.verifier.genesis().assets.len() > 1),
+            signing: Signing::new(cx.me.index(), position.at(), disk),
+            returning: true,
+            position,
+            committee,
+            last_epoch,
+            accepted,
+            queue,
+            unsynced,
+            vote,
+            members,
+            timing,
+            rest,
+            evidence,
+        }
+    }
+
+    pub fn position(&self) -> &Position {
+        &self.position
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    pub fn set_source(&mut self, source: Source) {
+        self.source = source;
+    }
+
+    pub fn set_pacing(&mut self, pacing: Pacing) {
+        self.pacer.policy = pacing;
+    }
+
+    /// Queues an input for this member's next block (G4).
+    pub fn submit(
+        &mut self,
+        cx: &Context,
+        input: Input,
+        urgency: Urgency,
+    ) -> Result<(), SubmitError> {
+        self.queue.push(input, urgency, &cx.settings, cx.now.monotonic)
+    }
+
+    /// A trader's input has come, which shows whether the group is near its limit.
+    pub fn note_load(&mut self, cx: &Context) {
+        if self.queue.overflows() {
+            self.timing.loaded(cx.now.monotonic);
+        }
+    }
+
+    pub fn backlog(&self, cx: &Context) -> Backlog {
+        self.queue.backlog(cx.now.monotonic)
+    }
+
+    /// Whether more than a block's worth of inputs is waiting.
+    pub fn overflows(&self) -> bool {
+        self.queue.overflows()
+    }
+
+    /// The last commit has been given the next header, whose digest this is.
+    pub fn headed(&mut self, digest: Digest) {
+        (self.position.height, self.position.previous) = (self.position.height + 1, digest);
+    }
+
+    /// Numbers a new checkpoint if one is due (K3).
+    pub fn begin_checkpoint(&mut self) -> bool {
+        self.position.begin_checkpoint()
+    }
+
+    pub fn begin_turn(&mut self, now: Now) {
+        self.clock.watch(now, &self.position.time);
+        self.accepted = None;
+    }
+
+    /// Asks other groups for the time, if this member's clock is in doubt (G5).
+    pub fn check_clock(&mut self, cx: &mut Context) {
+        let wall = &mut self.clock.wall;
+        wall.judge_start(cx.now, self.position.time.now());
+        if wall.ask_at().is_some_and(|at| cx.is_due(at)) {
+            wall.asked(cx.now.monotonic);
+            cx.events.push_back(Event::AskTime);
+            wall.ask_at().into_iter().for_each(|at| cx.wake_at(at));
+        }
+    }
+
+    pub fn hear_time(&mut self, witness: PeerId, wall: Millis, now: Micros) {
+        self.clock.wall.hear(witness, wall, now);
+    }
+
+    pub fn wall_time(&self, now: Micros) -> Millis {
+        self.clock.wall.believed(now)
+    }
+
+    pub fn highest_round(&self) -> Round {
+        self.epoch.dag.highest_round()
+    }
+
+    /// Rounds by which two other members, so at least one honest one, are ahead.
+    pub fn lag(&self) -> Round {
+        let mut claims: [_; SEATS] = std::array::from_fn(|seat| self.members[seat].claims);
+        claims.sort_unstable();
+        let (epoch, round) = claims[SEATS - 2];
+        match epoch.cmp(&self.position.epoch()) {
+            std::cmp::Ordering::Less => 0,
+            std::cmp::Ordering::Equal => round.saturating_sub(self.highest_round()),
+            std::cmp::Ordering::Greater => round + LAG_ROUNDS,
+        }
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.lag() > LAG_ROUNDS
+    }
+
+    pub fn phase(&self, cx: &Context) -> Phase {
+        match self.source {
+            Source::OwnLog => Phase::Replaying,
+            Source::Checkpoint => Phase::Transferring,
+            _ if self.is_joining() || !self.clock.wall.is_judged() => Phase::Joining,
+            _ if self.is_lagging() && !(cx.is_spare() && self.lag() <= SPARE_LAG) => Phase::Lagging,
+            _ if !self.is_seated(cx) => Phase::Unseated,
+            _ => Phase::Active,
+        }
+    }
+
+    pub fn is_seated(&self, cx: &Context) -> bool {
+        self.committee.key(cx.me) == Some(cx.key.public())
+    }
+
+    /// Whether this member may sign blocks and answer clients (K1).
+    pub fn is_caught_up(&self, cx: &Context) -> bool {
+        self.phase(cx) == Phase::Active
+    }
+
+    /// Complains of `seat`, so that no round waits for it (G2).
+    pub fn complain_of(&mut self, cx: &Context, seat: usize) {
+        self.epoch.attendance.accuse(seat, cx.now.monotonic);
+    }
+
+    /// Complains of those of `seats` that owe this member something. The spare owes nothing.
+    pub fn complain_of_regulars(&mut self, cx: &Context, seats: Seats) {
+        seats.without(SPARE).without(cx.me.index()).iter().for_each(|s| self.complain_of(cx, s));
+    }
+
+    /// Judges the rounds whose wait has ended.
+    pub fn judge_attendance(&mut self, cx: &Context) {
+        self.epoch.attendance.judge(self.tolerated_lateness(cx), cx.now.monotonic);
+    }
+
+    /// Whether another member is late or absent in this one's own view.
+    pub fn is_silent(&self, cx: &Context, seat: Seat) -> bool {
+        if seat.index() == SPARE && self.spare_rests(cx) {
+            return self.spare_ignores_nudges(cx);
+        }
+        let is_absent = self.epoch.attendance.absent(self.epoch.quorum + 1).contains(seat.index());
+        seat != cx.me && (is_absent || self.is_overdue(cx, seat.index()))
+    }
+
+    /// Whether some block or input waits for the group.
+    pub fn is_waiting(&self) -> bool {
+        self.has_unordered_work() || self.is_lagging() || self.highest_round() > self.epoch.quorum
+    }
+
+    fn has_unordered_work(&self) -> bool {
+        (0..SEATS).any(|seat| self.epoch.latest_work[seat] > self.position.frontier.floor(seat))
+    }
+
+    /// The blocks that are not yet obsolete. Those that are ordered have given up their inputs.
+    pub fn recent_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.epoch.dag.since(self.position.frontier.horizon())
+    }
+
+    /// The blocks of `round` that have joined the DAG.
+    pub fn blocks_of(&self, round: Round) -> impl Iterator<Item = &Block> {
+        self.epoch.dag.since(round).take_while(move |block| block.id().round == round)
+    }
+}

@@ -1,0 +1,183 @@
+//! Catching up from the other members' checkpoint.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use harbourline_types::codec::DecodeError;
+use harbourline_types::{Committee, Height, Machine, Micros};
+
+use super::transfer::Transfer;
+use super::{Checkpoints, Offer};
+use crate::context::Context;
+use crate::fetch::RETRY;
+use crate::message::Body;
+use crate::order::{Order, Position};
+
+/// How long one member's offer waits, in case another member's log still reaches back far enough.
+const OFFER_WAIT: Micros = 300_000;
+
+/// A whole checkpoint from the others.
+pub struct Fetched {
+    pub offer: Offer,
+    pub committee: Arc<Committee>,
+}
+
+/// The result of decoding one, with its chunks.
+pub struct Restored<M>(Box<Fetched>, Vec<Bytes>, Result<M, DecodeError>);
+
+/// How far this member has come with a checkpoint from the others.
+#[derive(Default)]
+pub enum Catchup<M> {
+    #[default]
+    Idle,
+    /// One member has offered it, at this time.
+    Offered(usize, Micros),
+    Fetching(Box<Transfer>),
+    Restoring,
+    Saving(Box<Fetched>, M),
+}
+
+impl<M: Machine> Catchup<M> {
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self, Catchup::Idle | Catchup::Offered(..))
+    }
+
+    /// Whether it is under way and needs no further offers.
+    pub fn is_busy(&self) -> bool {
+        match self {
+            Catchup::Fetching(transfer) => transfer.has_sources(),
+            _ => self.is_under_way(),
+        }
+    }
+
+    /// Requests on the old link may have been lost, so they are made again.
+    pub fn link_up(&mut self, seat: usize) {
+        if let Catchup::Fetching(transfer) = self {
+            transfer.drop_source(seat);
+            transfer.add_source(seat);
+        }
+    }
+
+    /// Takes an offer in place of the blocks that were asked for. If this member has that state but
+    /// nobody has the certificates that it lacks, gives the height up to which it must do without.
+    pub fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        order: &Order,
+        certified: Height,
+        from: usize,
+        offer: Offer,
+    ) -> Option<Height> {
+        let now = cx.now.monotonic;
+        cx.fetcher.answered(from);
+        cx.fetcher.want(from, now + RETRY);
+        let position = &offer.manifest.position;
+        let ahead = position.is_beyond(order.position());
+        let uncertified = certified + 1..=order.position().height;
+        if !ahead && !uncertified.contains(&position.height) {
+            return None;
+        }
+        let Some(committee) = offer.verify(order.committee().group(), &mut cx.verifier) else {
+            cx.refuse(from);
+            return None;
+        };
+        let sources = cx.others();
+        *self = match std::mem::take(self) {
+            Catchup::Offered(first, at) if first == from && now < at + OFFER_WAIT => {
+                Catchup::Offered(first, at)
+            }
+            Catchup::Offered(_, at) if now < at + 2 * (OFFER_WAIT + RETRY) && !ahead => {
+                return Some(position.height);
+            }
+            Catchup::Offered(_, at) if now < at + 2 * (OFFER_WAIT + RETRY) => {
+                Catchup::Fetching(Box::new(Transfer::new(offer, committee, sources, None)))
+            }
+            Catchup::Idle | Catchup::Offered(..) => {
+                sources.without(from).iter().for_each(|seat| cx.fetcher.want(seat, now));
+                Catchup::Offered(from, now)
+            }
+            Catchup::Fetching(earlier)
+                if offer.manifest.number() > earlier.number() && !earlier.has_sources() =>
+            {
+                Catchup::Fetching(Box::new(Transfer::new(
+                    offer,
+                    committee,
+                    sources,
+                    Some(*earlier),
+                )))
+            }
+            Catchup::Fetching(mut transfer) => {
+                if offer.manifest.number() == transfer.number() {
+                    transfer.add_source(from);
+                }
+                Catchup::Fetching(transfer)
+            }
+            later => later,
+        };
+        None
+    }
+
+    pub fn on_chunk(&mut self, from: usize, checkpoint: u64, index: u32, chunk: Option<Bytes>) {
+        if let Catchup::Fetching(transfer) = self
+            && transfer.number() == checkpoint
+        {
+            transfer.receive(from, index, chunk);
+        }
+    }
+
+    /// Asks for chunks, and decodes them once it has all, unless the member at `position` is past them.
+    pub fn advance(&mut self, cx: &mut Context, position: &Position, origin: &M::Origin) {
+        let now = cx.now.monotonic;
+        let Catchup::Fetching(transfer) = self else { return };
+        if !transfer.offer.manifest.position.is_beyond(position) {
+            *self = Catchup::Idle;
+        } else if let Some(chunks) = transfer.chunks() {
+            let (offer, committee) = (transfer.offer.clone(), transfer.committee.clone());
+            let origin = origin.clone();
+            *self = Catchup::Restoring;
+            cx.run_job(move || {
+                let machine = M::restore(&origin, &chunks);
+                Restored(Box::new(Fetched { offer, committee }), chunks, machine)
+            });
+        } else {
+            let checkpoint = transfer.number();
+            for (seat, index) in transfer.requests(now) {
+                cx.send(seat, Body::GetChunk { checkpoint, index });
+            }
+            match transfer.next_timeout() {
+                Some(at) => cx.wake_at(at),
+                None => cx.fetch_from_all(now + RETRY),
+            }
+        }
+    }
+
+    pub fn on_restored(
+        &mut self,
+        cx: &mut Context,
+        order: &mut Order,
+        checkpoints: &mut Checkpoints,
+        Restored(fetched, chunks, machine): Restored<M>,
+    ) {
+        match machine {
+            Ok(machine) => {
+                order.find_own_block_in(cx, &fetched.offer.manifest.position, &fetched.committee);
+                checkpoints.save_fetched(cx, &fetched.offer, chunks);
+                *self = Catchup::Saving(fetched, machine);
+            }
+            Err(error) => cx.halt(format!("a certified checkpoint is unreadable: {error}")),
+        }
+    }
+
+    /// The fetched checkpoint and its state, if that is the one which has reached the disk.
+    pub fn take_saved(&mut self, number: u64) -> Option<(Fetched, M)> {
+        match std::mem::take(self) {
+            Catchup::Saving(fetched, machine) if fetched.offer.manifest.number() == number => {
+                Some((*fetched, machine))
+            }
+            other => {
+                *self = other;
+                None
+            }
+        }
+    }
+}

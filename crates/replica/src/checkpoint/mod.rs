@@ -1,0 +1,256 @@
+//! Checkpoints (K3): this member's own, here, and catching up from the others', in `catchup`.
+
+mod catchup;
+mod encoder;
+mod manifest;
+mod transfer;
+
+use bytes::Bytes;
+use harbourline_types::io::{DiskOp, SavedCheckpoint};
+use harbourline_types::{Height, Micros, SEATS, Seat, codec};
+
+use self::encoder::{Draft, Encoder};
+use crate::context::Context;
+use crate::message::Body;
+use crate::order::{Order, Position};
+
+pub use catchup::{Catchup, Restored};
+pub use manifest::{CheckpointVote, Offer};
+pub use transfer::CHUNK_WINDOW;
+
+/// Encoding pauses a microsecond for each this many bytes, which keeps it to a fifth of a core.
+/// Slower would leave the ledger longer to copy the pages that it shares with the frozen state.
+const BYTES_PER_PAUSE: u64 = 50;
+/// It pauses up to this much longer while the member works off a burst.
+const PAUSE_WHEN_BEHIND: Micros = 100_000;
+/// A step of encoding is about this fraction of the least log between checkpoints.
+const STEPS: u64 = 32;
+/// The least time between checkpoints that are asked for early, since a liar can feign the need.
+const EARLY_GAP: Micros = 300_000_000;
+
+/// The result of a step of encoding.
+pub struct Encoded(Box<Encoder>, Vec<Bytes>);
+
+/// How far this member has come with the latest checkpoint.
+#[derive(Default)]
+enum Progress {
+    #[default]
+    Idle,
+    Encoding,
+    /// The next step of encoding starts at this time.
+    Pausing(Box<Encoder>, Micros),
+    Voting(Box<Draft>),
+    Saving(Box<Offer>),
+}
+
+#[derive(Default)]
+pub struct Checkpoints {
+    progress: Progress,
+    /// The newest checkpoint on disk.
+    saved: Option<Offer>,
+    own_vote: Option<CheckpointVote>,
+    /// The others' latest votes, until they are checked.
+    votes: [Option<CheckpointVote>; SEATS],
+    /// Bytes of blocks ordered since the last checkpoint began.
+    ordered_bytes: u64,
+    /// The size of the last checkpoint.
+    state_bytes: u64,
+    /// After which checkpoint this member last asked for the next one early, and when.
+    early: Option<(u64, Micros)>,
+}
+
+fn total_size(chunks: &[Bytes]) -> u64 {
+    chunks.iter().map(|chunk| chunk.len() as u64).sum()
+}
+
+impl Checkpoints {
+    /// For a member that starts from the checkpoint of `offer`.
+    pub fn starting_from(offer: Offer, chunks: &[Bytes]) -> Checkpoints {
+        Checkpoints { saved: Some(offer), state_bytes: total_size(chunks), ..Default::default() }
+    }
+
+    pub fn saved(&self) -> Option<&Offer> {
+        self.saved.as_ref()
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.state_bytes
+    }
+
+    pub fn own_vote(&self) -> Option<CheckpointVote> {
+        self.own_vote
+    }
+
+    pub fn hear(&mut self, from: usize, vote: CheckpointVote) {
+        self.votes[from] = Some(vote);
+    }
+
+    /// The log has grown by a commit's `bytes`.
+    pub fn ordered(&mut self, bytes: u64) {
+        self.ordered_bytes += bytes;
+    }
+
+    pub fn is_wanted(&self, cx: &Context, position: &Position) -> bool {
+        let due = cx.settings.checkpoint_after(self.state_bytes);
+        let is_early = self.early.is_some_and(|(last, _)| last == position.checkpoint);
+        matches!(self.progress, Progress::Idle | Progress::Voting(_))
+            && (is_early || self.ordered_bytes >= due)
+    }
+
+    /// About as much log as is quicker to fetch and execute than a checkpoint is.
+    pub fn worth_in_log(&self, cx: &Context) -> u64 {
+        cx.settings.checkpoint_bytes.max(self.state_bytes)
+    }
+
+    /// Another member lacks `bytes` of the log. If the last checkpoint would leave it much of that,
+    /// the next is asked for now.
+    pub fn hasten(&mut self, cx: &Context, position: &Position, bytes: u64) {
+        let now = cx.now.monotonic;
+        if bytes.min(self.ordered_bytes) / 2 > self.worth_in_log(cx)
+            && self.early.is_none_or(|(_, at)| now >= at + EARLY_GAP)
+        {
+            self.early = Some((position.checkpoint, now));
+        }
+    }
+
+    /// Freezes the state and encodes it in the background. A member whose job or disk is still busy
+    /// with the checkpoint before leaves this one out. One that has paused, as it does while it
+    /// replays its log, drops the older.
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        order: &Order,
+        freeze: impl FnOnce() -> Box<dyn Iterator<Item = Bytes> + Send>,
+    ) {
+        self.ordered_bytes = 0;
+        if !matches!(self.progress, Progress::Encoding | Progress::Saving(_)) {
+            let (position, committee) = (order.position().clone(), order.committee().clone());
+            self.encode(cx, Encoder::new(freeze(), position, committee).into());
+        }
+    }
+
+    fn encode(&mut self, cx: &mut Context, mut encoder: Box<Encoder>) {
+        self.progress = Progress::Encoding;
+        let bytes = cx.settings.checkpoint_bytes / STEPS;
+        cx.run_job(move || {
+            let chunks = encoder.step(bytes);
+            Encoded(encoder, chunks)
+        });
+    }
+
+    pub fn on_encoded(&mut self, cx: &mut Context, Encoded(encoder, chunks): Encoded) {
+        let (id, pause) = (encoder.draft.manifest.number(), total_size(&chunks) / BYTES_PER_PAUSE);
+        chunks.into_iter().for_each(|chunk| cx.disk(DiskOp::StageChunk { id, chunk }));
+        self.progress = if encoder.is_done() {
+            self.state_bytes = encoder.size;
+            Progress::Voting(encoder.draft.into())
+        } else {
+            Progress::Pausing(encoder, cx.now.monotonic + pause)
+        };
+    }
+
+    /// Goes on after a pause, which is longer if the member `is_behind`.
+    pub fn resume_encoding(&mut self, cx: &mut Context, is_behind: bool) {
+        let extra = if is_behind { PAUSE_WHEN_BEHIND } else { 0 };
+        match std::mem::take(&mut self.progress) {
+            Progress::Pausing(encoder, until) if cx.is_due(until + extra) => {
+                self.encode(cx, encoder)
+            }
+            other => self.progress = other,
+        }
+    }
+
+    /// Signs this member's draft once the headers are `certified` that far, and saves it once another
+    /// member has signed the same. One that `is_catching_up` from a checkpoint has no use for it.
+    pub fn vote(
+        &mut self,
+        cx: &mut Context,
+        order: &Order,
+        certified: Height,
+        is_catching_up: bool,
+    ) {
+        let Progress::Voting(draft) = &self.progress else { return };
+        let number = draft.manifest.number();
+        if is_catching_up || self.saved.as_ref().is_some_and(|s| s.manifest.number() >= number) {
+            self.progress = Progress::Idle;
+        } else if self.own_vote.is_some_and(|vote| vote.checkpoint == number) {
+            self.count_votes(cx);
+        } else if order.has_heard_the_group()
+            && certified >= draft.manifest.position.height
+            && draft.committee.key(cx.me) == Some(cx.key.public())
+        {
+            let signature = cx.key.sign(&draft.manifest.message(&cx.network));
+            let vote = *self.own_vote.insert(CheckpointVote { checkpoint: number, signature });
+            cx.others().iter().for_each(|seat| cx.send(seat, Body::CheckpointVote(vote)));
+            self.count_votes(cx);
+        }
+    }
+
+    fn count_votes(&mut self, cx: &mut Context) {
+        let (Progress::Voting(draft), Some(own)) = (&self.progress, self.own_vote) else { return };
+        let agrees = |(seat, vote): (Seat, &mut Option<CheckpointVote>)| {
+            let signature = vote.take_if(|vote| vote.checkpoint == own.checkpoint)?.signature;
+            let same =
+                draft.committee.key(seat)?.verify(&draft.manifest.message(&cx.network), &signature);
+            if !same {
+                tracing::warn!(%seat, checkpoint = own.checkpoint, "a member signed a different checkpoint");
+            }
+            same.then_some((seat, signature))
+        };
+        if let Some(second) = Seat::ALL.into_iter().zip(&mut self.votes).find_map(agrees) {
+            let (manifest, signatures) = (draft.manifest.clone(), [(cx.me, own.signature), second]);
+            let offer = Offer { manifest, signatures };
+            cx.disk(DiskOp::SaveStaged {
+                id: own.checkpoint,
+                manifest: codec::encode(&offer).into(),
+                log_from: cx.log.after(&offer.manifest.position).0,
+            });
+            self.progress = Progress::Saving(Box::new(offer));
+        }
+    }
+
+    /// The checkpoint `number` is on disk. Returns whether that is this member's own.
+    pub fn on_saved(&mut self, cx: &mut Context, number: u64) -> bool {
+        match std::mem::take(&mut self.progress) {
+            Progress::Saving(offer) if offer.manifest.number() == number => {
+                cx.counters.checkpoints_saved += 1;
+                // The log goes back to the checkpoint before: for members that were away a short
+                // while, and in case this one is damaged.
+                if let Some(previous) = self.saved.replace(*offer) {
+                    prune_log(cx, previous.manifest.position);
+                }
+                true
+            }
+            other => {
+                self.progress = other;
+                false
+            }
+        }
+    }
+
+    /// Writes a checkpoint from the others to disk.
+    fn save_fetched(&mut self, cx: &mut Context, offer: &Offer, chunks: Vec<Bytes>) {
+        self.state_bytes = total_size(&chunks);
+        cx.disk(DiskOp::SaveCheckpoint(SavedCheckpoint {
+            id: offer.manifest.number(),
+            manifest: codec::encode(offer).into(),
+            chunks,
+            log_from: cx.log.after(&offer.manifest.position).0,
+        }));
+    }
+
+    /// A checkpoint from the others is on disk, and this member `has_jumped` to it or was past it.
+    pub fn fetched(&mut self, cx: &mut Context, offer: Offer, has_jumped: bool) {
+        if has_jumped {
+            self.ordered_bytes = 0;
+            cx.counters.checkpoints_fetched += 1;
+            prune_log(cx, offer.manifest.position.clone());
+        }
+        self.saved = Some(offer);
+    }
+}
+
+fn prune_log(cx: &mut Context, base: Position) {
+    let prune = cx.log.prune(base);
+    cx.disk(prune);
+}

@@ -1,0 +1,168 @@
+//! Applies one commit to the machine, and encodes and hashes its records (R1).
+//!
+//! A large commit is executed on another thread, while the next is checked and voted on. The next is
+//! handed over before that thread needs it, so that it never waits for a busy event loop.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use harbourline_types::merkle::Tree;
+use harbourline_types::{
+    GroupId, Header, Height, Input, Machine, Micros, Output, Record, Rule, Seat, codec,
+};
+
+use crate::block::EpochRound;
+use crate::order::{Commit, Order};
+
+/// Commits that may be with the other thread: in all, and those that have inputs.
+const MOST_COMMITS: usize = 6;
+const MOST_WITH_INPUTS: usize = 2;
+
+/// The machine, and the height of the last commit that gave records.
+pub struct Ledger<M> {
+    group: GroupId,
+    machine: M,
+    height: Height,
+}
+
+impl<M> std::ops::Deref for Ledger<M> {
+    type Target = M;
+
+    fn deref(&self) -> &M {
+        &self.machine
+    }
+}
+
+/// The ledger, which a job may be using, and the commits whose results are still to come.
+pub struct Execution<M> {
+    ledger: Arc<Mutex<Ledger<M>>>,
+    /// Each commit's round, and whether it has inputs.
+    under_way: VecDeque<(EpochRound, bool)>,
+    /// Set if what follows the last of them depends on its result.
+    must_drain: bool,
+    last_ended: Micros,
+}
+
+/// What the machine made of a commit.
+pub struct Applied {
+    pub commit: Commit,
+    pub records: Vec<Record>,
+    pub encoded: Vec<Bytes>,
+    pub tree: Tree,
+}
+
+impl Applied {
+    pub fn new(records: Vec<Record>, commit: Commit) -> Applied {
+        let encoded = encode_all(&records);
+        Applied { commit, records, tree: Tree::new(&encoded), encoded }
+    }
+
+    /// Its header, if that is the next in `order`.
+    pub fn header(&self, order: &Order) -> Header {
+        let position = order.position();
+        Header {
+            group: order.committee().group(),
+            epoch: position.epoch(),
+            height: position.height + 1,
+            time: self.commit.time,
+            records: self.records.len() as u32,
+            root: self.tree.root(),
+            previous: position.previous,
+        }
+    }
+}
+
+fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
+    ledger.lock().expect("a panic in the machine stops the peer")
+}
+
+impl<M: Machine> Execution<M> {
+    /// `machine` is the state at `height`.
+    pub fn new(group: GroupId, machine: M, height: Height) -> Self {
+        let ledger = Arc::new(Mutex::new(Ledger::new(group, machine, height)));
+        Execution { ledger, under_way: VecDeque::new(), must_drain: false, last_ended: 0 }
+    }
+
+    /// Waits for a commit that is being applied.
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger<M>> {
+        lock(&self.ledger)
+    }
+
+    /// The round of the oldest commit whose result is still to come.
+    pub fn oldest(&self) -> Option<EpochRound> {
+        self.under_way.front().map(|(round, _)| *round)
+    }
+
+    pub fn is_full(&self) -> bool {
+        let with_inputs = self.under_way.iter().filter(|(_, has_inputs)| *has_inputs).count();
+        self.must_drain || self.under_way.len() >= MOST_COMMITS || with_inputs >= MOST_WITH_INPUTS
+    }
+
+    /// The work of executing `commit`. It must run after all work given out before it.
+    pub fn work(&self, commit: Commit) -> impl FnOnce() -> Applied + Send + use<M> {
+        let ledger = self.ledger.clone();
+        move || {
+            let records = lock(&ledger).apply(&commit);
+            Applied::new(records, commit)
+        }
+    }
+
+    /// Notes that `commit` goes to the other thread. Nothing follows one that may end the epoch, or
+    /// that a checkpoint is to hold, until its result is back.
+    pub fn begin(&mut self, commit: &Commit, before_checkpoint: bool) {
+        let approves = |(_, input): &(Seat, Input)| matches!(input, Input::Approval(_));
+        self.must_drain = before_checkpoint || commit.inputs.iter().any(approves);
+        self.under_way.push_back((commit.round, !commit.inputs.is_empty()));
+    }
+
+    /// Notes a result, and gives the time that it took. `None` if a checkpoint has overtaken it.
+    pub fn end(&mut self, commit: &Commit, now: Micros) -> Option<Micros> {
+        let place = self.under_way.iter().position(|(round, _)| *round == commit.round)?;
+        assert_eq!(place, 0, "commits are executed in order");
+        self.under_way.pop_front();
+        self.must_drain &= !self.under_way.is_empty();
+        Some(now - commit.decided_at.max(std::mem::replace(&mut self.last_ended, now)))
+    }
+}
+
+impl<M: Machine> Ledger<M> {
+    /// `machine` is the state at `height`.
+    pub fn new(group: GroupId, machine: M, height: Height) -> Self {
+        Ledger { group, machine, height }
+    }
+
+    /// Whether the machine has anything to do for `commit`.
+    pub fn needs(&self, commit: &Commit) -> bool {
+        let is_due = |timer| timer <= commit.time;
+        !commit.inputs.is_empty() || self.machine.next_timer().is_some_and(is_due)
+    }
+
+    pub fn apply(&mut self, commit: &Commit) -> Vec<Record> {
+        let mut output = Output::new(self.group, self.height + 1, commit.time).under(commit.rules);
+        if self.needs(commit) {
+            self.machine
+                .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
+        }
+        if !output.records().is_empty() {
+            self.height += 1;
+            if commit.rules.has(Rule::NamedRounds) {
+                output.push(Record::Round(commit.blocks));
+            }
+        }
+        output.into_records()
+    }
+}
+
+/// Encodes the records into one allocation.
+fn encode_all(records: &[Record]) -> Vec<Bytes> {
+    let (mut buffer, mut spans) =
+        (Vec::with_capacity(96 * records.len()), Vec::with_capacity(records.len()));
+    for record in records {
+        let start = buffer.len();
+        buffer = codec::encode_onto(record, buffer);
+        spans.push(start..buffer.len());
+    }
+    let buffer = Bytes::from(buffer);
+    spans.into_iter().map(|span| buffer.slice(span)).collect()
+}

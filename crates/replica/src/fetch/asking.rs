@@ -1,0 +1,150 @@
+//! Noticing that something has not arrived, and asking for it.
+
+use harbourline_types::{Height, Micros, SEATS};
+
+use crate::block::EpochRound;
+use crate::certify::Certifier;
+use crate::context::Context;
+use crate::message::{Body, Fetch, FetchResponse, Purpose};
+use crate::order::Order;
+
+/// A group with work that makes no progress for this long, beyond its slot waits, has lost a message.
+const STALL: Micros = 150_000;
+
+#[derive(Default)]
+pub struct Asker {
+    /// Names this run in fetches.
+    run: u64,
+    /// Since when the group has had something to do and has done nothing.
+    stalled_since: Option<Micros>,
+    stalled_at: EpochRound,
+    certificate_fetched_at: Micros,
+    /// Each member's answer, until the blocks in it have been worked through.
+    answers: [Option<Answer>; SEATS],
+}
+
+struct Answer {
+    complete: bool,
+    /// How far this member had come when the answer arrived.
+    before: (EpochRound, Height),
+    /// Whether it held a new block of a third member, which a liar cannot make up.
+    has_new_block: bool,
+}
+
+fn progress(order: &Order, certifier: &Certifier) -> (EpochRound, Height) {
+    (order.position().at(), certifier.certified())
+}
+
+impl Asker {
+    pub fn new(cx: &Context) -> Asker {
+        Asker { run: cx.now.wall.rotate_left(24) ^ cx.now.monotonic, ..Asker::default() }
+    }
+
+    /// A round has been decided, or a commit certified.
+    pub fn progressed(&mut self) {
+        self.stalled_since = None;
+    }
+
+    /// The answers so far were of an epoch that has ended.
+    pub fn forget_answers(&mut self) {
+        self.answers = Default::default();
+    }
+
+    pub fn send_fetches(&self, cx: &mut Context, order: &mut Order, certified: Height) {
+        for seat in cx.others().iter() {
+            order.watch_for_gap(cx, seat);
+            if cx.fetcher.due(seat).is_some_and(|at| cx.is_due(at)) {
+                let purpose = cx.fetcher.ask(seat, cx.now.monotonic);
+                let fetch = Fetch { purpose, ..order.fetch(cx, self.run, certified) };
+                cx.counters.fetches_sent += 1;
+                cx.send(seat, Body::Fetch(fetch));
+                cx.wake_at(cx.fetcher.due(seat).unwrap_or(0));
+            }
+        }
+    }
+
+    /// Asks if this member `is_waiting` for the group, and has been for too long.
+    pub fn watch_for_stall(&mut self, cx: &mut Context, order: &mut Order, is_waiting: bool) {
+        if !is_waiting {
+            return self.progressed();
+        }
+        let (now, pacing) = (cx.now.monotonic, &cx.settings.pacing);
+        let paced = 4 * pacing.round_gap + pacing.wave_gap;
+        let patience = STALL + 2 * order.slot_wait(cx) + paced + order.rest_lag(cx);
+        if cx.is_due(*self.stalled_since.get_or_insert(now) + patience) {
+            self.stalled_since = Some(now);
+            cx.wake_at(now + patience);
+            // In a group that is only slow, each answer repeats the blocks that are on their way.
+            // So one member is asked at first, and all if that does not help.
+            let at = order.position().at();
+            if std::mem::replace(&mut self.stalled_at, at) == at {
+                cx.fetch_from_all(now);
+            } else if let Some(seat) = order.furthest(cx) {
+                cx.fetcher.want(seat, now);
+            }
+            order.call_spare(cx);
+        }
+    }
+
+    /// Rounds may go on while one certificate is missing, and all later ones wait for it.
+    pub fn watch_for_certificate(
+        &mut self,
+        cx: &mut Context,
+        order: &Order,
+        certifier: &Certifier,
+    ) {
+        let Some(since) = certifier.waiting_since() else { return };
+        let (now, pacing) = (cx.now.monotonic, &cx.settings.pacing);
+        let paced = pacing.signature_hold + pacing.round_gap;
+        let overdue = since + paced + order.slot_wait(cx) * 3 / 2 + order.rest_lag(cx);
+        if cx.is_due(overdue.max(self.certificate_fetched_at + STALL)) {
+            self.certificate_fetched_at = now;
+            cx.others()
+                .iter()
+                .for_each(|seat| cx.fetcher.want_for(Purpose::Certificates, seat, now));
+        }
+    }
+
+    pub fn on_response(
+        &mut self,
+        cx: &mut Context,
+        (order, certifier): (&mut Order, &mut Certifier),
+        from: usize,
+        response: FetchResponse,
+    ) {
+        let FetchResponse { run, entries, endorsements, purpose, complete, recovery, .. } =
+            response;
+        let bytes = entries.iter().map(|entry| entry.len()).sum();
+        certifier.receive(from, endorsements);
+        let offer = &mut |height, signatures| certifier.offer(from, height, signatures);
+        let has_new_block = order.receive_answer(cx, from, (entries, complete), offer);
+        if run != self.run {
+            return;
+        }
+        if let Some(asked_at) = cx.fetcher.answered(from) {
+            order.time_answer(cx, from, asked_at, bytes);
+        }
+        if purpose != Purpose::Certificates || !complete {
+            recovery.into_iter().for_each(|recovery| order.heard_all_from(cx, from, *recovery));
+            let before = progress(order, certifier);
+            self.answers[from] = Some(Answer { complete, before, has_new_block });
+        }
+    }
+
+    /// Acts on answers whose blocks have been worked through.
+    pub fn weigh_answers(&mut self, cx: &mut Context, order: &mut Order, certifier: &Certifier) {
+        for seat in cx.others().iter() {
+            match self.answers[seat].take() {
+                Some(Answer { complete: true, .. }) => {
+                    cx.fetcher.exhausted(seat);
+                    order.brought_up_to_date();
+                }
+                Some(Answer { before, has_new_block, .. }) => {
+                    let helped = has_new_block || progress(order, certifier) != before;
+                    cx.fetcher.has_more(seat, helped, cx.now.monotonic);
+                }
+                None => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Who checks the signatures of a block's inputs (G1).
+//!
+//! A block with a bad input is *void*: it is ordered like any other, but with no inputs. Whether it
+//! is void is a fact, so members agree however each one learns it. The author checks every input and
+//! two others check a half each, and say so in their next blocks. Of an author and another member one
+//! is honest, so the rest can take their word.
+
+use harbourline_types::SEATS;
+
+use super::Order;
+use crate::Evidence;
+use crate::block::{Block, Halves};
+use crate::context::Context;
+use crate::order::BlockRef;
+
+impl Order {
+    /// Checks this member's share of a block that is about to join the DAG.
+    pub(super) fn check_share(&mut self, cx: &mut Context, block: &mut Block) {
+        // Blocks that wait behind this one spare a member that is catching up from any check.
+        block.valid = block
+            .valid
+            .or(attested(block.id(), self.epoch.waiting.after(block.id()).take(4 * SEATS)));
+        self.check(cx, block, self.share_of(cx, block.id().author));
+    }
+
+    /// The first two members after the author that hold slots take a half each.
+    fn share_of(&self, cx: &Context, author: usize) -> Halves {
+        if !cx.settings.share_checks {
+            return Halves::BOTH;
+        }
+        let holders = self.position.holders();
+        let checkers =
+            (1..SEATS).map(|step| (author + step) % SEATS).filter(|&seat| holders.contains(seat));
+        checkers
+            .zip(Halves::EACH)
+            .find(|(seat, _)| *seat == cx.me.index())
+            .map_or(Halves::NONE, |(_, half)| half)
+    }
+
+    /// Finds out whether a block that is being ordered is void, by checking whatever nobody has.
+    pub(super) fn settle_checks(&mut self, cx: &mut Context, id: &BlockRef) {
+        if self
+            .epoch
+            .dag
+            .get(id)
+            .is_none_or(|block| block.inputs.is_empty() || block.valid == Halves::BOTH)
+        {
+            return;
+        }
+        let attested = attested(*id, self.epoch.dag.since(id.round + 1));
+        if let Some(mut block) = self.epoch.dag.remove(id) {
+            block.valid = block.valid.or(attested);
+            self.check(cx, &mut block, Halves::BOTH);
+            self.epoch.dag.insert(block);
+        }
+    }
+
+    fn check(&mut self, cx: &mut Context, block: &mut Block, halves: Halves) {
+        if block.is_void() {
+            return;
+        }
+        let unchecked = halves.without(block.valid).of(&block.inputs);
+        cx.counters.inputs_checked += unchecked.len() as u64;
+        if cx.verifier.all_valid(unchecked) {
+            block.valid = block.valid.or(halves);
+        } else {
+            block.make_void();
+            cx.counters.entries_refused += 1;
+            self.accuse(
+                cx,
+                Evidence::InvalidInputs(Box::new(block.signed.clone())),
+                &block.payload,
+            );
+        }
+    }
+}
+
+/// The halves of block `id` that other members' blocks among `later` declare valid.
+fn attested<'a>(id: BlockRef, later: impl Iterator<Item = &'a Block>) -> Halves {
+    let witnesses = later.filter(|block| {
+        block.id().author != id.author && block.vertex.links[id.author] == Some(id)
+    });
+    witnesses.fold(Halves::NONE, |halves, block| halves.or(block.head().checked[id.author]))
+}

@@ -1,0 +1,15 @@
+//! Ordering as pure functions of the DAG: no signatures, timers or messages.
+
+mod frontier;
+mod graph;
+mod group_time;
+mod rule;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+pub use frontier::{Frontier, ORDER_DEPTH};
+pub use graph::{BlockRef, Dag, Round, Seats, Vertex};
+pub use group_time::GroupTime;
+pub use rule::{decide_round, unresolved_conflict};
+pub use schedule::Schedule;

@@ -1,0 +1,129 @@
+//! Tells [`Signing`](super::signing::Signing) what the log and the other members show of this
+//! member's past, and tells them of theirs (K1, K2).
+
+use harbourline_types::io::DiskOp;
+use harbourline_types::{Committee, Micros, Seat};
+
+use super::signing::{Host, Reached, Response};
+use super::{BlockRef, Order, Position};
+use crate::block::{Block, SignedHead};
+use crate::context::Context;
+use crate::message::{MAX_ENTRIES, Message, RecoveryResponse};
+
+impl Host for Context {
+    fn now(&self) -> Micros {
+        self.now.monotonic
+    }
+
+    fn is_due(&mut self, at: Micros) -> bool {
+        Context::is_due(self, at)
+    }
+
+    fn ask_all(&mut self, at: Micros) {
+        self.fetch_from_all(at);
+    }
+
+    fn mark_disk(&mut self, in_doubt: bool) {
+        self.disk(DiskOp::Doubt(in_doubt));
+    }
+}
+
+impl Order {
+    pub(super) fn reached(&self) -> Reached {
+        let decided = self.position.at();
+        let highest = decided.max((decided.0, self.highest_round()));
+        Reached { decided, highest, quorum: self.epoch.quorum }
+    }
+
+    /// Takes note of any message, even one that is then dropped.
+    pub fn glance_at(&mut self, from: Seat, message: &Message) {
+        let own = message.signatures().0.take(MAX_ENTRIES).filter(|s| s.head.author == from);
+        own.for_each(|signed| self.note_signed(&signed));
+        self.signing.saw_sign_of(from.index());
+    }
+
+    /// Remembers a member's highest block.
+    pub(super) fn note_signed(&mut self, signed: &SignedHead) {
+        let highest = &mut self.members[signed.head.author.index()].highest;
+        if highest.as_ref().is_none_or(|known| known.head.at() < signed.head.at()) {
+            *highest = Some(signed.clone());
+        }
+    }
+
+    /// What this member says to a joining one that has all its blocks.
+    pub fn recovery_response(&self, cx: &Context, asker: usize) -> RecoveryResponse {
+        let decided = self.position.at();
+        let own = self.epoch.attendance.latest(cx.me.index());
+        RecoveryResponse {
+            decided,
+            reached: decided.max((decided.0, own)),
+            yours: self.members[asker].highest.clone(),
+        }
+    }
+
+    /// This member now has all that `seat` had (K1).
+    pub fn heard_all_from(&mut self, cx: &Context, seat: usize, response: RecoveryResponse) {
+        let RecoveryResponse { decided, reached, yours } = response;
+        let is_ours = |signed: &SignedHead| {
+            (signed.head.group, signed.head.author) == (self.committee.group(), cx.me)
+                && signed.is_by(&cx.network, &cx.key.public())
+        };
+        if !self.signing.has_joined() {
+            let yours =
+                yours.filter(is_ours).map(|it| (it.head.epoch, it.head.vertex(&cx.network)));
+            self.signing.heard_all_from(seat, Response { decided, reached, yours });
+        }
+    }
+
+    /// Notes a block from the log, before the rounds that it may decide.
+    pub fn note_replayed(&mut self, block: &Block) {
+        self.signing.replayed(block.head().epoch, &block.vertex);
+    }
+
+    /// A checkpoint takes the place of the blocks that would show this member's disk to be old (K2).
+    pub fn find_own_block_in(&mut self, cx: &mut Context, at: &Position, committee: &Committee) {
+        let round = at.frontier.ordered[cx.me.index()];
+        if round > 0 && committee.key(cx.me) == Some(cx.key.public()) {
+            self.signing.found_own_block(cx, (at.epoch(), round));
+        }
+    }
+
+    pub fn doubt_disk(&mut self, cx: &mut Context) {
+        self.signing.doubt_disk(cx);
+    }
+
+    pub fn try_to_join(&mut self, cx: &mut Context) {
+        self.signing.advance(cx, self.reached());
+    }
+
+    pub(super) fn is_joining(&self) -> bool {
+        self.signing.is_held(self.position.epoch(), self.epoch.quorum)
+    }
+
+    pub fn has_heard_the_group(&self) -> bool {
+        self.signing.answered().count() >= 2
+    }
+
+    pub fn unanswered(&self, cx: &Context) -> Vec<Seat> {
+        let answered = self.signing.answered();
+        cx.others().iter().filter(|seat| !answered.contains(*seat)).map(Seat::wrapping).collect()
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.signing.is_in_doubt()
+    }
+
+    pub(super) fn is_unacknowledged(&self, block: &Block) -> bool {
+        self.signing.hides(block.head().epoch, &block.id())
+    }
+
+    /// Whether others may be given this block (K2).
+    pub fn may_share(&self, epoch: u32, id: &BlockRef) -> bool {
+        !self.signing.hides(epoch, id)
+    }
+
+    /// The own block that the log may show, though it is not yet durable (G3).
+    pub fn unsynced(&self) -> Option<BlockRef> {
+        self.unsynced.as_ref().map(Block::id)
+    }
+}

@@ -1,0 +1,144 @@
+//! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
+
+use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules, SEATS};
+use serde::{Deserialize, Serialize};
+
+use super::dag::{BlockRef, Dag, Frontier, GroupTime, Schedule, Seats};
+use crate::block::{Block, EpochRound};
+use crate::flagged::Flagged;
+
+/// Requests that start a checkpoint: enough that one comes from an honest member.
+const CHECKPOINT_REQUESTS: usize = 2;
+/// How far a block's reading may be ahead of its commit's time.
+const AHEAD: Millis = 1_000;
+
+/// The same at every member after the same round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub lineage: Vec<Handover>,
+    pub frontier: Frontier,
+    pub time: GroupTime,
+    /// The height and digest of the last header.
+    pub height: Height,
+    pub previous: Digest,
+    /// The number of the last checkpoint.
+    pub checkpoint: u64,
+    checkpoint_requests: Seats,
+    schedule: Schedule,
+    /// Whether the last round's inputs were left to the next, and the rules in force.
+    deferred: Flagged,
+}
+
+/// Who comes first within a round (J4). The lot rests on nothing that a member could grind. Under the
+/// first rules seats took turns, which is uneven while only three work.
+fn rank(rules: Rules, id: &BlockRef) -> u64 {
+    if !rules.has(Rule::Sealing) {
+        return (id.author as u64).wrapping_sub(id.round) % SEATS as u64;
+    }
+    let lot = Digest::of([id.round, id.author as u64].map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
+}
+
+impl Position {
+    pub fn genesis() -> Position {
+        Position {
+            lineage: Vec::new(),
+            frontier: Frontier::default(),
+            time: GroupTime::default(),
+            height: 0,
+            previous: Digest::ZERO,
+            checkpoint: 0,
+            checkpoint_requests: Seats::NONE,
+            schedule: Schedule::default(),
+            deferred: Flagged::new(false, Rules::FIRST),
+        }
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.lineage.len() as u32
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.deferred.rules()
+    }
+
+    pub fn at(&self) -> EpochRound {
+        (self.epoch(), self.frontier.decided)
+    }
+
+    /// Whether a member at `other` can jump to a checkpoint here. A later round has a lower height, or
+    /// no later checkpoint, only in a group that too many faults have split.
+    pub fn is_beyond(&self, other: &Position) -> bool {
+        self.at() > other.at() && self.height >= other.height && self.checkpoint > other.checkpoint
+    }
+
+    pub fn demoted(&self) -> Option<usize> {
+        self.schedule.demoted(&self.frontier)
+    }
+
+    pub fn holders(&self) -> Seats {
+        self.demoted().map_or(Seats::ALL, |seat| Seats::ALL.without(seat))
+    }
+
+    /// Moves past the next round, whose `committed` slots are given, and returns its blocks in order.
+    pub fn advance(&mut self, dag: &Dag<Block>, committed: &[BlockRef]) -> Vec<BlockRef> {
+        let head = |id: &BlockRef| dag.get(id).map(Block::head);
+        // G5: fewer than three blocks may not hold two good readings, and after a quiet spell the
+        // earlier readings are old. Such a round's inputs wait for the next, as its ancestors.
+        let thin = committed.len() < harbourline_types::QUORUM;
+        let deferred = thin
+            && !self.deferred.flag()
+            && committed.iter().filter_map(head).any(|head| head.has_work());
+        let rules = self.rules();
+        let is_fresh = rules.has(Rule::FreshClocks);
+        let reading = |id: &BlockRef| Some((id.author, head(id)?.clock));
+        // G5: a member that was paused or cut off may join a round whose other blocks are old. Its
+        // block waits for the next round, whose votes came after it.
+        let latest = self.time.shown_by(committed.iter().filter_map(reading)).saturating_add(AHEAD);
+        let is_timely =
+            |id: &&BlockRef| !is_fresh || head(id).is_none_or(|head| head.clock <= latest);
+        let timely: Vec<_> =
+            committed.iter().filter(|_| !deferred).filter(is_timely).copied().collect();
+        let ordered = self.frontier.advance(dag, &timely, |id| rank(rules, id));
+        // V1: a build that knows only the first rules can neither read such a block nor connect, so
+        // one statement that a quorum has built on is enough.
+        let stated = ordered.iter().filter_map(head).map(|head| head.work.rules());
+        self.deferred =
+            Flagged::new(deferred, stated.fold(self.rules(), Rules::max).min(Rules::NEWEST));
+        for head in ordered.iter().filter_map(head) {
+            self.schedule.record(head.author.index(), head.complaints);
+            if head.wants_checkpoint == self.checkpoint + 1 {
+                self.checkpoint_requests = self.checkpoint_requests.with(head.author.index());
+            }
+        }
+        if is_fresh {
+            self.time.advance(ordered.iter().chain(committed).filter_map(reading));
+        } else {
+            self.time.advance_by_credit(ordered.iter().filter_map(reading));
+        }
+        ordered
+    }
+
+    /// Whether enough members have asked for a checkpoint (K3).
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.checkpoint_requests.count() >= CHECKPOINT_REQUESTS
+    }
+
+    /// Numbers a new checkpoint if one is due.
+    pub fn begin_checkpoint(&mut self) -> bool {
+        let due = self.is_checkpoint_due();
+        if due {
+            self.checkpoint += 1;
+            self.checkpoint_requests = Seats::NONE;
+        }
+        due
+    }
+
+    /// Starts the next epoch with an empty DAG.
+    pub fn begin_epoch(&mut self, handover: Handover) {
+        self.lineage.push(handover);
+        self.frontier = Frontier::default();
+        self.schedule = Schedule::default();
+        self.deferred = Flagged::new(false, self.rules());
+    }
+}

@@ -1,0 +1,246 @@
+//! Making this member's blocks (G1-G3).
+
+use harbourline_types::io::DiskOp;
+use harbourline_types::{Digest, Input, Micros, QUORUM, Rules, SEATS};
+
+use super::dag::unresolved_conflict;
+use super::timing::PIPELINE_ROUNDS;
+use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats};
+use crate::block::{Block, Entry, Halves, Head};
+use crate::context::Context;
+use crate::flagged::Flagged;
+use crate::log::Logged;
+use crate::unseal::parts_in;
+
+/// With more rounds than this undecided, the waits are too short for the network. The member then
+/// waits for every slot holder, twice as long every second round, up to [`LONGEST_SLOT_WAIT`].
+const PATIENCE_ROUNDS: Round = 8;
+const LONGEST_SLOT_WAIT: Micros = 2_000_000;
+
+/// A spread group goes on running rounds for this many round trips after its last input.
+const ROLLING_ROUND_TRIPS: u64 = 12;
+
+type Links = [Option<BlockRef>; SEATS];
+
+/// A block that is about to be signed.
+pub struct Draft {
+    round: Round,
+    links: Links,
+    pub batch: Option<Batch>,
+    /// Whether it asks for a commit in order to move group time.
+    has_timer: bool,
+}
+
+impl Order {
+    /// Whether a block is on its way to the disk, and so about to be sent.
+    pub fn is_syncing(&self) -> bool {
+        self.unsynced.is_some()
+    }
+
+    /// Why this member might make its next block, if it can make one.
+    pub fn demand(&self, cx: &mut Context, downstream: &Downstream) -> Option<Demand> {
+        if !self.is_caught_up(cx)
+            || self.is_lagging()
+            || downstream.is_full
+            || self.is_off_duty(cx, downstream)
+        {
+            return None;
+        }
+        let furthest = downstream.executing.map_or(Round::MAX, |at| at + PIPELINE_ROUNDS);
+        let round = self.next_round().filter(|round| *round <= furthest)?;
+        let (queued, timer) =
+            (self.queue.due(cx.settings.pacing.lazy_wait), self.timer_due(cx, downstream));
+        Some(Demand {
+            round,
+            due: queued.into_iter().chain(timer).min(),
+            timer,
+            has_inputs: queued.is_some(),
+            needed: self.has_unordered_work()
+                || self.highest_round() >= round
+                || downstream.needs_block
+                || self.keeps_rolling(cx),
+            wave_started: self.blocks_of(round).any(|block| block.head().has_work()),
+        })
+    }
+
+    /// Starts the block if it is time. Otherwise gives the time, if that is known.
+    pub fn draft(&mut self, cx: &mut Context, demand: Demand) -> Result<Draft, Option<Micros>> {
+        let (now, round) = (cx.now.monotonic, demand.round);
+        let (awaited, wait_ends) = self.awaited(cx, round);
+        let at = self.pacer.block_at(demand).ok_or(None)?;
+        let at = if awaited == Seats::NONE { at } else { at.max(wait_ends) };
+        if !cx.is_due(at) {
+            return Err(Some(at));
+        }
+        let links = self.links(cx, round).ok_or(None)?;
+        cx.counters.slot_timeouts +=
+            u64::from(awaited != Seats::NONE && now < wait_ends + self.slot_wait(cx));
+        let carries = self.pacer.make_block(demand, now) || self.queue.overflows();
+        let batch = if carries { self.queue.pop() } else { None };
+        if let Some(batch) = &batch {
+            cx.stages.queue.record(batch.since, now);
+        }
+        let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
+        Ok(Draft { round, links, batch, has_timer })
+    }
+
+    /// J3: a vote for every slot of a round fixes the place of all that the round orders, short of a
+    /// second signature or a void block, which leave proof. Gives those inputs if any is sealed.
+    pub fn fixed_by(&self, draft: &Draft) -> impl Iterator<Item = &Input> {
+        let vote = |seat: usize| draft.links[seat].filter(|link| link.round + 1 == draft.round);
+        let has_seal = |block: &Block| block.inputs.iter().any(Input::is_sealed);
+        let has_lied = |seat: usize| self.evidence().any(|e| e.culprit().index() == seat);
+        let holders = self.position.holders();
+        let is_fixed = draft.round == self.position.frontier.decided + 2
+            && self.recent_blocks().any(has_seal)
+            && !holders.iter().any(has_lied);
+        let slots =
+            is_fixed.then(|| holders.iter().map(vote).collect::<Option<Vec<_>>>()).flatten();
+        let ordered = slots.map(|slots| self.position.clone().advance(&self.epoch.dag, &slots));
+        let blocks = ordered.into_iter().flatten().filter_map(|id| self.epoch.dag.get(&id));
+        blocks.flat_map(|block| &block.inputs)
+    }
+
+    /// The first round that this member may sign and can build. It passes over only rounds that are
+    /// decided, in which its vote is of no use (G3).
+    fn next_round(&self) -> Option<Round> {
+        let first = self.signing.first_free(self.position.epoch())?;
+        let first = first.max(self.position.frontier.decided + 1);
+        let buildable =
+            |&round: &Round| round == 1 || self.epoch.dag.authors(round - 1).count() >= QUORUM;
+        (first..=self.epoch.quorum + 1).find(buildable)
+    }
+
+    /// When to ask for a commit that would move group time, unless one is coming anyway (G5).
+    fn timer_due(&self, cx: &Context, downstream: &Downstream) -> Option<Micros> {
+        if self.returning {
+            return Some(0);
+        }
+        let timer = downstream.timer.filter(|_| !self.has_unordered_work())?;
+        Some(self.clock.local_time_of(timer).saturating_add(cx.settings.pacing.lazy_wait))
+    }
+
+    /// An input that finds rounds running waits one delay at most for the next. One that has to start
+    /// them may wait two. Between distant sites that is worth a few empty rounds.
+    fn keeps_rolling(&self, cx: &Context) -> bool {
+        let until = |seen_at| seen_at + ROLLING_ROUND_TRIPS * self.round_trip(cx);
+        self.is_spread(cx) && self.epoch.work_seen_at.is_some_and(|at| cx.now.monotonic < until(at))
+    }
+
+    /// The slot holders whose blocks a block of `round` should wait for, and until when (G2).
+    fn awaited(&self, cx: &Context, round: Round) -> (Seats, Micros) {
+        let (epoch, parent_round) = (&self.epoch, round - 1);
+        let overdue = round.saturating_sub(self.position.frontier.decided + PATIENCE_ROUNDS);
+        // Once two others have moved on without a block, it cannot get three votes.
+        if round == 1 || epoch.quorum > parent_round || epoch.dag.authors(round).count() >= 2 {
+            return (Seats::NONE, 0);
+        }
+        let excused = if overdue > 0 { Seats::NONE } else { epoch.attendance.absent(parent_round) };
+        let missing =
+            |&seat: &usize| !excused.contains(seat) && epoch.attendance.latest(seat) < parent_round;
+        let wait = (self.slot_wait(cx) << (overdue / 2).min(16))
+            .min(LONGEST_SLOT_WAIT.max(self.slot_wait(cx)));
+        // One that has waited in vain for a quorum does not wait as long again for the rest.
+        let own = epoch.dag.slot(parent_round, cx.me.index()).next();
+        let own = own.filter(|_| overdue == 0 && self.has_called_spare(cx));
+        let opened = epoch.opened.1;
+        let ends = own.map_or(opened, |own| opened.min(own.seen_at + wait / 2)) + wait;
+        (
+            self.position.holders().without(cx.me.index()).iter().filter(missing).collect(),
+            ends.max(opened + cx.settings.pacing.slot_wait),
+        )
+    }
+
+    /// Each member's latest block before `round`. `None` while the parents show an equivocation that
+    /// only one more block can resolve, or are a quorum only with an own block that is unacknowledged (K2).
+    fn links(&self, cx: &Context, round: Round) -> Option<Links> {
+        let dag = &self.epoch.dag;
+        let latest = |author: usize| {
+            let lowest = (self.position.frontier.floor(author) + 1).min(round - 1);
+            let highest = self.epoch.attendance.latest(author).min(round - 1);
+            (lowest..=highest).rev().find_map(|round| {
+                let heard = dag.slot(round, author).filter(|block| !self.is_unacknowledged(block));
+                heard.min_by_key(|block| block.seen_at)
+            })
+        };
+        let mut links: Links = std::array::from_fn(|author| latest(author).map(Block::id));
+        if let Some(liar) = &cx.liar {
+            liar.censor(cx.me.index(), round, &mut links);
+        }
+        // The block that would resolve a conflict may be one that its author passed over. Then
+        // some other block of this round has parents that will do.
+        let copied = dag.round(round).map(|model| {
+            std::array::from_fn(|seat| {
+                model.vote(seat).or(links[seat].filter(|_| seat == cx.me.index()))
+            })
+        });
+        [links].into_iter().chain(copied).find(|links: &Links| {
+            let parents = links.iter().flatten().filter(|id| id.round + 1 == round);
+            parents.map(|id| dag.vertex(id)).collect::<Option<Vec<_>>>().is_some_and(|parents| {
+                (round == 1 || parents.len() >= QUORUM) && !unresolved_conflict(&parents)
+            })
+        })
+    }
+
+    /// Signs the block, and sends it once it is on disk (G3).
+    pub fn make_block(&mut self, cx: &mut Context, draft: Draft, wants_checkpoint: bool) {
+        let (now, Draft { round, links, batch, has_timer }) = (cx.now.monotonic, draft);
+        let Batch { inputs, payload, .. } = batch.unwrap_or_default();
+        // The parts of seals are of use as soon as they are in the DAG, and need no commit.
+        let has_work = has_timer || inputs.iter().any(|input| parts_in(input).is_none());
+        let previous = links[cx.me.index()].and_then(|id| self.epoch.dag.get(&id));
+        let previous = previous.map_or(0, |block| block.head().clock);
+        let head = Head {
+            group: self.committee.group(),
+            epoch: self.position.epoch(),
+            round,
+            author: cx.me,
+            links: links.map(|link| link.map(|id| (id.round, id.digest))),
+            checked: links.map(|link| {
+                link.and_then(|id| self.epoch.dag.get(&id))
+                    .map_or(Halves::NONE, |block| block.valid)
+            }),
+            clock: self.clock.read(cx.now, previous, &self.position.time, cx.me.index()),
+            complaints: self.complaints(cx),
+            wants_checkpoint: if wants_checkpoint { self.position.checkpoint + 1 } else { 0 },
+            work: Flagged::new(has_work, Rules::NEWEST),
+            payload: Digest::of(&payload),
+        };
+        self.returning &= !has_work;
+        let signed = head.sign(&cx.network, &cx.key);
+        let bytes = Entry::Block(Box::new(signed.clone())).encode(&payload);
+        let payload = bytes.slice(bytes.len() - payload.len()..);
+        let block = Block {
+            inputs,
+            valid: Halves::BOTH,
+            ..Block::new(&cx.network, signed, bytes, payload, now)
+        };
+        self.signing.sign(self.position.epoch(), &block.vertex);
+        cx.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());
+        cx.counters.blocks_made += 1;
+        cx.disk(DiskOp::Sync(cx.counters.blocks_made));
+        self.vote = Some((self.position.epoch(), block.vertex.clone()));
+        cx.wake_at(now);
+        self.unsynced = Some(block);
+    }
+
+    /// G3: only now is the block sent, or counted as a vote.
+    pub fn on_synced(&mut self, cx: &mut Context) {
+        let Some(block) = self.unsynced.take() else { return };
+        cx.stages.sync.record(block.seen_at, cx.now.monotonic);
+        self.signing.synced(block.head().at());
+        self.publish(cx, block.bytes.clone());
+        // The epoch may have ended, or a checkpoint been installed, while the disk worked.
+        if block.head().epoch != self.position.epoch()
+            || self.position.frontier.is_obsolete(&block.id())
+            || !self.has_ancestors(&block)
+        {
+            return self.queue.requeue(block.inputs, &block.payload, cx.now.monotonic);
+        }
+        if !block.inputs.is_empty() {
+            self.epoch.own_unordered.push_back(block.id());
+        }
+        self.insert(cx, block);
+        self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
+    }
+}

@@ -1,0 +1,125 @@
+//! The blocks' side of a fetch: what this member lacks, and what it can give from memory (G3).
+
+use bytes::Bytes;
+use harbourline_types::{Digest, Height, Micros, SEATS, Signatures};
+
+use super::intake::RELAY;
+use super::spare::{LARGE_ANSWER, SPARE};
+use super::{BlockRef, Order};
+use crate::block::Block;
+use crate::context::Context;
+use crate::message::{Fetch, MAX_HAVE, Purpose, Standing};
+
+impl Order {
+    /// A request for all that this member lacks, beyond the certificate at `certified`.
+    pub fn fetch(&self, cx: &Context, run: u64, certified: Height) -> Fetch {
+        let withholds = |&seat: &usize| self.members[seat].withheld.is_some();
+        Fetch {
+            run,
+            epoch: self.position.epoch(),
+            frontier: self.position.frontier.clone(),
+            certified,
+            have: self.unsettled(),
+            relay: cx.others().iter().filter(withholds).collect(),
+            purpose: Purpose::Everything,
+            standing: self.signing.standing(self.reached()),
+        }
+    }
+
+    /// The digests of the blocks that it holds and may still need, sorted.
+    fn unsettled(&self) -> Vec<Digest> {
+        let held = self.recent_blocks().chain(self.epoch.waiting.iter()).map(Block::id);
+        let needed = held.filter(|id| !self.position.frontier.is_obsolete(id));
+        let mut have: Vec<_> = needed.map(|id| id.digest).take(MAX_HAVE).collect();
+        have.sort_unstable();
+        have
+    }
+
+    /// Whether the sender of `theirs` has blocks that this member lacks.
+    pub fn could_learn_from(&self, theirs: &Fetch) -> bool {
+        let unknown = || {
+            let ours = self.unsettled();
+            theirs.have.iter().any(|digest| ours.binary_search(digest).is_err())
+        };
+        theirs.at() > self.position.at() || (theirs.at() == self.position.at() && unknown())
+    }
+
+    /// The other member that seems to have come furthest.
+    pub fn furthest(&self, cx: &Context) -> Option<usize> {
+        cx.others().iter().max_by_key(|&seat| self.members[seat].claims)
+    }
+
+    /// Whoever sent a block has its ancestors, or is lying.
+    pub fn watch_for_gap(&mut self, cx: &mut Context, seat: usize) {
+        let Some(block) = self.epoch.waiting.first_from(seat) else {
+            self.members[seat].gap_at = None;
+            return;
+        };
+        // An ancestor whose twin has come is not on its way.
+        let (dag, waiting) = (&self.epoch.dag, &self.epoch.waiting);
+        let supplanted = |link: &BlockRef| {
+            let mut slot =
+                dag.slot(link.round, link.author).chain(waiting.slot(link.round, link.author));
+            !self.holds(link) && slot.next().is_some()
+        };
+        let urgent = block.vertex.links.iter().flatten().any(supplanted);
+        if self.members[seat].gap_at.is_some_and(|at| urgent || cx.is_due(at)) {
+            cx.fetcher.want(seat, cx.now.monotonic);
+            self.members[seat].gap_at = None;
+        }
+    }
+
+    /// Takes the entries of an answer that is `complete` or not, and passes its certificates on.
+    /// Returns whether it held a new block of a third member, which a liar cannot make up.
+    pub fn receive_answer(
+        &mut self,
+        cx: &mut Context,
+        from: usize,
+        (entries, complete): (Vec<Bytes>, bool),
+        certificate: &mut dyn FnMut(Height, Signatures),
+    ) -> bool {
+        let live =
+            self.signing.has_joined() && !self.is_lagging() && !self.is_resting(cx) && complete;
+        let mut new = self.receive_entries(cx, from, entries, certificate);
+        new.retain(|id| id.author != from);
+        new.iter().for_each(|&id| self.members[id.author].withheld = live.then_some(id));
+        !new.is_empty()
+    }
+
+    /// A resting member has no other messages to time.
+    pub fn time_answer(&mut self, cx: &Context, from: usize, asked_at: Micros, bytes: usize) {
+        if self.is_resting(cx) && bytes < LARGE_ANSWER {
+            self.time_round_trip(cx, from, asked_at);
+        }
+    }
+
+    /// Does what `fetch` asks besides an answer.
+    pub fn heed(&mut self, cx: &mut Context, from: usize, fetch: &Fetch) {
+        if from == SPARE && fetch.purpose != Purpose::Certificates {
+            self.spare_has_polled();
+        }
+        for author in fetch.relay.iter() {
+            self.members[from].relay_until[author] = cx.now.monotonic + RELAY;
+        }
+        if fetch.standing == Standing::BelowFloor && !std::mem::replace(&mut self.returning, true) {
+            cx.wake_now();
+        }
+    }
+
+    /// The blocks that `fetch` asks for, unless some of them have left memory.
+    pub fn blocks_for<'a>(&'a self, fetch: &'a Fetch) -> Option<impl Iterator<Item = Bytes> + 'a> {
+        let state = match self.position.epoch().checked_sub(fetch.epoch)? {
+            0 => &self.epoch,
+            1 => self.last_epoch.as_ref()?,
+            _ => return None,
+        };
+        let trimmed = |author| BlockRef::first(state.trimmed[author], author);
+        if (0..SEATS).map(trimmed).any(|id| id.round > 0 && !fetch.frontier.is_obsolete(&id)) {
+            return None;
+        }
+        let is_wanted = |block: &&Block| {
+            fetch.needs_block(fetch.epoch, &block.id()) && self.may_share(fetch.epoch, &block.id())
+        };
+        Some(state.dag.since(fetch.frontier.horizon()).filter(is_wanted).map(|b| b.bytes.clone()))
+    }
+}

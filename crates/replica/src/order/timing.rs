@@ -1,0 +1,106 @@
+//! How long a member waits for the others (G2).
+
+use harbourline_types::{Micros, Seat};
+
+use super::round_trips::RoundTrips;
+use super::spare::SPARE;
+use super::{Order, Round};
+use crate::context::Context;
+
+/// Records in a commit that takes long enough to be worth an extra packet.
+const LARGE_COMMIT: usize = 100;
+/// The longest first wait in a group with small commits, unless its links are long.
+const LIGHT_SLOT_WAIT: Micros = 90_000;
+/// While a round is executed, blocks are made this far beyond it: its votes, and the next wave.
+pub const PIPELINE_ROUNDS: Round = 3;
+/// For this long after more than a block's worth of inputs has waited, members may be this much later.
+const LOADED_FOR: Micros = 2_000_000;
+const LOADED_ALLOWANCE: Micros = 40_000;
+/// A group whose round trip is this long, without its queueing, is spread over distant sites.
+const SPREAD: Micros = 10_000;
+
+#[derive(Default)]
+pub struct Timing {
+    round_trips: RoundTrips,
+    /// The longest that a commit on the other thread has lately taken. Members differ by about as much.
+    longest_execution: Micros,
+    /// The moving mean of the records in a commit.
+    commit_size: usize,
+    loaded_until: Micros,
+}
+
+impl Timing {
+    pub fn loaded(&mut self, now: Micros) {
+        self.loaded_until = now + LOADED_FOR;
+    }
+
+    /// Near the group's limit some member is always the slowest. Taking its slot would only move
+    /// its routes to the others, and have its clients send everything twice.
+    fn allowance_for_load(&self, now: Micros) -> Micros {
+        if now < self.loaded_until { LOADED_ALLOWANCE } else { 0 }
+    }
+
+    /// In a burst each member fills its pipeline, and the slowest is late by that many executions.
+    fn allowance_for_work(&self, now: Micros) -> Micros {
+        PIPELINE_ROUNDS * self.longest_execution + self.allowance_for_load(now)
+    }
+}
+
+impl Order {
+    /// A commit has given this many `records`. It `took` this long if another thread executed it.
+    pub fn executed(&mut self, records: usize, took: Option<Micros>) {
+        let timing = &mut self.timing;
+        timing.longest_execution = timing.longest_execution.max(took.unwrap_or(0));
+        if records > 0 {
+            timing.longest_execution -= timing.longest_execution / 32;
+            timing.commit_size = (timing.commit_size * 3 + records) / 4;
+        }
+    }
+
+    pub fn has_large_commits(&self) -> bool {
+        self.timing.commit_size >= LARGE_COMMIT
+    }
+
+    pub fn time_round_trip(&mut self, cx: &Context, seat: usize, sent_at: Micros) {
+        let (now, most) = (cx.now.monotonic, cx.settings.pacing.max_round_trip);
+        if let Some(sample) = now.checked_sub(sent_at) {
+            self.timing.round_trips.record(seat, sample.min(most), now);
+        }
+    }
+
+    pub fn round_trip(&self, cx: &Context) -> Micros {
+        self.timing.round_trips.typical(cx.others())
+    }
+
+    pub fn queueing_delay(&self, cx: &Context) -> Micros {
+        self.timing.round_trips.queueing(self.audience(cx))
+    }
+
+    pub fn is_spread(&self, cx: &Context) -> bool {
+        self.round_trip(cx).saturating_sub(self.queueing_delay(cx)) >= SPREAD
+    }
+
+    /// This member, or for the spare the nearest of the other three.
+    pub fn nearest_regular(&self, cx: &Context) -> Option<Seat> {
+        let nearest = || self.timing.round_trips.nearest(cx.others()).map(Seat::wrapping);
+        if cx.me.index() == SPARE { nearest() } else { Some(cx.me) }
+    }
+
+    /// How long a round waits for its last slot holder.
+    pub fn slot_wait(&self, cx: &Context) -> Micros {
+        let (pacing, now, round_trip) =
+            (&cx.settings.pacing, cx.now.monotonic, self.round_trip(cx));
+        let least = pacing.slot_wait + round_trip;
+        let busy = self.timing.allowance_for_work(now) + self.timing.allowance_for_load(now);
+        let wait = least + (4 * self.queueing_delay(cx) + busy).min(pacing.max_round_trip);
+        // Giving up too soon costs a light group little, so it does not allow for the worst.
+        let most = LIGHT_SLOT_WAIT.max(least + round_trip);
+        if self.has_large_commits() { wait } else { wait.min(most) }
+    }
+
+    pub(super) fn tolerated_lateness(&self, cx: &Context) -> Micros {
+        let pacing = &cx.settings.pacing;
+        let busy = self.timing.allowance_for_work(cx.now.monotonic).min(pacing.max_round_trip);
+        pacing.tolerated_lateness + self.round_trip(cx) + 2 * self.queueing_delay(cx) + busy
+    }
+}

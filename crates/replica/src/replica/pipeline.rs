@@ -1,0 +1,211 @@
+//! A commit's way through the parts: ordered, unsealed, executed and certified.
+
+use harbourline_types::io::DiskOp;
+use harbourline_types::{Handover, Machine, Micros, Record, codec};
+
+use super::Replica;
+use crate::block::Entry;
+use crate::execute::{Applied, Outcome};
+use crate::log::Logged;
+use crate::order::{Batch, Decided, Downstream};
+use crate::{Certified, Event};
+
+impl<M: Machine> Replica<M> {
+    /// Moves waiting blocks into the DAG, and executes the rounds that they decide.
+    pub(super) fn advance(&mut self) {
+        self.commit_decided_rounds();
+        while !self.cx.turn_is_over()
+            && self.order.accept_next(&mut self.cx, self.certifier.is_full())
+        {
+            self.commit_decided_rounds();
+        }
+    }
+
+    pub(super) fn commit_decided_rounds(&mut self) {
+        while (self.replay.is_some() || !self.must_pause()) && self.commit_next_round() {}
+    }
+
+    /// Whether decided rounds have to wait before they are executed.
+    fn must_pause(&self) -> bool {
+        self.executor.is_full() || self.certifier.is_full() || self.cx.turn_is_over()
+    }
+
+    /// Returns whether a round was decided or executed.
+    pub(super) fn commit_next_round(&mut self) -> bool {
+        if self.unsealer.is_waiting() {
+            return self.execute();
+        }
+        let Some(Decided { commit, log_bytes }) = self.order.decide(&mut self.cx) else {
+            return false;
+        };
+        self.asker.progressed();
+        self.checkpoints.ordered(log_bytes);
+        self.unsealer.push(&self.cx, commit);
+        self.execute();
+        true
+    }
+
+    /// Executes the last decided round, unless it still waits for the keys of its seals (J3).
+    fn execute(&mut self) -> bool {
+        let Replica { cx, order, executor, .. } = self;
+        let Some(commit) = self.unsealer.pop(cx, order, executor) else { return false };
+        match executor.run(cx, commit, self.replay.is_none(), order.position().is_checkpoint_due())
+        {
+            Outcome::Applied(applied) => self.take_result(applied, None),
+            Outcome::Idle => self.end_round(None),
+            Outcome::Away => {}
+        }
+        true
+    }
+
+    /// Takes a result from the other thread.
+    pub(super) fn on_applied(&mut self, applied: Applied) {
+        let Some(took) = self.executor.returned(&self.cx, &applied) else { return };
+        let took = Some(took).filter(|_| !applied.commit.inputs.is_empty());
+        took.into_iter().for_each(|took| self.cx.stages.execute.record(0, took));
+        self.take_result(applied, took);
+    }
+
+    fn take_result(&mut self, applied: Applied, took: Option<Micros>) {
+        let Replica { cx, order, executor, .. } = self;
+        let handover = handover_in(&applied.records).cloned();
+        order.executed(applied.records.len(), took);
+        if !applied.records.is_empty() {
+            let header = applied.header(order);
+            let own = executor.confirm_guess(cx, &applied.commit, &header);
+            order.headed(self.certifier.push(
+                cx,
+                (header, order.committee().clone()),
+                applied,
+                own,
+            ));
+        }
+        if executor.is_busy() || self.unsealer.is_waiting() {
+            assert!(handover.is_none(), "only a commit with an approval ends an epoch");
+        } else {
+            self.end_round(handover);
+        }
+    }
+
+    fn end_round(&mut self, handover: Option<Handover>) {
+        let Replica { cx, order, executor, .. } = self;
+        if let Some(handover) = handover {
+            order.begin_epoch(cx, handover);
+            self.asker.forget_answers();
+        }
+        if order.begin_checkpoint() {
+            self.checkpoints.begin(cx, order, || executor.ledger().snapshot());
+        }
+    }
+
+    /// Signs new headers, and reports the commits that have a quorum.
+    pub(super) fn certify(&mut self) {
+        let more_to_execute = self.must_pause();
+        self.certifier.try_offered(&mut self.cx, &self.order, more_to_execute);
+        if self.order.has_heard_the_group() && !self.order.is_resting(&self.cx) {
+            self.certifier.endorse(&self.cx);
+        }
+        let was_full = self.certifier.is_full();
+        while let Some((certified, executed_at)) = self.certifier.pop() {
+            let signed = &certified.commit.stored.header;
+            let height = signed.header.height;
+            let entry = Entry::Certificate(height, signed.signatures.into());
+            self.cx.append(Logged::Certificate(height), entry.encode(&[]));
+            self.cx.stages.certify.record(executed_at, self.cx.now.monotonic);
+            self.report_certified(certified);
+            self.notice_withheld_signatures();
+        }
+        if was_full && !self.certifier.is_full() {
+            self.cx.end_turn();
+        }
+        if let Some(height) = self.certifier.diverged() {
+            self.cx.halt(format!(
+                "this peer's ledger differs from the other three at height {height}"
+            ));
+        }
+    }
+
+    /// A member that sends blocks but no signatures would make the others wake the spare again and
+    /// again. A complaint keeps it awake.
+    fn notice_withheld_signatures(&mut self) {
+        let Replica { cx, order, certifier, .. } = self;
+        let is_behind = order.is_lagging() || cx.fetcher.is_catching_up(cx.now.monotonic);
+        if cx.is_spare() || is_behind || !order.is_caught_up(cx) {
+            return certifier.forgive();
+        }
+        order.complain_of_regulars(cx, certifier.withholding());
+    }
+
+    pub(super) fn report_certified(&mut self, certified: Certified) {
+        self.asker.progressed();
+        let stored = &certified.commit.stored;
+        let (height, commit) = (stored.header.header.height, codec::encode(stored).into());
+        self.cx.disk(DiskOp::AppendHistory { height, commit });
+        let replacement = handover_in(&certified.records).map(|it| it.replacement.clone());
+        self.cx.events.push_back(Event::Certified(certified));
+        let reseat = replacement.map(|new| Event::Reseat { seat: new.seat, member: new.member });
+        self.cx.events.extend(reseat);
+    }
+
+    /// Does this member's share of the group's work. Returns when its next block should be sent, if
+    /// that is known.
+    pub(super) fn take_part(&mut self) -> Option<Micros> {
+        self.unsealer.tend(&mut self.cx, &mut self.order, &self.executor);
+        let downstream = self.downstream();
+        self.order.tend_spare(&mut self.cx, &downstream);
+        if !self.unsealer.is_waiting() {
+            self.executor.speculate(&mut self.cx, &mut self.order, self.checkpoints.state_bytes());
+        }
+        self.spy();
+        self.propose(&downstream)
+    }
+
+    fn downstream(&self) -> Downstream {
+        let ledger = self.executor.idle_ledger().filter(|_| !self.unsealer.is_waiting());
+        Downstream {
+            is_full: self.certifier.is_full(),
+            executing: self.executor.oldest(),
+            needs_block: self.unsealer.owes_parts(),
+            uncertified_since: self.certifier.waiting_since(),
+            timer: ledger.and_then(|ledger| ledger.next_timer()),
+        }
+    }
+
+    fn propose(&mut self, downstream: &Downstream) -> Option<Micros> {
+        let Replica { cx, order, unsealer, insider, .. } = self;
+        let now = cx.now.monotonic;
+        if order.is_syncing() {
+            return Some(now);
+        }
+        let mut demand = order.demand(cx, downstream)?;
+        if let Some(at) = insider.as_ref().and_then(|it| it.time_block(cx, order, &mut demand)) {
+            return Some(at);
+        }
+        let mut draft = match order.draft(cx, demand) {
+            Ok(draft) => draft,
+            Err(later) => return later,
+        };
+        unsealer.release(order.fixed_by(&draft));
+        draft.batch = Batch::top_up(draft.batch, now, || unsealer.take_parts());
+        if let Some(insider) = insider {
+            draft.batch = insider.tamper(draft.batch, now);
+        }
+        order.make_block(cx, draft, self.checkpoints.is_wanted(cx, order.position()));
+        Some(now)
+    }
+
+    /// Sends blocks and header signatures. The next block is to go at `next_block_at`.
+    pub(super) fn broadcast(&mut self, next_block_at: Option<Micros>) {
+        let Replica { cx, order, .. } = self;
+        let (_, goes_to_all) = order.has_blocks_for(cx);
+        let endorsements = self.certifier.take_unsent(cx, next_block_at.filter(|_| !goes_to_all));
+        let guess = self.executor.release_guess(cx, order);
+        order.broadcast(cx, endorsements, guess);
+    }
+}
+
+fn handover_in(records: &[Record]) -> Option<&Handover> {
+    records.iter().find_map(|record| {
+        if let Record::Handover(handover) = record { Some(&**handover) } else { None }
+    })
+}
