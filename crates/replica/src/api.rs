@@ -139,7 +139,7 @@ pub enum Event {
     /// Ask a few peers of other groups for their wall clocks, and give the answers to
     /// [`crate::Replica::handle_time`].
     AskTime,
-    /// The replay has found what [`crate::Replica::append_note`] wrote.
+    /// No longer sent.
     Note(bytes::Bytes),
     /// The peer must stop.
     Halt(String),

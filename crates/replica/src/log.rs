@@ -15,9 +15,6 @@ pub enum Logged {
     Certificate(Height),
 }
 
-/// Starts a note of the peer's own. No block or certificate starts so.
-pub const NOTE: u8 = 0x7f;
-
 /// An entry's segment, and its number there.
 pub type Place = (u64, u32);
 
@@ -66,12 +63,6 @@ impl Log {
         self.next.1 += 1;
         self.segment_bytes += bytes.len() as u64;
         full.then_some(DiskOp::StartSegment(self.next.0)).into_iter().chain([DiskOp::Append(bytes)])
-    }
-
-    /// Adds an entry that the index leaves out, and that never ends a segment.
-    pub fn append_note(&mut self, note: &[u8]) -> DiskOp {
-        self.next.1 += 1;
-        DiskOp::Append([&[NOTE], note].concat().into())
     }
 
     /// The first entry that is `wanted`, and the bytes from there to the end.

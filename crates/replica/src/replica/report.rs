@@ -15,23 +15,6 @@ impl<M: Machine> Replica<M> {
         self.executor.ledger()
     }
 
-    /// Adds a note of the caller's own to the log. It is on disk no later than this member's next
-    /// block. A later run is sure to replay it only while it is in the newest segment.
-    pub fn append_note(&mut self, note: &[u8]) {
-        let append = self.cx.log.append_note(note);
-        self.cx.disk(append);
-    }
-
-    /// Makes the notes so far durable. The caller must keep the reply with this `token` to itself.
-    pub fn sync_notes(&mut self, token: u64) {
-        self.cx.disk(harbourline_types::io::DiskOp::Sync(token));
-    }
-
-    /// Whether its disk may lack something that it signed (K2).
-    pub fn is_in_doubt(&self) -> bool {
-        self.order.is_in_doubt()
-    }
-
     pub fn is_executing(&self) -> bool {
         self.executor.is_busy()
     }
