@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Leaves out one check at a time in a copy of the workspace, and shows which tests notice.
-# Fails if an omission goes unnoticed or can no longer be planted. An argument picks them by name.
+# Fails if an omission goes unnoticed or can no longer be planted, or if the random tests alone
+# find fewer than nine in ten. An argument picks them by name.
 set -euo pipefail
 source "$(dirname "$0")/../../scripts/work-in-a-copy"
 only=${1:-}
-missed=0
+planted=0 by_chance=0 missed=0
 
 # The check's text is replaced by `true`, or by a fourth argument.
 omit() {
@@ -14,7 +15,9 @@ omit() {
     printf '%s\n' "${source/"$check"/"${4-true}"}" >"$file"
     found=$(cargo test -p harbourline-verify --test belonging 2>&1 | awk '/^test .*FAILED$/ { print "    " $2 }' || true)
     printf '%s\n' "$source" >"$file"
-    [[ -n $found ]] || missed=1
+    planted=$((planted + 1))
+    [[ $found != *random* ]] || by_chance=$((by_chance + 1))
+    [[ -n $found ]] || missed=$((missed + 1))
     printf '%s\n%s\n' "$name" "${found:-    NOT FOUND}"
 }
 
@@ -52,4 +55,18 @@ omit 'the replaced order is the one named' facts.rs 'order.replaces == Some(repl
 omit "the request's signature holds" saved.rs 'verifier.all_valid([signed])'
 omit 'each fill is agreed' saved.rs 'certificate.verify(&mut verifier)?;' ''
 omit 'each fill came before the answer' saved.rs 'at < answer'
-exit $missed
+omit "a proof's fills add up to the order's end" proof/life.rs 'u128::from(end.value.0) == traded'
+omit 'each claim names the one before' proof/life.rs 'is_chain &&' ''
+omit "the proof's request is the owner's" proof/life.rs 'signed.value.owner == self.owner'
+omit 'a proved trade keeps the price' proof/mod.rs 'limit.side.accepts(limit.price, trade.price)'
+omit 'a proved trade keeps the size' proof/mod.rs '&& left[leg].is_some()' ''
+omit 'a proved trade keeps the market and side' proof/mod.rs '(limit.market, limit.side) == (trade.id.market, trade.side)'
+omit 'each grant came before the cancel' proof/mod.rs 'grant.at < cancel.at'
+omit 'places count up' proof/claims.rs 'is_new || waiting.remove(place)' 'is_new | waiting.remove(place) | true'
+omit 'no claim passes one that waits' proof/claims.rs 'waiting.first().is_none_or(|first| first > place)'
+omit "the claimant's limit reaches the offer" proof/claims.rs 'wanted.side.accepts(wanted.price, limit.price)'
+omit 'the claimant named no other offer' proof/claims.rs 'offers.is_empty() &&' ''
+omit 'a grant is no refusal' proof/claims.rs 'Served::Elsewhere(lots))' 'Served::Refused(Reason::NotEnoughOffered))'
+omit "a match's place is the claimant's own" proof/claims.rs 'has_other_claimants && is_reserved' 'false'
+echo "Of $planted, the random tests found $by_chance, and $missed went unnoticed."
+((missed == 0 && 10 * by_chance >= 9 * planted))

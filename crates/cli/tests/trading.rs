@@ -459,7 +459,17 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
 fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
     let mut dev = Dev::start();
     let offer = dev.id("alice", "sell BTC/EUR 1 60000");
+    let twin = dev.id("alice", "sell BTC/EUR 1 60000");
     let first = dev.id("bob", &format!("take {offer} 0.4"));
+    let whole = dev.id("bob", "buy BTC/EUR 0.1 60000 --tif ioc");
+    let rival = dev.json("nobody", &format!("prove claims {twin} --claimant {whole}"));
+    assert_eq!(rival["claims"][0]["result"], "granted 0.100 of other offers");
+    dev.fails(
+        "bob",
+        &format!("prove claims {twin} --claimant {first}"),
+        "no record that the other",
+    );
+    dev.text("alice", &format!("cancel {twin}"));
     let second = dev.id("carol", "buy BTC/EUR 5 61000 --tif ioc");
     let late = dev.id("bob", "buy BTC/EUR 1 60000 --tif ioc");
     let bid = dev.id("bob", "buy GOLD/EUR 3 2000");
@@ -473,10 +483,10 @@ fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
     assert_eq!([&limit["limits"][0]["price"], &limit["trades"][0]["price"]], ["61000", "60000"]);
     assert_eq!(prove(&format!("limit {sweep}"), "sweep")["trades"][0]["price"], "2000");
     let claims = prove(&format!("claims {offer} --claimant {late}"), "claims");
-    assert_eq!(column(&claims["claims"], "place"), json!(["1", "2", null]));
-    assert_eq!(column(&claims["claims"], "claimant"), json!([first, second, late]));
-    assert_eq!(column(&claims["claims"], "traded"), json!(["0.400", "0.600", "0.000"]));
-    assert_eq!(dev.json("bob", &format!("claims {offer}"))[1]["result"], "reserved 0.600");
+    assert_eq!(column(&claims["claims"], "place"), json!(["1", "2", "3", null]));
+    assert_eq!(column(&claims["claims"], "claimant"), json!([first, whole, second, late]));
+    assert_eq!(column(&claims["claims"], "traded"), json!(["0.400", "0.100", "0.500", "0.000"]));
+    assert_eq!(dev.json("bob", &format!("claims {offer}"))[2]["result"], "reserved 0.500");
     let cancel = prove(&format!("cancel {bid}"), "cancel");
     assert_eq!(
         [&cancel["trades"][0]["size"], &cancel["end"]["what"]],
@@ -493,6 +503,40 @@ fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
     }
     dev.edit("limit", "other", |text| text.replace(&second, &first));
     dev.fails("nobody", "verify other", "no record that the order ran");
+    dev.edit("limit", "noted", |text| text.replacen('{', "{\"note\": 1,", 1));
+    dev.fails(
+        "nobody",
+        "verify noted",
+        "not a proof file as that was written: unknown field `note`",
+    );
+
+    let genesis = harbourline_node::load_genesis(&dev.dir.path().join("net/genesis.json")).unwrap();
+    dev.edit("limit", "broken", |text| at_twice_the_price(&genesis, &text));
+    let broken = dev.output("nobody", "verify broken --offline --json");
+    let said: Value = serde_json::from_slice(&broken.stdout).unwrap();
+    assert_eq!((broken.status.code(), &said["holds"]), (Some(3), &json!(false)));
+}
+
+/// A proof's file, had its group signed each trade at twice the price.
+fn at_twice_the_price(genesis: &harbourline_types::Genesis, proof: &str) -> String {
+    use base64::prelude::*;
+    use harbourline_types::{Digest, Extract, Record, codec, fixture};
+    let mut proof: Value = serde_json::from_str(proof).unwrap();
+    for text in proof["records"].as_array_mut().unwrap() {
+        let bytes = BASE64_STANDARD.decode(text.as_str().unwrap()).unwrap();
+        let extract: Extract = codec::decode(&bytes).unwrap();
+        let mut records: Vec<_> = extract.decoded().map(|(_, record)| record).collect();
+        for record in &mut records {
+            if let Record::Filled(filled) = record {
+                filled.terms.trades.iter_mut().for_each(|trade| trade.price *= 2);
+            }
+        }
+        let (header, all) = (extract.header.header, Vec::from_iter(0..records.len() as u32));
+        let place = (header.group, header.height, header.time);
+        let signed = fixture::certify(genesis, place, Digest::ZERO, &records).extract(&all);
+        *text = BASE64_STANDARD.encode(codec::encode(&signed)).into();
+    }
+    proof.to_string()
 }
 
 #[test]

@@ -8,6 +8,7 @@ pub mod frame;
 pub mod keyfile;
 pub mod roster_file;
 pub mod tls;
+pub mod verified_list;
 pub mod wire;
 
 pub use rustls;

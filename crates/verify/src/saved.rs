@@ -1,7 +1,7 @@
 //! A certificate file: an answer with its request and its fills, which anyone can check offline.
 
 use crate::answer::effects;
-use crate::{Answer, Evidence, Facts, Fill, Misfit, Proven, Signed, Told, request_in};
+use crate::{Answer, Evidence, Facts, Fill, Form, Misfit, Proven, Signed, Told, request_in};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use harbourline_types::{
     CertificateError, Extract, FillCertificate, FillStage, Genesis, NetworkId, Record, RecordRef,
@@ -10,11 +10,23 @@ use harbourline_types::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
-/// Why a certificate file proves nothing.
+/// Why a file proves nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum SavedError {
-    #[error("it is not a certificate file: {0}")]
+    #[error("it is not UTF-8 text; save it as UTF-8, or from a spreadsheet as \"CSV UTF-8\"")]
+    NotText,
+    #[error("its JSON is damaged: {0}")]
+    NotJson(serde_json::Error),
+    #[error("it is not {0} as that was written: {1}")]
+    Fields(Form, serde_json::Error),
+    #[error("it is damaged: {0}")]
     Malformed(String),
+    #[error(
+        "it has only one pair's part of a wider fill; get the whole with `harbourline certificate {0}`"
+    )]
+    OnePair(RecordRef),
+    #[error(transparent)]
+    Statement(#[from] crate::statement::StatementError),
     #[error("it belongs to the network {0}, not to this genesis file's")]
     OtherNetwork(NetworkId),
     #[error(transparent)]
@@ -26,7 +38,7 @@ pub enum SavedError {
 }
 
 /// The file's JSON. It holds nothing but what is signed, so no part of it can mislead.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SavedCertificate {
     network: NetworkId,
@@ -34,6 +46,9 @@ pub struct SavedCertificate {
     records: Vec<String>,
     /// Each an encoded [`FillCertificate`], in base64.
     fills: Vec<String>,
+    /// As `records`. See [`crate::Grounds`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) vouchers: Vec<String>,
 }
 
 /// What a certificate file proves.
@@ -51,11 +66,6 @@ pub(crate) fn to_text(value: &impl Serialize) -> String {
 pub(crate) fn from_text<T: Serialize + DeserializeOwned>(text: &str) -> Result<T, String> {
     let bytes = BASE64_STANDARD.decode(text).map_err(|error| error.to_string())?;
     codec::decode_canonical(&bytes).map_err(|error| error.to_string())
-}
-
-pub(crate) fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, SavedError> {
-    let parsed = serde_json::from_str(text.trim_start_matches('\u{feff}'));
-    parsed.map_err(|error| SavedError::Malformed(error.to_string()))
 }
 
 /// Verifies encoded extracts.
@@ -95,7 +105,16 @@ impl SavedCertificate {
     /// A file that proves these fills, and nothing about any order as a whole.
     pub fn of_fills(genesis: &Genesis, fills: &[Fill]) -> SavedCertificate {
         let fills = fills.iter().map(|fill| to_text(&fill.certificate())).collect();
-        SavedCertificate { network: *genesis.id(), records: Vec::new(), fills }
+        SavedCertificate {
+            network: *genesis.id(),
+            records: Vec::new(),
+            fills,
+            vouchers: Vec::new(),
+        }
+    }
+
+    pub(crate) fn vouched(self, vouchers: Vec<String>) -> SavedCertificate {
+        SavedCertificate { vouchers, ..self }
     }
 
     pub fn to_json(&self) -> String {
@@ -103,7 +122,7 @@ impl SavedCertificate {
     }
 
     pub fn from_json(text: &str) -> Result<SavedCertificate, SavedError> {
-        from_json(text)
+        Form::Certificate.parse(text)
     }
 
     /// Checks every signature and proof against `genesis` alone, and that they belong together.
@@ -170,34 +189,23 @@ fn precedes(certificate: &FillCertificate, answer: RecordRef) -> bool {
 
 /// A broker's JSON for one fill, as the web page shows it. Only `evidence` is signed.
 #[derive(Deserialize)]
-pub struct ServedFill {
+pub(crate) struct ServedFill {
     at: String,
     evidence: Vec<String>,
 }
 
 impl ServedFill {
-    /// As [`SavedCertificate::headers`].
-    pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
-        headers(&self.evidence).collect()
-    }
-
-    pub fn from_json(text: &str) -> Result<ServedFill, SavedError> {
-        from_json(text)
-    }
-
-    /// What the evidence proves of the fill, whatever the other fields say.
-    pub fn verify(&self, genesis: &Arc<Genesis>) -> Result<Proved, SavedError> {
+    /// The certificate in its evidence, whatever the other fields say.
+    pub fn certificate(&self, genesis: &Arc<Genesis>) -> Result<SavedCertificate, SavedError> {
         let at = self.at.parse().map_err(SavedError::Malformed)?;
         let mut verifier = Verifier::new(genesis.clone());
         let mut evidence = evidence(&mut verifier, &self.evidence)?;
         evidence.gather(at, &mut verifier, |_| None);
         if matches!(evidence.get(at), Some(Record::Filled(it)) if it.stage == FillStage::PairSettled)
         {
-            return Err(SavedError::Malformed(format!(
-                "it has only one pair's part of a wider fill; get the whole with `harbourline certificate {at}`"
-            )));
+            return Err(SavedError::OnePair(at));
         }
         let fill = Fill::assemble(genesis, at, &evidence).ok_or(CertificateError::Unproven)?;
-        Ok(Proved { facts: None, fills: vec![fill.terms] })
+        Ok(SavedCertificate::of_fills(genesis, &[fill]))
     }
 }

@@ -13,7 +13,7 @@ from .evidence import Evidence
 from .facts import legs_of
 from .lives import Life, in_order, opened_for, rank
 from .results import Trade
-from .steps import Declined, Fill, FillId, Granted
+from .steps import Declined, Fill, FillId, Granted, Leg
 from .trades import own_trades
 from .transport import Query
 from .wire import Id, Place, Ref, Sweep, Take, struct
@@ -26,8 +26,9 @@ class Proof:
     """`holds` says whether the group kept the promise. `file` is for `harbourline verify`.
 
     Only a proof of a limit has the trades' fees. `claimants_fills` are the fills in which the
-    claimant that was asked about tried this offer; one that is not among `claims` came too late.
-    If the order had not ended, the proof reaches only to the time `open_at`.
+    claimant that was asked about asked for this offer. One that is not among `claims` got none of
+    it: it was refused, or filled from other offers. If the order had not ended, the proof
+    reaches only to the time `open_at`.
     """
 
     kind: ProofKind
@@ -147,19 +148,32 @@ def _all_precede(places: Iterable[Ref], later: Ref) -> bool:
 
 
 def _attempts(evidence: Evidence, life: Life, claimant: Id) -> tuple[FillId, ...]:
-    """The claimant's fills that asked for the offer's side of the book, and got an answer."""
-    answered = {claim.fill for claim in life.claims().values()}
-    for _, sent in evidence.of(life.order.group, r.Sent):
-        if isinstance(sent.message, Fill) and isinstance(sent.message.step, Declined | Granted):
-            answered.add(sent.message.fill)
-    wanted = (life.offer.market, life.offer.side.opposite) if life.offer else None
+    """The claimant's fills that asked for the offer, and got an answer."""
+    placed = {claim.fill for claim in life.claims().values()}
+    answers = {
+        record.message.fill: record.message.step
+        for record in life.records.values()
+        if isinstance(record, r.Sent) and isinstance(record.message, Fill)
+        if isinstance(record.message.step, Declined | Granted)
+    }
     opens = (opened_for(record, claimant) for record in in_order(evidence, claimant.group).values())
     fills = {
         fill: None
         for fill, opening in filter(None, opens)
-        if fill.home == claimant.group and fill in answered
-        if any((leg.limit.market, leg.limit.side) == wanted for leg in opening.legs)
+        if fill.home == claimant.group and (fill in placed or fill in answers)
+        if any(leg.claimant.order == claimant and _asks_for(leg, life) for leg in opening.legs)
     }
     if not fills:
-        raise Forged("there is no record that the other order's claim reached this offer's book")
+        raise Forged("there is no record that the other order claimed this offer")
+    for answer in (answers[fill] for fill in fills if fill not in placed):
+        if isinstance(answer, Granted) and any(t.offer.order == life.order for t in answer.trades):
+            raise Forged("the records leave out a claim")
     return tuple(fills)
+
+
+def _asks_for(leg: Leg, life: Life) -> bool:
+    """By name, or with a limit that reaches the offer."""
+    offer = life.offer
+    if not offer or (leg.limit.market, leg.limit.side) != (offer.market, offer.side.opposite):
+        return False
+    return life.order in leg.offers if leg.offers else leg.limit.accepts(offer.price)

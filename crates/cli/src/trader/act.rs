@@ -109,7 +109,7 @@ impl Acting {
             eprintln!("warning: the certificate lacks the signed request: {error}");
         }
         // The exit status says what the action did, so that a script does not send it again.
-        if let Err(error) = Save::write(file, client.genesis(), &answer) {
+        if let Err(error) = Save::write(file, (&self.online, client), &answer).await {
             eprintln!("warning: {error:#}; try `harbourline fate {} --save FILE`", answer.id);
         }
         result.map(drop).map_err(Into::into)

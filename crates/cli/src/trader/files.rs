@@ -3,14 +3,12 @@
 use super::options::{Assets, Online, Signer, time};
 use super::report::Report;
 use super::show;
-use super::signers::{self, Grounds};
+use super::signers::{self, Vouch};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbourline_client::proof::SavedProof;
-use harbourline_client::{Answer, SavedCertificate, ServedFill, statement};
+use harbourline_client::{Answer, CheckedFile, Client, Contents, Form, SavedCertificate};
 use harbourline_replica::{Accusation, Evidence};
 use harbourline_types::{Genesis, Millis, RecordRef};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tempfile::NamedTempFile;
@@ -31,17 +29,74 @@ impl NewFile {
         Ok(NewFile { path: path.to_owned(), draft })
     }
 
-    pub fn write(self, text: &str) -> Result<()> {
-        self.finish(|draft| draft.write_all(text.as_bytes()))
+    /// Writes what a client has just fetched, with all that will let it verify offline.
+    async fn keep(
+        self,
+        file: &mut CheckedFile,
+        (online, client): (&Online, &Client),
+    ) -> Result<()> {
+        if let Err(error) =
+            signers::check(file, (&online.offline, Some(client)), Vouch::Retired).await
+        {
+            anstream::eprintln!(
+                "warning: {} may not verify offline: {error:#}",
+                self.path.display()
+            );
+        }
+        self.write(client.genesis(), file)
     }
 
-    fn finish(
-        mut self,
-        write: impl FnOnce(&mut NamedTempFile) -> std::io::Result<()>,
-    ) -> Result<()> {
-        let written = write(&mut self.draft).and_then(|()| self.draft.as_file().sync_all());
+    fn write(mut self, genesis: &Genesis, file: &CheckedFile) -> Result<()> {
+        let written = file.write(genesis, &mut self.draft);
+        let written = written.and_then(|()| self.draft.as_file().sync_all());
         let kept = written.and_then(|()| Ok(self.draft.persist_noclobber(&self.path)?));
         kept.map(drop).with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
+
+/// A genuine proof shows that a group broke its promise. The process then ends with this status.
+#[derive(Debug)]
+pub struct PromiseBroken;
+
+impl PromiseBroken {
+    /// 1 is any failure, and 2 a mistake on the command line.
+    pub const STATUS: i32 = 3;
+}
+
+impl std::fmt::Display for PromiseBroken {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the proof is genuine, and shows that a promise was broken")
+    }
+}
+
+impl std::error::Error for PromiseBroken {}
+
+/// Saves a file that has just been made, if that is wanted, and shows what it proves.
+pub async fn conclude(
+    mut made: CheckedFile,
+    file: Option<NewFile>,
+    (online, client): (&Online, &Client),
+) -> Result<()> {
+    if let Some(file) = file {
+        file.keep(&mut made, (online, client)).await?;
+    }
+    online.print(report(client.genesis(), &made, Vec::new()))?;
+    verdict(&made)
+}
+
+/// `unchecked` lists what a certificate's kind of file leaves open.
+fn report(genesis: &Genesis, file: &CheckedFile, unchecked: Vec<&str>) -> Report {
+    match &file.contents {
+        Contents::Certificate(_, proved) => show::proved(genesis, proved, unchecked),
+        Contents::Proof(_, finding) => super::prove::finding(genesis, finding),
+        Contents::Statement(statement) => show::statement(genesis, statement),
+    }
+}
+
+fn verdict(file: &CheckedFile) -> Result<()> {
+    match &file.contents {
+        Contents::Proof(_, finding) if !finding.holds => Err(PromiseBroken.into()),
+        _ => Ok(()),
     }
 }
 
@@ -57,10 +112,15 @@ impl Save {
         self.save.as_deref().map(NewFile::create).transpose()
     }
 
-    pub fn write(file: Option<NewFile>, genesis: &Genesis, answer: &Answer) -> Result<()> {
-        let Some(file) = file else { return Ok(()) };
-        let saved = file.write(&SavedCertificate::of(genesis, answer).to_json());
-        saved.with_context(|| {
+    pub async fn write(
+        file: Option<NewFile>,
+        to: (&Online, &Client),
+        answer: &Answer,
+    ) -> Result<()> {
+        let (Some(file), genesis) = (file, to.1.genesis()) else { return Ok(()) };
+        let saved = SavedCertificate::of(genesis, answer);
+        let keep = async { file.keep(&mut CheckedFile::certificate(genesis, saved)?, to).await };
+        keep.await.with_context(|| {
             format!("{} was answered, but its certificate was not saved", answer.id)
         })
     }
@@ -83,9 +143,7 @@ impl Certificate {
         let fill =
             fill.with_context(|| format!("no fill's certificate is kept for {}", self.record))?;
         let saved = SavedCertificate::of_fills(&genesis, &[fill]);
-        let report = show::proved(&genesis, &saved.verify(&genesis)?, Vec::new());
-        file.map(|file| file.write(&saved.to_json())).transpose()?;
-        self.online.print(report)
+        conclude(CheckedFile::certificate(&genesis, saved)?, file, (&self.online, &client)).await
     }
 }
 
@@ -109,24 +167,27 @@ impl Statement {
         let ((client, genesis), file) = (self.online.connect()?, NewFile::create(&self.file)?);
         let (account, assets) = (self.signer.account()?, self.assets.groups(&genesis)?);
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
-        file.finish(|draft| statement.write_csv(&genesis, draft))?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
             let (symbol, omitted) = (&genesis.assets[part.asset.index()].symbol, part.omitted());
             anstream::eprintln!(
                 "warning: {symbol}'s custodians no longer keep the account's first {omitted} changes"
             );
         }
-        self.online.print(show::statement(&genesis, &statement))
+        conclude(CheckedFile::statement(statement), Some(file), (&self.online, &client)).await
     }
 }
 
 #[derive(Args)]
 pub struct Verify {
-    /// A certificate that --save wrote, or a statement. The name of one that a spreadsheet saved must end in .csv
+    /// A certificate or proof that --save wrote, or a statement
     file: PathBuf,
-    /// Go by the roster file alone. A file whose signers have been replaced then cannot be checked
+    /// Ask nobody. If the file's signers have been replaced, it must have been saved or verified
+    /// here before, or been renewed since
     #[arg(long)]
     offline: bool,
+    /// Renew the file: write a copy with the present members' word for it, which anyone can check offline
+    #[arg(long, value_name = "FILE", conflicts_with = "offline")]
+    save: Option<PathBuf>,
     #[command(flatten)]
     online: Online,
 }
@@ -135,40 +196,36 @@ impl Verify {
     pub async fn run(self) -> Result<()> {
         let (genesis, name) = (self.online.offline.genesis()?, self.file.display());
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
-        let check = async {
-            if let Ok(accusation) = serde_json::from_slice(&bytes) {
-                return check_accusation(&genesis, &accusation);
-            }
-            let (report, grounds) = self.read(&genesis, &bytes)?;
-            let signers = signers::check(&grounds, &self.online, self.offline).await?;
-            anyhow::Ok(report.with("signers", signers))
-        };
-        self.online.print(check.await.with_context(|| format!("{name} does not verify"))?)
+        let copy = self.save.as_deref().map(NewFile::create).transpose()?;
+        let checked = self.check(&genesis, &bytes).await;
+        let (report, file) = checked.with_context(|| format!("{name} does not verify"))?;
+        if let Some(copy) = copy {
+            copy.write(
+                &genesis,
+                file.as_ref().context("evidence against a member needs no renewal")?,
+            )?;
+        }
+        self.online.print(report)?;
+        file.as_ref().map_or(Ok(()), verdict)
     }
 
-    /// What the file proves if its signers were members, and what they signed.
-    fn read(&self, genesis: &Arc<Genesis>, bytes: &[u8]) -> Result<(Report, Grounds)> {
-        let is_csv = self.file.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("csv"));
-        if is_csv || statement::starts_as_written(bytes) {
-            let statement = statement::verify(genesis, bytes)?;
-            return Ok((show::statement(genesis, &statement), statement.headers().into()));
+    async fn check(
+        &self,
+        genesis: &Arc<Genesis>,
+        bytes: &[u8],
+    ) -> Result<(Report, Option<CheckedFile>)> {
+        let (form, text) = Form::of(bytes)?;
+        if form == Form::Accusation {
+            return Ok((check_accusation(genesis, &form.parse(text)?)?, None));
         }
-        let text = str::from_utf8(bytes)?;
-        if let Ok(proof) = SavedProof::from_json(text) {
-            return Ok((
-                super::prove::finding(genesis, &proof.verify(genesis)?),
-                proof.headers().into(),
-            ));
-        }
-        let certificate = |proved, headers, unchecked| {
-            (show::proved(genesis, &proved, unchecked), Grounds { headers, proved: Some(proved) })
-        };
-        if let Ok(served) = ServedFill::from_json(text) {
-            let unchecked = vec!["the file's other fields, which only a broker vouches for"];
-            return Ok(certificate(served.verify(genesis)?, served.headers(), unchecked));
-        }
-        let saved = SavedCertificate::from_json(text)?;
-        Ok(certificate(saved.verify(genesis)?, saved.headers(), Vec::new()))
+        let mut file = CheckedFile::read(genesis, form, text)?;
+        let client = (!self.offline).then(|| self.online.connect()).transpose()?.map(|it| it.0);
+        let vouch = if self.save.is_some() { Vouch::Afresh } else { Vouch::Retired };
+        let signers =
+            signers::check(&mut file, (&self.online.offline, client.as_ref()), vouch).await?;
+        let unchecked = (form == Form::ServedFill)
+            .then_some("the file's other fields, which only a broker vouches for");
+        Ok((report(genesis, &file, Vec::from_iter(unchecked)).with("signers", signers), Some(file)))
     }
 }
 

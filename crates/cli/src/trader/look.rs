@@ -7,7 +7,7 @@ use super::{prove, show};
 use anyhow::Result;
 use clap::Args;
 use harbourline_client::proof::{Claim, Dated, Detail, Kind, Question};
-use harbourline_types::{ActionId, Claimed, FillId, Level, Limit, Side};
+use harbourline_types::{ActionId, FillId, Level, Limit, Side};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -173,7 +173,7 @@ impl Fate {
         note_doubt(standing.fate.in_doubt());
         self.online.print(show::standing(&genesis, self.id, &standing))?;
         match &standing.answer {
-            Some(answer) => Save::write(file, &genesis, answer),
+            Some(answer) => Save::write(file, (&self.online, &client), answer).await,
             None if file.is_some() => anyhow::bail!("there is no answer to save"),
             None => Ok(()),
         }
@@ -200,9 +200,7 @@ impl Claims {
             Some(open) => {
                 let found = client.claims(self.offer, open.last_claim, self.limit).await?;
                 let claims = found.iter().rev().map(|(at, claim)| {
-                    let Claimed { place, fill, result, .. } = claim.value;
-                    let value =
-                        Claim { place: Some(place), fill, claimant: None, result, traded: 0 };
+                    let value = Claim::from(&claim.value);
                     Dated { at: *at, time: claim.proof.header().time, value }
                 });
                 (Some(open.limit.market), claims.collect())

@@ -67,10 +67,20 @@ pub enum Command {
     /// Export an account's history as CSV, with its certificates
     Statement(files::Statement),
     /// Check a certificate, proof or statement against the genesis file, and that its signers were members
+    ///
+    /// Exits 0 if it verifies, 1 if it does not, and 3 if it is a genuine proof that a promise was broken.
     Verify(files::Verify),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
+    let result = run_until_signal(command);
+    if result.as_ref().is_err_and(anyhow::Error::is::<files::PromiseBroken>) {
+        std::process::exit(files::PromiseBroken::STATUS);
+    }
+    result
+}
+
+fn run_until_signal(command: Command) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // These send nothing, and may compute for too long to notice a signal that is caught.
     if let Command::Verify(_) | Command::Statement(_) = command {

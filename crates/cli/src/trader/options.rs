@@ -5,7 +5,7 @@ use super::sent;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbourline_client::{Client, Config, PerGroup, Trader};
-use harbourline_link::{keyfile, roster_file};
+use harbourline_link::{keyfile, roster_file, verified_list};
 use harbourline_types::{Account, Genesis, GroupId, Millis};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -53,6 +53,11 @@ impl Offline {
     /// Where the handovers that have been seen since the genesis file are kept.
     pub fn roster_file(&self) -> PathBuf {
         roster_file::beside(&self.genesis)
+    }
+
+    /// Where the saved files that present members have stood behind are listed.
+    pub fn verified_list(&self) -> PathBuf {
+        verified_list::beside(&self.genesis)
     }
 
     pub fn print(&self, report: Report) -> Result<()> {

@@ -1,14 +1,14 @@
 //! `harbourline prove`, and what a proof looks like.
 
-use super::files::Save;
+use super::files::{Save, conclude};
 use super::options::Online;
 use super::report::Report;
 use super::show::{self, Names};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use harbourline_client::proof::{Claim, Dated, Detail, End, Finding, Kind, Question};
-use harbourline_client::time_text;
-use harbourline_types::{ActionId, ClaimResult, Genesis, Limit, MarketId};
+use harbourline_client::proof::{Claim, Dated, Detail, End, Finding, Kind, Question, Served};
+use harbourline_client::{CheckedFile, time_text};
+use harbourline_types::{ActionId, Genesis, Limit, MarketId};
 use serde_json::json;
 
 #[derive(Subcommand)]
@@ -47,9 +47,7 @@ impl Prove {
         let ((client, genesis), file) = (online.connect()?, save.prepare()?);
         let proof = client.prove(Question { kind, order, claimant }).await;
         let proof = proof.with_context(|| format!("cannot make the proof for {order}"))?;
-        let report = finding(&genesis, &proof.verify(&genesis)?);
-        file.map(|file| file.write(&proof.to_json())).transpose()?;
-        online.print(report)
+        conclude(CheckedFile::proof(&genesis, proof)?, file, (&online, &client)).await
     }
 }
 
@@ -69,9 +67,11 @@ fn event<T>(dated: &Dated<T>, what: impl ToString) -> Report {
 /// The place, time, fill and result of a claim on an offer in `market`.
 pub fn claim(names: &mut Names, market: Option<MarketId>, claim: &Dated<Claim>) -> [String; 4] {
     let result = match claim.value.result {
-        ClaimResult::Queued => "queued".to_owned(),
-        ClaimResult::Reserved(lots) => format!("reserved {}", names.size(market, lots)),
-        ClaimResult::Refused(reason) => format!("refused: {reason}"),
+        Served::Queued => "queued".to_owned(),
+        Served::Reserved(lots) => format!("reserved {}", names.size(market, lots)),
+        Served::Refused(reason) => format!("refused: {reason}"),
+        Served::Elsewhere(0) => "granted nothing".to_owned(),
+        Served::Elsewhere(lots) => format!("granted {} of other offers", names.size(market, lots)),
     };
     let place = claim.value.place.map(|place| place.to_string()).unwrap_or_default();
     [place, time_text(claim.time), claim.value.fill.to_string(), result]
@@ -80,7 +80,8 @@ pub fn claim(names: &mut Names, market: Option<MarketId>, claim: &Dated<Claim>) 
 fn claims(names: &mut Names, market: Option<MarketId>, claims: &[Dated<Claim>]) -> Report {
     let rows = claims.iter().map(|dated| {
         let [place, time, fill, result] = claim(names, market, dated);
-        let claimant = dated.value.claimant.map(|order| order.to_string()).unwrap_or_default();
+        let claimant =
+            Vec::from_iter(dated.value.claimants.iter().map(ActionId::to_string)).join(",");
         let traded = names.size(market, dated.value.traded);
         [place, time, fill, result, traded, claimant, dated.at.to_string()]
     });

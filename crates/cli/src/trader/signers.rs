@@ -1,67 +1,92 @@
 //! `verify`'s last step: whether the keys that signed a file spoke for their groups (T2, T4).
 
-use super::options::Online;
+use super::options::Offline;
 use super::report::Report;
-use anyhow::{Result, bail};
-use harbourline_client::{Client, Error, Proved};
-use harbourline_link::roster_file;
-use harbourline_types::{Genesis, GroupId, Header, Kinship, SignedHeader, Warrant};
+use anyhow::{Result, anyhow, bail};
+use harbourline_client::{CheckedFile, Client, Contents, Error, NeverMembers};
+use harbourline_link::{roster_file, verified_list};
+use harbourline_types::{Genesis, GroupId, Header};
 use serde_json::json;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// How long the network has to show itself, before the check goes on without it.
 const REACH_WITHIN: Duration = Duration::from_secs(3);
 
-/// What a file's claims rest on.
-pub struct Grounds {
-    pub headers: Vec<Arc<SignedHeader>>,
-    /// What a certificate says. It is held against history if it was countersigned.
-    pub proved: Option<Proved>,
+/// What the present members are asked to vouch for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Vouch {
+    /// What only retired keys stand behind.
+    Retired,
+    /// The whole file, so that its next renewal needs only recent history.
+    Afresh,
 }
 
-impl From<Vec<Arc<SignedHeader>>> for Grounds {
-    fn from(headers: Vec<Arc<SignedHeader>>) -> Grounds {
-        Grounds { headers, proved: None }
-    }
-}
-
-/// Fails unless present members stand behind every header. Says what that rests on.
+/// Fails unless present members stand behind the file, or did when this user last checked it. Adds
+/// their vouchers to it, and says what is left unchecked.
 pub async fn check(
-    Grounds { headers, proved }: &Grounds,
-    online: &Online,
-    offline: bool,
+    file: &mut CheckedFile,
+    (local, client): (&Offline, Option<&Client>),
+    vouch: Vouch,
 ) -> Result<Report> {
-    let genesis = online.offline.genesis()?;
-    let client = (!offline).then(|| online.connect()).transpose()?.map(|(client, _)| client);
-    let (mut roster, witnesses) = match &client {
+    let genesis = local.genesis()?;
+    let (roster, witnesses) = match client {
         Some(client) => client.with_timeout(REACH_WITHIN).survey().await?,
-        None => (roster_file::load(&online.offline.roster_file(), &genesis)?, Vec::new()),
+        None => (roster_file::load(&local.roster_file(), &genesis)?, Vec::new()),
     };
-    // The file's own later epochs count against its earlier ones.
-    for signed in headers {
-        if roster.kinship(&signed.lineage) == Kinship::Later {
-            roster.set(&signed.lineage);
-        }
-    }
-    let mut retired = Vec::new();
-    for signed in headers {
-        match roster.warrant(&genesis, signed) {
-            Warrant::Present => {}
-            Warrant::Retired if retired.contains(&signed.header) => {}
-            Warrant::Retired => retired.push(signed.header),
-            Warrant::Rival => {
-                bail!("its signers were never members of {}", symbol(&genesis, signed.header.group))
+    let unsupported = |file: &CheckedFile| {
+        file.grounds.unsupported(&genesis, roster.clone()).map_err(|NeverMembers(group)| {
+            anyhow!("its signers were never members of {}", symbol(&genesis, group))
+        })
+    };
+    let mut retired = unsupported(file)?;
+    let mut why =
+        "that takes the running network, or a copy that `verify --save` has renewed".into();
+    if let Some(client) = client.filter(|_| !witnesses.is_empty()) {
+        let asked = if vouch == Vouch::Afresh { file.grounds.newest(&genesis) } else { retired };
+        let verdicts = verdicts(client, &asked, file).await;
+        retired = unsupported(file)?;
+        for (header, verdict) in asked.iter().zip(verdicts.iter().flatten()) {
+            let group = symbol(&genesis, header.group);
+            match verdict {
+                Some(false) => {
+                    bail!("retired keys signed it, and it is not in the history of {group}")
+                }
+                Some(true) if header.countersigned().is_none() => {}
+                Some(true) if vouch == Vouch::Retired => retired.retain(|other| other != header),
+                Some(true) => bail!(
+                    "its answer was signed ahead of its commit, so {group} cannot vouch for it; \
+                     save the committed one with `harbourline fate` or `harbourline certificate`"
+                ),
+                None => {}
             }
         }
+        why = verdicts.map_or_else(
+            |error| error.to_string(),
+            |_| "the members do not hold that part of history".into(),
+        );
+    } else if vouch == Vouch::Afresh {
+        bail!("renewing it takes the running network");
     }
-    let client = client.filter(|_| !witnesses.is_empty());
-    vouch(&genesis, (&retired, proved.as_ref()), client).await?;
-    let groups: BTreeSet<_> = headers.iter().map(|signed| signed.header.group).collect();
+
+    let groups: BTreeSet<_> = file.grounds.headers.iter().map(|it| it.header.group).collect();
     let is_unseen = |group: &GroupId| witnesses.iter().all(|witness| witness == group);
-    let unseen: Vec<_> =
+    let mut unseen: Vec<_> =
         groups.into_iter().filter(is_unseen).map(|g| symbol(&genesis, g)).collect();
+    let (list, fingerprint) = (local.verified_list(), file.grounds.fingerprint(&genesis));
+    if retired.is_empty() && unseen.is_empty() {
+        if let Err(error) = verified_list::add(&list, fingerprint) {
+            anstream::eprintln!("warning: this check will not outlast its signers: {error}");
+        }
+    } else if vouch == Vouch::Retired && verified_list::has(&list, fingerprint)? {
+        unseen.clear();
+    } else if let Some(header) = retired.first() {
+        bail!(
+            "{} has since replaced its signers, and whether they signed it while they were \
+             members could not be checked: {why}",
+            symbol(&genesis, header.group)
+        );
+    }
     let text = match unseen.is_empty() {
         true => String::new(),
         false => format!(
@@ -79,44 +104,16 @@ fn symbol(genesis: &Genesis, group: GroupId) -> &str {
 /// As [`Client::in_history`]. A countersigned header is in no history, but what it says must be.
 async fn verdicts(
     client: &Client,
-    retired: &[Header],
-    proved: Option<&Proved>,
+    asked: &[Header],
+    file: &mut CheckedFile,
 ) -> Result<Vec<Option<bool>>, Error> {
-    let mut verdicts = client.in_history(retired).await?;
-    for (header, verdict) in retired.iter().zip(&mut verdicts) {
-        if let Some(proved) = proved.filter(|_| header.countersigned().is_some()) {
+    let mut verdicts = client.in_history(asked, &mut file.grounds.vouchers).await?;
+    for (header, verdict) in asked.iter().zip(&mut verdicts) {
+        if let (Contents::Certificate(_, proved), Some(_)) =
+            (&file.contents, header.countersigned())
+        {
             *verdict = client.history_agrees(proved).await?;
         }
     }
     Ok(verdicts)
-}
-
-async fn vouch(
-    genesis: &Genesis,
-    (retired, proved): (&[Header], Option<&Proved>),
-    client: Option<Client>,
-) -> Result<()> {
-    let Some(first) = retired.first() else { return Ok(()) };
-    let unchecked = |header: &Header, why: &dyn std::fmt::Display| {
-        let group = symbol(genesis, header.group);
-        format!(
-            "{group} has since replaced its signers, and whether they signed it while they were \
-             members could not be checked: {why}"
-        )
-    };
-    let Some(client) = client else { bail!(unchecked(first, &"that takes the running network")) };
-    let verdicts = match verdicts(&client, retired, proved).await {
-        Ok(verdicts) => verdicts,
-        Err(error) => bail!(unchecked(first, &error)),
-    };
-    let find =
-        |verdict| retired.iter().zip(&verdicts).find(|(_, v)| **v == verdict).map(|(h, _)| h);
-    if let Some(header) = find(Some(false)) {
-        let group = symbol(genesis, header.group);
-        bail!("retired keys signed it, and it is not in the history of {group}");
-    }
-    match find(None) {
-        Some(header) => bail!(unchecked(header, &"the members do not hold that part of history")),
-        None => Ok(()),
-    }
 }

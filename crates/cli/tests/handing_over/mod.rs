@@ -107,6 +107,7 @@ fn every_key_changes_and_whoever_was_away_finds_the_groups() {
     network.trade_again(&network.newcomer("third"));
     network.assert_bought("0.04000000");
     network.ok("verify before");
+    network.ok("verify before --offline");
 }
 
 #[test]
@@ -141,6 +142,7 @@ fn retired_keys_deceive_nobody_who_has_seen_a_later_epoch_or_can_reach_another_g
     let mut network = Network::found(17413);
     network.start_all();
     network.trade("genuine");
+    network.ok("statement early.csv --key seller");
     let retired: Vec<_> = founders().take(4).collect();
     for name in &retired {
         network.stop(name, "TERM");
@@ -179,9 +181,17 @@ fn retired_keys_deceive_nobody_who_has_seen_a_later_epoch_or_can_reach_another_g
         let error = network.run(&format!("{command} --broker BTC/0 --timeout 4s")).unwrap_err();
         assert!(error.contains("no broker brought a certified answer"), "{error}");
     }
-    for file in ["forged", "genuine"] {
-        let error = network.run(&format!("verify {file} --offline")).unwrap_err();
+    // Whoever saved a file can check it for good. A stranger cannot tell it from a forgery.
+    let stranger = network.newcomer("stranger");
+    fs::copy(network.path("genesis.roster.json"), network.path("stranger.roster.json")).unwrap();
+    let is_unchecked = |network: &Network, file: &str, genesis: &str| {
+        let error = network.run(&format!("verify {file} --offline {genesis}")).unwrap_err();
         assert!(error.contains("could not be checked") && !error.contains("verified"), "{error}");
+    };
+    is_unchecked(&network, "forged", "--genesis genesis.json");
+    for file in ["genuine", "early.csv"] {
+        network.ok(&format!("verify {file} --offline"));
+        is_unchecked(&network, file, &stranger);
     }
 
     current.iter().for_each(|name| network.start(name, "true"));
@@ -195,9 +205,28 @@ fn retired_keys_deceive_nobody_who_has_seen_a_later_epoch_or_can_reach_another_g
         let error = network.run(&format!("verify forged {genesis}")).unwrap_err();
         assert!(error.contains("is not in the history of BTC"), "{error}");
         network.ok(&format!("verify genuine {genesis}"));
+        network.ok(&format!("verify genuine --offline {genesis}"));
+        is_unchecked(&network, "forged", genesis);
     }
     network.ok("statement whole.csv --key seller");
     network.ok("verify whole.csv");
+
+    // A renewed file, and one made since, convince the stranger. Their vouchers help no other.
+    let order = network.json("verify genuine --json")["records"][0]["id"].clone();
+    network.ok(&format!("prove limit {} --save proof", order.as_str().unwrap()));
+    network.ok("verify genuine --save renewed");
+    network.ok("verify early.csv --save renewed.csv");
+    network.ok("verify renewed.csv --save twice.csv");
+    for file in ["renewed", "renewed.csv", "twice.csv", "whole.csv", "proof"] {
+        network.ok(&format!("verify {file} --offline {stranger}"));
+    }
+    assert!(network.run("verify forged --save laundered").is_err());
+    assert!(!network.path("laundered").exists());
+    let read = |file| serde_json::from_slice::<Value>(&fs::read(network.path(file)).unwrap());
+    let mut spliced = read("forged").unwrap();
+    spliced["vouchers"] = read("renewed").unwrap()["vouchers"].clone();
+    fs::write(network.path("spliced"), spliced.to_string()).unwrap();
+    is_unchecked(&network, "spliced", &stranger);
 }
 
 #[test]

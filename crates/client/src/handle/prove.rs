@@ -44,8 +44,8 @@ impl Inquiry<'_> {
         let (finding, _) = answer(alone, &self.evidence)?;
         if let Some((claimant, offer)) = question.claimant.zip(finding.start.value) {
             self.gather((claimant.group, Mention::Order(claimant)), |_| false).await?;
-            for (_, fill) in attempts(&self.evidence, claimant, offer) {
-                self.gather((order.group, Mention::Fill(fill)), |_| false).await?;
+            for attempt in attempts(&self.evidence, claimant, (order, offer)) {
+                self.gather((order.group, Mention::Fill(attempt.fill)), |_| false).await?;
             }
         }
         Ok(SavedProof::of(genesis, question, &self.evidence)?)

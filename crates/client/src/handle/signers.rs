@@ -1,8 +1,9 @@
 //! Whether a saved certificate's signers spoke for their group (T4).
 
 use super::{Client, Error};
-use crate::{Options, Reply};
-use harbourline_types::{GroupId, Header, Query, Reading, Roster};
+use crate::{Evidence, Options, Proven, Reply};
+use harbourline_types::{GroupId, Header, Query, Reading, Record, Roster, Verifier};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -28,11 +29,17 @@ impl Client {
     }
 
     /// Whether each header is the one that its group's present members have at its height. `None`
-    /// if they do not hold that part of history.
-    pub async fn in_history(&self, headers: &[Header]) -> Result<Vec<Option<bool>>, Error> {
-        let mut verdicts = Vec::new();
+    /// if they do not hold that part of history. Their word for each that they have is added to
+    /// `vouchers`.
+    pub async fn in_history(
+        &self,
+        headers: &[Header],
+        vouchers: &mut Vec<Arc<Proven>>,
+    ) -> Result<Vec<Option<bool>>, Error> {
+        let (mut verdicts, mut verifier) = (Vec::new(), Verifier::new(self.genesis.clone()));
         for some in headers.chunks(AT_ONCE) {
-            let mut asked = Vec::new();
+            let (mut asked, mut answers) = (Vec::new(), Evidence::default());
+            let mut places = Vec::new();
             for &Header { group, height, .. } in some {
                 let query = Query::Header(height);
                 asked.push(
@@ -50,7 +57,14 @@ impl Client {
                     header.countersigned().is_none() && header.height >= proof.header().height;
                 let digest = header.digest(self.genesis.id());
                 verdicts.push(real.map(|real| real == digest).or(is_beyond.then_some(false)));
+                let names_it = |(_, record): &&(_, Record)| {
+                    record.reading().is_some_and(|it| *it.reading == Reading::Header(Some(digest)))
+                };
+                places.extend(proof.records().iter().find(names_it).map(|(at, _)| *at));
+                answers.add(proof);
             }
+            let cut = verifier.verify_each(answers.cut(&places)).into_iter().flatten();
+            vouchers.extend(cut.map(|extract| Proven::new(extract, self.genesis.id())));
         }
         Ok(verdicts)
     }

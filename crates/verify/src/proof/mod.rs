@@ -2,19 +2,19 @@
 //! and which fills came before its cancel. A proof is a few records of history. The same function
 //! picks them and checks them, and it fails unless they are complete.
 
+mod claims;
 mod life;
 
+pub use claims::{Attempt, Claim, Served, attempts};
 pub use life::{Dated, End};
 
-use crate::saved::{SavedError, evidence, from_json, to_text};
-use crate::{Evidence, OwnTrade, Signed, request_in};
+use crate::saved::{SavedError, evidence, to_text};
+use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
-    Account, ActionId, ClaimResult, CloseCause, Envelope, FillId, Genesis, Limit, Lots, Message,
-    NetworkId, Reason, Record, RecordRef, Step, Verifier,
+    Account, ActionId, CloseCause, Genesis, Limit, NetworkId, Record, RecordRef, Verifier,
 };
-use life::{Life, opened_for, records_of};
+use life::Life;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What a proof is of.
@@ -45,7 +45,9 @@ pub enum ProofError {
     NoOffer,
     #[error("there is no record that the order was cancelled")]
     NoCancel,
-    #[error("there is no record that the other order's claim reached this offer's book")]
+    #[error(
+        "there is no record that the other order claimed this offer; its side, limit or named offers may rule that out"
+    )]
     NoClaim,
     #[error("the records leave out {0}")]
     Incomplete(&'static str),
@@ -80,19 +82,6 @@ pub enum Detail {
     },
 }
 
-/// One result of a claim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Claim {
-    /// `None` for a claim that never got a place on this offer.
-    pub place: Option<u32>,
-    pub fill: FillId,
-    /// The claiming order, if it traded or is the one asked about.
-    pub claimant: Option<ActionId>,
-    pub result: ClaimResult,
-    /// What it has settled of this offer.
-    pub traded: Lots,
-}
-
 impl Finding {
     /// Answers `question` from `evidence`, and gives the places of the records that it took.
     pub fn of(
@@ -104,7 +93,7 @@ impl Finding {
         let mut places: Vec<_> = life.places().collect();
         let (detail, holds) = match question.kind {
             Kind::Limit => limit(&mut life, &mut places)?,
-            Kind::Claims => claims(&life, (question, evidence), &mut places)?,
+            Kind::Claims => claims::of(&life, (question, evidence), &mut places)?,
             Kind::Cancel => cancel(&life, question.order, &mut places)?,
         };
         let Life { first, offer, owner, trades, end, .. } = life;
@@ -139,105 +128,6 @@ fn limit(life: &mut Life, places: &mut Vec<RecordRef>) -> Verdict {
     Ok((Detail::Limit(signed.into()), kept))
 }
 
-fn claims(
-    life: &Life,
-    (question, evidence): (Question, &Evidence),
-    places: &mut Vec<RecordRef>,
-) -> Verdict {
-    let (offer, recorded) = (life.offer.ok_or(ProofError::NoOffer)?, life.claims()?);
-    places.extend(life.grants(&recorded)?.iter().map(|grant| grant.at));
-    let mut settled = std::collections::BTreeMap::<_, (_, Lots)>::new();
-    for Dated { value: trade, .. } in &life.trades {
-        settled.entry(trade.id.fill).or_insert((trade.counterparty.order, 0)).1 += trade.lots;
-    }
-    let mut claims: Vec<_> = (recorded.iter())
-        .map(|claim| {
-            let (place, fill, result) =
-                (Some(claim.value.place), claim.value.fill, claim.value.result);
-            let claimant = settled.get(&fill).map(|settled| settled.0);
-            let traded = match (result, settled.get_mut(&fill)) {
-                (ClaimResult::Reserved(lots), Some((_, left))) => {
-                    let traded = lots.min(*left);
-                    *left -= traded;
-                    traded
-                }
-                _ => 0,
-            };
-            claim.with(Claim { place, fill, claimant, result, traded })
-        })
-        .collect();
-    let holds = is_in_turn(&claims);
-    if let Some(claimant) = question.claimant {
-        place_claimant(life, (offer, claimant, evidence), &mut claims, places)?;
-    }
-    places.extend(claims.iter().map(|claim| claim.at));
-    Ok((Detail::Claims(claims), holds))
-}
-
-/// C1: places count up from 1, and no claim is served while one ahead of it waits.
-fn is_in_turn(claims: &[Dated<Claim>]) -> bool {
-    let (mut waiting, mut next) = (BTreeSet::new(), 1);
-    claims.iter().all(|Dated { value: Claim { place, result, .. }, .. }| {
-        let is_new = *place == Some(next);
-        next += u32::from(is_new);
-        let is_known = is_new || waiting.remove(place);
-        match result {
-            ClaimResult::Queued => is_known && waiting.insert(*place),
-            ClaimResult::Reserved(_) => {
-                is_known && waiting.first().is_none_or(|first| first > place)
-            }
-            ClaimResult::Refused(_) => is_known,
-        }
-    })
-}
-
-/// Marks the claims of `claimant`, and adds those that the offer's group answered with no place.
-fn place_claimant(
-    life: &Life,
-    (offer, claimant, evidence): (Limit, ActionId, &Evidence),
-    claims: &mut Vec<Dated<Claim>>,
-    places: &mut Vec<RecordRef>,
-) -> Result<(), ProofError> {
-    let answers = records_of(evidence, life.first.at.group);
-    for (at, fill) in attempts(evidence, claimant, offer) {
-        let mut own = claims.iter_mut().filter(|claim| claim.value.fill == fill).peekable();
-        let has_place = own.peek().is_some();
-        own.for_each(|claim| claim.value.claimant = Some(claimant));
-        let answer = answers.iter().find_map(|record| match record.value {
-            Record::Sent(Envelope { message: Message::Fill(id, step), .. }) if *id == fill => {
-                match step {
-                    Step::Refused(reason) => Some(record.with(*reason)),
-                    Step::Granted(_) => Some(record.with(Reason::NotEnoughOffered)),
-                    _ => None,
-                }
-            }
-            _ => None,
-        });
-        claims.extend(answer.filter(|_| !has_place).map(|answer| {
-            let result = ClaimResult::Refused(answer.value);
-            answer.with(Claim { place: None, fill, claimant: Some(claimant), result, traded: 0 })
-        }));
-        places.push(at);
-    }
-    claims.sort_by_key(|claim| claim.at);
-    let is_found = claims.iter().any(|claim| claim.value.claimant == Some(claimant));
-    is_found.then_some(()).ok_or(ProofError::NoClaim)
-}
-
-/// The fills in which `claimant` asked for the side of the book that `offer` is on, each with the
-/// place of its Open.
-pub fn attempts(evidence: &Evidence, claimant: ActionId, offer: Limit) -> Vec<(RecordRef, FillId)> {
-    let mut seen = BTreeSet::new();
-    let opens = records_of(evidence, claimant.group).into_iter().filter_map(|record| {
-        let (fill, open) = opened_for(record.value, claimant)?;
-        let meets =
-            |limit: Limit| (limit.market, limit.side.opposite()) == (offer.market, offer.side);
-        let is_own = fill.home == claimant.group && open.legs.iter().any(|leg| meets(leg.limit));
-        (is_own && seen.insert(fill)).then_some((record.at, fill))
-    });
-    opens.collect()
-}
-
 fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict {
     let cancel = life.records.iter().find_map(|record| match *record.value {
         Record::Closing { order: id, cause, .. } if id == order => Some(record.with(Some(cause))),
@@ -258,7 +148,7 @@ fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict 
 }
 
 /// A proof's file. All but the question is signed.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SavedProof {
     network: NetworkId,
@@ -268,6 +158,9 @@ pub struct SavedProof {
     claimant: Option<String>,
     /// Each an encoded [`harbourline_types::Extract`], in base64.
     records: Vec<String>,
+    /// As `records`. See [`crate::Grounds`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) vouchers: Vec<String>,
 }
 
 impl SavedProof {
@@ -284,7 +177,12 @@ impl SavedProof {
             order: question.order.to_string(),
             claimant: question.claimant.map(|claimant| claimant.to_string()),
             records: evidence.cut(&places).iter().map(to_text).collect(),
+            vouchers: Vec::new(),
         })
+    }
+
+    pub(crate) fn vouched(self, vouchers: Vec<String>) -> SavedProof {
+        SavedProof { vouchers, ..self }
     }
 
     pub fn to_json(&self) -> String {
@@ -292,7 +190,7 @@ impl SavedProof {
     }
 
     pub fn from_json(text: &str) -> Result<SavedProof, SavedError> {
-        from_json(text)
+        Form::Proof.parse(text)
     }
 
     /// As [`crate::SavedCertificate::headers`].

@@ -8,9 +8,10 @@ mod cells;
 mod rows;
 mod verify;
 
+pub(crate) use verify::verify_vouched;
 pub use verify::{StatementError, verify};
 
-use crate::{AccountCommit, Certified};
+use crate::{AccountCommit, Certified, Proven};
 use harbourline_types::{Account, Balance, Genesis, GroupId, SignedHeader};
 use rows::Layout;
 use std::io::Write;
@@ -51,16 +52,20 @@ impl Statement {
     }
 
     pub fn write_csv(&self, genesis: &Genesis, out: impl Write) -> std::io::Result<()> {
+        self.write_vouched(genesis, &[], out)
+    }
+
+    pub(crate) fn write_vouched(
+        &self,
+        genesis: &Genesis,
+        vouchers: &[Arc<Proven>],
+        out: impl Write,
+    ) -> std::io::Result<()> {
         let mut writer = csv::Writer::from_writer(out);
         writer.write_record(rows::COLUMNS)?;
-        for row in rows::of(genesis, self, Layout::Current) {
+        for row in rows::of(genesis, self, Layout::Current).chain(rows::of_vouchers(vouchers)) {
             writer.write_record(row.cells())?;
         }
         writer.flush()
     }
-}
-
-/// Whether `file` starts with the header row of [`Statement::write_csv`].
-pub fn starts_as_written(file: &[u8]) -> bool {
-    file.starts_with(rows::COLUMNS[..rows::ADDED.start].join(",").as_bytes())
 }

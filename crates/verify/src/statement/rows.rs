@@ -42,6 +42,8 @@ pub enum Layout {
 
 /// Starts a certificate's cell. It keeps the cell from being read as a formula.
 pub const CERTIFICATE: &str = "cert:";
+/// Starts a voucher's cell. Those come last, with the other columns empty.
+pub const VOUCHER: &str = "voucher:";
 /// Starts a cell that goes on from the one above.
 pub const CONTINUED: &str = "more:";
 /// A spreadsheet's cell holds 32,767 characters.
@@ -109,6 +111,19 @@ pub fn of<'a>(
     })
 }
 
+pub fn of_vouchers(vouchers: &[std::sync::Arc<Proven>]) -> impl Iterator<Item = Row> {
+    vouchers.iter().flat_map(|it| carrying(Row::default(), VOUCHER, &to_text(it.extract())))
+}
+
+/// `row` with an encoded extract in its last cell, and more rows if that needs more cells.
+fn carrying(mut row: Row, prefix: &str, extract: &str) -> Vec<Row> {
+    let mut pieces = extract.as_bytes().chunks(CELL_CHARS).map(String::from_utf8_lossy);
+    row.certificate = format!("{prefix}{}", pieces.next().unwrap_or_default());
+    let more =
+        pieces.map(|piece| Row { certificate: format!("{CONTINUED}{piece}"), ..Row::default() });
+    [row].into_iter().chain(more).collect()
+}
+
 /// Makes the rows of one asset.
 struct Sheet<'a> {
     genesis: &'a Genesis,
@@ -174,7 +189,7 @@ impl Sheet<'_> {
         self.certified(row, (balance.free, balance.escrowed), proven, is_read)
     }
 
-    /// A balance's row with its certificate, and more rows if that needs more cells.
+    /// A balance's row with its certificate.
     fn certified(
         &self,
         mut row: Row,
@@ -185,11 +200,7 @@ impl Sheet<'_> {
         [row.free, row.escrowed] = [free, escrowed].map(|atoms| number(self.scale.format(atoms)));
         row.account = self.account.to_string();
         let certificate = proven.cut(keep).map(|extract| to_text(&extract)).unwrap_or_default();
-        let mut pieces = certificate.as_bytes().chunks(CELL_CHARS).map(String::from_utf8_lossy);
-        row.certificate = format!("{CERTIFICATE}{}", pieces.next().unwrap_or_default());
-        let more = pieces
-            .map(|piece| Row { certificate: format!("{CONTINUED}{piece}"), ..Row::default() });
-        [row].into_iter().chain(more).collect()
+        carrying(row, CERTIFICATE, &certificate)
     }
 
     fn amount(&self, atoms: Atoms, is_credit: bool) -> String {

@@ -1,6 +1,6 @@
 //! Checks a statement against the genesis file alone.
 
-use super::rows::{self, ADDED, CERTIFICATE, COLUMNS, CONTINUED, Layout};
+use super::rows::{self, ADDED, CERTIFICATE, COLUMNS, CONTINUED, Layout, VOUCHER};
 use super::{AssetStatement, Statement, cells};
 use crate::{AccountCommit, Certified, Proven, request_in, saved::from_text};
 use harbourline_types::{Account, Balance, Extract, Genesis, Query, Reading, Record, Verifier};
@@ -12,7 +12,7 @@ pub enum StatementError {
     #[error("it is not UTF-8 CSV; save it as \"CSV UTF-8\": {0}")]
     Unreadable(#[from] csv::Error),
     #[error(
-        "no row near the top has a statement's column names, separated by commas (not semicolons or tabs)"
+        "it is not JSON, and no row near the top has a statement's column names, separated by commas (not semicolons or tabs)"
     )]
     NoHeader,
     #[error("the column {0:?} is missing")]
@@ -92,14 +92,14 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
     Ok((lines, layout))
 }
 
-/// Each certificate, verified, with its row's number.
+/// Each certificate or voucher, verified, with its row's number.
 fn certificates(
     genesis: &Arc<Genesis>,
     lines: &[Line],
 ) -> Result<Vec<(u64, Arc<Proven>)>, StatementError> {
     let (mut numbers, mut texts) = (Vec::new(), Vec::<String>::new());
     for Line { number, cells: [.., cell] } in lines {
-        if let Some(first) = cell.strip_prefix(CERTIFICATE) {
+        if let Some(first) = cell.strip_prefix(CERTIFICATE).or(cell.strip_prefix(VOUCHER)) {
             numbers.push(*number);
             texts.push(first.to_owned());
         } else if let Some((more, text)) = cell.strip_prefix(CONTINUED).zip(texts.last_mut()) {
@@ -155,10 +155,21 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
 
 /// Verifies a statement's file, and returns what it proves.
 pub fn verify(genesis: &Arc<Genesis>, csv: &[u8]) -> Result<Statement, StatementError> {
+    Ok(verify_vouched(genesis, csv)?.0)
+}
+
+/// As [`verify`], with the vouchers that the file carries.
+pub(crate) fn verify_vouched(
+    genesis: &Arc<Genesis>,
+    csv: &[u8],
+) -> Result<(Statement, Vec<Arc<Proven>>), StatementError> {
     let (lines, layout) = read(csv)?;
-    let statement = assemble(certificates(genesis, &lines)?)?;
+    let is_voucher = |Line { cells: [.., cell], .. }: &Line| cell.starts_with(VOUCHER);
+    let (own, vouchers) = lines.split_at(lines.iter().position(is_voucher).unwrap_or(lines.len()));
+    let statement = assemble(certificates(genesis, own)?)?;
+    let vouchers: Vec<_> = certificates(genesis, vouchers)?.into_iter().map(|it| it.1).collect();
     let mut lines = lines.iter();
-    for row in rows::of(genesis, &statement, layout) {
+    for row in rows::of(genesis, &statement, layout).chain(rows::of_vouchers(&vouchers)) {
         let line = lines.next().ok_or(StatementError::Unfinished)?;
         for ((column, certified), found) in COLUMNS.into_iter().zip(row.cells()).zip(&line.cells) {
             if !cells::same(certified, found) {
@@ -168,5 +179,7 @@ pub fn verify(genesis: &Arc<Genesis>, csv: &[u8]) -> Result<Statement, Statement
             }
         }
     }
-    lines.next().map_or(Ok(statement), |extra| Err(StatementError::Uncertified(extra.number)))
+    lines
+        .next()
+        .map_or(Ok((statement, vouchers)), |extra| Err(StatementError::Uncertified(extra.number)))
 }

@@ -73,6 +73,13 @@ fn story(net: &mut Net) -> Answers {
         batch(0, vec![(name, Action::Transfer { to: key, amount: 5 })]);
     }
     batch(0, vec![("grant", Action::GrantKey { key })]);
+    let old = batch(0, vec![("twin", sell(800, 3)), ("other twin", sell(800, 4))]);
+    batch(1, vec![("ioc of one twin", buy(800, 3, Ioc))]);
+    let limit = limit(0, Buy, 800, 1);
+    batch(1, vec![("take of the other", Action::Take { limit, offer: old, fee: None })]);
+    let limit = Limit { side: Sell, price: 810, lots: 4, ..limit };
+    let replacement = Order { replaces: Some(old), ..Order::new(limit, Gtc) };
+    batch(0, vec![("replacement", Action::Place(replacement))]);
     answers
 }
 

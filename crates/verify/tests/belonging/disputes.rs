@@ -1,13 +1,19 @@
 //! A proof for a dispute needs every one of its records, and shows a broken promise.
 
 use crate::corpus::CORPUS;
+use crate::mutate::{Mutator, seeded};
 use harbourline_types::*;
-use harbourline_verify::proof::{Detail, Finding, Kind, ProofError, Question};
+use harbourline_verify::proof::{Detail, Finding, Kind, ProofError, Question, Served};
 use harbourline_verify::{Evidence, Proven};
-use std::sync::Arc;
+use rand::prelude::*;
+use std::sync::{Arc, LazyLock};
 
 fn question(kind: Kind, name: &str) -> Question {
     Question { kind, order: CORPUS.case(name).answer.id, claimant: None }
+}
+
+fn rivals(offer: &str, claimant: &str) -> Question {
+    Question { claimant: Some(CORPUS.case(claimant).answer.id), ..question(Kind::Claims, offer) }
 }
 
 fn evidence(extracts: impl IntoIterator<Item = Arc<Proven>>) -> Evidence {
@@ -20,10 +26,13 @@ fn answer(question: Question, records: &[Arc<Proven>]) -> Result<Finding, ProofE
     Finding::of(&CORPUS.genesis, question, &evidence(records.iter().cloned())).map(|found| found.0)
 }
 
+static HISTORY: LazyLock<Evidence> =
+    LazyLock::new(|| evidence(CORPUS.history.iter().map(|commit| CORPUS.proven(commit))));
+
 /// What all of history says, and the records of its proof, each in its own extract.
 fn proof(question: Question) -> (Finding, Vec<Arc<Proven>>) {
-    let all = evidence(CORPUS.history.iter().map(|commit| CORPUS.proven(commit)));
-    let (finding, mut places) = Finding::of(&CORPUS.genesis, question, &all).unwrap();
+    let all = &*HISTORY;
+    let (finding, mut places) = Finding::of(&CORPUS.genesis, question, all).unwrap();
     places.sort_unstable();
     places.dedup();
     let singles = places.iter().flat_map(|at| all.cut(&[*at]));
@@ -32,14 +41,14 @@ fn proof(question: Question) -> (Finding, Vec<Arc<Proven>>) {
 
 #[test]
 fn no_record_of_a_proof_can_be_left_out() {
-    let late = Some(CORPUS.case("part of an ioc").answer.id);
     for (question, trades) in [
         (question(Kind::Limit, "part of an ioc"), 1),
         (question(Kind::Limit, "sweep"), 2),
         (question(Kind::Limit, "refused"), 0),
         (question(Kind::Limit, "cheap"), 2),
         (question(Kind::Claims, "cheap"), 2),
-        (Question { claimant: late, ..question(Kind::Claims, "dear") }, 2),
+        (rivals("offer", "refused"), 3),
+        (rivals("other twin", "ioc of one twin"), 1),
         (question(Kind::Claims, "offer"), 3),
         (question(Kind::Cancel, "offer"), 3),
     ] {
@@ -94,4 +103,165 @@ fn a_claim_that_is_served_while_an_earlier_one_waits_is_shown() {
         records.push(CORPUS.proven(&CORPUS.said(at, Record::Claimed(claimed))));
         assert_eq!(answer(question, &records).unwrap().holds, holds);
     }
+}
+
+/// The place and result of each claim that `finding` says is the claimant's.
+fn claimants_rows(finding: &Finding) -> Vec<(Option<u32>, Served)> {
+    let Detail::Claims(claims) = &finding.detail else { return Vec::new() };
+    let is_its = |ids: &[ActionId]| ids.iter().any(|id| Some(*id) == finding.question.claimant);
+    let own = claims.iter().map(|claim| &claim.value).filter(|claim| is_its(&claim.claimants));
+    own.map(|claim| (claim.place, claim.result)).collect()
+}
+
+#[test]
+fn a_claimant_is_shown_as_what_it_was() {
+    let refused = Served::Refused(Reason::NotEnoughOffered);
+    for (offer, claimant, expected) in [
+        ("twin", "ioc of one twin", Ok(vec![(Some(1), Served::Reserved(3))])),
+        ("other twin", "ioc of one twin", Ok(vec![(None, Served::Elsewhere(3))])),
+        ("offer", "refused", Ok(vec![(None, refused)])),
+        ("twin", "take of the other", Err(ProofError::NoClaim)),
+        ("dear", "ioc", Err(ProofError::NoClaim)),
+        ("cheap", "unfilled", Err(ProofError::NoClaim)),
+    ] {
+        let found = Finding::of(&CORPUS.genesis, rivals(offer, claimant), &HISTORY);
+        assert_eq!(found.map(|found| claimants_rows(&found.0)), expected, "{claimant} on {offer}");
+    }
+}
+
+/// A match claims for several orders in one fill, which has one place on each offer.
+#[test]
+fn an_order_is_not_given_the_place_that_another_had_in_its_match() {
+    let (first, second) = (rivals("twin", "ioc of one twin"), rivals("twin", "fok"));
+    let (fill, mut records) =
+        (CORPUS.case("ioc of one twin").answer.fills[0].terms.fill, proof(first).1);
+    let mut restate = |change: &dyn Fn(&mut Step) -> bool| {
+        for (at, record) in HISTORY.extracts().iter().flat_map(|proven| proven.records()) {
+            let mut record = record.clone();
+            if let Record::Sent(Envelope { message: Message::Fill(id, step), .. }) = &mut record
+                && *id == fill
+                && change(step)
+            {
+                records.retain(|proven| proven.get(*at).is_none());
+                records.push(CORPUS.proven(&CORPUS.said(*at, record)));
+            }
+        }
+    };
+    restate(&|step| matches!(step, Step::Granted(_)));
+    restate(&|step| {
+        let Step::Open(open) = step else { return false };
+        let mut leg = open.legs[0].clone();
+        leg.claimant.order = second.claimant.unwrap();
+        Arc::make_mut(open).legs.push(leg);
+        true
+    });
+    let rows = |question| claimants_rows(&answer(question, &records).unwrap());
+    assert_eq!(rows(first), [(Some(1), Served::Reserved(3))]);
+    assert_eq!(rows(second), [(None, Served::Elsewhere(0))]);
+}
+
+/// Every question about the story that has an answer, with that and its records.
+static PROOFS: LazyLock<Vec<(Finding, Vec<Arc<Proven>>)>> = LazyLock::new(|| {
+    let names = || CORPUS.cases.iter().map(|case| case.name);
+    let kinds = [Kind::Limit, Kind::Claims, Kind::Cancel];
+    let plain = names().flat_map(|name| kinds.map(|kind| question(kind, name)));
+    let paired = names().flat_map(|offer| names().map(move |other| rivals(offer, other)));
+    let is_answered = |it: &Question| Finding::of(&CORPUS.genesis, *it, &HISTORY).is_ok();
+    plain.chain(paired).filter(is_answered).map(proof).collect()
+});
+
+/// Fails unless `finding` agrees with what the traders signed and were told at the time.
+fn assert_true_to_the_story(finding: &Finding) {
+    let Question { order, claimant, .. } = finding.question;
+    let all = || CORPUS.cases.iter().flat_map(|case| case.answer.trades());
+    let of = |order| all().filter(move |t| [t.offer.order, t.claimant.order].contains(&order));
+    let traded: Lots = finding.trades.iter().map(|trade| trade.value.lots).sum();
+    assert_eq!((finding.holds, traded), (true, of(order).map(|t| t.lots).sum()), "{finding:?}");
+    let Some(claimant) = claimant else { return };
+    let lots = |is_here| of(claimant).filter(move |t| (t.offer.order == order) == is_here);
+    let offer = finding.start.value.unwrap();
+    let [here, elsewhere] = [true, false]
+        .map(|is_here| lots(is_here).filter(|t| t.market == offer.market).map(|t| t.lots).sum());
+    let signed = CORPUS.cases.iter().find(|case| case.answer.id == claimant).unwrap().signed();
+    let reaches = |it: &Limit| it.side != offer.side && it.side.accepts(it.price, offer.price);
+    assert!(signed.limits().any(reaches), "{finding:?}");
+    assert!(!matches!(signed.action, Action::Take { offer, .. } if offer != order), "{finding:?}");
+    for (_, served) in claimants_rows(finding) {
+        let expected = match served {
+            Served::Queued => continue,
+            Served::Reserved(lots) => (lots, elsewhere),
+            Served::Elsewhere(lots) => (0, lots),
+            Served::Refused(_) => (0, 0),
+        };
+        assert_eq!((here, elsewhere), expected, "{finding:?}");
+    }
+}
+
+#[test]
+fn random_parts_of_history_prove_nothing_or_the_truth() {
+    let mut random = seeded();
+    PROOFS.iter().for_each(|(finding, _)| assert_true_to_the_story(finding));
+    for _ in 0..5_000 {
+        let [(whole, own), (_, other)] = [(); 2].map(|()| PROOFS.choose(&mut random).unwrap());
+        let (dropped, added) = (random.random_range(0..3), random.random_range(0..=other.len()));
+        let kept = own.choose_multiple(&mut random, own.len().saturating_sub(dropped));
+        let records: Vec<_> =
+            kept.chain(other.choose_multiple(&mut random, added)).cloned().collect();
+        let Ok(finding) = answer(whole.question, &records) else { continue };
+        assert_true_to_the_story(&finding);
+        assert_eq!((&finding.trades, &finding.detail), (&whole.trades, &whole.detail));
+    }
+}
+
+/// Whether the promise in question holds, by what the finding itself lists.
+fn looks_kept(Finding { detail, trades, .. }: &Finding) -> bool {
+    match detail {
+        Detail::Limit(signed) => trades.iter().all(|trade| {
+            let in_market =
+                || trades.iter().filter(|it| it.value.id.market == trade.value.id.market);
+            let (trade, lots) = (trade.value, in_market().map(|it| it.value.lots).sum::<Lots>());
+            signed.limits().any(|limit| {
+                (limit.market, limit.side) == (trade.id.market, trade.side)
+                    && limit.side.accepts(limit.price, trade.price)
+                    && lots <= limit.lots
+            })
+        }),
+        Detail::Cancel { cancel, grants } => grants.iter().all(|grant| grant.at < cancel.at),
+        Detail::Claims(claims) => {
+            let placed: Vec<_> =
+                claims.iter().filter_map(|c| c.value.place.zip(Some(c.value.result))).collect();
+            (0..placed.len()).all(|n| {
+                let ((place, result), before) = (placed[n], &placed[..n]);
+                let waits = |place| {
+                    before.iter().rfind(|it| it.0 == place).is_some_and(|it| it.1 == Served::Queued)
+                };
+                let is_next = place == before.iter().map(|it| it.0).max().unwrap_or(0) + 1;
+                (is_next || waits(place))
+                    && !(matches!(result, Served::Reserved(_)) && (1..place).any(waits))
+            })
+        }
+    }
+}
+
+#[test]
+fn random_lies_in_a_proof_never_pass_for_a_kept_promise() {
+    let (mut mutator, mut random, mut broken) = (Mutator::default(), seeded(), 0);
+    let records = || PROOFS.iter().flat_map(|proof| &proof.1).flat_map(|proven| proven.records());
+    records().for_each(|record| mutator.learn(record));
+    mutator.learn(&serde_json::json!({ "result": ClaimResult::Queued }));
+    let plain: Vec<_> = PROOFS.iter().filter(|proof| proof.0.question.claimant.is_none()).collect();
+    for _ in 0..2_000 {
+        let (whole, mut records) = (*plain.choose(&mut random).unwrap()).clone();
+        for _ in 0..12 {
+            let (mut changed, at) = (records.clone(), random.random_range(0..records.len()));
+            let lie = mutator.mutate(&records[at].records()[0], &mut random);
+            let Some((place, record)) = lie.filter(|lie| lie.0.group.0 < 3) else { continue };
+            changed[at] = CORPUS.proven(&CORPUS.said(place, record));
+            let Ok(finding) = answer(whole.question, &changed) else { continue };
+            assert!(!finding.holds || looks_kept(&finding), "{finding:#?}");
+            broken += u32::from(!finding.holds);
+            records = changed;
+        }
+    }
+    assert!(broken > 100, "{broken}");
 }

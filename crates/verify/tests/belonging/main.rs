@@ -3,6 +3,9 @@
 
 mod corpus;
 mod disputes;
+mod files;
+mod lies;
+mod mutate;
 
 use corpus::{CORPUS, Case, File, only};
 use harbourline_fuzz::{Net, Wire};
@@ -49,9 +52,8 @@ fn meddle<T: Clone>(items: &mut Vec<T>, pool: &[T], random: &mut ChaCha8Rng) {
 }
 
 #[test]
-fn spliced_dropped_repeated_and_swapped_records_are_rejected_or_state_the_same_facts() {
-    let seed = std::env::var("SEED").map_or(0, |seed| seed.parse().unwrap());
-    let mut random = ChaCha8Rng::seed_from_u64(seed);
+fn randomly_spliced_dropped_repeated_and_swapped_records_are_rejected_or_state_the_same_facts() {
+    let mut random = mutate::seeded();
     let fills: Vec<_> = CORPUS.cases.iter().flat_map(|case| case.file.fills.clone()).collect();
     for round in 0..4_000 {
         let case = CORPUS.cases.choose(&mut random).unwrap();
@@ -66,7 +68,7 @@ fn spliced_dropped_repeated_and_swapped_records_are_rejected_or_state_the_same_f
                 _ => meddle(&mut file.fills, &fills, &mut random),
             }
         }
-        assert_harmless(&file, &format!("seed {seed}, round {round}, from {:?}", case.name));
+        assert_harmless(&file, &format!("round {round}, from {:?}", case.name));
     }
 }
 

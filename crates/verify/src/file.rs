@@ -1,0 +1,145 @@
+//! Any file that a trader keeps: which kind it is, what it proves, and what that rests on.
+
+use crate::proof::{Finding, SavedProof};
+use crate::saved::{evidence, to_text};
+use crate::statement::{self, Statement};
+use crate::{Grounds, Proved, SavedCertificate, SavedError, ServedFill};
+use harbourline_types::{Genesis, Verifier};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+
+/// The kinds of file that can be verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    Certificate,
+    Proof,
+    ServedFill,
+    /// A member's signed lie, which `harbourline-replica` checks.
+    Accusation,
+    Statement,
+}
+
+/// The fields that each kind of JSON file is known by.
+const FIELDS: [(Form, &[&str]); 4] = [
+    (Form::Certificate, &["network", "records", "fills"]),
+    (Form::Proof, &["network", "records", "proof", "order", "claimant"]),
+    (Form::ServedFill, &["at", "evidence", "fill", "trades"]),
+    (Form::Accusation, &["evidence", "lineage", "inputs"]),
+];
+
+impl std::fmt::Display for Form {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Form::Certificate => "a certificate file",
+            Form::Proof => "a proof file",
+            Form::ServedFill => "a fill from /v1/fills",
+            Form::Accusation => "a file of evidence against a member",
+            Form::Statement => "a statement",
+        })
+    }
+}
+
+impl Form {
+    /// The kind that `bytes` come closest to, so that any fault is reported in its terms.
+    pub fn of(bytes: &[u8]) -> Result<(Form, &str), SavedError> {
+        let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
+        let text = text.ok_or(SavedError::NotText)?;
+        if !without_mark(text).trim_start().starts_with('{') {
+            return Ok((Form::Statement, text));
+        }
+        let fields: BTreeMap<String, IgnoredAny> =
+            serde_json::from_str(without_mark(text)).map_err(SavedError::NotJson)?;
+        let shared = |known: &[&str]| known.iter().filter(|it| fields.contains_key(**it)).count();
+        let closest = FIELDS.iter().rev().max_by_key(|(_, known)| shared(known));
+        Ok((closest.map_or(Form::Certificate, |(form, _)| *form), text))
+    }
+
+    /// Reads a JSON file of this kind.
+    pub fn parse<T: DeserializeOwned>(self, text: &str) -> Result<T, SavedError> {
+        serde_json::from_str(without_mark(text)).map_err(|error| SavedError::Fields(self, error))
+    }
+}
+
+fn without_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
+}
+
+/// What a file proves, if its signers were members.
+pub enum Contents {
+    Certificate(SavedCertificate, Box<Proved>),
+    Proof(SavedProof, Box<Finding>),
+    Statement(Statement),
+}
+
+/// A file whose signatures hold, and whose records belong together.
+pub struct CheckedFile {
+    pub contents: Contents,
+    pub grounds: Grounds,
+}
+
+impl CheckedFile {
+    /// Checks `text` as [`Form::of`] gave it.
+    pub fn read(genesis: &Arc<Genesis>, form: Form, text: &str) -> Result<CheckedFile, SavedError> {
+        match form {
+            Form::Certificate | Form::Accusation => {
+                CheckedFile::certificate(genesis, SavedCertificate::from_json(text)?)
+            }
+            Form::Proof => CheckedFile::proof(genesis, SavedProof::from_json(text)?),
+            Form::ServedFill => {
+                let saved = form.parse::<ServedFill>(text)?.certificate(genesis)?;
+                CheckedFile::certificate(genesis, saved)
+            }
+            Form::Statement => {
+                let (statement, vouchers) = statement::verify_vouched(genesis, text.as_bytes())?;
+                let mut file = CheckedFile::statement(statement);
+                file.grounds.vouchers = vouchers;
+                Ok(file)
+            }
+        }
+    }
+
+    pub fn certificate(
+        genesis: &Arc<Genesis>,
+        mut saved: SavedCertificate,
+    ) -> Result<CheckedFile, SavedError> {
+        let proved = saved.verify(genesis)?;
+        let grounds = grounds(genesis, saved.headers(), std::mem::take(&mut saved.vouchers))?;
+        Ok(CheckedFile { contents: Contents::Certificate(saved, proved.into()), grounds })
+    }
+
+    pub fn proof(genesis: &Arc<Genesis>, mut saved: SavedProof) -> Result<CheckedFile, SavedError> {
+        let finding = saved.verify(genesis)?;
+        let grounds = grounds(genesis, saved.headers(), std::mem::take(&mut saved.vouchers))?;
+        Ok(CheckedFile { contents: Contents::Proof(saved, finding.into()), grounds })
+    }
+
+    pub fn statement(statement: Statement) -> CheckedFile {
+        let grounds = Grounds { headers: statement.headers(), vouchers: Vec::new() };
+        CheckedFile { contents: Contents::Statement(statement), grounds }
+    }
+
+    /// Writes it with the vouchers that it now has.
+    pub fn write(&self, genesis: &Genesis, mut out: impl Write) -> std::io::Result<()> {
+        let extracts = self.grounds.vouchers.iter().map(|voucher| voucher.extract());
+        let vouchers = extracts.map(to_text).collect();
+        let json = match &self.contents {
+            Contents::Certificate(saved, _) => saved.clone().vouched(vouchers).to_json(),
+            Contents::Proof(saved, _) => saved.clone().vouched(vouchers).to_json(),
+            Contents::Statement(statement) => {
+                return statement.write_vouched(genesis, &self.grounds.vouchers, out);
+            }
+        };
+        out.write_all(json.as_bytes())
+    }
+}
+
+fn grounds(
+    genesis: &Arc<Genesis>,
+    headers: Vec<Arc<harbourline_types::SignedHeader>>,
+    vouchers: Vec<String>,
+) -> Result<Grounds, SavedError> {
+    let vouchers = evidence(&mut Verifier::new(genesis.clone()), &vouchers)?;
+    Ok(Grounds { headers, vouchers: vouchers.extracts().to_vec() })
+}

@@ -1,0 +1,185 @@
+//! The order of the claims on an offer (C1), and where one order's claims stand among them.
+
+use super::life::{Life, opened_for, records_of};
+use super::{Dated, Detail, ProofError, Question, Verdict};
+use crate::Evidence;
+use harbourline_types::{
+    ActionId, ClaimResult, Claimed, Envelope, FillId, Leg, Limit, Lots, Message, Reason, Record,
+    RecordRef, Step, Trade,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// One result of a claim.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// `None` for a claim that never got a place on this offer.
+    pub place: Option<u32>,
+    pub fill: FillId,
+    /// The claiming orders that traded or are asked about. Only a match has several.
+    pub claimants: Vec<ActionId>,
+    pub result: Served,
+    /// What it has settled of this offer.
+    pub traded: Lots,
+}
+
+/// What the offer's group did with a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Served {
+    Queued,
+    Reserved(Lots),
+    Refused(Reason),
+    /// It was granted this much of the market's other offers, and none of this one.
+    Elsewhere(Lots),
+}
+
+impl From<&Claimed> for Claim {
+    fn from(&Claimed { place, fill, result, .. }: &Claimed) -> Claim {
+        let result = match result {
+            ClaimResult::Queued => Served::Queued,
+            ClaimResult::Reserved(lots) => Served::Reserved(lots),
+            ClaimResult::Refused(reason) => Served::Refused(reason),
+        };
+        Claim { place: Some(place), fill, claimants: Vec::new(), result, traded: 0 }
+    }
+}
+
+pub(super) fn of(
+    life: &Life,
+    (question, evidence): (Question, &Evidence),
+    places: &mut Vec<RecordRef>,
+) -> Verdict {
+    let (limit, recorded) = (life.offer.ok_or(ProofError::NoOffer)?, life.claims()?);
+    places.extend(life.grants(&recorded)?.iter().map(|grant| grant.at));
+    let mut settled = BTreeMap::<_, (Vec<_>, Lots)>::new();
+    for Dated { value: trade, .. } in &life.trades {
+        let (claimants, lots) = settled.entry(trade.id.fill).or_default();
+        claimants.extend(Some(trade.counterparty.order).filter(|it| !claimants.contains(it)));
+        *lots += trade.lots;
+    }
+    let mut claims = Vec::new();
+    for record in recorded {
+        let mut claim = Claim::from(record.value);
+        if let Some((claimants, left)) = settled.get_mut(&claim.fill) {
+            claim.claimants.clone_from(claimants);
+            if let Served::Reserved(lots) = claim.result {
+                claim.traded = lots.min(*left);
+                *left -= claim.traded;
+            }
+        }
+        claims.push(record.with(claim));
+    }
+    let holds = is_in_turn(&claims);
+    if let Some(claimant) = question.claimant {
+        let offer = (question.order, limit);
+        for attempt in attempts(evidence, claimant, offer) {
+            places.extend(attempt.place(life, offer, &mut claims)?);
+        }
+        claims.sort_by_key(|claim| claim.at);
+        let is_found = claims.iter().any(|claim| claim.value.claimants.contains(&claimant));
+        is_found.then_some(()).ok_or(ProofError::NoClaim)?;
+    }
+    places.extend(claims.iter().map(|claim| claim.at));
+    Ok((Detail::Claims(claims), holds))
+}
+
+/// C1: places count up from 1, and no claim is served while one ahead of it waits.
+fn is_in_turn(claims: &[Dated<Claim>]) -> bool {
+    let (mut waiting, mut next) = (BTreeSet::new(), 1);
+    claims.iter().all(|Dated { value: Claim { place, result, .. }, .. }| {
+        let is_new = *place == Some(next);
+        next += u32::from(is_new);
+        let is_known = is_new || waiting.remove(place);
+        match result {
+            Served::Queued => is_known && waiting.insert(*place),
+            Served::Reserved(_) => is_known && waiting.first().is_none_or(|first| first > place),
+            Served::Refused(_) | Served::Elsewhere(_) => is_known,
+        }
+    })
+}
+
+/// A fill in which an order asked for an offer: by name, or with a limit that reaches it.
+pub struct Attempt {
+    pub fill: FillId,
+    claimant: ActionId,
+    opened_at: RecordRef,
+    /// In a match, the place on the offer may be another order's.
+    has_other_claimants: bool,
+}
+
+/// Each of `claimant`'s attempts on an offer, whose id and limit are given.
+pub fn attempts(
+    evidence: &Evidence,
+    claimant: ActionId,
+    (offer, limit): (ActionId, Limit),
+) -> Vec<Attempt> {
+    let asks = |Leg { claimant: party, limit: wanted, offers, .. }: &Leg| {
+        let reaches = offers.is_empty() && wanted.side.accepts(wanted.price, limit.price);
+        (party.order, wanted.market, wanted.side.opposite()) == (claimant, limit.market, limit.side)
+            && (reaches || offers.contains(&offer))
+    };
+    let mut seen = BTreeSet::new();
+    let opens = records_of(evidence, claimant.group).into_iter().filter_map(|record| {
+        let (fill, open) = opened_for(record.value, claimant)?;
+        let has_other_claimants = open.legs.iter().any(|leg| leg.claimant.order != claimant);
+        (fill.home == claimant.group && open.legs.iter().any(asks) && seen.insert(fill))
+            .then_some(Attempt { fill, claimant, opened_at: record.at, has_other_claimants })
+    });
+    opens.collect()
+}
+
+impl Attempt {
+    /// Marks its claims, or adds the answer that it got with no place. Returns the records used.
+    fn place(
+        &self,
+        life: &Life,
+        (offer, limit): (ActionId, Limit),
+        claims: &mut Vec<Dated<Claim>>,
+    ) -> Result<Vec<RecordRef>, ProofError> {
+        let &Attempt { fill, claimant, opened_at, has_other_claimants } = self;
+        let own = || claims.iter().filter(|claim| claim.value.fill == fill);
+        let is_reserved = own().any(|claim| matches!(claim.value.result, Served::Reserved(_)));
+        let mut used = vec![opened_at];
+        if own().next().is_none() || has_other_claimants && is_reserved {
+            let Some(answer) = self.answer(life) else { return Ok(Vec::new()) };
+            used.push(answer.at);
+            let result = match answer.value {
+                Err(reason) => Some(Served::Refused(reason)),
+                Ok(granted) => {
+                    let is_its =
+                        |t: &&Trade| (t.claimant.order, t.market) == (claimant, limit.market);
+                    let trades = || granted.iter().filter(is_its);
+                    let lots = trades().fold(0, |sum: Lots, trade| sum.saturating_add(trade.lots));
+                    trades()
+                        .all(|trade| trade.offer.order != offer)
+                        .then_some(Served::Elsewhere(lots))
+                }
+            };
+            if let Some(result) = result {
+                let claimants = vec![claimant];
+                claims.push(answer.with(Claim { place: None, fill, claimants, result, traded: 0 }));
+                return Ok(used);
+            } else if !is_reserved {
+                return Err(ProofError::Incomplete("a claim"));
+            }
+        }
+        let unmarked = |claim: &&mut Dated<Claim>| {
+            claim.value.fill == fill && !claim.value.claimants.contains(&claimant)
+        };
+        claims.iter_mut().filter(unmarked).for_each(|claim| claim.value.claimants.push(claimant));
+        Ok(used)
+    }
+
+    /// What the offer's group granted in this fill, or why it would not.
+    fn answer<'a>(&self, life: &Life<'a>) -> Option<Dated<Result<&'a [Trade], Reason>>> {
+        life.records.iter().find_map(|record| match record.value {
+            Record::Sent(Envelope { message: Message::Fill(id, step), .. }) if *id == self.fill => {
+                match step {
+                    Step::Granted(trades) => Some(record.with(Ok(&trades[..]))),
+                    Step::Refused(reason) => Some(record.with(Err(*reason))),
+                    _ => None,
+                }
+            }
+            _ => None,
+        })
+    }
+}

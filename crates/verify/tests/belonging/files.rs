@@ -1,0 +1,40 @@
+//! A file is known by what it holds, and a fault in it is named in the terms of its kind.
+
+use crate::corpus::CORPUS;
+use harbourline_verify::proof::{Kind, Question, SavedProof};
+use harbourline_verify::{CheckedFile, Evidence, Form, SavedCertificate};
+
+fn read(bytes: &[u8]) -> Result<Form, String> {
+    let (form, text) = Form::of(bytes).map_err(|error| error.to_string())?;
+    CheckedFile::read(&CORPUS.genesis, form, text).map(|_| form).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_file_reads_as_people_save_it_or_its_fault_is_named() {
+    let (genesis, answer) = (&CORPUS.genesis, &CORPUS.case("ioc").answer);
+    let mut history = Evidence::default();
+    CORPUS.history.iter().for_each(|commit| history.add(CORPUS.proven(commit)));
+    let question = Question { kind: Kind::Limit, order: answer.id, claimant: None };
+    for (form, text) in [
+        (Form::Certificate, SavedCertificate::of(genesis, answer).to_json()),
+        (Form::Proof, SavedProof::of(genesis, question, &history).unwrap().to_json()),
+    ] {
+        let from_windows = format!("\u{feff}\r\n{}", text.replace('\n', "\r\n"));
+        assert_eq!(read(from_windows.as_bytes()), Ok(form));
+        let with = |field: &str| text.replacen('{', &format!("{{\"{field}\": [],"), 1).into_bytes();
+        let foreign = if form == Form::Proof { "fills" } else { "order" };
+        let kind = format!("it is not {form} as that was written");
+        for (bytes, message) in [
+            (with("note"), format!("{kind}: unknown field `note`")),
+            (with("evidence"), format!("{kind}: unknown field `evidence`")),
+            (with(foreign), format!("{kind}: unknown field `{foreign}`")),
+            (with("records"), format!("{kind}: duplicate field `records`")),
+            (text.replace("network", "Network").into(), format!("{kind}: unknown field `Network`")),
+            (text[..text.len() / 2].into(), "its JSON is damaged: EOF".to_owned()),
+            (text.encode_utf16().flat_map(u16::to_le_bytes).collect(), "it is not UTF-8".into()),
+        ] {
+            let error = read(&bytes).unwrap_err();
+            assert!(error.starts_with(&message), "{error}");
+        }
+    }
+}
