@@ -507,7 +507,7 @@ fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
     dev.fails(
         "nobody",
         "verify noted",
-        "not a proof file as that was written: unknown field `note`",
+        "not a proof file, or has been edited: unknown field `note`",
     );
 
     let genesis = harbourline_node::load_genesis(&dev.dir.path().join("net/genesis.json")).unwrap();

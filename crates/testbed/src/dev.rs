@@ -56,7 +56,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (listeners, ports) = ports::listeners(LOOPBACK, setup.peers(), true)?;
     let addresses: Vec<_> = listeners.iter().map(|listeners| listeners.link.to_string()).collect();
     let carol = Some(fixture::trader_key(2).public());
-    let genesis = network::found(&dir, &setup, &network::opening(&setup), &addresses, carol)?;
+    // An empty account of its own gives each run another id, though keys and ports repeat. So
+    // nothing that was signed or shown for an earlier run passes for this one's.
+    let mut opening = network::opening(&setup);
+    opening.accounts.push(keyfile::generate()?.public());
+    let genesis = network::found(&dir, &setup, &opening, &addresses, carol)?;
     let urls =
         listeners.iter().filter_map(|listeners| Some(format!("http://{}\n", listeners.http?)));
     let urls: String = urls.collect();

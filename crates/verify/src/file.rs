@@ -46,7 +46,10 @@ impl Form {
     pub fn of(bytes: &[u8]) -> Result<(Form, &str), SavedError> {
         let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
         let text = text.ok_or(SavedError::NotText)?;
-        if !without_mark(text).trim_start().starts_with('{') {
+        if without_mark(text).trim().is_empty() {
+            return Err(SavedError::Malformed("it is empty".to_owned()));
+        }
+        if !without_mark(text).lines().any(|line| line.trim_start().starts_with('{')) {
             return Ok((Form::Statement, text));
         }
         let fields: BTreeMap<String, IgnoredAny> =

@@ -17,9 +17,9 @@ pub enum SavedError {
     NotText,
     #[error("its JSON is damaged: {0}")]
     NotJson(serde_json::Error),
-    #[error("it is not {0} as that was written: {1}")]
+    #[error("it is not {0}, or has been edited: {1}")]
     Fields(Form, serde_json::Error),
-    #[error("it is damaged: {0}")]
+    #[error("{0}")]
     Malformed(String),
     #[error(
         "it has only one pair's part of a wider fill; get the whole with `harbourline certificate {0}`"
@@ -68,11 +68,15 @@ pub(crate) fn from_text<T: Serialize + DeserializeOwned>(text: &str) -> Result<T
     codec::decode_canonical(&bytes).map_err(|error| error.to_string())
 }
 
+fn damaged(why: String) -> SavedError {
+    SavedError::Malformed(format!("a record in it is damaged: {why}"))
+}
+
 /// Verifies encoded extracts.
 pub(crate) fn evidence(verifier: &mut Verifier, texts: &[String]) -> Result<Evidence, SavedError> {
     let mut evidence = Evidence::default();
     for text in texts {
-        let extract: Extract = from_text(text).map_err(SavedError::Malformed)?;
+        let extract: Extract = from_text(text).map_err(damaged)?;
         let extract = verifier.verify(extract).map_err(|_| CertificateError::Forged)?;
         let proven = Proven::new(extract, verifier.genesis().id());
         if proven.records().len() < proven.extract().records.len() {
@@ -137,7 +141,7 @@ impl SavedCertificate {
         let records = evidence(&mut verifier, &self.records)?;
         let mut certificates = Vec::<FillCertificate>::new();
         for text in &self.fills {
-            let certificate: FillCertificate = from_text(text).map_err(SavedError::Malformed)?;
+            let certificate: FillCertificate = from_text(text).map_err(damaged)?;
             certificate.verify(&mut verifier)?;
             certificates.push(certificate);
         }

@@ -23,13 +23,18 @@ fn a_file_reads_as_people_save_it_or_its_fault_is_named() {
         assert_eq!(read(from_windows.as_bytes()), Ok(form));
         let with = |field: &str| text.replacen('{', &format!("{{\"{field}\": [],"), 1).into_bytes();
         let foreign = if form == Form::Proof { "fills" } else { "order" };
-        let kind = format!("it is not {form} as that was written");
+        let kind = format!("it is not {form}, or has been edited");
         for (bytes, message) in [
             (with("note"), format!("{kind}: unknown field `note`")),
             (with("evidence"), format!("{kind}: unknown field `evidence`")),
             (with(foreign), format!("{kind}: unknown field `{foreign}`")),
             (with("records"), format!("{kind}: duplicate field `records`")),
             (text.replace("network", "Network").into(), format!("{kind}: unknown field `Network`")),
+            (
+                format!("// mine\n{text}").into(),
+                "its JSON is damaged: expected value at line 1".into(),
+            ),
+            (b"\r\n".into(), "it is empty".into()),
             (text[..text.len() / 2].into(), "its JSON is damaged: EOF".to_owned()),
             (text.encode_utf16().flat_map(u16::to_le_bytes).collect(), "it is not UTF-8".into()),
         ] {
