@@ -43,7 +43,7 @@ async fn admit(connection: Arc<Visitor>, mut request: Request, next: Next) -> Re
     if head_bytes(&request) > limits::HEADER_BYTES {
         return Ok(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response());
     }
-    versions::check(request.headers(), request.uri())?;
+    versions::check(request.headers())?;
     request.extensions_mut().insert(caller.clone());
     // The body keeps the caller counted until it is sent.
     let keep = move |error| (error, &caller).0;
