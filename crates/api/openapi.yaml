@@ -147,6 +147,34 @@ paths:
                   result: {oneOf: [$ref: "#/components/schemas/Result", type: "null"], description: "What that answer proves. Null while a fill's certificate cannot be had."}
                   fills: {type: array, items: {$ref: "#/components/schemas/Fill"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/times:
+    get:
+      operationId: times
+      summary: The times of some of a group's commits.
+      description: A public trade is listed at the time of its delta. It settled at the time of the commit that its `record` names.
+      parameters:
+        - $ref: "#/components/parameters/Asset"
+        - {name: heights, in: query, required: true, description: "1 to 100 heights, with commas between.", schema: {type: string, examples: ["17,21"]}}
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The times, by ascending height. The evidence has each commit's header.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [times, evidence]
+                properties:
+                  times:
+                    type: array
+                    items:
+                      type: object
+                      required: [height, time]
+                      properties:
+                        height: {$ref: "#/components/schemas/Height"}
+                        time: {$ref: "#/components/schemas/Time"}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/balances:
     get:
       operationId: balances
@@ -677,7 +705,7 @@ components:
           type: string
           enum: [malformed, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
             method_not_allowed, too_large, too_slow, rate_limited, too_many_subscriptions, resume_too_old,
-            overloaded, catching_up, unavailable, timeout, group_unreachable, in_doubt, conflict, stale_locks, forgotten, upgrade]
+            overloaded, disk_full, catching_up, unavailable, timeout, group_unreachable, in_doubt, conflict, stale_locks, forgotten, upgrade]
         message: {type: string, description: For people. It may change.}
     Reason:
       description: Why the ledger refused an action or a claim.

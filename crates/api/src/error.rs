@@ -26,6 +26,7 @@ pub enum Code {
     TooManySubscriptions,
     ResumeTooOld,
     Overloaded,
+    DiskFull,
     CatchingUp,
     Unavailable,
     Timeout,
@@ -62,7 +63,7 @@ impl Code {
             Conflict | StaleLocks => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             RateLimited | TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
-            Overloaded | CatchingUp | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Overloaded | DiskFull | CatchingUp | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Timeout | GroupUnreachable | InDoubt => StatusCode::GATEWAY_TIMEOUT,
         }
     }
@@ -130,6 +131,7 @@ impl From<harbourline_client::Error> for Error {
             Delayed { delay: Delay::InDoubt, .. } => Code::InDoubt.because(error),
             Delayed { .. } | GroupUnreachable { .. } => Code::GroupUnreachable.because(error),
             Forgotten(_) => Code::Forgotten.because(error),
+            Overloaded { reason: Reason::DiskFull, .. } => Code::DiskFull.because(error),
             Overloaded { .. } => Code::Overloaded.because(error),
             TooFarBehind => Code::ResumeTooOld.because(format!("{error}; subscribe afresh")),
             Conflict(_) => Code::Conflict.because(error),
@@ -152,6 +154,7 @@ impl From<Unserved> for Error {
         };
         let code = match reason {
             Reason::Overloaded => Code::Overloaded,
+            Reason::DiskFull => Code::DiskFull,
             Reason::GroupUnreachable => Code::GroupUnreachable,
             Reason::RateLimited => Code::RateLimited,
             Reason::CatchingUp => Code::CatchingUp,

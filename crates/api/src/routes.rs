@@ -1,7 +1,7 @@
 //! Which call serves which path.
 
 use crate::calls::{
-    accounts, actions, candles, claims, fills, groups, markets, members, network, peer,
+    accounts, actions, candles, claims, fills, groups, markets, members, network, past, peer,
 };
 use crate::lanes::{self, Lane, Lanes};
 use crate::{app::App, call::KnownParameters, door, error::Code, page, stream};
@@ -68,6 +68,7 @@ fn history_calls() -> Routes {
         ("/v1/proofs/{kind}/{id}", get(claims::proof), &["claimant"]),
         ("/v1/fills/{at}", get(fills::certificate), &[]),
         ("/v1/fills/{at}/certificate", get(fills::file), &[]),
+        ("/v1/times", get(past::times), &["asset", "heights"]),
         ("/v1/records/{at}", get(groups::record), &[]),
         ("/v1/commits", get(groups::commits), &["asset", "height", "limit", "records"]),
     ]

@@ -103,6 +103,8 @@ fn every_described_call_tells_the_story_of_a_trade() {
         [&header(1)["digest"], &header(999_999)["digest"]],
         [&commits[0]["digest"], &json!(null)]
     );
+    let times = api.get("/v1/times?asset=BTC&heights=2,1")["times"].take();
+    assert_eq!(column(&times, "time"), json!([commits[0]["time"], commits[1]["time"]]));
     assert_eq!(api.get(&format!("/v1/handovers?asset=BTC&{NONCE}"))["lineages"], json!([]));
     assert!(items(&commits).windows(2).all(|pair| pair[1]["previous"] == pair[0]["digest"]));
     assert!(items(&commits).iter().any(|c| items(&c["records"]).contains(&receipt["record"])));

@@ -10,6 +10,7 @@ pub mod markets;
 pub mod members;
 pub mod network;
 mod outcomes;
+pub mod past;
 pub mod peer;
 
 use crate::{gateway::Read, render};
