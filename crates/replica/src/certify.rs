@@ -8,11 +8,11 @@ use harbourline_types::{
     SignatureBatch, Signatures, SignedHeader, StoredCommit,
 };
 
-use crate::Certified;
 use crate::context::Context;
 use crate::execute::Applied;
 use crate::message::{Endorsement, MAX_ENTRIES, Speculative};
 use crate::order::{Commit, Order, Seats};
+use crate::{Certified, Disagreement};
 
 /// Executed commits that may lack a certificate. At this bound the member stops ordering.
 const MAX_OPEN: usize = 1024;
@@ -34,7 +34,7 @@ struct Executed {
 struct Open {
     commit: Executed,
     signatures: [Option<Signature>; SEATS],
-    /// Members that signed some other header at this height.
+    /// Members that signed some other header at this height, or sent a certificate for one.
     dissent: Seats,
 }
 
@@ -188,6 +188,8 @@ impl Certifier {
                 && !self.adopt(height, &signatures, are_valid)
             {
                 cx.refuse(from);
+                let open = self.index(height).map(|index| &mut self.open[index]);
+                open.into_iter().for_each(|open| open.dissent = open.dissent.with(from));
             }
         }
     }
@@ -307,13 +309,12 @@ impl Certifier {
         Some((Certified { commit, records, inputs }, at))
     }
 
-    /// The height at which all three others signed something else, if this member's machine has
-    /// gone its own way.
-    pub fn diverged(&self) -> Option<Height> {
-        self.open
-            .front()
-            .filter(|open| open.dissent.count() >= QUORUM)
-            .map(|open| open.commit.header.height)
+    /// R6: of two members that contradict this one's next header, one is honest. So some ledger has
+    /// gone wrong, though only three show whose.
+    pub fn disagreement(&self) -> Option<Disagreement> {
+        let open = self.open.front().filter(|open| open.dissent.count() >= 2)?;
+        let seats = open.dissent.iter().map(Seat::wrapping).collect();
+        Some(Disagreement { height: open.commit.header.height, seats })
     }
 
     /// The certificates above `height`, unless memory no longer has them all.

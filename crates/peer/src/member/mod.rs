@@ -73,7 +73,10 @@ impl Member {
 
     /// Whether it counts toward its group's quorum.
     pub fn is_working(&self, now: Micros) -> bool {
-        self.replica.is_caught_up() && !self.is_cut_off(now) && !self.disk.is_stuck(now)
+        self.replica.is_caught_up()
+            && !self.is_cut_off(now)
+            && !self.disk.is_stuck(now)
+            && self.replica.disagreement().is_none()
     }
 
     /// A member whose disk is slow still answers pings, so it must say for itself that others should go

@@ -2,7 +2,7 @@
 
 use super::Member;
 use crate::context::Context;
-use harbourline_replica::{Phase, Status};
+use harbourline_replica::{Disagreement, Phase, Status};
 use harbourline_types::Seat;
 
 impl Member {
@@ -49,6 +49,13 @@ impl Member {
 fn phase_problem(cx: &Context, replica: &Status) -> Option<String> {
     let asset = cx.genesis.asset(cx.group()).map_or("?", |asset| &asset.symbol);
     let name = |seat: &Seat| format!("{asset}/{seat}");
+    if let Some(Disagreement { height, seats }) = &replica.disagreement {
+        let others = Vec::from_iter(seats.iter().map(name)).join(" and ");
+        return Some(format!(
+            "its ledger differs from those of {others} at height {height}; check that all run the \
+             same release, keep every member's data, and report it as a bug"
+        ));
+    }
     let awaited = Vec::from_iter(replica.awaited.iter().map(name)).join(" and ");
     Some(match replica.phase {
         Phase::Active => return None,

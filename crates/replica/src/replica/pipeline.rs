@@ -1,14 +1,14 @@
 //! A commit's way through the parts: ordered, unsealed, executed and certified.
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Handover, Machine, Micros, Record, codec};
+use harbourline_types::{Handover, Machine, Micros, QUORUM, Record, codec};
 
 use super::Replica;
 use crate::block::Entry;
 use crate::execute::{Applied, Outcome};
 use crate::log::Logged;
 use crate::order::{Batch, Decided, Downstream};
-use crate::{Certified, Event};
+use crate::{Certified, Disagreement, Event};
 
 impl<M: Machine> Replica<M> {
     /// Moves waiting blocks into the DAG, and executes the rounds that they decide.
@@ -118,7 +118,9 @@ impl<M: Machine> Replica<M> {
         if was_full && !self.certifier.is_full() {
             self.cx.end_turn();
         }
-        if let Some(height) = self.certifier.diverged() {
+        if let Some(Disagreement { height, seats }) = self.certifier.disagreement()
+            && seats.len() >= QUORUM
+        {
             self.cx.halt(format!(
                 "this peer's ledger differs from the other three at height {height}"
             ));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use harbourline_types::{Committee, Digest, Height, Machine, Micros, Millis, Seat};
 
 use super::Replica;
-use crate::{Backlog, Phase, Stages, Status};
+use crate::{Backlog, Disagreement, Phase, Stages, Status};
 
 impl<M: Machine> Replica<M> {
     /// The state after the last executed commit, which may not be certified yet. While
@@ -70,6 +70,11 @@ impl<M: Machine> Replica<M> {
         self.order.is_caught_up(&self.cx)
     }
 
+    /// Set while two other members or more contradict this one's ledger (R6).
+    pub fn disagreement(&self) -> Option<Disagreement> {
+        self.certifier.disagreement()
+    }
+
     /// The member without a slot, whose inputs take one or two rounds longer (G2).
     pub fn demoted(&self) -> Option<Seat> {
         self.order.position().demoted().map(Seat::wrapping)
@@ -130,6 +135,7 @@ impl<M: Machine> Replica<M> {
             evidence: self.order.evidence().cloned().collect(),
             awaited: self.order.unanswered(&self.cx),
             has_lost_data: self.order.is_in_doubt(),
+            disagreement: self.disagreement(),
             counters: self.cx.counters,
             stages: self.cx.stages,
         }

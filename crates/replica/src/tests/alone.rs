@@ -25,8 +25,13 @@ fn open(
     disk: &MemoryDisk,
     settings: Settings,
 ) -> Result<Replica<Toy>, OpenError> {
-    let setup =
-        Setup { genesis, peer: PeerId(0), key: fixture::peer_key(PeerId(0)), origin: (), settings };
+    let setup = Setup {
+        genesis,
+        peer: PeerId(0),
+        key: fixture::peer_key(PeerId(0)),
+        origin: None,
+        settings,
+    };
     Replica::open(setup, disk.recover(), Now::default())
 }
 

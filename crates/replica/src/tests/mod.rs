@@ -3,6 +3,7 @@
 mod alone;
 mod amnesia;
 mod checker;
+mod disagreement;
 mod latency;
 mod random;
 mod scenarios;

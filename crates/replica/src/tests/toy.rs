@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub const TIMER_EVERY: u64 = 16;
 pub const TIMER: Millis = 300;
 
+/// The number of the input from which a member's machine goes its own way.
+pub type Bug = Option<u64>;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Toy {
     chain: [u8; 32],
@@ -17,6 +20,8 @@ pub struct Toy {
     pub timers: BTreeSet<(Millis, u64)>,
     epoch: u32,
     approvals: Vec<Approval>,
+    #[serde(skip)]
+    bug: Bug,
 }
 
 fn id(number: u64) -> ActionId {
@@ -35,6 +40,7 @@ pub fn answered(record: &Record) -> Option<u64> {
 impl Toy {
     fn say(&mut self, number: u64, closed: u32, output: &mut Output) {
         self.chain = Digest::of(&codec::encode(&(self.chain, number, output.time()))).0;
+        self.chain[0] ^= u8::from(self.bug == Some(number));
         output.push(Record::Acknowledged { id: id(number), owner: PublicKey(self.chain), closed });
     }
 
@@ -56,10 +62,10 @@ impl Toy {
 }
 
 impl Machine for Toy {
-    type Origin = ();
+    type Origin = Bug;
 
-    fn new((): &()) -> Toy {
-        Toy::default()
+    fn new(&bug: &Bug) -> Toy {
+        Toy { bug, ..Toy::default() }
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, output: &mut Output) {
@@ -92,7 +98,7 @@ impl Machine for Toy {
         Box::new(chunks.into_iter())
     }
 
-    fn restore((): &(), chunks: &[Bytes]) -> Result<Toy, DecodeError> {
-        codec::decode(&chunks.concat())
+    fn restore(&bug: &Bug, chunks: &[Bytes]) -> Result<Toy, DecodeError> {
+        Ok(Toy { bug, ..codec::decode(&chunks.concat())? })
     }
 }

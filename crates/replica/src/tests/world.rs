@@ -48,6 +48,9 @@ pub struct Process {
     pub replica: Option<Replica<Toy>>,
     pub disk: MemoryDisk,
     pub lie: Option<Lie>,
+    pub bug: toy::Bug,
+    /// Why it has halted, which only one with a bug may do.
+    pub halted: Option<String>,
     /// Added to its wall clock, in milliseconds, and to the delay of all that it sends.
     pub skew: i64,
     pub slowness: Micros,
@@ -151,6 +154,8 @@ impl World {
             replica,
             disk,
             lie,
+            bug: None,
+            halted: None,
             skew,
             slowness,
             paused_until,
@@ -183,7 +188,8 @@ impl World {
         let (now, process) = (self.clock(p), &mut self.processes[p]);
         let (genesis, peer, key) =
             (self.genesis.clone(), PeerId::new(GroupId(0), process.seat), process.key.clone());
-        let setup = Setup { genesis, peer, key, origin: (), settings: self.conditions.settings };
+        let setup =
+            Setup { genesis, peer, key, origin: process.bug, settings: self.conditions.settings };
         process
             .replica
             .insert(Replica::open(setup, process.disk.recover(), now).unwrap())
@@ -357,6 +363,9 @@ impl World {
                     for number in certified.records.iter().filter_map(toy::answered).filter(own) {
                         self.checker.answered.entry(number).or_insert(self.now);
                     }
+                }
+                Event::Halt(reason) if self.processes[p].bug.is_some() => {
+                    self.processes[p].halted = Some(reason)
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
                 Event::Reseat { .. } | Event::Note(_) | Event::AskTime => {}

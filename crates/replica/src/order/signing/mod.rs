@@ -8,6 +8,8 @@
 //! A member signs nothing while it asks, only above the floor while it has one, and always above
 //! all that it knows itself to have signed. The model check drives this very code.
 
+#[cfg(test)]
+mod model;
 mod unacknowledged;
 
 use harbourline_types::{Micros, QUORUM, SEATS};
