@@ -3,7 +3,8 @@
 //!     cargo run --release -p harbourline-market --example load -- assets=60,rate=40000,seconds=20
 //!
 //! Groups commit every 20 ms, and every input travels for 5 to 25 ms of made-up time. A second
-//! argument multiplies those times.
+//! argument multiplies those times. To count instructions, run it under callgrind with
+//! `--toggle-collect='*Group::apply'`.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/harness/mod.rs"]
@@ -24,11 +25,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut generator = Generator::new(&spec)?;
     let slow: Millis = std::env::args().nth(2).map_or(Ok(1), |factor| factor.parse())?;
     let (commit_ms, delay_ms) = (20 * slow, (5 * slow, 25 * slow));
-    let conditions = Conditions { commit_ms, delay_ms, history: false, ..Conditions::CALM };
+    let conditions =
+        Conditions { commit_ms, delay_ms, seats: 4, history: false, ..Conditions::CALM };
     let mut player = Player::new(generator.setup(), conditions, 1);
     let mut sent = BTreeMap::<_, Vec<_>>::new();
     let (mut began, mut frozen) = (None, (0, Vec::new()));
+    let mut all = 0;
     for line in &mut generator {
+        all += 1;
         let (id, net) = (player.play(&line), &mut player.net);
         let Some(tag) = line.tag.filter(|tag| **tag != *WARMUP) else { continue };
         sent.entry(tag).or_default().push((id, net.now));
@@ -49,6 +53,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     net.run_for(5_000);
     println!("fills: {} of the instant exchange's {}", net.trades, generator.instant_fills());
     println!("messages between groups: {}, of which {} tops", net.messages, net.tops);
+    println!("actions in all, the warm-up's included: {all}");
     println!("extracts that carried them: {}", net.extracts);
     sent.iter().for_each(|(tag, sent)| report_waits(net, tag, sent));
     let busiest = net.groups.iter_mut().max_by_key(|group| group.actions).ok_or("no groups")?;
@@ -57,13 +62,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 fn report_waits(net: &Net, tag: &str, sent: &[(ActionId, Millis)]) {
-    let mut waits: Vec<_> = sent.iter().map(|(id, at)| net.answers[id].0 - at).collect();
+    let answers: Vec<_> =
+        sent.iter().filter_map(|(id, at)| Some((net.answers.get(id)?, at))).collect();
+    if answers.len() < sent.len() {
+        println!("{tag}: {} actions were dropped from a full backlog", sent.len() - answers.len());
+    }
+    let mut waits: Vec<_> = answers.iter().map(|((answered, _), at)| answered - *at).collect();
     waits.sort_unstable();
-    let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    let [p50, p99] = [50, 99].map(|percent| waits.get(waits.len() * percent / 100).unwrap_or(&0));
     println!("{tag}: {} actions, answered in {p50} ms at p50 and {p99} ms at p99", waits.len());
     let mut refusals = BTreeMap::<_, u64>::new();
-    for (id, _) in sent {
-        if let Record::Refused { reason, .. } = net.answers[id].1 {
+    for ((_, answer), _) in answers {
+        if let Record::Refused { reason, .. } = answer {
             *refusals.entry(format!("{reason:?}")).or_default() += 1;
         }
     }

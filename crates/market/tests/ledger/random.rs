@@ -136,6 +136,7 @@ fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
         repeats: 0.2,
         losses: if seed % 4 == 3 { 0.02 } else { 0.0 },
         restores: 0.05,
+        seats: 1,
         history: true,
         rules,
     };

@@ -33,6 +33,8 @@ pub struct Conditions {
     pub losses: f64,
     /// The chance, after a commit, that the ledger gets a new twin from its snapshot.
     pub restores: f64,
+    /// How many seats share the requests, by their brokers.
+    pub seats: u16,
     /// Whether every commit is signed and kept.
     pub history: bool,
     /// The rules that the ledgers start under.
@@ -46,6 +48,7 @@ impl Conditions {
         repeats: 0.0,
         losses: 0.0,
         restores: 0.0,
+        seats: 1,
         history: true,
         rules: Rules::NEWEST,
     };
@@ -139,7 +142,7 @@ impl Net {
         self.transit.entry(arrival).or_default().push((to, input));
     }
 
-    /// Puts a block of `seat` first in the group's next commit. All other inputs are seat 0's.
+    /// Puts a block of `seat` first in the group's next commit.
     pub fn order_block(&mut self, to: GroupId, seat: Seat, block: Vec<Input>) {
         self.groups[to.index()].inbox.splice(..0, block.into_iter().map(|input| (seat, input)));
     }
@@ -159,7 +162,11 @@ impl Net {
         while self.now < end {
             self.now += 1;
             for (to, input) in self.transit.remove(&self.now).unwrap_or_default() {
-                self.groups[to.index()].inbox.push((Seat(0), input));
+                let seat = match &input {
+                    Input::Request { broker, .. } => broker.0 % self.conditions.seats,
+                    _ => 0,
+                };
+                self.groups[to.index()].inbox.push((Seat(seat as u8), input));
             }
             for id in self.genesis.groups() {
                 let group = &self.groups[id.index()];
@@ -251,6 +258,7 @@ fn processor_time() -> Duration {
 }
 
 impl Group {
+    #[inline(never)]
     fn apply(&mut self, now: Millis) -> Vec<Record> {
         let inputs = std::mem::take(&mut self.inbox);
         let run = |exchange: &mut Tested| {
