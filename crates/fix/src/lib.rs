@@ -4,10 +4,16 @@
 //! its place in the account's history in one synced write, and only then is anything sent. So a
 //! kill at any moment neither loses a fill nor reports one twice.
 
+mod calls;
 mod config;
+mod desk;
+mod dictionary;
+mod drop_copy;
 mod entry;
+mod framing;
 mod journal;
 mod market_data;
+mod mass_cancel;
 mod message;
 mod orders;
 mod reports;
@@ -15,7 +21,10 @@ mod server;
 mod session;
 mod state;
 mod tags;
+mod terms;
 mod trading;
+mod turns;
+mod wire;
 
 pub use config::{Config, SessionConfig};
 pub use server::Gateway;

@@ -1,18 +1,11 @@
-//! FIX messages, and their framing.
+//! FIX messages, and what can be wrong with one.
 
-use crate::tags::MSG_TYPE;
 use harbourline_types::Millis;
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use serde::{Deserialize, Serialize};
-use std::fmt::{Display, Write};
-use std::io::{self, ErrorKind};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use std::fmt::{self, Display};
 
-const SOH: char = '\x01';
-const BEGIN: &str = "8=FIX.4.4\x019=";
-const MOST_BODY_BYTES: usize = 64 << 10;
-/// Each gives the length of the next field, whose bytes may include the delimiter.
-const LENGTH_TAGS: [u32; 7] = [90, 93, 95, 212, 348, 350, 354];
+pub const SOH: u8 = 1;
 
 /// A message's type, and its other fields in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,9 +14,67 @@ pub struct Message {
     pub fields: Vec<(u32, String)>,
 }
 
-/// A required field that is absent, or that does not parse.
-#[derive(Clone, Copy, Debug)]
-pub struct BadField(pub u32);
+/// The values of SessionRejectReason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    UnknownTag = 0,
+    Missing = 1,
+    NotOfThisType = 2,
+    Empty = 4,
+    OutOfRange = 5,
+    WrongFormat = 6,
+    CompId = 9,
+    SendingTime = 10,
+    UnknownType = 11,
+    Repeated = 13,
+    OutOfOrder = 14,
+    WrongCount = 16,
+}
+
+/// Why a message gets a session's Reject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flaw {
+    pub defect: Defect,
+    pub tag: Option<i64>,
+}
+
+impl Defect {
+    pub fn at(self, tag: impl Into<i64>) -> Flaw {
+        Flaw { defect: self, tag: Some(tag.into()) }
+    }
+
+    pub fn text(self) -> &'static str {
+        match self {
+            Defect::UnknownTag => "Invalid tag number",
+            Defect::Missing => "Required tag missing",
+            Defect::NotOfThisType => "Tag not defined for this message type",
+            Defect::Empty => "Tag specified without a value",
+            Defect::OutOfRange => "Value is incorrect (out of range) for this tag",
+            Defect::WrongFormat => "Incorrect data format for value",
+            Defect::CompId => "CompID problem",
+            Defect::SendingTime => "SendingTime accuracy problem",
+            Defect::UnknownType => "Invalid MsgType",
+            Defect::Repeated => "Tag appears more than once",
+            Defect::OutOfOrder => "Tag specified out of required order",
+            Defect::WrongCount => "Incorrect NumInGroup count for repeating group",
+        }
+    }
+}
+
+impl From<Defect> for Flaw {
+    fn from(defect: Defect) -> Flaw {
+        Flaw { defect, tag: None }
+    }
+}
+
+impl Display for Flaw {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.defect.text())?;
+        self.tag.map_or(Ok(()), |tag| write!(f, ": {tag}"))
+    }
+}
+
+impl std::error::Error for Flaw {}
 
 impl Message {
     pub fn new(kind: &str) -> Message {
@@ -31,12 +82,18 @@ impl Message {
     }
 
     pub fn with(mut self, tag: u32, value: impl Display) -> Message {
-        self.fields.push((tag, value.to_string().replace(SOH, " ")));
+        self.fields.push((tag, value.to_string().replace(char::from(SOH), " ")));
         self
     }
 
     pub fn with_any(self, tag: u32, value: Option<impl Display>) -> Message {
         value.into_iter().fold(self, |message, value| message.with(tag, value))
+    }
+
+    /// With `value` in place of the field's present one.
+    pub fn but_with(mut self, tag: u32, value: impl Display) -> Message {
+        self.fields.retain(|field| field.0 != tag);
+        self.with(tag, value)
     }
 
     pub fn all(&self, tag: u32) -> impl Iterator<Item = &str> {
@@ -47,69 +104,23 @@ impl Message {
         self.all(tag).next().filter(|value| !value.is_empty())
     }
 
-    pub fn need(&self, tag: u32) -> Result<&str, BadField> {
-        self.get(tag).ok_or(BadField(tag))
+    pub fn need(&self, tag: u32) -> Result<&str, Flaw> {
+        self.get(tag).ok_or(Defect::Missing.at(tag))
     }
 
-    pub fn number(&self, tag: u32) -> Result<u64, BadField> {
-        self.need(tag)?.parse::<u32>().map(u64::from).map_err(|_| BadField(tag))
+    /// At most `i64::MAX`, so that there is always a next one.
+    pub fn number(&self, tag: u32) -> Result<u64, Flaw> {
+        let number = self.need(tag)?.parse::<i64>().ok().and_then(|it| it.try_into().ok());
+        number.ok_or(Defect::OutOfRange.at(tag))
+    }
+
+    pub fn time(&self, tag: u32) -> Option<Millis> {
+        self.get(tag).and_then(parse_time)
     }
 
     pub fn is_set(&self, flag: u32) -> bool {
         self.get(flag) == Some("Y")
     }
-
-    /// The whole frame, with the fields of `header` first.
-    pub fn frame(&self, header: &Message) -> String {
-        let mut body = format!("{MSG_TYPE}={}{SOH}", self.kind);
-        for (tag, value) in header.fields.iter().chain(&self.fields) {
-            write!(body, "{tag}={value}{SOH}").expect("a string takes any text");
-        }
-        let frame = format!("{BEGIN}{}{SOH}{body}", body.len());
-        let trailer = trailer(frame.as_bytes());
-        frame + &trailer
-    }
-
-    /// Reads one frame. A stream that is garbled cannot be read further.
-    pub async fn read(stream: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Message> {
-        let garbled = || io::Error::new(ErrorKind::InvalidData, "not a FIX 4.4 message");
-        let mut frame = vec![0; BEGIN.len()];
-        stream.read_exact(&mut frame).await?;
-        if frame != BEGIN.as_bytes() {
-            return Err(garbled());
-        }
-        (&mut *stream).take(16).read_until(SOH as u8, &mut frame).await?;
-        let length = frame[BEGIN.len()..].strip_suffix(&[SOH as u8]).and_then(digits);
-        let length = length.filter(|length| *length <= MOST_BODY_BYTES).ok_or_else(garbled)?;
-        let (start, end) = (frame.len(), frame.len() + length);
-        frame.resize(end + "10=000|".len(), 0);
-        stream.read_exact(&mut frame[start..]).await?;
-        let is_whole = frame[end..] == *trailer(&frame[..end]).as_bytes();
-        parse(&frame[start..end]).filter(|_| is_whole).ok_or_else(garbled)
-    }
-}
-
-fn trailer(frame: &[u8]) -> String {
-    format!("10={:03}{SOH}", frame.iter().fold(0u8, |sum, byte| sum.wrapping_add(*byte)))
-}
-
-fn digits(text: &[u8]) -> Option<usize> {
-    str::from_utf8(text).ok()?.parse().ok()
-}
-
-fn parse(mut body: &[u8]) -> Option<Message> {
-    let (mut fields, mut data_length) = (Vec::new(), None);
-    while !body.is_empty() {
-        let (tag, rest) = body.split_at(body.iter().position(|byte| *byte == b'=')?);
-        let (tag, rest) = (u32::try_from(digits(tag)?).ok()?, &rest[1..]);
-        let length = data_length.or_else(|| rest.iter().position(|byte| *byte == SOH as u8))?;
-        let (value, rest) = rest.split_at_checked(length)?;
-        body = rest.strip_prefix(&[SOH as u8])?;
-        data_length = digits(value).filter(|_| LENGTH_TAGS.contains(&tag));
-        fields.push((tag, String::from_utf8_lossy(value).into_owned()));
-    }
-    let kind = fields.first().filter(|(tag, _)| *tag == MSG_TYPE)?.1.clone();
-    Some(Message { kind, fields })
 }
 
 /// A UTCTimestamp.
@@ -119,7 +130,8 @@ pub fn time_text(time: Millis) -> String {
 }
 
 pub fn parse_time(text: &str) -> Option<Millis> {
-    let at = DateTime::strptime("%Y%m%d-%H:%M:%S%.f", text).ok()?;
+    let is_padded = text.split('.').next()?.len() == "YYYYMMDD-HH:MM:SS".len();
+    let at = DateTime::strptime("%Y%m%d-%H:%M:%S%.f", text).ok().filter(|_| is_padded)?;
     TimeZone::UTC.to_timestamp(at).ok()?.as_millisecond().try_into().ok()
 }
 
@@ -130,23 +142,6 @@ pub fn wall_clock() -> Millis {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    async fn read(frame: &[u8]) -> io::Result<Message> {
-        Message::read(&mut &*frame).await
-    }
-
-    #[tokio::test]
-    async fn a_frame_that_is_cut_or_damaged_is_refused() {
-        let mut sent = Message::new("A").with(95, 3);
-        sent.fields.push((96, "a\x01b".into()));
-        let frame = sent.frame(&Message::new("").with(34, 1)).into_bytes();
-        assert_eq!(read(&frame).await.unwrap().get(96), Some("a\x01b"));
-        for at in 0..frame.len() {
-            let mut damaged = frame.clone();
-            damaged[at] ^= 1;
-            assert!(read(&damaged).await.is_err() && read(&frame[..at]).await.is_err());
-        }
-    }
 
     #[test]
     fn times_have_milliseconds_or_none() {

@@ -2,7 +2,8 @@
 
 use crate::message::{Message, time_text};
 use crate::tags::*;
-use harbourline_types::{ActionId, Genesis, Limit, Lots, MarketScales, Millis, Side, TimeInForce};
+use crate::terms::Terms;
+use harbourline_types::{ActionId, Genesis, Lots, MarketScales, Millis, Side, Ticks, TimeInForce};
 use serde::{Deserialize, Serialize};
 
 /// Digits that AvgPx has beyond a whole tick.
@@ -10,34 +11,50 @@ const AVERAGE_DIGITS: u32 = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Order {
-    pub id: ActionId,
+    /// Its key in the session's state.
+    pub number: u64,
+    /// The OrderID, which is the id of its first action. It has none until that is signed.
+    pub id: Option<ActionId>,
     pub terms: Terms,
-    /// The ClOrdID before the present one.
-    pub previous: Option<String>,
-    /// The ledger's orders that may still fill, newest last, each with its open size.
+    /// The ledger's orders that may still fill under `terms`, newest last, each with its open size.
     pub parts: Vec<(ActionId, Lots)>,
     pub is_escrowed: bool,
     pub filled: Lots,
     /// The sum of its trades' prices times their sizes.
     pub value: u128,
-    pub change: Option<Requested>,
+    /// Size that the ledger counts against a replacement, though its fills were aborted (O3).
+    pub aborted: Lots,
+    pub replacement: Option<Replacement>,
+    pub cancel: Option<Cancel>,
     pub end: Option<End>,
 }
 
-/// What a NewOrderSingle or a replacement asks for.
+/// A replacement that is under way. It is reported once the old order can fill no more.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Terms {
-    pub name: String,
-    pub limit: Limit,
-    pub tif: TimeInForce,
-    pub expires_at: Option<Millis>,
+pub struct Replacement {
+    pub terms: Terms,
+    pub id: Option<ActionId>,
+    /// The size that its receipt gives it.
+    pub escrowed: Option<Lots>,
+    /// What it has done since, which is reported after it.
+    pub held: Vec<Execution>,
+    /// Whether the client has been told that it is pending.
+    pub is_announced: bool,
 }
 
-/// A cancel or a replacement that is under way.
+/// A cancel that is under way.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Requested {
-    Cancel(ActionId, String),
-    Replacement(ActionId, Terms),
+pub struct Cancel {
+    /// It has no ClOrdID if it is the gateway's own.
+    pub name: Option<String>,
+    pub is_announced: bool,
+}
+
+/// What history shows of one of the ledger's orders, after its receipt.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Execution {
+    Fill { id: String, price: Ticks, lots: Lots, is_taker: bool, time: Millis },
+    Close { end: End, why: String, time: Millis },
 }
 
 /// The values of OrdStatus.
@@ -50,36 +67,53 @@ pub enum End {
     Expired = b'C',
 }
 
-impl Requested {
-    pub fn action(&self) -> ActionId {
-        let (Requested::Cancel(id, _) | Requested::Replacement(id, _)) = self;
-        *id
-    }
+/// Each is a value of both OrdStatus and ExecType.
+pub const PENDING_NEW: char = 'A';
+pub const PENDING_CANCEL: char = '6';
+pub const PENDING_REPLACE: char = 'E';
 
-    pub fn name(&self) -> &String {
-        let (Requested::Cancel(_, name) | Requested::Replacement(_, Terms { name, .. })) = self;
-        name
+impl Replacement {
+    pub fn new(terms: Terms) -> Replacement {
+        Replacement { terms, id: None, escrowed: None, held: Vec::new(), is_announced: false }
     }
 }
 
 impl Order {
-    pub fn new(id: ActionId, terms: Terms) -> Order {
-        let parts = vec![(id, terms.limit.lots)];
-        let (previous, change, end) = (None, None, None);
-        Order { id, terms, previous, parts, is_escrowed: false, filled: 0, value: 0, change, end }
+    pub fn new(number: u64, terms: Terms) -> Order {
+        Order {
+            number,
+            id: None,
+            terms,
+            parts: Vec::new(),
+            is_escrowed: false,
+            filled: 0,
+            value: 0,
+            aborted: 0,
+            replacement: None,
+            cancel: None,
+            end: None,
+        }
     }
 
+    /// The ledger's orders whose history concerns it.
     pub fn actions(&self) -> impl Iterator<Item = ActionId> {
-        self.parts.iter().map(|part| part.0).chain(self.change.iter().map(Requested::action))
+        self.parts.iter().map(|part| part.0).chain(self.replacement.iter().filter_map(|it| it.id))
     }
 
-    pub fn names(&self) -> impl Iterator<Item = &String> {
-        let changing = self.change.iter().map(Requested::name);
-        changing.chain(&self.previous).chain([&self.terms.name])
+    /// The ClOrdIDs that stand for something that is not over.
+    pub fn live_names(&self) -> impl Iterator<Item = &String> {
+        let own = Some(&self.terms.name).filter(|_| self.end.is_none());
+        let replacement = self.replacement.iter().map(|it| &it.terms.name);
+        replacement.chain(self.cancel.iter().flat_map(|it| &it.name)).chain(own)
     }
 
-    pub fn rename(&mut self, name: String) {
-        self.previous = Some(std::mem::replace(&mut self.terms.name, name));
+    /// The replacement, if this is its action.
+    pub fn replacement_by(&mut self, action: ActionId) -> Option<&mut Replacement> {
+        self.replacement.as_mut().filter(|it| it.id == Some(action))
+    }
+
+    pub fn order_id(&self) -> String {
+        self.id.map_or("NONE".into(), |id| id.to_string())
     }
 
     pub fn leaves(&self) -> Lots {
@@ -89,10 +123,12 @@ impl Order {
     pub fn status(&self) -> char {
         match self.end {
             Some(end) => char::from(end as u8),
+            None if self.cancel.as_ref().is_some_and(|it| it.is_announced) => PENDING_CANCEL,
+            None if self.replacement.as_ref().is_some_and(|it| it.is_announced) => PENDING_REPLACE,
             None if self.leaves() == 0 => '2',
             None if self.filled > 0 => '1',
             None if self.is_escrowed => '0',
-            None => 'A',
+            None => PENDING_NEW,
         }
     }
 
@@ -104,7 +140,7 @@ impl Order {
         exec_id: &str,
         time: Millis,
     ) -> Message {
-        let Terms { name, limit, tif, expires_at } = &self.terms;
+        let Terms { name, limit, tif, expires_at, account } = &self.terms;
         let market = &genesis.markets[limit.market.index()];
         let scales = genesis.scales(market);
         let tif_code = match (tif, expires_at) {
@@ -114,18 +150,21 @@ impl Order {
             (_, None) => 1,
         };
         Message::new(EXECUTION_REPORT)
-            .with(ORDER_ID, self.id)
+            .with(ORDER_ID, self.order_id())
+            .with_any(SECONDARY_ORDER_ID, self.parts.last().map(|newest| newest.0))
             .with(CL_ORD_ID, name)
-            .with_any(ORIG_CL_ORD_ID, self.previous.as_ref().filter(|_| "45".contains(exec_type)))
             .with(EXEC_ID, exec_id)
             .with(EXEC_TYPE, exec_type)
             .with(ORD_STATUS, self.status())
+            .with_any(ACCOUNT, account.as_ref())
             .with(SYMBOL, &market.name)
             .with(SIDE, side_code(limit.side))
             .with(ORDER_QTY, scales.size.format(limit.lots))
             .with(ORD_TYPE, 2)
             .with(PRICE, scales.price.format(limit.price))
             .with(TIME_IN_FORCE, tif_code)
+            .with_any(EXPIRE_TIME, expires_at.map(time_text))
+            .with_any(EXEC_INST, (*tif == TimeInForce::PostOnly).then_some(6))
             .with(LEAVES_QTY, scales.size.format(self.leaves()))
             .with(CUM_QTY, scales.size.format(self.filled))
             .with(AVG_PX, self.average(&scales))

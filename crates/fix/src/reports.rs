@@ -1,183 +1,283 @@
 //! Turns the account's certified history into reports. An action's answer only ever adds a refusal,
 //! so each receipt, fill and close has one source, and is reported once.
 
-use crate::entry::{OTHER, TOO_LATE, cancel_reject, mass_cancel_report};
-use crate::message::{Message, time_text, wall_clock};
-use crate::orders::{End, Order, Requested, side_code};
-use crate::session::Wire;
-use crate::state::{Change, Purpose};
+use crate::calls::{Failure, FailureKind};
+use crate::message::{Message, wall_clock};
+use crate::orders::{
+    End, Execution, Order, PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE, Replacement,
+};
+use crate::state::Change;
 use crate::tags::*;
-use crate::trading::Trading;
-use harbourline_client::{AccountCommit, Answer, Effect, Error, OwnTrade};
-use harbourline_types::{ActionId, CloseCause, Escrowed, GroupId, Millis, Reason, Record};
+use crate::terms::{Cause, Refusal};
+use crate::trading::{Trading, note_admitted};
+use crate::wire::Wire;
+use harbourline_client::{AccountCommit, OwnTrade};
+use harbourline_types::{ActionId, CloseCause, Escrowed, Millis, Reason, Record};
 
-/// How a ledger's order ended, if it did not fill.
-struct Closure {
-    end: End,
-    why: String,
-    time: Millis,
-}
+/// The ExecRestatementReason for an order that has less size than was asked for.
+const PARTIAL_DECLINE: u8 = 5;
 
 impl Trading {
-    pub fn take_commit(&mut self, wire: &mut Wire, asset: GroupId, commit: &AccountCommit) {
+    pub fn take_commit(&mut self, wire: &mut Wire, commit: &AccountCommit) {
         let time = commit.proven.header().time;
-        for (_, record) in commit.records() {
-            if let Record::Escrowed(receipt) = record {
-                self.take_receipt(wire, receipt, time);
+        let mut trades = commit.trades(&self.genesis).into_iter().peekable();
+        for (at, record) in commit.records() {
+            self.take_record(wire, record, time);
+            while let Some((_, trade)) = trades.next_if(|(of, _)| of == at) {
+                let OwnTrade { id, order, price, lots, is_taker, .. } = trade;
+                let fill = Execution::Fill { id: id.to_string(), price, lots, is_taker, time };
+                self.take_execution(wire, order, fill);
             }
         }
-        for (_, trade) in commit.trades(&self.genesis) {
-            match self.is_drop_copy() {
-                true => wire.report(self.trade_capture(&trade, asset, time)),
-                false => self.take_trade(wire, &trade, time),
-            }
-        }
-        for (id, end, why) in commit.records().filter_map(|(_, record)| closure_in(record)) {
-            if let Some(order) = wire.state.holding(id) {
-                self.end_part(wire, order, id, Closure { end, why, time });
-            }
-        }
-        wire.change(Change::Cursor(asset, commit.change.sequence));
     }
 
-    fn take_receipt(&self, wire: &mut Wire, receipt: &Escrowed, time: Millis) {
+    pub fn take_record(&mut self, wire: &mut Wire, record: &Record, time: Millis) {
+        let unfilled = match record {
+            Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
+            Record::Closed(closed) => {
+                let end =
+                    if closed.cause == CloseCause::Expired { End::Expired } else { End::Canceled };
+                let close = Execution::Close { end, why: closed.cause.to_string(), time };
+                let Some(mut order) = wire.state.holding(closed.order) else { return };
+                // The receipt of the order's own replacement comes next, and says more.
+                let is_awaited = |it: &Replacement| it.id.is_some() && it.escrowed.is_none();
+                if closed.cause == CloseCause::Replaced
+                    && order.replacement.as_ref().is_some_and(is_awaited)
+                {
+                    order.parts.retain(|part| part.0 != closed.order);
+                    return wire.change(Change::Order(order.into()));
+                }
+                return self.take_execution(wire, closed.order, close);
+            }
+            Record::Completed(completed) => completed.id,
+            Record::Released { order, .. } => *order,
+            _ => return,
+        };
+        // An order that may rest ends with a Closed record, or its last fill.
+        let Some(mut order) = wire.state.holding(unfilled) else { return };
+        let of_replacement = order.replacement_by(unfilled).map(|it| it.terms.is_immediate());
+        if of_replacement.unwrap_or(order.terms.is_immediate()) {
+            let why = "the rest did not fill".into();
+            self.take_execution(wire, unfilled, Execution::Close { end: End::Canceled, why, time });
+        }
+    }
+
+    fn take_receipt(&mut self, wire: &mut Wire, receipt: &Escrowed, time: Millis) {
+        self.funds.promised.remove(&receipt.id);
         let Some(mut order) = wire.state.holding(receipt.id) else { return };
-        let replaces = order.change.take_if(|change| change.action() == receipt.id);
-        let exec_type = if replaces.is_some() { '5' } else { '0' };
-        if let Some(Requested::Replacement(id, terms)) = replaces {
-            order.parts.push((id, receipt.offer.unwrap_or(terms.limit).lots));
-            order.previous = Some(std::mem::replace(&mut order.terms, terms).name);
+        note_admitted(wire, receipt.id);
+        let is_old_open = !order.parts.is_empty();
+        let Some(replacement) = order.replacement_by(receipt.id) else {
+            order.is_escrowed = true;
+            wire.report(order.report(&self.genesis, '0', &format!("N-{}", receipt.id), time));
+            return wire.change(Change::Order(order.into()));
+        };
+        replacement.escrowed = Some(receipt.offer.unwrap_or(replacement.terms.limit).lots);
+        let name = replacement.terms.name.clone();
+        if is_old_open {
+            wire.change(Change::Order(order.into()));
+            self.announce(wire, &name);
+        } else {
+            self.replace(wire, order, time);
         }
-        order.is_escrowed = true;
-        wire.report(order.report(&self.genesis, exec_type, &format!("N-{}", receipt.id), time));
-        wire.change(Change::Order(order.into()));
     }
 
-    fn take_trade(&self, wire: &mut Wire, trade: &OwnTrade, time: Millis) {
-        let Some(mut order) = wire.state.holding(trade.order) else { return };
-        order.filled += trade.lots;
-        order.value += u128::from(trade.price) * u128::from(trade.lots);
-        let report = order.report(&self.genesis, 'F', &trade.id.to_string(), time);
-        let liquidity = if trade.is_taker { 2 } else { 1 };
-        wire.report(self.with_last(report, trade).with(LAST_LIQUIDITY_IND, liquidity));
-        let part = order.parts.iter_mut().find(|part| part.0 == trade.order);
-        let left = part.map(|part| {
-            part.1 = part.1.saturating_sub(trade.lots);
-            part.1
-        });
-        if left != Some(0) {
+    /// Reports a replacement, now that the old order has had its last fill.
+    fn replace(&self, wire: &mut Wire, mut order: Order, time: Millis) {
+        let Some(replacement) = order.replacement.take() else { return };
+        let Some((id, escrowed)) = replacement.id.zip(replacement.escrowed) else { return };
+        let old = std::mem::replace(&mut order.terms, replacement.terms).name;
+        let open = escrowed.min(order.leaves());
+        order.parts.push((id, open));
+        let report = order.report(&self.genesis, '5', &format!("N-{id}"), time);
+        wire.report(report.with(ORIG_CL_ORD_ID, old));
+        let aborted = order.leaves() - open;
+        if aborted > 0 {
+            order.aborted += aborted;
+            order.terms.limit.lots -= aborted;
+            let report = order.report(&self.genesis, 'D', &wire.exec_id(), time);
+            let why = "a fill that the replacement had counted was aborted";
+            wire.report(report.with(EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE).with(TEXT, why));
+        }
+        wire.change(Change::Order(order.into()));
+        replacement.held.into_iter().for_each(|held| self.take_execution(wire, id, held));
+    }
+
+    pub fn take_execution(&self, wire: &mut Wire, part: ActionId, execution: Execution) {
+        let Some(mut order) = wire.state.holding(part) else { return };
+        if let Some(replacement) = order.replacement_by(part) {
+            replacement.held.push(execution);
             return wire.change(Change::Order(order.into()));
         }
-        let why = "a fill that its replacement had counted was aborted".into();
-        self.end_part(wire, order, trade.order, Closure { end: End::Canceled, why, time });
+        let (id, price, lots, is_taker, time) = match execution {
+            Execution::Fill { id, price, lots, is_taker, time } => {
+                (id, price, lots, is_taker, time)
+            }
+            Execution::Close { end, why, time } => {
+                return self.end_part(wire, order, part, (end, Cause::Other.because(why)), time);
+            }
+        };
+        order.filled += lots;
+        order.value += u128::from(price) * u128::from(lots);
+        let mut is_spent = false;
+        for (_, open) in order.parts.iter_mut().filter(|(id, _)| *id == part) {
+            *open = open.saturating_sub(lots);
+            is_spent = *open == 0;
+        }
+        // A change that is still pending comes too late for an order that has filled.
+        let is_filled = order.leaves() == 0 && !is_replaced(&order);
+        let scales = self.genesis.scales(&self.genesis.markets[order.terms.limit.market.index()]);
+        let mut report = (order.report(&self.genesis, 'F', &id, time))
+            .with(LAST_QTY, scales.size.format(lots))
+            .with(LAST_PX, scales.price.format(price))
+            .with(LAST_LIQUIDITY_IND, if is_taker { 2 } else { 1 });
+        if is_filled {
+            report = report.but_with(ORD_STATUS, 2);
+        }
+        wire.report(report);
+        match is_spent {
+            true => {
+                let why = Cause::Other.because("the rest was lost to a fill that was aborted");
+                self.end_part(wire, order, part, (End::Canceled, why), time)
+            }
+            false => wire.change(Change::Order(order.into())),
+        }
     }
 
-    /// An order ends with its last part, unless a replacement may yet give it another.
-    fn end_part(&self, wire: &mut Wire, mut order: Order, part: ActionId, closure: Closure) {
+    /// An order ends with its last part, unless a replacement has given it another.
+    fn end_part(
+        &self,
+        wire: &mut Wire,
+        mut order: Order,
+        part: ActionId,
+        ending: (End, Refusal),
+        time: Millis,
+    ) {
         order.parts.retain(|(id, _)| *id != part);
-        if order.parts.is_empty() && !matches!(order.change, Some(Requested::Replacement(..))) {
-            let end = if order.leaves() == 0 { End::Filled } else { closure.end };
-            let cancel = order.change.take();
-            order.end = Some(end);
-            let (granted, late) =
-                if end == End::Canceled { (cancel, None) } else { (None, cancel) };
-            let asked = |cancel: &Requested| *cancel.name() != order.terms.name;
-            let (granted, late) = (granted.filter(asked), late.filter(asked));
-            granted.iter().for_each(|cancel| order.rename(cancel.name().clone()));
-            if end != End::Filled {
-                let id = format!("E-{}", order.id);
-                let report = order.report(&self.genesis, order.status(), &id, closure.time);
-                wire.report(report.with(TEXT, closure.why));
+        match order.parts.is_empty() {
+            true if is_replaced(&order) => self.replace(wire, order, time),
+            true => self.end(wire, order, ending, time),
+            false => wire.change(Change::Order(order.into())),
+        }
+    }
+
+    /// Reports an order's end, and answers whatever is still pending about it.
+    fn end(&self, wire: &mut Wire, mut order: Order, (end, why): (End, Refusal), time: Millis) {
+        let end = if order.leaves() == 0 { End::Filled } else { end };
+        let mut cancel = order.cancel.take().and_then(|cancel| cancel.name);
+        let replacement = order.replacement.take().map(|replacement| replacement.terms.name);
+        let own = order.terms.name.clone();
+        let granted = cancel.take_if(|_| end == End::Canceled);
+        let old = granted.map(|name| std::mem::replace(&mut order.terms.name, name));
+        (order.end, order.parts) = (Some(end), Vec::new());
+        if end != End::Filled {
+            let id = order.id.map_or_else(|| wire.exec_id(), |id| format!("E-{id}"));
+            let reason = (end == End::Rejected).then(|| why.cause.ord_rej_reason());
+            let report = (order.report(&self.genesis, order.status(), &id, time))
+                .with_any(ORIG_CL_ORD_ID, old)
+                .with_any(ORD_REJ_REASON, reason);
+            wire.report(report.with(TEXT, why.text));
+        }
+        let late = Cause::TooLate.because("the order has ended");
+        for (name, is_cancel) in [(replacement, false), (cancel, true)] {
+            if let Some(name) = name {
+                wire.report(cancel_reject(Some(&order), (&name, &own), is_cancel, &late));
             }
-            late.iter()
-                .for_each(|late| refuse(wire, &order, late, TOO_LATE, "the order has ended"));
         }
         wire.change(Change::Order(order.into()));
     }
 
-    pub fn take_outcome(&mut self, wire: &mut Wire, id: ActionId, outcome: Result<Answer, Error>) {
-        let Some(call) = wire.state.calls.get(&id).cloned() else { return };
-        wire.change(Change::Call(id, None));
-        match (call.purpose, outcome) {
-            (Purpose::MassCancel(name), outcome) => take_mass_cancel(wire, name, outcome),
-            (Purpose::Order(_), Err(error)) => self.take_failure(wire, id, &error),
-            (Purpose::Order(_), Ok(_)) => {}
-        }
-    }
-
-    /// The action is certain to have filled nothing.
-    fn take_failure(&self, wire: &mut Wire, id: ActionId, error: &Error) {
-        use Reason::{CancelledFirst, NotEnoughOffered, NothingToReplace, Stopped};
+    /// Takes the news that an order or a replacement is certain to have filled nothing.
+    pub fn take_failure(&mut self, wire: &mut Wire, id: ActionId, failure: Failure) {
+        self.funds.promised.remove(&id);
         let Some(mut order) = wire.state.holding(id) else { return };
-        let reason = if let Error::Refused { reason, .. } = error { Some(*reason) } else { None };
-        let was_cancelled = matches!(reason, Some(CancelledFirst | NotEnoughOffered | Stopped));
-        let end = if was_cancelled || order.is_escrowed { End::Canceled } else { End::Rejected };
-        let why = error.to_string();
-        if let Some(change) = order.change.take_if(|change| change.action() == id) {
-            let code = if reason == Some(NothingToReplace) { TOO_LATE } else { OTHER };
-            if *change.name() != order.terms.name {
-                refuse(wire, &order, &change, code, &why);
+        let Failure { kind, text: error } = failure;
+        let reason = if let FailureKind::Refused(reason) = kind { Some(reason) } else { None };
+        let refusal = match reason {
+            Some(Reason::InsufficientFunds | Reason::TooManyOpen) => Cause::Funds.because(error),
+            Some(Reason::NothingToReplace | Reason::AlreadyFilled) => Cause::TooLate.because(error),
+            Some(Reason::Expired) => Cause::Other.at(EXPIRE_TIME, error),
+            _ => Cause::Other.because(error),
+        };
+        let replaces = order.replacement_by(id).is_some();
+        let was_killed = matches!(
+            reason,
+            Some(Reason::CancelledFirst | Reason::NotEnoughOffered | Reason::Stopped)
+        );
+        match !replaces && (was_killed || order.is_escrowed) {
+            true => self.end(wire, order, (End::Canceled, refusal), wall_clock()),
+            false => self.refuse_placing(wire, order, replaces, refusal),
+        }
+    }
+
+    /// Rejects an order, or its replacement.
+    pub fn refuse_placing(&self, wire: &mut Wire, mut order: Order, replaces: bool, why: Refusal) {
+        if !replaces {
+            return self.end(wire, order, (End::Rejected, why), wall_clock());
+        }
+        if order.is_escrowed && order.parts.is_empty() {
+            // Another program's replacement came first.
+            let why = Cause::Other.because(CloseCause::Replaced);
+            return self.end(wire, order, (End::Canceled, why), wall_clock());
+        }
+        if let Some(replacement) = order.replacement.take() {
+            let names = (&*replacement.terms.name, &*order.terms.name);
+            wire.report(cancel_reject(Some(&order), names, false, &why));
+            wire.change(Change::Order(order.into()));
+        }
+    }
+
+    pub fn refuse_cancel(&self, wire: &mut Wire, order: u64, error: &str) {
+        let Some(mut order) = wire.state.open_order(order).cloned() else { return };
+        match order.cancel.take().and_then(|cancel| cancel.name) {
+            Some(name) => {
+                let (names, why) = ((&*name, &*order.terms.name), Cause::Other.because(error));
+                wire.report(cancel_reject(Some(&order), names, true, &why));
             }
+            None => eprintln!("{}: {} stays open: {error}", wire.their_id, order.terms.name),
         }
-        self.end_part(wire, order, id, Closure { end, why, time: wall_clock() });
+        wire.change(Change::Order(order.into()));
     }
 
-    fn with_last(&self, report: Message, trade: &OwnTrade) -> Message {
-        let scales = self.genesis.scales(&self.genesis.markets[trade.id.market.index()]);
-        let (size, price) = (scales.size.format(trade.lots), scales.price.format(trade.price));
-        report.with(LAST_QTY, size).with(LAST_PX, price)
-    }
-
-    /// A drop copy knows a trade, but not the state of an order that was placed elsewhere.
-    fn trade_capture(&self, trade: &OwnTrade, paid_in: GroupId, time: Millis) -> Message {
-        let (asset, time) = (&self.genesis.assets[paid_in.index()], time_text(time));
-        let report = Message::new(TRADE_CAPTURE_REPORT)
-            .with(TRADE_REPORT_ID, trade.id)
-            .with(EXEC_ID, trade.id)
-            .with(PREVIOUSLY_REPORTED, 'N')
-            .with(SYMBOL, &self.genesis.markets[trade.id.market.index()].name);
-        (self.with_last(report, trade))
-            .with_any(TRADE_DATE, time.split('-').next())
-            .with(TRANSACT_TIME, &time)
-            .with(NO_SIDES, 1)
-            .with(SIDE, side_code(trade.side))
-            .with(ORDER_ID, trade.order)
-            .with_any(COMMISSION, trade.fee.map(|fee| asset.scale().format(fee)))
-            .with(COMM_TYPE, 3)
-            .with(COMM_CURRENCY, &asset.symbol)
-    }
-}
-
-fn closure_in(record: &Record) -> Option<(ActionId, End, String)> {
-    let unfilled = |id| Some((id, End::Canceled, "the rest did not fill".into()));
-    match record {
-        Record::Closed(closed) => {
-            let end =
-                if closed.cause == CloseCause::Expired { End::Expired } else { End::Canceled };
-            Some((closed.order, end, closed.cause.to_string()))
+    /// Tells the client, once, that the request with this ClOrdID is pending, if it is.
+    pub fn announce(&self, wire: &mut Wire, name: &str) {
+        let Some(mut order) = wire.state.named(name).cloned() else { return };
+        if order.terms.name == name && order.end.is_none() && !order.is_escrowed {
+            let report = order.report(&self.genesis, PENDING_NEW, &wire.exec_id(), wall_clock());
+            return wire.report(report);
         }
-        Record::Completed(completed) if completed.resting == 0 => unfilled(completed.id),
-        Record::Released { order, .. } => unfilled(*order),
-        _ => None,
+        let cancel = order.cancel.as_mut().filter(|it| it.name.as_deref() == Some(name));
+        let replacement = order.replacement.as_mut().filter(|it| it.terms.name == name);
+        let (exec_type, is_announced) = match (cancel, replacement) {
+            (Some(cancel), _) => (PENDING_CANCEL, &mut cancel.is_announced),
+            (_, Some(replacement)) => (PENDING_REPLACE, &mut replacement.is_announced),
+            _ => return,
+        };
+        if !std::mem::replace(is_announced, true) {
+            let report = order.report(&self.genesis, exec_type, &wire.exec_id(), wall_clock());
+            wire.report(report.but_with(CL_ORD_ID, name).with(ORIG_CL_ORD_ID, &order.terms.name));
+            wire.change(Change::Order(order.into()));
+        }
     }
 }
 
-fn refuse(wire: &mut Wire, order: &Order, change: &Requested, reason: u8, text: &str) {
-    let (names, is_cancel) =
-        ((&**change.name(), &*order.terms.name), matches!(change, Requested::Cancel(..)));
-    wire.report(cancel_reject(Some(order), names, is_cancel, (reason, text)));
+/// Whether the ledger has taken the order's replacement.
+fn is_replaced(order: &Order) -> bool {
+    order.replacement.as_ref().is_some_and(|replacement| replacement.escrowed.is_some())
 }
 
-fn take_mass_cancel(wire: &mut Wire, name: String, outcome: Result<Answer, Error>) {
-    let Some(mut all) = wire.state.mass_cancels.get(&name).cloned() else { return };
-    match outcome.map(|answer| answer.facts.effect) {
-        Ok(Effect::Acknowledged { closed }) => all.closed += u64::from(closed),
-        Ok(_) => {}
-        Err(error) => all.failure = Some(error.to_string()),
-    }
-    all.groups_left -= 1;
-    if all.groups_left == 0 {
-        wire.report(mass_cancel_report(&name, &all));
-    }
-    wire.change(Change::MassCancel(name, Some(all).filter(|all| all.groups_left > 0)));
+pub fn cancel_reject(
+    order: Option<&Order>,
+    (name, old): (&str, &str),
+    is_cancel: bool,
+    why: &Refusal,
+) -> Message {
+    Message::new(ORDER_CANCEL_REJECT)
+        .with(ORDER_ID, order.map_or("NONE".into(), Order::order_id))
+        .with(CL_ORD_ID, name)
+        .with(ORIG_CL_ORD_ID, old)
+        .with(ORD_STATUS, order.map_or('8', Order::status))
+        .with(CXL_REJ_RESPONSE_TO, if is_cancel { 1 } else { 2 })
+        .with(CXL_REJ_REASON, why.cause.cxl_rej_reason())
+        .with(TEXT, &why.text)
 }

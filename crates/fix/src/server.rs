@@ -1,27 +1,33 @@
 //! Listens, checks each logon, and joins its connection to its session.
 
 use crate::config::{Config, SessionConfig};
+use crate::desk::{Desk, Event};
+use crate::framing::{Frame, Unreadable, take_frame};
 use crate::journal::Journal;
 use crate::message::Message;
-use crate::session::{Event, Session};
+use crate::session::{Session, is_timely};
 use crate::state::State;
 use crate::tags::*;
-use crate::trading::Trading;
-use anyhow::{Context, Result, ensure};
+use crate::trading::{Role, Trading};
+use crate::wire::Wire;
+use anyhow::{Context, Result, bail, ensure};
 use harbourline_link::{keyfile, roster_file};
-use harbourline_types::Genesis;
-use std::collections::HashMap;
+use harbourline_types::{Genesis, SecretKey};
+use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, tcp::OwnedReadHalf};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 const LOGON_WITHIN: Duration = Duration::from_secs(5);
+/// Closing a socket that has unread bytes can lose the last that were written, such as a Logout.
+const LINGER: Duration = Duration::from_secs(2);
+const READ_BYTES: usize = 64 << 10;
 /// Past this, a session's sources wait.
 const UNREAD_EVENTS: usize = 8192;
 /// A client that takes longer over a write, or falls this many writes behind, is disconnected.
@@ -31,7 +37,7 @@ const UNSENT_WRITES: usize = 4096;
 /// A gateway that has its port and its journals, and has yet to serve.
 pub struct Gateway {
     listener: std::net::TcpListener,
-    sessions: Vec<(Session, mpsc::Receiver<Event>)>,
+    sessions: Vec<(Desk, mpsc::Receiver<Event>)>,
     doors: Doors,
     _lock: File,
 }
@@ -52,11 +58,23 @@ impl Gateway {
         let lock = File::open(&config.data_dir)?;
         ensure!(lock.try_lock().is_ok(), "another gateway uses {}", config.data_dir.display());
         let mut doors = Doors { comp_id: config.comp_id.clone(), sessions: HashMap::new() };
+        let load = |(name, settings): (&String, _)| {
+            load(&config, &genesis, name, settings).with_context(|| format!("the session {name}"))
+        };
+        let loaded = config.sessions.iter().map(load).collect::<Result<Vec<_>>>()?;
+        let labels: Vec<_> = loaded.iter().map(|(_, state, _)| state.labels.clone()).collect();
+        let roster_file = Some(roster_file::beside(&config.genesis));
+        let client = harbourline_client::Config { roster_file, ..Default::default() };
         let mut sessions = Vec::new();
-        for (name, settings) in &config.sessions {
+        for ((name, settings), (key, state, journal)) in config.sessions.iter().zip(loaded) {
             let (sender, events) = mpsc::channel(UNREAD_EVENTS);
-            let session = open_session(&config, &genesis, (name, settings), sender.clone());
-            sessions.push((session.with_context(|| format!("the session {name}"))?, events));
+            let role =
+                key.map(Box::new).map_or_else(|| Role::DropCopy(labels.clone()), Role::Trader);
+            let network = (genesis.clone(), client.clone());
+            let trading = Trading::new(network, (role, state.account), sender.clone());
+            let session = Session::new(Wire::new(state, (&config.comp_id, name)));
+            let desk = Desk::new((session, journal), trading, settings.cancel_on_disconnect);
+            sessions.push((desk, events));
             let password = settings.password.as_ref().map(|text| blake3::hash(text.as_bytes()));
             doors.sessions.insert(name.clone(), (password, sender));
         }
@@ -84,12 +102,12 @@ impl Gateway {
     }
 }
 
-fn open_session(
+fn load(
     config: &Config,
-    genesis: &Arc<Genesis>,
-    (name, settings): (&str, &SessionConfig),
-    events: mpsc::Sender<Event>,
-) -> Result<Session> {
+    genesis: &Genesis,
+    name: &str,
+    settings: &SessionConfig,
+) -> Result<(Option<SecretKey>, State, Journal)> {
     let key = settings.key.as_deref().map(keyfile::load).transpose()?;
     let account = settings.account.or(key.as_ref().map(|key| key.public()));
     let account = account.context("it needs a key, or an account to copy")?;
@@ -99,10 +117,7 @@ fn open_session(
     let is_ours = (state.network, state.account) == (*genesis.id(), account);
     ensure!(is_ours, "{} is of another network or account", path.display());
     let journal = Journal::create(&path, &state)?;
-    let roster_file = Some(roster_file::beside(&config.genesis));
-    let client = harbourline_client::Config { roster_file, ..Default::default() };
-    let trading = Trading::new((genesis.clone(), client), (key, account), events);
-    Ok(Session::new((&config.comp_id, name), settings.clone(), (state, journal), trading))
+    Ok((key, state, journal))
 }
 
 async fn accept(listener: TcpListener, doors: Arc<Doors>) -> Result<()> {
@@ -131,24 +146,55 @@ impl Doors {
         let (password, events) = self.sessions.get(name).context("the SenderCompID is unknown")?;
         let given = blake3::hash(logon.get(PASSWORD).unwrap_or_default().as_bytes());
         ensure!(password.is_none_or(|password| password == given), "the password is wrong");
+        ensure!(is_timely(logon), "the SendingTime is over two minutes from this machine's clock");
         Ok(events)
+    }
+}
+
+/// The frames that come on a connection.
+struct Reader {
+    socket: OwnedReadHalf,
+    /// The start of a frame.
+    unread: Vec<u8>,
+    frames: VecDeque<Result<Frame, Unreadable>>,
+}
+
+impl Reader {
+    /// `None` once the client has closed the connection.
+    async fn next(&mut self) -> Result<Option<Result<Frame, Unreadable>>> {
+        while self.frames.is_empty() {
+            self.unread.reserve(READ_BYTES);
+            if self.socket.read_buf(&mut self.unread).await? == 0 {
+                break;
+            }
+            let mut rest = &self.unread[..];
+            self.frames.extend(std::iter::from_fn(|| take_frame(&mut rest)));
+            self.unread.drain(..self.unread.len() - rest.len());
+        }
+        Ok(self.frames.pop_front())
     }
 }
 
 /// Ends when the client goes, or the session lets go of the connection.
 async fn converse(socket: TcpStream, number: u64, doors: &Doors) -> Result<()> {
     socket.set_nodelay(true)?;
-    let (reader, mut writer) = socket.into_split();
-    let mut reader = BufReader::new(reader);
-    let logon =
-        timeout(LOGON_WITHIN, Message::read(&mut reader)).await.context("no Logon came")??;
+    let (socket, mut writer) = socket.into_split();
+    let mut reader = Reader { socket, unread: Vec::new(), frames: VecDeque::new() };
+    let Some(Ok(logon)) = timeout(LOGON_WITHIN, reader.next()).await.context("no Logon came")??
+    else {
+        bail!("no FIX 4.4 message came");
+    };
     let (events, (sender, mut unsent)) =
-        (doors.open(&logon)?, mpsc::channel::<String>(UNSENT_WRITES));
+        (doors.open(&logon.message)?, mpsc::channel::<String>(UNSENT_WRITES));
     let post = async |event| events.send(event).await.ok().context("the session has ended");
     post(Event::Connected(number, logon, sender)).await?;
     let reading = async {
-        while !reader.fill_buf().await?.is_empty() {
-            post(Event::Received(number, Message::read(&mut reader).await?)).await?;
+        while let Some(frame) = reader.next().await? {
+            match frame {
+                Ok(frame) => post(Event::Received(number, frame)).await?,
+                Err(Unreadable::Garbled) => {}
+                Err(Unreadable::Fatal(why)) => post(Event::Closed(number, Some(why))).await?,
+            }
         }
         Ok(())
     };
@@ -159,6 +205,8 @@ async fn converse(socket: TcpStream, number: u64, doors: &Doors) -> Result<()> {
         Ok(())
     };
     let result = tokio::select! { result = reading => result, result = writing => result };
-    post(Event::Closed(number)).await?;
+    post(Event::Closed(number, None)).await?;
+    drop(writer);
+    _ = timeout(LINGER, tokio::io::copy(&mut reader.socket, &mut tokio::io::sink())).await;
     result
 }

@@ -1,16 +1,18 @@
 //! All that a session must not forget. It changes only by [`Change`]s, which the journal replays.
 
+use crate::drop_copy::Labels;
+use crate::mass_cancel::MassCancel;
 use crate::message::Message;
 use crate::orders::Order;
-use harbourline_types::{Account, ActionId, Digest, GroupId, Millis, SignedRequest};
+use harbourline_types::{Account, ActionId, Digest, GroupId, MarketId, Millis, SignedRequest};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 /// Reports that can be sent again. A client that asks for an older one is logged out.
-const MOST_KEPT: usize = 200_000;
-/// Ended orders whose status can be asked, and whose ClOrdIDs cannot be used again.
-const MOST_ENDED: usize = 100_000;
+pub const MOST_KEPT: usize = 200_000;
+/// ClOrdIDs of what is over that still cannot be used again. An ended order goes with its last.
+const MOST_RETIRED: usize = if cfg!(test) { 50 } else { 300_000 };
 
 #[derive(Serialize, Deserialize)]
 pub struct State {
@@ -26,38 +28,75 @@ pub struct State {
     pub held: Vec<Message>,
     /// In each asset, the account's last change that has been reported.
     pub cursors: BTreeMap<GroupId, u64>,
-    /// Signed requests with no outcome yet. A restart sends the same bytes again.
-    pub calls: BTreeMap<ActionId, Call>,
-    /// By OrderID, which is the id of an order's first action.
-    pub orders: HashMap<ActionId, Order>,
-    by_action: HashMap<ActionId, ActionId>,
-    by_name: HashMap<String, ActionId>,
-    ended: VecDeque<ActionId>,
-    pub mass_cancels: BTreeMap<String, MassCancel>,
-    /// Counts the changes, and so gives ids that are never used twice.
+    /// What has been asked for and has no outcome yet, in the order of asking.
+    pub steps: BTreeMap<u64, Step>,
+    /// The signed requests that carry those. A restart sends the same bytes again.
+    pub calls: BTreeMap<u64, Call>,
+    pub orders: HashMap<u64, Order>,
+    by_action: HashMap<ActionId, u64>,
+    /// By ClOrdID.
+    names: HashMap<String, Name>,
+    /// Each with its [`Name::serial`], oldest first.
+    retired: VecDeque<(String, u64)>,
+    /// A ClOrdID that came before this time may have been forgotten.
+    pub remembers_from: Millis,
+    pub labels: Labels,
+    /// Counts the changes, and so gives numbers that are never used twice.
     pub serial: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Name {
+    of: Named,
+    came_at: Millis,
+    serial: u64,
+    /// The ledger's order that was placed under it.
+    placed: Option<ActionId>,
+}
+
+/// What a ClOrdID was used for.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Named {
+    /// This order, or a change to it.
+    Order(u64),
+    MassCancel(Box<MassCancel>),
+    /// A request that the gateway itself turned down.
+    Refused,
+}
+
+/// One action for the ledger.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Step {
+    pub group: GroupId,
+    pub task: Task,
+    /// The key of its call, and its id, once it is signed.
+    pub sent: Option<(u64, ActionId)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task {
+    /// A new order or a replacement. It is rejected unless it is signed `by` that time.
+    Place {
+        order: u64,
+        replaces: bool,
+        by: Millis,
+    },
+    Cancel {
+        order: u64,
+    },
+    CancelAll {
+        name: String,
+        market: Option<MarketId>,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Call {
     pub request: Arc<SignedRequest>,
-    pub purpose: Purpose,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Purpose {
-    /// A new order, a replacement or a cancel, with its OrderID.
-    Order(ActionId),
-    MassCancel(String),
-}
-
-/// One request to each group. It is answered when all are.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct MassCancel {
-    pub scope: String,
-    pub groups_left: usize,
-    pub closed: u64,
-    pub failure: Option<String>,
+    /// The step of each of its actions.
+    pub steps: Vec<u64>,
+    /// Whether its group is known to have run it, so that no later call can overtake it.
+    pub is_admitted: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,9 +108,12 @@ pub enum Change {
     Held(Message),
     Released,
     Cursor(GroupId, u64),
-    Call(ActionId, Option<Call>),
+    /// A call ends with the last of its steps.
+    Step(u64, Option<Step>),
+    Call(u64, Call),
+    Admitted(u64),
     Order(Box<Order>),
-    MassCancel(String, Option<MassCancel>),
+    Name(String, Named, Millis),
 }
 
 impl State {
@@ -85,24 +127,44 @@ impl State {
             dropped: 0,
             held: Vec::new(),
             cursors: BTreeMap::new(),
+            steps: BTreeMap::new(),
             calls: BTreeMap::new(),
             orders: HashMap::new(),
             by_action: HashMap::new(),
-            by_name: HashMap::new(),
-            ended: VecDeque::new(),
-            mass_cancels: BTreeMap::new(),
+            names: HashMap::new(),
+            retired: VecDeque::new(),
+            remembers_from: 0,
+            labels: Labels::default(),
             serial: 0,
         }
     }
 
-    /// The order that has, or has had, this ClOrdID.
-    pub fn named(&self, name: &str) -> Option<&Order> {
-        self.orders.get(self.by_name.get(name)?)
+    pub fn use_of(&self, name: &str) -> Option<&Named> {
+        self.names.get(name).map(|name| &name.of)
     }
 
-    /// The order that a ledger's order is a part of, unless it has ended.
+    /// The order that has, or has had, this ClOrdID.
+    pub fn named(&self, name: &str) -> Option<&Order> {
+        let Named::Order(number) = self.use_of(name)? else { return None };
+        self.orders.get(number)
+    }
+
+    /// The order that a ledger's order is a part of, unless that part has ended.
     pub fn holding(&self, action: ActionId) -> Option<Order> {
         self.orders.get(self.by_action.get(&action)?).cloned()
+    }
+
+    /// The key of the call that carries `action`, unless that is known to be admitted.
+    pub fn unadmitted_call(&self, action: ActionId) -> Option<u64> {
+        let carries_it = |call: &Call| {
+            let request = &call.request.request;
+            request.group == action.group && request.identified().any(|(id, _)| id == action)
+        };
+        self.calls.iter().find(|(_, call)| !call.is_admitted && carries_it(call)).map(|it| *it.0)
+    }
+
+    pub fn open_order(&self, number: u64) -> Option<&Order> {
+        self.orders.get(&number).filter(|order| order.end.is_none())
     }
 
     pub fn apply(&mut self, change: Change) {
@@ -123,27 +185,81 @@ impl State {
             Change::Held(report) => self.held.push(report),
             Change::Released => self.held.clear(),
             Change::Cursor(asset, sequence) => _ = self.cursors.insert(asset, sequence),
-            Change::Call(id, Some(call)) => _ = self.calls.insert(id, call),
-            Change::Call(id, None) => _ = self.calls.remove(&id),
+            Change::Step(number, step) => self.set_step(number, step),
+            Change::Call(key, call) => {
+                for (number, (id, _)) in call.steps.iter().zip(call.request.request.identified()) {
+                    self.steps.entry(*number).and_modify(|step| step.sent = Some((key, id)));
+                }
+                self.calls.insert(key, call);
+            }
+            Change::Admitted(key) => {
+                _ = self.calls.entry(key).and_modify(|it| it.is_admitted = true)
+            }
             Change::Order(order) => self.store(*order),
-            Change::MassCancel(name, Some(left)) => _ = self.mass_cancels.insert(name, left),
-            Change::MassCancel(name, None) => _ = self.mass_cancels.remove(&name),
+            Change::Name(name, of, came_at) => {
+                let is_over = match &of {
+                    Named::Order(_) => false,
+                    Named::MassCancel(all) => all.groups_left == 0,
+                    Named::Refused => true,
+                };
+                let serial = self.serial;
+                self.names.insert(name.clone(), Name { of, came_at, serial, placed: None });
+                if is_over {
+                    self.retire(name);
+                }
+            }
+        }
+    }
+
+    fn set_step(&mut self, number: u64, step: Option<Step>) {
+        let old = match step {
+            Some(step) => self.steps.insert(number, step),
+            None => self.steps.remove(&number),
+        };
+        let Some((key, _)) = old.and_then(|old| old.sent) else { return };
+        let is_open = |number| {
+            self.steps.get(number).is_some_and(|step| step.sent.is_some_and(|sent| sent.0 == key))
+        };
+        if self.calls.get(&key).is_some_and(|call| !call.steps.iter().rev().any(is_open)) {
+            self.calls.remove(&key);
         }
     }
 
     fn store(&mut self, order: Order) {
-        if let Some(old) = self.orders.get(&order.id) {
+        let mut over = Vec::new();
+        if let Some(old) = self.orders.get(&order.number) {
             old.actions().for_each(|action| _ = self.by_action.remove(&action));
-            old.names().for_each(|name| _ = self.by_name.remove(name));
+            let is_over = |name: &&String| order.live_names().all(|live| live != *name);
+            over.extend(old.live_names().filter(is_over).cloned());
         }
-        self.by_action.extend(order.actions().map(|action| (action, order.id)));
-        self.by_name.extend(order.names().map(|name| (name.clone(), order.id)));
-        self.ended.extend(order.end.map(|_| order.id));
-        self.orders.insert(order.id, order);
-        if self.ended.len() > MOST_ENDED
-            && let Some(oldest) = self.ended.pop_front().and_then(|id| self.orders.remove(&id))
+        self.by_action.extend(order.actions().map(|action| (action, order.number)));
+        let own = order.parts.last().map(|newest| (newest.0, &order.terms.name));
+        let next = order.replacement.as_ref().and_then(|it| Some((it.id?, &it.terms.name)));
+        for (action, text) in own.into_iter().chain(next) {
+            if let Some(name) = self.names.get_mut(text)
+                && name.placed.replace(action).is_none()
+            {
+                self.labels.add(action, order.id.unwrap_or(action), text);
+            }
+        }
+        self.orders.insert(order.number, order);
+        over.into_iter().for_each(|name| self.retire(name));
+    }
+
+    fn retire(&mut self, text: String) {
+        self.retired.extend(self.names.get(&text).map(|name| (text.clone(), name.serial)));
+        if self.retired.len() > MOST_RETIRED
+            && let Some((text, serial)) = self.retired.pop_front()
+            && self.names.get(&text).is_some_and(|name| name.serial == serial)
+            && let Some(name) = self.names.remove(&text)
         {
-            oldest.names().for_each(|name| _ = self.by_name.remove(name));
+            self.remembers_from = self.remembers_from.max(name.came_at + 1);
+            name.placed.into_iter().for_each(|action| self.labels.remove(action));
+            if let Named::Order(number) = name.of
+                && self.orders.get(&number).is_some_and(|order| order.terms.name == text)
+            {
+                self.orders.remove(&number);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The FIX gateway, between QuickFIX and real peers.
 
 mod quickfix;
+mod turns;
 
 use quickfix::QuickFix;
 use serde_json::Value;
@@ -61,6 +62,16 @@ impl Network {
         let line =
             format!("{command} --json --genesis net/genesis.json --key net/setup/{trader}.key");
         serde_json::from_slice(&harbourline(&self.dir, &line).output().unwrap().stdout).unwrap()
+    }
+
+    /// Signals two of BTC's members, which leaves it no quorum.
+    fn signal_btc(&self, signal: &str) {
+        let dev = self.dev.id().to_string();
+        let found =
+            Command::new("pgrep").args(["-P", &dev, "-f", r"/[01]\.toml"]).output().unwrap();
+        let members = String::from_utf8(found.stdout).unwrap();
+        assert_eq!(members.lines().count(), 2);
+        assert!(Command::new("kill").arg(signal).args(members.lines()).status().unwrap().success());
     }
 
     /// BTC and EUR, in atoms.
@@ -137,9 +148,9 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
     alice.expect("35=9|102=1");
     alice.send("35=H|11=a4|55=BTC/EUR|54=2");
     alice.expect("150=I|39=4|14=0.600");
-    for bad in
-        [order("a4", SELL, "1", 10), order("x", SELL, "0.0001", 10), order("y", SELL, "999999", 10)]
-    {
+    alice.send(&order("a", SELL, "1", 10));
+    alice.expect(&format!("35=8|150=8|103=6|11=a|37={id}|39=4|14=0.600"));
+    for bad in [order("x", SELL, "0.0001", 10), order("y", SELL, "999999", 10)] {
         alice.send(&bad);
         alice.expect("35=8|150=8|39=8");
     }
@@ -224,15 +235,24 @@ fn no_fill_is_lost_or_reported_twice_when_either_side_is_killed() {
     carol.until("11=left|150=4");
 }
 
-/// Sends each of `bodies` on one connection, and gives all that comes until the gateway closes it.
-fn converse(network: &Network, bodies: &[&str]) -> String {
+fn sent_ago(seconds: u64) -> String {
+    let time = jiff::Timestamp::now() - Duration::from_secs(seconds);
+    time.strftime("%Y%m%d-%H:%M:%S%.3f").to_string()
+}
+
+/// A message of the session `bot`, from its type, the rest of its header, and its body.
+fn frame(kind: &str, header: &str, body: &str) -> String {
+    let time = if header.contains("52=") { String::new() } else { format!("|52={}", sent_ago(0)) };
+    let body = format!("35={kind}|49=bot|56=HARBOURLINE|{header}{time}|{body}|").replace("||", "|");
+    let frame = format!("8=FIX.4.4|9={}|{body}", body.len()).replace('|', "\x01");
+    format!("{frame}10={:03}\x01", frame.bytes().fold(0, u8::wrapping_add))
+}
+
+/// Sends `frames` on one connection, and gives all that comes until the gateway closes it.
+fn converse(network: &Network, frames: &[String]) -> String {
     let address = fs::read_to_string(network.dir.path().join("address")).unwrap();
     let (mut socket, mut heard) = (TcpStream::connect(address).unwrap(), String::new());
-    for body in bodies {
-        let body = format!("{body}|49=bot|56=HARBOURLINE|52=20270101-00:01:00|");
-        let frame = format!("8=FIX.4.4|9={}|{body}", body.len()).replace('|', "\x01");
-        write!(socket, "{frame}10={:03}\x01", frame.bytes().fold(0, u8::wrapping_add)).unwrap();
-    }
+    socket.write_all(frames.concat().as_bytes()).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     socket.read_to_string(&mut heard).unwrap();
     heard.replace('\x01', "|")
@@ -245,17 +265,26 @@ fn a_session_needs_its_password_its_numbers_in_order_and_heartbeats() {
     network.ask(&format!("key grant {key}"), "alice");
     let session = format!("key = 'net/setup/bob.key', account = '{owner}', password = 'open'");
     network.restart_gateway(&format!("sessions.bot = {{ {session} }}"));
-    let logon = |number| format!("35=A|34={number}|98=0|108=1|554=open");
-    assert_eq!(converse(&network, &["35=A|34=1|98=0|108=1|554=shut"]), "");
+    let logon = |number| frame("A", &format!("34={number}"), "98=0|108=1|554=open");
+    assert_eq!(converse(&network, &[frame("A", "34=1", "98=0|108=1|554=shut")]), "");
+    let late = frame("A", &format!("34=1|52={}", sent_ago(3600)), "98=0|108=1|554=open");
+    assert_eq!(converse(&network, &[late]), "");
 
-    let fresh = order("fresh", SELL, "1", 70000) + "|34=2";
-    let stale = order("stale", SELL, "1", 70000) + "|34=3|43=Y|122=20270101-00:00:00";
-    let heard = converse(&network, &[&logon(1), &fresh, &stale, "35=0|34=9"]);
-    for part in ["|58=the order is stale|", "|7=4|16=0|", "|35=1|", "|58=No heartbeat|"] {
+    let sell = |name, header: &str| frame("D", header, &terms(name, SELL, "1", 70000));
+    let frames = [
+        logon(1),
+        sell("damaged", "34=2").replace("70000", "70001"),
+        sell("fresh", "34=2"),
+        sell("stale", &format!("34=3|43=Y|122={}", sent_ago(60))),
+        frame("0", "34=9", ""),
+    ];
+    let heard = converse(&network, &frames);
+    for part in ["|58=the order is stale|", "|7=4|16=0|", "|35=1|"] {
         assert!(heard.contains(part), "{part} is not in {heard}");
     }
-    assert!(converse(&network, &[&logon(1)]).contains("expecting 4 but received 1"));
-    let heard = converse(&network, &[&logon(4), "35=2|34=5|7=1|16=0"]);
+    assert!(!heard.contains("|35=5|") && !heard.contains("damaged"), "{heard}");
+    assert!(converse(&network, &[logon(1)]).contains("expecting 4 but received 1"));
+    let heard = converse(&network, &[logon(4), frame("2", "34=5", "7=1|16=0")]);
     assert!(heard.contains("|123=Y|") && heard.contains("|11=fresh|17=N-"), "{heard}");
     assert!(network.ask("orders", "alice").to_string().contains("70000"));
 }

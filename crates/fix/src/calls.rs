@@ -1,0 +1,157 @@
+//! The tasks that talk to the network for a session, and tell it what they learn.
+
+use crate::desk::Event;
+use crate::trading::News;
+use anyhow::anyhow;
+use harbourline_client::{Answer, Client, Effect, Error, SubmitError};
+use harbourline_types::{
+    Account, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, SignedRequest, Stamp,
+};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_GAP: Duration = Duration::from_millis(500);
+/// A watch ends if its history cannot be had. That many in a row mean that it is pruned.
+const MOST_DENIALS: u32 = 20;
+
+/// What the tasks need.
+#[derive(Clone)]
+pub struct Line {
+    pub client: Client,
+    pub account: Account,
+    pub events: mpsc::Sender<Event>,
+}
+
+/// What it takes to sign for a group.
+pub struct Prepared {
+    pub stamp: Stamp,
+    pub seen: Seen,
+    /// The number of the account's last change and its free balance, if they were asked for.
+    pub balance: Option<(u64, Atoms)>,
+}
+
+pub type Outcome = Result<Effect, Failure>;
+
+/// Why an action is certain to have placed and filled nothing.
+pub struct Failure {
+    pub kind: FailureKind,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FailureKind {
+    Refused(Reason),
+    /// It was not admitted in time, or is too old for its group to know.
+    Lost,
+    Invalid,
+}
+
+impl Line {
+    pub async fn tell(&self, news: News) {
+        _ = self.events.send(Event::Network(Box::new(news))).await;
+    }
+
+    pub async fn prepare(self, group: GroupId, reads_balance: bool) -> News {
+        let client = self.client.with_timeout(READ_TIMEOUT);
+        let read = async {
+            let mut balance = None;
+            if reads_balance {
+                let read = client.balance(group, self.account).await?.value;
+                balance = Some((read.sequence, read.free));
+            }
+            let stamp = client.stamp(group).await?;
+            let seen = client.seen_so_far(Request::new(self.account, group, 0, Vec::new())).await?;
+            Ok::<_, Error>(Prepared { stamp, seen, balance })
+        };
+        let prepared = read.await.ok();
+        if prepared.is_none() {
+            sleep(RETRY_GAP).await;
+        }
+        News::Prepared(group, prepared)
+    }
+
+    /// Sends the same bytes until it is certain of each action, given with its step, whether it ran.
+    pub async fn call(self, request: Arc<SignedRequest>, mut open: HashMap<ActionId, u64>) {
+        let mut probe = JoinSet::new();
+        if let Some(&id) = open.keys().next() {
+            probe.spawn(self.clone().await_admission(id));
+        }
+        loop {
+            let mut answers = JoinSet::new();
+            match self.client.send_signed(request.clone()).await {
+                Ok(sent) => sent.into_iter().for_each(|sent| {
+                    answers.spawn(async { (sent.id, sent.answer().await) });
+                }),
+                Err(error) => open.keys().for_each(|&id| {
+                    answers.spawn(std::future::ready((id, Err(error.clone()))));
+                }),
+            }
+            while let Some(Ok((id, outcome))) = answers.join_next().await {
+                if let Some(outcome) = certain(outcome)
+                    && let Some(step) = open.remove(&id)
+                {
+                    self.tell(News::Outcome(step, id, outcome)).await;
+                }
+            }
+            if open.is_empty() {
+                return;
+            }
+            sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// A cancel is answered only when its order's fills have ended, which a partition can put off.
+    async fn await_admission(self, id: ActionId) {
+        loop {
+            sleep(RETRY_GAP).await;
+            let fate = self.client.fate(id).await.map(|standing| standing.fate.value);
+            if let Ok(Fate::Pending { .. } | Fate::Answered { .. }) = fate {
+                return self.tell(News::Admitted(id)).await;
+            }
+        }
+    }
+
+    /// Passes on each of the account's changes once and in order, or else ends the session.
+    pub async fn follow(self, asset: GroupId, mut after: u64) {
+        let mut denials = 0;
+        while denials < MOST_DENIALS {
+            let watching = async {
+                let mut watch = self.client.watch_account(asset, self.account, Some(after)).await?;
+                loop {
+                    let commit = watch.next().await?;
+                    (after, denials) = (commit.change.sequence, 0);
+                    self.tell(News::Commit(asset, commit)).await;
+                }
+            };
+            let Err::<std::convert::Infallible, Error>(error) = watching.await;
+            denials += u32::from(matches!(error, Error::TooFarBehind | Error::PastTheEnd { .. }));
+            sleep(RETRY_GAP).await;
+        }
+        let symbol = &self.client.genesis().assets[asset.index()].symbol;
+        let error = anyhow!(
+            "the account's {symbol} history after change {after} cannot be had, so fills would be lost"
+        );
+        _ = self.events.send(Event::Failed(error)).await;
+    }
+}
+
+/// `None` if the action may have run, or may yet.
+fn certain(result: Result<Answer, Error>) -> Option<Outcome> {
+    let error = match result {
+        Ok(answer) => return Some(Ok(answer.facts.effect)),
+        Err(error) => error,
+    };
+    let kind = match error {
+        Error::Invalid(SubmitError::Duplicate | SubmitError::TooManyPending) => return None,
+        Error::Invalid(_) => FailureKind::Invalid,
+        Error::Refused { reason, .. } => FailureKind::Refused(reason),
+        Error::NeverRan { .. } | Error::Forgotten(_) => FailureKind::Lost,
+        _ => return None,
+    };
+    Some(Err(Failure { kind, text: error.to_string() }))
+}

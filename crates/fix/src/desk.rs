@@ -1,0 +1,146 @@
+//! The task that runs one session. It takes events in batches, and syncs before anything leaves.
+
+use crate::framing::Frame;
+use crate::journal::Journal;
+use crate::market_data::Subscriptions;
+use crate::message::Message;
+use crate::session::Session;
+use crate::tags::*;
+use crate::trading::{News, Trading};
+use crate::wire::Socket;
+use anyhow::Result;
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
+
+/// Events that share one write to the journal.
+const BATCH: usize = 1024;
+const TICK: Duration = Duration::from_millis(250);
+
+pub enum Event {
+    /// A connection's number, its first message, and the way to write to it.
+    Connected(u64, Frame, Socket),
+    Received(u64, Frame),
+    /// With the reason for a Logout, if it is the gateway that cannot go on with it.
+    Closed(u64, Option<&'static str>),
+    Network(Box<News>),
+    /// An answer to the market data request with this number.
+    MarketData(u64, Message),
+    Failed(anyhow::Error),
+}
+
+pub struct Desk {
+    session: Session,
+    journal: Journal,
+    trading: Trading,
+    subscriptions: Subscriptions,
+    cancels_on_disconnect: bool,
+    /// The number of the connection that is logged on.
+    connection: Option<u64>,
+}
+
+impl Desk {
+    pub fn new(
+        (session, journal): (Session, Journal),
+        trading: Trading,
+        cancels_on_disconnect: bool,
+    ) -> Desk {
+        let (subscriptions, connection) = Default::default();
+        Desk { session, journal, trading, subscriptions, cancels_on_disconnect, connection }
+    }
+
+    pub async fn run(mut self, mut events: mpsc::Receiver<Event>) -> Result<()> {
+        let (mut batch, mut ticks) = (Vec::new(), tokio::time::interval(TICK));
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        self.trading.resume(&mut self.session.wire).await?;
+        self.client_left();
+        loop {
+            let is_tick = tokio::select! {
+                _ = events.recv_many(&mut batch, BATCH) => false,
+                _ = ticks.tick() => true,
+            };
+            for event in batch.drain(..) {
+                self.handle(event)?;
+            }
+            if is_tick {
+                self.session.tick(Instant::now());
+                self.notice_disconnect();
+                self.trading.tick(&mut self.session.wire);
+            }
+            self.trading.advance(&self.session.wire.state)?;
+            if is_tick || self.trading.has_unsent() || !self.session.wire.unsent.is_empty() {
+                self.flush()?;
+            }
+        }
+    }
+
+    /// Nothing leaves, for the client or for the network, until the journal has its cause.
+    fn flush(&mut self) -> Result<()> {
+        let wire = &mut self.session.wire;
+        if !wire.changes.is_empty() {
+            tokio::task::block_in_place(|| self.journal.append(&wire.changes, &wire.state))?;
+            wire.changes.clear();
+        }
+        self.trading.dispatch()?;
+        for (socket, frames) in std::mem::take(&mut wire.unsent) {
+            if socket.try_send(frames).is_err() {
+                wire.socket.take_if(|open| open.same_channel(&socket));
+            }
+        }
+        self.notice_disconnect();
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Connected(number, logon, socket) if self.connection.is_none() => {
+                self.connection = Some(number);
+                self.trading.fresh.clear();
+                self.session.connect(&logon, socket);
+            }
+            Event::Connected(..) => {
+                eprintln!("{}: it is already logged on", self.session.wire.their_id)
+            }
+            Event::Received(number, frame) if self.connection == Some(number) => {
+                self.session.receive(frame)
+            }
+            Event::Closed(number, why) if self.connection == Some(number) => match why {
+                Some(why) => self.session.log_out(why),
+                None => self.session.disconnect(),
+            },
+            Event::Received(..) | Event::Closed(..) => {}
+            Event::Network(news) => self.trading.take(&mut self.session.wire, *news)?,
+            Event::MarketData(number, message) => {
+                self.subscriptions.pass_on(&mut self.session.wire, number, message)
+            }
+            Event::Failed(error) => return Err(error),
+        }
+        while let Some(request) = self.session.next_request() {
+            self.serve(&request);
+        }
+        self.notice_disconnect();
+        Ok(())
+    }
+
+    fn serve(&mut self, request: &Message) {
+        let wire = &mut self.session.wire;
+        let served = match &*request.kind {
+            BUSINESS_MESSAGE_REJECT => Ok(()),
+            MARKET_DATA_REQUEST => self.subscriptions.request(wire, &mut self.trading, request),
+            _ => self.trading.request(wire, request),
+        };
+        served.unwrap_or_else(|flaw| wire.reject(request, flaw));
+    }
+
+    fn notice_disconnect(&mut self) {
+        if self.connection.take_if(|_| !self.session.is_connected()).is_some() {
+            self.client_left();
+        }
+    }
+
+    fn client_left(&mut self) {
+        self.subscriptions.clear();
+        if self.cancels_on_disconnect {
+            self.trading.cancel_open_orders(&mut self.session.wire);
+        }
+    }
+}

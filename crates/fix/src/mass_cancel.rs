@@ -1,0 +1,148 @@
+//! An OrderMassCancelRequest: one step for each group, and one report when all have ended.
+
+use crate::calls::Failure;
+use crate::entry::{MOST_STEPS, check_new, note_refused, too_many};
+use crate::message::{Flaw, Message, time_text, wall_clock};
+use crate::orders::Order;
+use crate::reports::cancel_reject;
+use crate::state::{Change, Named, State, Task};
+use crate::tags::*;
+use crate::terms::{self, Cause, Refusal};
+use crate::trading::{Trading, add_step};
+use crate::wire::Wire;
+use harbourline_types::{GroupId, MarketId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MassCancel {
+    /// The fields of the request that its report repeats.
+    pub echo: Message,
+    pub market: Option<MarketId>,
+    /// Orders with a lower number came before it.
+    pub number: u64,
+    pub groups_left: usize,
+    pub closed: u64,
+    /// The groups that refused it, each with its reason.
+    pub failures: Vec<String>,
+}
+
+impl Trading {
+    pub fn mass_cancel(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
+        let name = request.need(CL_ORD_ID)?;
+        if let Some(Named::MassCancel(all)) = wire.state.use_of(name)
+            && request.is_set(POSS_RESEND)
+        {
+            if all.groups_left == 0 {
+                wire.report(
+                    all.report(name).with(TEXT, "it has run before, and did not run again"),
+                );
+            }
+            return Ok(());
+        }
+        let echo = [MASS_CANCEL_REQUEST_TYPE, SYMBOL, SIDE].into_iter();
+        let echo = echo.fold(Message::new(""), |echo, tag| echo.with_any(tag, request.get(tag)));
+        match self.scope(&wire.state, name, request) {
+            Ok((market, groups)) => {
+                let (number, groups_left) = (wire.state.serial, groups.len());
+                let all =
+                    MassCancel { echo, market, number, groups_left, closed: 0, failures: vec![] };
+                wire.change(Change::Name(name.into(), Named::MassCancel(all.into()), wall_clock()));
+                for group in groups {
+                    add_step(wire, group, Task::CancelAll { name: name.into(), market });
+                }
+            }
+            Err(refusal) => {
+                wire.report(report(name, &echo, 0, Some(refusal.cause)).with(TEXT, refusal.text));
+                note_refused(wire, name);
+            }
+        }
+        Ok(())
+    }
+
+    fn scope(
+        &self,
+        state: &State,
+        name: &str,
+        request: &Message,
+    ) -> Result<(Option<MarketId>, Vec<GroupId>), Refusal> {
+        check_new(state, name, request)?;
+        // It still has room when orders have none.
+        if state.steps.len() >= 2 * MOST_STEPS {
+            return Err(too_many());
+        }
+        let own = [CL_ORD_ID, MASS_CANCEL_REQUEST_TYPE];
+        match request.get(MASS_CANCEL_REQUEST_TYPE) {
+            Some("7") => {
+                terms::allow_only(request, &[&own])?;
+                Ok((None, self.genesis.groups().collect()))
+            }
+            Some("1") => {
+                terms::allow_only(request, &[&own, &[SYMBOL, SIDE]])?;
+                let id = terms::market(&self.genesis, request)?;
+                let market = &self.genesis.markets[id.index()];
+                let groups = match request.get(SIDE) {
+                    Some(_) => vec![market.paying_group(terms::side(request)?)],
+                    None => vec![market.base, market.quote],
+                };
+                Ok((Some(id), groups))
+            }
+            _ => Err(Cause::Unsupported.at(MASS_CANCEL_REQUEST_TYPE, "it must be 1 or 7")),
+        }
+    }
+
+    /// Takes one group's result: how many orders it closed, or why it would not.
+    pub fn take_mass_cancel(
+        &self,
+        wire: &mut Wire,
+        name: String,
+        group: GroupId,
+        result: Result<u32, Failure>,
+    ) {
+        let Some(Named::MassCancel(mut all)) = wire.state.use_of(&name).cloned() else { return };
+        all.groups_left -= 1;
+        match result {
+            Ok(closed) => all.closed += u64::from(closed),
+            Err(Failure { text, .. }) => {
+                let text = format!("{}: {text}", self.genesis.assets[group.index()].symbol);
+                let refusal = Cause::MassCancelFailed.because(&text);
+                let is_left = |order: &&Order| {
+                    let limit = &order.terms.limit;
+                    let is_covered = all.market.is_none_or(|market| market == limit.market);
+                    let is_earlier = order.end.is_none() && order.number < all.number;
+                    is_earlier && is_covered && self.payer(limit) == group
+                };
+                let left = wire.state.orders.values().filter(is_left);
+                let reject =
+                    |it: &Order| cancel_reject(Some(it), (&name, &it.terms.name), true, &refusal);
+                left.map(reject).collect::<Vec<_>>().into_iter().for_each(|it| wire.report(it));
+                all.failures.push(text);
+            }
+        }
+        if all.groups_left == 0 {
+            let failures = Some(all.failures.join("; ")).filter(|text| !text.is_empty());
+            let text =
+                failures.map(|text| format!("orders that pay these assets stay open. {text}"));
+            wire.report(all.report(&name).with_any(TEXT, text));
+        }
+        wire.change(Change::Name(name, Named::MassCancel(all), wall_clock()));
+    }
+}
+
+impl MassCancel {
+    /// It is Rejected only if it changed nothing.
+    fn report(&self, name: &str) -> Message {
+        let has_failed = self.closed == 0 && !self.failures.is_empty();
+        report(name, &self.echo, self.closed, has_failed.then_some(Cause::Other))
+    }
+}
+
+fn report(name: &str, echo: &Message, closed: u64, refused: Option<Cause>) -> Message {
+    let response = if refused.is_some() { Some("0") } else { echo.get(MASS_CANCEL_REQUEST_TYPE) };
+    Message { kind: ORDER_MASS_CANCEL_REPORT.into(), ..echo.clone() }
+        .with(CL_ORD_ID, name)
+        .with(ORDER_ID, name)
+        .with_any(MASS_CANCEL_RESPONSE, response)
+        .with_any(MASS_CANCEL_REJECT_REASON, refused.map(Cause::mass_cancel_reject_reason))
+        .with(TOTAL_AFFECTED_ORDERS, closed)
+        .with(TRANSACT_TIME, time_text(wall_clock()))
+}

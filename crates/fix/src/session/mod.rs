@@ -1,0 +1,299 @@
+//! The session protocol: logon, sequence numbers, resends and heartbeats. It has no I/O.
+
+use crate::framing::Frame;
+use crate::message::{Defect, Flaw, Message, wall_clock};
+use crate::state::Change;
+use crate::tags::*;
+use crate::wire::{Socket, Wire};
+use harbourline_types::Millis;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+#[cfg(test)]
+pub mod tests;
+
+const LONGEST_HEARTBEAT_S: u64 = 3600;
+/// How far a SendingTime may be from the gateway's clock.
+const MOST_SKEW_MS: Millis = 120_000;
+/// Messages that are kept beyond a gap. The client sends any more again with those that it lost.
+const MOST_EARLY: usize = 1024;
+/// A gap that has not shrunk for this long is asked for again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Session {
+    pub wire: Wire,
+    /// The next three are about the present connection.
+    pulse: Pulse,
+    /// What has come and awaits its turn. `None` stands for one that could not wait, and is done.
+    queue: BTreeMap<u64, Option<Frame>>,
+    gap: Option<Gap>,
+}
+
+struct Pulse {
+    /// Zero if the client wants no heartbeats.
+    interval: Duration,
+    heard_at: Instant,
+    tested_at: Option<Instant>,
+}
+
+/// A ResendRequest that is being served.
+struct Gap {
+    /// The number that showed the gap.
+    end: u64,
+    /// The number that was expected when the gap last shrank, and when that was.
+    progress: (u64, Instant),
+}
+
+pub fn is_timely(message: &Message) -> bool {
+    message.time(SENDING_TIME).is_none_or(|sent| sent.abs_diff(wall_clock()) <= MOST_SKEW_MS)
+}
+
+impl Session {
+    pub fn new(wire: Wire) -> Session {
+        let pulse = Pulse { interval: Duration::ZERO, heard_at: Instant::now(), tested_at: None };
+        Session { wire, pulse, queue: BTreeMap::new(), gap: None }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.wire.socket.is_some()
+    }
+
+    /// Takes a new connection, whose Logon has the right CompIDs and password.
+    pub fn connect(&mut self, logon: &Frame, socket: Socket) {
+        self.wire.socket = Some(socket);
+        if let Err(flaw) = self.log_on(logon) {
+            self.log_out(&format!("The Logon is refused. {flaw}"));
+        }
+    }
+
+    fn log_on(&mut self, Frame { message: logon, flaw }: &Frame) -> Result<(), Flaw> {
+        flaw.map_or(Ok(()), Err)?;
+        let (sequence, seconds) = (logon.number(MSG_SEQ_NUM)?, logon.number(HEART_BT_INT)?);
+        let resets = logon.is_set(RESET_SEQ_NUM_FLAG);
+        let rules = [
+            (MSG_SEQ_NUM, sequence > 0),
+            (HEART_BT_INT, seconds <= LONGEST_HEARTBEAT_S),
+            (ENCRYPT_METHOD, logon.get(ENCRYPT_METHOD) == Some("0")),
+        ];
+        if let Some((tag, _)) = rules.into_iter().find(|(_, holds)| !holds) {
+            return Err(Defect::OutOfRange.at(tag));
+        }
+        if resets {
+            self.wire.change(Change::Reset);
+        } else if sequence < self.wire.state.next_in {
+            self.log_out_behind(sequence);
+            return Ok(());
+        }
+        let interval = Duration::from_secs(seconds);
+        self.pulse = Pulse { interval, heard_at: Instant::now(), tested_at: None };
+        (self.queue, self.gap) = Default::default();
+        let reply = Message::new(LOGON).with(ENCRYPT_METHOD, 0).with(HEART_BT_INT, seconds);
+        self.wire.send(reply.with_any(RESET_SEQ_NUM_FLAG, resets.then_some('Y')));
+        if !self.count(sequence) {
+            self.line_up(sequence, None);
+        }
+        let held = self.wire.state.held.clone();
+        self.wire.change(Change::Released);
+        held.into_iter().for_each(|report| self.wire.report(report));
+        Ok(())
+    }
+
+    /// Takes a message from the client. [`Session::next_request`] then gives what is due.
+    pub fn receive(&mut self, frame: Frame) {
+        (self.pulse.heard_at, self.pulse.tested_at) = (Instant::now(), None);
+        let message = &frame.message;
+        let Ok(sequence) = message.number(MSG_SEQ_NUM) else {
+            return self.log_out("MsgSeqNum is missing");
+        };
+        if let Some(defect) = self.fatal_defect(message) {
+            self.wire.reject(message, defect.into());
+            self.count(sequence);
+            return self.log_out(defect.text());
+        }
+        let is_old = sequence < self.wire.state.next_in;
+        let is_copy = message.is_set(POSS_DUP_FLAG);
+        match &*message.kind {
+            LOGON if message.is_set(RESET_SEQ_NUM_FLAG) && !is_copy => {
+                if let Some(socket) = self.wire.socket.take() {
+                    self.connect(&frame, socket);
+                }
+            }
+            SEQUENCE_RESET if !message.is_set(GAP_FILL_FLAG) => self.serve(&frame),
+            _ if is_old && is_copy => {
+                if let Err(flaw) = check_copy(message) {
+                    self.wire.reject(message, flaw);
+                }
+            }
+            // Both sides may have a gap, so these two cannot wait for their turn.
+            RESEND_REQUEST => {
+                self.serve(&frame);
+                self.line_up(sequence, None);
+            }
+            LOGOUT if !is_old => {
+                self.count(sequence);
+                self.wire.send(Message::new(LOGOUT));
+                self.disconnect();
+            }
+            _ if is_old => self.log_out_behind(sequence),
+            _ => self.line_up(sequence, Some(frame)),
+        }
+    }
+
+    fn fatal_defect(&self, message: &Message) -> Option<Defect> {
+        let differs = |tag, id: &str| message.get(tag).is_some_and(|given| given != id);
+        let times = message.time(ORIG_SENDING_TIME).zip(message.time(SENDING_TIME));
+        let is_before_first =
+            message.is_set(POSS_DUP_FLAG) && times.is_some_and(|(first, again)| again < first);
+        if differs(SENDER_COMP_ID, &self.wire.their_id)
+            || differs(TARGET_COMP_ID, &self.wire.our_id)
+        {
+            return Some(Defect::CompId);
+        }
+        (is_before_first || !is_timely(message)).then_some(Defect::SendingTime)
+    }
+
+    /// Uses up a number, if it is the next.
+    fn count(&mut self, sequence: u64) -> bool {
+        let is_next = sequence == self.wire.state.next_in;
+        if is_next {
+            self.wire.change(Change::Expecting(sequence + 1));
+        }
+        is_next
+    }
+
+    /// Keeps a message for its turn. If it shows a gap, that is asked for once.
+    fn line_up(&mut self, sequence: u64, frame: Option<Frame>) {
+        let expected = self.wire.state.next_in;
+        if sequence > expected && self.gap.as_ref().is_none_or(|gap| gap.end < expected) {
+            self.ask_for_gap(sequence, Instant::now());
+        }
+        if sequence == expected || (sequence > expected && self.queue.len() < MOST_EARLY) {
+            self.queue.insert(sequence, frame);
+        }
+    }
+
+    fn ask_for_gap(&mut self, end: u64, now: Instant) {
+        let expected = self.wire.state.next_in;
+        self.gap = Some(Gap { end, progress: (expected, now) });
+        let request = Message::new(RESEND_REQUEST).with(BEGIN_SEQ_NO, expected);
+        self.wire.send(request.with(END_SEQ_NO, 0));
+    }
+
+    /// The next sound application message, in the order of their numbers.
+    pub fn next_request(&mut self) -> Option<Message> {
+        while self.is_connected()
+            && let Some(first) = self.queue.first_entry()
+            && *first.key() <= self.wire.state.next_in
+        {
+            let (sequence, frame) = first.remove_entry();
+            let is_next = self.count(sequence);
+            let Some(frame) = frame.filter(|_| is_next) else { continue };
+            let is_administrative = [HEARTBEAT, TEST_REQUEST, REJECT, SEQUENCE_RESET, LOGON]
+                .contains(&&*frame.message.kind);
+            if !is_administrative && check(&frame).is_ok() {
+                return Some(frame.message);
+            }
+            self.serve(&frame);
+        }
+        None
+    }
+
+    /// Answers an administrative message, or rejects a flawed one of any type.
+    fn serve(&mut self, frame: &Frame) {
+        if let Err(flaw) = check(frame).and_then(|()| self.administer(&frame.message)) {
+            self.wire.reject(&frame.message, flaw);
+        }
+    }
+
+    fn administer(&mut self, message: &Message) -> Result<(), Flaw> {
+        match &*message.kind {
+            TEST_REQUEST => {
+                let id = message.need(TEST_REQ_ID)?;
+                self.wire.send(Message::new(HEARTBEAT).with(TEST_REQ_ID, id));
+            }
+            RESEND_REQUEST => {
+                let first = message.number(BEGIN_SEQ_NO)?.max(1);
+                let (last, dropped) = (message.number(END_SEQ_NO)?, self.wire.state.dropped);
+                if (1..first).contains(&last) {
+                    return Err(Defect::OutOfRange.at(END_SEQ_NO));
+                } else if first > dropped {
+                    self.wire.resend(first, last);
+                } else {
+                    self.log_out(&format!("Reports up to number {dropped} are no longer kept"));
+                }
+            }
+            SEQUENCE_RESET => match message.number(NEW_SEQ_NO)? {
+                next if next < self.wire.state.next_in => return Err(Defect::OutOfRange.into()),
+                next => self.wire.change(Change::Expecting(next)),
+            },
+            LOGON => self.log_out("Already logged on"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        if self.is_connected() {
+            self.watch_gap(now);
+            self.keep_alive(now);
+        }
+    }
+
+    /// What was sent again may have been garbled too.
+    fn watch_gap(&mut self, now: Instant) {
+        let expected = self.wire.state.next_in;
+        let Some(gap) = &mut self.gap else { return };
+        let end = self.queue.last_key_value().map_or(gap.end, |(last, _)| gap.end.max(*last));
+        if end < expected {
+            self.gap = None;
+        } else if gap.progress.0 < expected {
+            gap.progress = (expected, now);
+        } else if now >= gap.progress.1 + ASK_AGAIN_AFTER {
+            self.ask_for_gap(end, now);
+        }
+    }
+
+    fn keep_alive(&mut self, now: Instant) {
+        let Pulse { interval, heard_at, tested_at } = self.pulse;
+        match tested_at {
+            _ if interval.is_zero() => {}
+            Some(tested_at) if now >= tested_at + interval => {
+                eprintln!("{}: no heartbeat came", self.wire.their_id);
+                self.disconnect();
+            }
+            Some(_) => {}
+            None if now >= heard_at + interval * 3 / 2 => {
+                self.pulse.tested_at = Some(now);
+                self.wire.send(Message::new(TEST_REQUEST).with(TEST_REQ_ID, "TEST"));
+            }
+            None if now >= self.wire.spoke_at + interval => self.wire.send(Message::new(HEARTBEAT)),
+            None => {}
+        }
+    }
+
+    fn log_out_behind(&mut self, sequence: u64) {
+        let expected = self.wire.state.next_in;
+        self.log_out(&format!("MsgSeqNum too low, expecting {expected} but received {sequence}"));
+    }
+
+    pub fn log_out(&mut self, why: &str) {
+        self.wire.send(Message::new(LOGOUT).with(TEXT, why));
+        self.disconnect();
+    }
+
+    pub fn disconnect(&mut self) {
+        self.wire.socket = None;
+    }
+}
+
+fn check(frame: &Frame) -> Result<(), Flaw> {
+    frame.flaw.map_or_else(|| check_copy(&frame.message), Err)
+}
+
+/// What is sent again says when it was first sent, unless it only fills a gap.
+fn check_copy(message: &Message) -> Result<(), Flaw> {
+    if message.is_set(POSS_DUP_FLAG) && message.kind != SEQUENCE_RESET {
+        message.need(ORIG_SENDING_TIME)?;
+    }
+    Ok(())
+}

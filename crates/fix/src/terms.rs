@@ -1,0 +1,174 @@
+//! What a request asks for. Each of its fields is honoured, or it is refused with that tag named.
+
+use crate::dictionary::DICTIONARY;
+use crate::message::Message;
+use crate::tags::*;
+use harbourline_types::{Account, Genesis, Limit, MarketId, Millis, Side, TimeInForce};
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+
+/// Fields that ask for nothing. Every order is handled by a program, so HandlInst is one.
+const REMARKS: [u32; 5] = [TRANSACT_TIME, TEXT, ENCODED_TEXT_LEN, ENCODED_TEXT, HANDL_INST];
+/// The gateway passes nothing on to a third party, and acts for none.
+const THIRD_PARTIES: [u32; 2] = [ON_BEHALF_OF_COMP_ID, DELIVER_TO_COMP_ID];
+/// The fields that say which order is meant.
+pub const NAMING: [u32; 6] = [CL_ORD_ID, ORIG_CL_ORD_ID, ORDER_ID, ACCOUNT, SYMBOL, SIDE];
+const TERMS: [u32; 6] = [ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, EXPIRE_TIME, EXEC_INST];
+
+/// What a NewOrderSingle or a replacement asks for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Terms {
+    pub name: String,
+    pub limit: Limit,
+    pub tif: TimeInForce,
+    pub expires_at: Option<Millis>,
+    /// The session's account, as the request wrote it.
+    pub account: Option<String>,
+}
+
+/// Why a well-formed request is turned down. Each kind of answer has its own codes for these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    UnknownSymbol,
+    UnknownOrder,
+    UnknownAccount,
+    Duplicate,
+    Stale,
+    Unsupported,
+    Quantity,
+    Funds,
+    TooLate,
+    AlreadyPending,
+    MassCancelFailed,
+    Other,
+}
+
+#[derive(Debug)]
+pub struct Refusal {
+    pub cause: Cause,
+    pub text: String,
+}
+
+impl Cause {
+    pub fn because(self, text: impl Display) -> Refusal {
+        Refusal { cause: self, text: text.to_string() }
+    }
+
+    pub fn at(self, tag: u32, text: impl Display) -> Refusal {
+        self.because(format_args!("tag {tag}: {text}"))
+    }
+
+    pub fn ord_rej_reason(self) -> u8 {
+        match self {
+            Cause::UnknownSymbol => 1,
+            Cause::Funds => 3,
+            Cause::TooLate => 4,
+            Cause::UnknownOrder => 5,
+            Cause::Duplicate => 6,
+            Cause::Stale => 8,
+            Cause::Unsupported => 11,
+            Cause::Quantity => 13,
+            Cause::UnknownAccount => 15,
+            _ => 99,
+        }
+    }
+
+    pub fn cxl_rej_reason(self) -> u8 {
+        match self {
+            Cause::TooLate => 0,
+            Cause::UnknownOrder => 1,
+            Cause::AlreadyPending => 3,
+            Cause::MassCancelFailed => 4,
+            Cause::Duplicate => 6,
+            _ => 99,
+        }
+    }
+
+    /// FIX 4.4 makes this field one character, so engines reject its own value for Other, 99.
+    pub fn mass_cancel_reject_reason(self) -> u8 {
+        if self == Cause::UnknownSymbol { 1 } else { 0 }
+    }
+}
+
+/// Refuses a request that has a field in none of the lists.
+pub fn allow_only(request: &Message, lists: &[&[u32]]) -> Result<(), Refusal> {
+    let is_allowed = |tag: &u32| {
+        lists.iter().any(|list| list.contains(tag))
+            || REMARKS.contains(tag)
+            || (DICTIONARY.is_in_envelope(*tag) && !THIRD_PARTIES.contains(tag))
+    };
+    let stray = request.fields.iter().map(|field| field.0).find(|tag| !is_allowed(tag));
+    stray.map_or(Ok(()), |tag| Err(Cause::Unsupported.at(tag, "this field is not supported")))
+}
+
+/// The request's Account, which must be the session's.
+pub fn account(request: &Message, own: Account) -> Result<Option<&str>, Refusal> {
+    match request.get(ACCOUNT) {
+        Some(text) if text.parse().ok() != Some(own) => {
+            Err(Cause::UnknownAccount.at(ACCOUNT, format_args!("this session trades for {own}")))
+        }
+        text => Ok(text),
+    }
+}
+
+pub fn side(request: &Message) -> Result<Side, Refusal> {
+    match request.get(SIDE) {
+        Some("1") => Ok(Side::Buy),
+        Some("2") => Ok(Side::Sell),
+        _ => Err(Cause::Unsupported.at(SIDE, "Side must be 1 or 2")),
+    }
+}
+
+pub fn market(genesis: &Genesis, request: &Message) -> Result<MarketId, Refusal> {
+    let found = genesis.find_market(request.get(SYMBOL).unwrap_or_default());
+    found.map(|(id, _)| id).map_err(|error| Cause::UnknownSymbol.at(SYMBOL, error))
+}
+
+impl Terms {
+    pub fn read(genesis: &Genesis, own: Account, request: &Message) -> Result<Terms, Refusal> {
+        allow_only(request, &[&NAMING, &TERMS])?;
+        if request.get(ORD_TYPE) != Some("2") {
+            let text = "every order has a limit; for a market order use an IOC";
+            return Err(Cause::Unsupported.at(ORD_TYPE, text));
+        }
+        let (market, side) = (market(genesis, request)?, side(request)?);
+        let scales = genesis.scales(&genesis.markets[market.index()]);
+        let [lots, price] =
+            [(ORDER_QTY, scales.size, Cause::Quantity), (PRICE, scales.price, Cause::Other)].map(
+                |(tag, scale, cause)| match request.get(tag).map(|text| scale.parse(text)) {
+                    None => Err(cause.at(tag, "it is missing")),
+                    Some(Ok(0)) => Err(cause.at(tag, "it must be above 0")),
+                    Some(steps) => steps.map_err(|error| cause.at(tag, error)),
+                },
+            );
+        Ok(Terms {
+            name: request.get(CL_ORD_ID).unwrap_or_default().into(),
+            limit: Limit { market, side, lots: lots?, price: price? },
+            tif: time_in_force(request)?,
+            expires_at: request.time(EXPIRE_TIME),
+            account: account(request, own)?.map(String::from),
+        })
+    }
+
+    pub fn is_immediate(&self) -> bool {
+        matches!(self.tif, TimeInForce::Ioc | TimeInForce::Fok)
+    }
+}
+
+fn time_in_force(request: &Message) -> Result<TimeInForce, Refusal> {
+    let lasts = request.get(TIME_IN_FORCE).unwrap_or("1");
+    let tif = match lasts {
+        "0" | "1" | "6" => TimeInForce::Gtc,
+        "3" => TimeInForce::Ioc,
+        "4" => TimeInForce::Fok,
+        _ => return Err(Cause::Unsupported.at(TIME_IN_FORCE, "it must be 0, 1, 3, 4 or 6")),
+    };
+    if (lasts == "6") != request.get(EXPIRE_TIME).is_some() {
+        return Err(Cause::Other.at(EXPIRE_TIME, "TimeInForce 6 and ExpireTime go together"));
+    }
+    match (tif, request.get(EXEC_INST)) {
+        (_, None) => Ok(tif),
+        (TimeInForce::Gtc, Some("6")) => Ok(TimeInForce::PostOnly),
+        _ => Err(Cause::Unsupported.at(EXEC_INST, "only 6 is supported, on an order that rests")),
+    }
+}

@@ -1,0 +1,302 @@
+//! A session's side of the network: it signs each step in its turn, and takes what comes of it.
+
+use crate::calls::{FailureKind, Line, Outcome, Prepared};
+use crate::desk::Event;
+use crate::drop_copy::{self, Labels};
+use crate::message::wall_clock;
+use crate::orders::Order;
+use crate::state::{Call, Change, State, Step, Task};
+use crate::terms::Cause;
+use crate::turns::{self, Funds};
+use crate::wire::Wire;
+use anyhow::Result;
+use harbourline_client::{AccountCommit, Client, Config, Effect};
+use harbourline_types::{
+    self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Request, SecretKey,
+    Seen, Stamp,
+};
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+#[cfg(test)]
+mod tests;
+
+/// A request with no answer by then is reported as pending.
+pub const PENDING_AFTER_MS: Millis = 1_000;
+
+pub enum Role {
+    Trader(Box<SecretKey>),
+    /// With the labels of the gateway's other sessions.
+    DropCopy(Vec<Labels>),
+}
+
+pub enum News {
+    /// `None` if the group is out of reach.
+    Prepared(GroupId, Option<Prepared>),
+    Admitted(ActionId),
+    /// About a step and its action.
+    Outcome(u64, ActionId, Outcome),
+    Commit(GroupId, AccountCommit),
+}
+
+pub struct Trading {
+    pub genesis: Arc<Genesis>,
+    pub role: Role,
+    pub funds: Funds,
+    /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
+    pub to_announce: VecDeque<(Millis, String)>,
+    account: Account,
+    events: mpsc::Sender<Event>,
+    client_config: Config,
+    /// A session that has never been used keeps no connections.
+    line: Option<Line>,
+    preparing: HashSet<GroupId>,
+    /// The groups that have been read since the Logon, so that orders cite the stops before it (O8).
+    pub fresh: HashSet<GroupId>,
+    /// Calls that wait for the journal.
+    unsent: Vec<Call>,
+}
+
+impl Trading {
+    pub fn new(
+        (genesis, client_config): (Arc<Genesis>, Config),
+        (role, account): (Role, Account),
+        events: mpsc::Sender<Event>,
+    ) -> Trading {
+        let (funds, to_announce, line, preparing, fresh, unsent) = Default::default();
+        Trading {
+            genesis,
+            role,
+            funds,
+            to_announce,
+            account,
+            events,
+            client_config,
+            line,
+            preparing,
+            fresh,
+            unsent,
+        }
+    }
+
+    pub fn line(&mut self) -> Result<Line> {
+        if let Some(line) = &self.line {
+            return Ok(line.clone());
+        }
+        let client = Client::connect(self.genesis.clone(), self.client_config.clone())?;
+        let line = Line { client, account: self.account, events: self.events.clone() };
+        Ok(self.line.insert(line).clone())
+    }
+
+    /// Takes up what the last run left. A new drop copy finds its place in history first.
+    pub async fn resume(&mut self, wire: &mut Wire) -> Result<()> {
+        for (&asset, &after) in &wire.state.cursors {
+            tokio::spawn(self.line()?.follow(asset, after));
+        }
+        self.unsent.extend(wire.state.calls.values().cloned());
+        let due = wall_clock() + PENDING_AFTER_MS;
+        let names = wire.state.orders.values().flat_map(Order::live_names);
+        self.to_announce.extend(names.map(|name| (due, name.clone())));
+        let mut starts = JoinSet::new();
+        for asset in self.uncopied(&wire.state) {
+            starts.spawn(self.line()?.prepare(asset, true));
+        }
+        starts.join_all().await.into_iter().try_for_each(|news| self.take(wire, news))
+    }
+
+    /// A drop copy follows every asset, from when it first reaches its group.
+    fn uncopied(&self, state: &State) -> Vec<GroupId> {
+        let assets = self.genesis.groups().filter(|_| matches!(self.role, Role::DropCopy(_)));
+        assets.filter(|asset| !state.cursors.contains_key(asset)).collect()
+    }
+
+    /// Asks for a stamp from each group whose turn it is. The steps are signed when that comes.
+    pub fn advance(&mut self, state: &State) -> Result<()> {
+        let ready = turns::ready(&self.genesis, state, &self.funds);
+        for group in ready.into_keys().chain(self.uncopied(state)) {
+            if self.preparing.insert(group) {
+                let (line, is_new) = (self.line()?, !self.fresh.contains(&group));
+                tokio::spawn(
+                    async move { line.tell(line.clone().prepare(group, is_new).await).await },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, wire: &mut Wire) {
+        self.tick_at(wire, wall_clock());
+    }
+
+    fn tick_at(&mut self, wire: &mut Wire, now: Millis) {
+        self.reject_overdue(wire, now);
+        while let Some((_, name)) = self.to_announce.pop_front_if(|(due, _)| *due <= now) {
+            self.announce(wire, &name);
+        }
+    }
+
+    fn reject_overdue(&mut self, wire: &mut Wire, now: Millis) {
+        let overdue = wire.state.steps.iter().filter_map(|(number, step)| match step.task {
+            Task::Place { order, replaces, by } if step.sent.is_none() && by < now => {
+                Some((*number, step.group, order, replaces))
+            }
+            _ => None,
+        });
+        for (number, group, order, replaces) in overdue.collect::<Vec<_>>() {
+            wire.change(Change::Step(number, None));
+            let refusal = Cause::Stale.because(format_args!(
+                "it could not be sent in time: {} is out of reach, or an earlier request is held up",
+                self.genesis.assets[group.index()].symbol
+            ));
+            if let Some(order) = wire.state.open_order(order).cloned() {
+                self.refuse_placing(wire, order, replaces, refusal);
+            }
+        }
+    }
+
+    pub fn take(&mut self, wire: &mut Wire, news: News) -> Result<()> {
+        match news {
+            News::Prepared(group, prepared) => {
+                self.preparing.remove(&group);
+                let Some(Prepared { stamp, seen, balance }) = prepared else { return Ok(()) };
+                if let Some((after, free)) = balance {
+                    self.fresh.insert(group);
+                    self.funds.free.entry(group).or_insert(free);
+                    if !wire.state.cursors.contains_key(&group) {
+                        wire.change(Change::Cursor(group, after));
+                        tokio::spawn(self.line()?.follow(group, after));
+                    }
+                }
+                self.sign(wire, group, (stamp, seen));
+            }
+            News::Admitted(id) => note_admitted(wire, id),
+            News::Outcome(step, id, outcome) => self.take_outcome(wire, (step, id), outcome),
+            News::Commit(asset, commit) => {
+                self.funds.free.insert(asset, commit.change.free);
+                match &self.role {
+                    Role::Trader(_) => self.take_commit(wire, &commit),
+                    Role::DropCopy(labels) => {
+                        drop_copy::report(wire, &self.genesis, labels, &commit)
+                    }
+                }
+                wire.change(Change::Cursor(asset, commit.change.sequence));
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the group's ready steps in one request. It goes out once the journal has it.
+    fn sign(&mut self, wire: &mut Wire, group: GroupId, (stamp, seen): (Stamp, Seen)) {
+        self.reject_overdue(wire, wall_clock());
+        let Role::Trader(key) = &self.role else { return };
+        let ready = turns::ready(&self.genesis, &wire.state, &self.funds).remove(&group);
+        let admit_by = stamp.time + self.client_config.valid_for_ms;
+        let signer = Some(key.public()).filter(|signer| *signer != self.account);
+        let plain = Request::new(self.account, group, admit_by, Vec::new());
+        let (mut request, mut steps) =
+            (Request { signer, stamp: Some(stamp), seen, ..plain }, Vec::new());
+        for step in ready.unwrap_or_default() {
+            let number = u64::from(stamp.session) << 32 ^ step;
+            let id = request.action_id(number);
+            let Some(action) = action_for(wire, step, id) else {
+                wire.change(Change::Step(step, None));
+                continue;
+            };
+            if let Action::Place(order) = &action {
+                self.funds.promised.insert(id, turns::cost(&self.genesis, &order.limit));
+            }
+            request.actions.push((number, action));
+            steps.push(step);
+        }
+        if !steps.is_empty() {
+            let request = Arc::new(request.sign(self.genesis.id(), key));
+            let call = Call { request, steps, is_admitted: false };
+            self.unsent.push(call.clone());
+            wire.change(Change::Call(wire.state.serial, call));
+        }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn dispatch(&mut self) -> Result<()> {
+        for Call { request, steps, .. } in std::mem::take(&mut self.unsent) {
+            let open = request.request.identified().map(|(id, _)| id).zip(steps).collect();
+            tokio::spawn(self.line()?.call(request, open));
+        }
+        Ok(())
+    }
+
+    fn take_outcome(&mut self, wire: &mut Wire, (number, id): (u64, ActionId), outcome: Outcome) {
+        let is_this = |step: &&Step| step.sent.is_some_and(|sent| sent.1 == id);
+        let Some(step) = wire.state.steps.get(&number).filter(is_this).cloned() else { return };
+        let kind = outcome.as_ref().err().map(|failure| failure.kind);
+        if let None | Some(FailureKind::Refused(_)) = kind {
+            note_admitted(wire, id);
+        }
+        let is_lost = kind == Some(FailureKind::Lost) && !matches!(step.task, Task::Place { .. });
+        if is_lost && wire.state.unadmitted_call(id).is_some() {
+            // A cancel is as good late, so it is signed again, and keeps its turn.
+            return wire.change(Change::Step(number, Some(Step { sent: None, ..step })));
+        }
+        wire.change(Change::Step(number, None));
+        let result = match outcome {
+            Ok(Effect::Acknowledged { closed }) => Ok(closed),
+            Err(failure) if !is_lost => Err(failure),
+            // A cancel that was admitted has done its work, though its group has forgotten it since.
+            _ => Ok(0),
+        };
+        match (step.task, result) {
+            (Task::CancelAll { name, .. }, result) => {
+                self.take_mass_cancel(wire, name, step.group, result)
+            }
+            (Task::Place { .. }, Err(failure)) => self.take_failure(wire, id, failure),
+            (Task::Cancel { order }, Err(failure)) => {
+                self.refuse_cancel(wire, order, &failure.text)
+            }
+            (_, Ok(_)) => {}
+        }
+    }
+}
+
+pub fn add_step(wire: &mut Wire, group: GroupId, task: Task) {
+    wire.change(Change::Step(wire.state.serial, Some(Step { group, task, sent: None })));
+}
+
+pub fn note_admitted(wire: &mut Wire, action: ActionId) {
+    wire.state
+        .unadmitted_call(action)
+        .into_iter()
+        .for_each(|key| wire.change(Change::Admitted(key)));
+}
+
+/// The action for a step, which is to have the id `id`. `None` if its order has ended meanwhile.
+fn action_for(wire: &mut Wire, step: u64, id: ActionId) -> Option<Action> {
+    let (number, replaces) = match wire.state.steps.get(&step)?.task {
+        Task::CancelAll { market, .. } => return Some(Action::CancelAll { market }),
+        Task::Cancel { order } => {
+            return Some(Action::Cancel { order: wire.state.open_order(order)?.actions().last()? });
+        }
+        Task::Place { order, replaces, .. } => (order, replaces),
+    };
+    let mut order = wire.state.open_order(number)?.clone();
+    let (terms, replaces) = if replaces {
+        let replacement = order.replacement.as_mut()?;
+        replacement.id = Some(id);
+        (&replacement.terms, Some(order.parts.last()?.0))
+    } else {
+        (order.id, order.parts) = (Some(id), vec![(id, order.terms.limit.lots)]);
+        (&order.terms, None)
+    };
+    let limit = Limit { lots: terms.limit.lots.saturating_add(order.aborted), ..terms.limit };
+    let placed = types::Order {
+        expires_at: terms.expires_at,
+        replaces,
+        ..types::Order::new(limit, terms.tif)
+    };
+    wire.change(Change::Order(order.into()));
+    Some(Action::Place(placed))
+}

@@ -1,0 +1,354 @@
+//! Requests, and the ledger's word on them in each order that it can come in.
+
+use super::*;
+use crate::calls::Failure;
+use crate::message::time_text;
+use crate::orders::Execution;
+use crate::session::tests::{assert_sent, connected, frame_of};
+use harbourline_types::{CloseCause, Closed, Escrowed, Lots, Reason, Record, Ticks, fixture};
+
+/// Sells in A0/A1 pay this group, and buys the next.
+const BASE: GroupId = GroupId(0);
+const QUOTE: GroupId = GroupId(1);
+
+struct Rig {
+    trading: Trading,
+    wire: Wire,
+    sequence: u64,
+}
+
+/// A signed action, with its step.
+#[derive(Debug)]
+struct Sent(u64, ActionId, Action);
+
+/// A lot is 0.1, and a tick 0.1.
+fn order(name: &str, side: u8, size: &str, price: u32) -> String {
+    format!("35=D|{}", terms(name, side, size, price))
+}
+
+fn terms(name: &str, side: u8, size: &str, price: u32) -> String {
+    format!("11={name}|55=A0/A1|54={side}|38={size}|40=2|44={price}")
+}
+
+fn replace(name: &str, old: &str, size: &str, price: u32) -> String {
+    format!("35=G|41={old}|{}", terms(name, 2, size, price))
+}
+
+fn cancel(name: &str, old: &str) -> String {
+    format!("35=F|41={old}|11={name}|55=A0/A1|54=2")
+}
+
+fn with_header(text: &str, header: &str) -> String {
+    text.replacen('|', &format!("|{header}|"), 1)
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let (genesis, key) = (fixture::small_network(3, 1, 1).0, fixture::trader_key(0));
+        let state = State::new(*genesis.id(), key.public());
+        let mut wire = connected(state, "35=A|34=1|98=0|108=30").wire;
+        wire.unsent.clear();
+        let trader = (Role::Trader(key.into()), wire.state.account);
+        let trading = Trading::new((genesis, Config::default()), trader, mpsc::channel(1).0);
+        Rig { trading, wire, sequence: 0 }
+    }
+
+    /// A rig with the sell order `a`, for 1 at 60, resting.
+    fn resting() -> (Rig, Sent) {
+        let mut rig = Rig::new();
+        rig.ask(&order("a", 2, "1", 60));
+        let [sent] = rig.sign(BASE);
+        rig.receipt(&sent, 10).expect(&["150=0|11=a"]);
+        (rig, sent)
+    }
+
+    fn ask(&mut self, text: &str) -> &mut Rig {
+        let has_time = text.contains("|60=") || text.starts_with("35=H");
+        let time =
+            if has_time { String::new() } else { format!("|60={}", time_text(wall_clock())) };
+        let frame = frame_of(&with_header(&format!("{text}{time}"), "34=2"));
+        assert_eq!(frame.flaw, None, "{text}");
+        self.trading.request(&mut self.wire, &frame.message).unwrap();
+        self
+    }
+
+    #[track_caller]
+    fn expect(&mut self, reports: &[&str]) -> &mut Rig {
+        assert_sent(&mut self.wire, reports);
+        self
+    }
+
+    /// The actions that it would send the group now.
+    #[track_caller]
+    fn sign<const N: usize>(&mut self, group: GroupId) -> [Sent; N] {
+        self.sequence += 1;
+        let stamp = Stamp { time: self.sequence, session: 7, sequence: self.sequence };
+        self.trading.sign(&mut self.wire, group, (stamp, Seen::default()));
+        let mut sent = Vec::new();
+        for Call { request, steps, .. } in self.trading.unsent.drain(..) {
+            let actions = request.request.identified().zip(steps);
+            sent.extend(actions.map(|((id, action), step)| Sent(step, id, action.clone())));
+        }
+        sent.try_into().unwrap()
+    }
+
+    fn answer(&mut self, sent: &Sent, closed: u32) -> &mut Rig {
+        let outcome = Ok(Effect::Acknowledged { closed });
+        self.trading.take_outcome(&mut self.wire, (sent.0, sent.1), outcome);
+        self
+    }
+
+    fn fail(&mut self, sent: &Sent, kind: FailureKind) -> &mut Rig {
+        let outcome = Err(Failure { kind, text: "it failed".into() });
+        self.trading.take_outcome(&mut self.wire, (sent.0, sent.1), outcome);
+        self
+    }
+
+    fn record(&mut self, record: Record) -> &mut Rig {
+        self.trading.take_record(&mut self.wire, &record, 0);
+        self
+    }
+
+    fn receipt(&mut self, sent: &Sent, lots: Lots) -> &mut Rig {
+        let Action::Place(order) = &sent.2 else { panic!("{sent:?}") };
+        let (offer, owner) = (Some(Limit { lots, ..order.limit }), self.wire.state.account);
+        let receipt = Escrowed { id: sent.1, owner, amount: 0, offer, claiming: false };
+        self.record(Record::Escrowed(receipt)).answer(sent, 0)
+    }
+
+    fn close(&mut self, sent: &Sent, cause: CloseCause) -> &mut Rig {
+        let owner = self.wire.state.account;
+        self.record(Record::Closed(Closed { order: sent.1, owner, cause, filled: 0, released: 0 }))
+    }
+
+    fn fill(&mut self, sent: &Sent, lots: Lots, price: Ticks) -> &mut Rig {
+        let fill = Execution::Fill { id: "t".into(), price, lots, is_taker: false, time: 0 };
+        self.trading.take_execution(&mut self.wire, sent.1, fill);
+        self
+    }
+
+    fn wait(&mut self, seconds: u64) -> &mut Rig {
+        self.trading.tick_at(&mut self.wire, wall_clock() + seconds * 1000);
+        self
+    }
+
+    /// Has the ledger take a replacement of `old`, which nothing holds.
+    fn replace(&mut self, old: &Sent, names: (&str, &str), lots: Lots) -> Sent {
+        let [new] = self.ask(&replace(names.0, names.1, "1", 61)).sign(BASE);
+        let replaced = format!("150=5|11={}|41={}|37={}", names.0, names.1, self.order_id(names.1));
+        self.close(old, CloseCause::Replaced).receipt(&new, lots).expect(&[&replaced]);
+        new
+    }
+
+    fn order_id(&self, name: &str) -> String {
+        self.wire.state.named(name).unwrap().order_id()
+    }
+}
+
+#[test]
+fn no_request_runs_twice_under_any_name_that_it_has_had() {
+    let (mut rig, first) = Rig::resting();
+    rig.fill(&first, 4, 600).expect(&["150=F"]);
+    let second = rig.replace(&first, ("b", "a"), 6);
+    rig.replace(&second, ("c", "b"), 6);
+    let state = format!("39=1|14=0.4|151=0.6|37={}", first.1);
+    rig.ask(&with_header(&order("a", 2, "1", 60), "97=Y"));
+    rig.expect(&[&format!("150=I|11=c|41=a|{state}")]);
+    rig.ask(&with_header(&replace("b", "a", "1", 61), "97=Y")).expect(&["150=I|11=c|41=b"]);
+    for name in ["a", "c"] {
+        rig.ask(&order(name, 1, "5", 1)).expect(&[&format!("150=8|103=6|11={name}|{state}")]);
+    }
+    rig.ask(&cancel("b", "c")).expect(&["35=9|102=6|39=1"]);
+    rig.ask(&order("bad", 2, "0.01", 60)).expect(&["150=8"]);
+    rig.ask(&with_header(&order("bad", 2, "1", 60), "97=Y")).expect(&["150=I|39=8"]);
+
+    let all = "35=q|11=all|530=1|55=A0/A1|54=2";
+    let [sent] = rig.ask(all).sign(BASE);
+    rig.answer(&sent, 1).expect(&["35=r|531=1|533=1|54=2"]);
+    rig.ask(&with_header(all, "97=Y")).expect(&["35=r|531=1|533=1"]);
+    rig.ask(all).expect(&["35=r|531=0|532=0"]);
+    assert!(rig.wire.state.steps.is_empty() && rig.wire.state.calls.is_empty());
+}
+
+#[test]
+fn a_resend_from_before_what_is_remembered_does_not_run() {
+    let (mut rig, mut part) = Rig::resting();
+    let made_at = time_text(wall_clock() - 1);
+    for n in 0..60 {
+        let old = if n == 0 { "a".into() } else { format!("r{}", n - 1) };
+        part = rig.replace(&part, (&format!("r{n}"), &old), 10);
+    }
+    assert!(rig.wire.state.use_of("a").is_none());
+    let again = with_header(&order("a", 2, "1", 60), "97=Y");
+    rig.ask(&format!("{again}|60={made_at}")).expect(&["150=8|103=8"]);
+    rig.fill(&part, 10, 610).expect(&["150=F|11=r59|39=2"]);
+}
+
+#[test]
+fn a_group_gets_its_next_request_only_once_it_has_admitted_the_last() {
+    let mut rig = Rig::new();
+    rig.ask(&order("a", 2, "1", 60)).ask("35=q|11=all|530=7").ask(&order("b", 2, "1", 60));
+    let [a, all] = rig.sign(BASE);
+    assert!(matches!((&a.2, &all.2), (Action::Place(_), Action::CancelAll { .. })));
+    let [] = rig.sign(BASE);
+    let [] = rig.fail(&a, FailureKind::Lost).expect(&["150=8|11=a"]).sign(BASE);
+    let [again] = rig.fail(&all, FailureKind::Lost).sign(BASE);
+    assert!(again.2 == all.2 && again.1 != all.1);
+    note_admitted(&mut rig.wire, again.1);
+    let [b] = rig.sign(BASE);
+    let [] = rig.receipt(&b, 10).fail(&again, FailureKind::Lost).sign(BASE);
+}
+
+#[test]
+fn an_order_waits_for_another_group_only_if_that_could_change_what_it_does() {
+    let sell = order("x", 2, "1", 70);
+    for (earlier, later, free, waits) in [
+        (&*sell, order("y", 1, "1", 69), 1 << 40, false),
+        (&sell, order("y", 1, "1", 70), 1 << 40, true),
+        (&sell, order("y", 1, "1", 69), 1, true),
+        (&(sell.clone() + "|18=6"), order("y", 1, "1", 69), 1, false),
+        (&cancel("x", "a"), order("y", 1, "1", 60) + "|18=6", 1 << 40, true),
+        (&cancel("x", "a"), order("y", 1, "1", 59) + "|18=6", 1 << 40, false),
+        ("35=q|11=x|530=1|55=A0/A1|54=2", order("y", 1, "1", 60) + "|18=6", 1 << 40, true),
+    ] {
+        let (mut rig, _) = Rig::resting();
+        rig.trading.funds.free.insert(QUOTE, free);
+        let [first] = rig.ask(earlier).ask(&later).sign(BASE);
+        if waits {
+            let [] = rig.sign(QUOTE);
+            rig.answer(&first, 0);
+        }
+        let [_] = rig.sign(QUOTE);
+    }
+}
+
+#[test]
+fn a_term_is_honoured_or_named() {
+    let mut rig = Rig::new();
+    let unsupported = "168=20270101-00:00:00 15=EUR 210=1 388=0 389=1 64=20270101 63=0 12=1 13=3 \
+        99=1 110=1 111=1 152=1 211=1 432=20270101 100=X 77=O 453=0";
+    for field in unsupported.split(' ') {
+        let text =
+            format!("58=tag {}: this field is not supported", field.split('=').next().unwrap());
+        rig.ask(&format!("{}|{field}", order("a", 2, "1", 60)));
+        rig.expect(&[&format!("150=8|39=8|103=11|{text}")]);
+    }
+    rig.ask(&with_header(&order("a", 2, "1", 60), "128=elsewhere")).expect(&["150=8|103=11"]);
+    rig.ask(&(order("a", 2, "1", 60) + "|1=another")).expect(&["150=8|103=15"]);
+    rig.ask(&order("a", 2, "0", 60)).expect(&["150=8|39=8|103=13|58=tag 38: it must be above 0"]);
+    rig.ask("35=H|11=a|55=A0/A1|54=2|790=s").expect(&["150=I|39=8|103=5|790=s"]);
+    rig.ask("35=q|11=all|530=7|55=A0/A1").expect(&["35=r|531=0|532=0"]);
+    rig.ask("35=q|11=all|530=1|55=none").expect(&["35=r|531=0|532=1"]);
+
+    let own = format!("1={}|59=6|126=20990101-00:00:00.000|18=6", rig.wire.state.account);
+    let [sent] = rig.ask(&format!("{}|{own}", order("a", 2, "1", 60))).sign(BASE);
+    rig.receipt(&sent, 10).expect(&[&format!("150=0|{own}")]);
+    rig.ask("35=H|11=a|55=A0/A1|54=2|790=s").expect(&[&format!("150=I|790=s|{own}")]);
+    rig.ask(&(replace("b", "a", "1", 61) + "|210=1")).expect(&["35=9|434=2|39=0"]);
+    rig.ask(&cancel("c", "a").replace("54=2", "54=1"))
+        .expect(&["35=9|58=tag 54: it is not the order's"]);
+    rig.ask(&(cancel("c", "a") + "|37=other")).expect(&["35=9|434=1"]);
+    let [] = rig.sign(BASE);
+}
+
+#[test]
+fn an_old_order_is_rejected_but_an_old_cancel_runs() {
+    let ((mut rig, _), old) = (Rig::resting(), time_text(wall_clock() - 35_000));
+    for header in [format!("52={old}"), format!("43=Y|122={old}")] {
+        rig.ask(&with_header(&order("b", 2, "1", 60), &header)).expect(&["150=8|103=8"]);
+        rig.ask(&with_header(&replace("b", "a", "1", 61), &header)).expect(&["35=9|434=2"]);
+    }
+    let [_] = rig.ask(&with_header(&cancel("c", "a"), &format!("52={old}"))).sign(BASE);
+}
+
+#[test]
+fn a_fill_that_races_a_replacement_is_reported_first_on_the_old_terms() {
+    let (mut rig, old) = Rig::resting();
+    let [new] = rig.ask(&replace("b", "a", "1", 61)).sign(BASE);
+    rig.receipt(&new, 6).expect(&["150=E|39=E|11=b|41=a|44=60.0"]);
+    rig.fill(&new, 6, 610).expect(&[]);
+    rig.fill(&old, 4, 600).expect(&["150=F|39=E|11=a|44=60.0|31=60.0|14=0.4"]);
+    rig.close(&old, CloseCause::Replaced).expect(&[
+        "150=5|39=1|11=b|41=a|44=61.0|151=0.6",
+        "150=F|39=2|11=b|31=61.0|14=1.0|151=0.0",
+    ]);
+}
+
+#[test]
+fn size_that_an_aborted_fill_takes_from_a_replacement_is_restated_and_not_lost_twice() {
+    let (mut rig, old) = Rig::resting();
+    let [new] = rig.ask(&replace("b", "a", "1", 61)).sign(BASE);
+    rig.receipt(&new, 6).close(&old, CloseCause::Replaced);
+    rig.expect(&["150=E", "150=5|38=1.0", "150=D|378=5|38=0.6|151=0.6|14=0.0"]);
+    let [Sent(.., Action::Place(next))] = rig.ask(&replace("c", "b", "1", 62)).sign(BASE) else {
+        panic!("no replacement")
+    };
+    assert_eq!(next.limit.lots, 14);
+}
+
+#[test]
+fn an_order_that_ends_under_a_replacement_ends_for_its_own_reason() {
+    let mut rig = Rig::new();
+    let [fok, new] =
+        rig.ask(&(order("a", 2, "1", 60) + "|59=4")).ask(&replace("b", "a", "1", 61)).sign(BASE);
+    let released = Record::Released { order: fok.1, owner: rig.wire.state.account, amount: 0 };
+    rig.receipt(&fok, 10)
+        .record(released)
+        .fail(&new, FailureKind::Refused(Reason::NothingToReplace));
+    rig.expect(&["150=0", "150=4|11=a|58=the rest did not fill", "35=9|11=b|102=0|39=4"]);
+
+    let (mut rig, old) = Rig::resting();
+    let [_] = rig.ask(&replace("b", "a", "1", 61)).ask(&cancel("c", "b")).sign(BASE);
+    rig.close(&old, CloseCause::Expired).expect(&[
+        "150=C|11=a",
+        "35=9|11=b|39=C",
+        "35=9|11=c|39=C",
+    ]);
+}
+
+#[test]
+fn a_cancel_behind_a_replacement_ends_whichever_order_is_left() {
+    for is_refused in [false, true] {
+        let (mut rig, old) = Rig::resting();
+        let [new] = rig.ask(&replace("b", "a", "1", 61)).ask(&cancel("c", "b")).sign(BASE);
+        match is_refused {
+            true => rig.fail(&new, FailureKind::Refused(Reason::WouldTake)).expect(&["35=9|11=b"]),
+            false => rig.close(&old, CloseCause::Replaced).receipt(&new, 10).expect(&["150=5"]),
+        };
+        let ([sent], left) = (rig.sign(BASE), if is_refused { &old } else { &new });
+        assert_eq!(sent.2, Action::Cancel { order: left.1 });
+        rig.close(left, CloseCause::Cancel(sent.1)).expect(&["150=4|11=c"]);
+    }
+}
+
+#[test]
+fn while_a_group_is_out_a_cancel_is_pending_and_an_order_is_rejected() {
+    let (mut rig, live) = Rig::resting();
+    let [lost] = rig.ask(&cancel("c", "a")).sign(BASE);
+    rig.ask(&order("b", 2, "1", 60)).wait(0).expect(&[]);
+    rig.wait(2).expect(&["150=6|39=6|11=c|41=a|151=1.0", "150=A|39=A|11=b"]);
+    rig.wait(16).expect(&["150=8|39=8|11=b|103=8"]);
+    let [again] = rig.fail(&lost, FailureKind::Lost).expect(&[]).sign(BASE);
+    rig.fill(&live, 1, 600).expect(&["150=F|39=6|11=a"]);
+    rig.close(&live, CloseCause::Cancel(again.1)).expect(&["150=4|39=4|11=c|41=a"]);
+}
+
+#[test]
+fn a_mass_cancel_is_rejected_only_if_it_closed_nothing() {
+    for (closed, report) in [(1, "35=r|531=1|533=1|532="), (0, "35=r|531=0|533=0|532=0")] {
+        let (mut rig, _) = Rig::resting();
+        rig.ask("35=q|11=all|530=1|55=A0/A1");
+        let ([base], [quote]) = (rig.sign(BASE), rig.sign(QUOTE));
+        rig.fail(&base, FailureKind::Refused(Reason::NotAuthorised));
+        rig.answer(&quote, closed).expect(&["35=9|11=all|41=a|102=4|39=0", report]);
+    }
+}
+
+#[test]
+fn a_disconnect_cancels_an_order_that_is_being_replaced() {
+    let (mut rig, old) = Rig::resting();
+    let [new] = rig.ask(&replace("b", "a", "1", 61)).sign(BASE);
+    rig.trading.cancel_open_orders(&mut rig.wire);
+    let [sent] = rig.close(&old, CloseCause::Replaced).receipt(&new, 10).sign(BASE);
+    assert_eq!(sent.2, Action::Cancel { order: new.1 });
+}
