@@ -147,6 +147,26 @@ paths:
                   result: {oneOf: [$ref: "#/components/schemas/Result", type: "null"], description: "What that answer proves. Null while a fill's certificate cannot be had."}
                   fills: {type: array, items: {$ref: "#/components/schemas/Fill"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/actions/{id}/request:
+    get:
+      operationId: request
+      summary: The record that admitted an order, take or sweep, with its signed request.
+      description: An order that waited for funds or for a market's delay has this in an earlier commit than its receipt.
+      parameters:
+        - $ref: "#/components/parameters/ActionId"
+        - $ref: "#/components/parameters/Evidence"
+      responses:
+        "200":
+          description: The record.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [record, evidence]
+                properties:
+                  record: {$ref: "#/components/schemas/Record"}
+                  evidence: {$ref: "#/components/schemas/Evidence"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/times:
     get:
       operationId: times

@@ -8,9 +8,9 @@ use harbourline_client::{
     Sent, Vigilance,
 };
 use harbourline_types::{
-    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis,
-    PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal, Stamp,
-    Tag, Topic,
+    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Mention,
+    Millis, PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal,
+    Stamp, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -217,6 +217,16 @@ impl Gateway {
     /// Has `answer` tell what its request asked, if that can be found.
     pub async fn add_request(&self, answer: &mut Answer) -> Result<()> {
         Ok(self.fetcher().await?.client.add_request(answer).await?)
+    }
+
+    /// The first page of the records that name `order`.
+    pub async fn first_mentions(&self, order: ActionId) -> Result<Vec<Arc<Proven>>> {
+        let select = Select::Mentions { mention: Mention::Order(order), seat: None };
+        let (fetch, via) = (Fetch { group: order.group, height: 1, select }, self.fetcher().await?);
+        match via.client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
+            Reply::Commits(commits) => Ok(commits),
+            _ => Err(Error::senseless()),
+        }
     }
 
     /// The certificate of the fill that the record `at` lists all or part of.

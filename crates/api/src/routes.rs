@@ -68,6 +68,7 @@ fn history_calls() -> Routes {
         ("/v1/proofs/{kind}/{id}", get(claims::proof), &["claimant"]),
         ("/v1/fills/{at}", get(fills::certificate), &[]),
         ("/v1/fills/{at}/certificate", get(fills::file), &[]),
+        ("/v1/actions/{id}/request", get(past::request), &[]),
         ("/v1/times", get(past::times), &["asset", "heights"]),
         ("/v1/records/{at}", get(groups::record), &[]),
         ("/v1/commits", get(groups::commits), &["asset", "height", "limit", "records"]),

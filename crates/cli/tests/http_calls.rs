@@ -103,6 +103,8 @@ fn every_described_call_tells_the_story_of_a_trade() {
         [&header(1)["digest"], &header(999_999)["digest"]],
         [&commits[0]["digest"], &json!(null)]
     );
+    let admitted = api.get(&format!("/v1/actions/{first}/request"))["record"].take();
+    assert!(admitted["type"] == "admitted" && admitted.to_string().contains(first), "{admitted}");
     let times = api.get("/v1/times?asset=BTC&heights=2,1")["times"].take();
     assert_eq!(column(&times, "time"), json!([commits[0]["time"], commits[1]["time"]]));
     assert_eq!(api.get(&format!("/v1/handovers?asset=BTC&{NONCE}"))["lineages"], json!([]));
@@ -226,7 +228,7 @@ fn bad_calls_get_stable_codes() {
     let conflict = api.submit(0, &second)[0].take();
     assert_eq!(
         [&conflict["error"]["code"], &conflict["might_run"]],
-        [&json!("conflict"), &json!(true)]
+        [&json!("conflict"), &json!(false)]
     );
 }
 

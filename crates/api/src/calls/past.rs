@@ -2,13 +2,29 @@
 
 use crate::bundle::Bundle;
 use crate::call::{Call, malformed, parse};
-use crate::error::Result;
+use crate::error::{Code, Result};
 use axum::response::Response;
-use harbourline_types::{Height, RecordRef};
+use harbourline_client::Signed;
+use harbourline_types::{ActionId, Height, RecordRef};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
 const MOST_HEIGHTS: usize = 100;
+
+/// An order that waited has its request in an earlier commit than its receipt.
+pub async fn request(call: Call) -> Result<Response> {
+    let (id, app) = (call.required::<ActionId>("id")?, &*call.app);
+    let _turn = app.history_turn().await?;
+    for proven in app.gateway.first_mentions(id).await? {
+        let mut records = proven.records().iter();
+        if let Some((at, _)) = records.find(|(_, it)| Signed::all_in(it).any(|it| it.id == id)) {
+            let mut bundle = Bundle::default();
+            bundle.add(*at, &proven);
+            return call.proven(json!({ "record": app.render.record(*at, &proven) }), bundle).await;
+        }
+    }
+    Err(Code::NotFound.because("history shows no request with that order"))
+}
 
 /// Each header comes with its commit's last record, which names the round and no account.
 pub async fn times(call: Call) -> Result<Response> {
