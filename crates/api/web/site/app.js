@@ -2,15 +2,18 @@
 
 /** @import { DemoTrader, Network } from "./types.js" */
 import { showBook } from "./book.js";
-import { Streams, call } from "./broker.js";
+import { RETRY_MS, Streams, call, sleep } from "./broker.js";
 import { byId, field, reason } from "./dom.js";
 import { showFills } from "./fill.js";
 import { showGroups } from "./groups.js";
-import { showTicket } from "./ticket.js";
+import { Outbox } from "./outbox.js";
+import { showOutbox, showTicket } from "./ticket.js";
 import { showTrades } from "./trades.js";
 
 /** @type {Record<"live" | "behind" | "lost", [text: string, state: string]>} */
 const STATES = { live: ["Live", "good"], behind: ["Not current", ""], lost: ["Reconnecting", "bad"] };
+/** The fields that decide what an order does, or what is shown. */
+const CHOICES = ["market", "trader", "tif", "interval"];
 
 /**
  * @param {string} text
@@ -35,20 +38,56 @@ function follow(ids, show) {
   }
 }
 
+/**
+ * Gives a list the choice that it had before this tab was reloaded or left.
+ * @param {string} id
+ */
+function remember(id) {
+  const list = /** @type {HTMLSelectElement} */ (byId(id));
+  const chosen = [...list.options].find((option) => option.value === sessionStorage.getItem(id));
+  if (chosen) chosen.selected = true;
+  list.addEventListener("change", () => sessionStorage.setItem(id, list.value));
+}
+
+/** @returns {Promise<[Network, DemoTrader[]]>} */
+async function meetBroker() {
+  for (;;) {
+    try {
+      const network = await call("network");
+      return [network, network.test_network ? (await call("demo-traders")).traders : []];
+    } catch (error) {
+      report(`Waiting: ${reason(error)}`, "bad");
+      await sleep(RETRY_MS);
+    }
+  }
+}
+
+/**
+ * Says so if this tab last showed another network, and forgets what was chosen there.
+ * @param {Network} network
+ */
+function noteNetwork({ id }) {
+  if ((sessionStorage.getItem("network") ?? id) !== id) {
+    byId("notice").textContent = "This broker now serves a new network. Nothing from the last one carries over.";
+    sessionStorage.removeItem("market");
+    history.replaceState(null, "", location.pathname);
+  }
+  sessionStorage.setItem("network", id);
+}
+
 async function start() {
-  /** @type {Network} */
-  const network = await call("network");
-  /** @type {DemoTrader[]} */
-  const traders = network.test_network ? (await call("demo-traders")).traders : [];
+  const [network, traders] = await meetBroker();
+  noteNetwork(network);
   byId("network").textContent = `${network.name} · ${network.id.slice(0, 8)} · broker ${network.broker}`;
   byId("market").append(...network.markets.map(({ name }, n) => new Option(name, String(n))));
   byId("trader").append(
     ...traders.map(({ number, account }, n) => new Option(`Trader ${number} (${account.slice(0, 8)}…)`, String(n))),
   );
+  CHOICES.forEach(remember);
   byId("ticket-panel").hidden = traders.length === 0;
   document.querySelector("main")?.classList.toggle("demo", traders.length > 0);
 
-  const streams = new Streams((state) => report(...STATES[state]));
+  const [streams, outbox] = [new Streams(network.id, (state) => report(...STATES[state])), new Outbox(network.id)];
   const market = () => network.markets[Number(field("market").value)];
   follow(["market"], (until) => {
     const shown = market();
@@ -56,8 +95,9 @@ async function start() {
   });
   follow(["market", "trader"], (until) => {
     const [shown, trader] = [market(), traders[Number(field("trader").value)]];
-    if (shown && trader) showTicket(streams, shown, trader, until);
+    if (shown && trader) showTicket({ streams, outbox }, shown, trader, until);
   });
+  showOutbox(outbox);
   showFills();
   showGroups();
 }

@@ -4,21 +4,24 @@
 /** @import { Level, Market, Side } from "./types.js" */
 import { byId, el, empty, roughly, row, staleMarker, table } from "./dom.js";
 
-const LEVELS_SHOWN = 8;
+/** Each side starts with this many levels, and each press shows more. */
+const LEVELS = { first: 8, more: 50 };
+const SIDES = /** @type {Side[]} */ (["buy", "sell"]);
 const NAMES = { buy: "Bids", sell: "Asks" };
 
 /**
  * @param {Market} market
  * @param {Record<Side, Map<string, string>>} sides
+ * @param {Record<Side, number>} shown
  * @param {boolean} isCurrent Only a current book is said to lack offers, or to have a spread.
  */
-function draw(market, sides, isCurrent) {
+function draw(market, sides, shown, isCurrent) {
   /** @type {(side: Side, sign: number) => Level[]} */
   const best = (side, sign) =>
     [...sides[side]]
       .map(([price, size]) => ({ price, size }))
       .sort((a, b) => sign * (roughly(a.price) - roughly(b.price)))
-      .slice(0, LEVELS_SHOWN);
+      .slice(0, shown[side]);
   const [bids, asks] = [best("buy", -1), best("sell", 1)];
   if (bids.length + asks.length === 0) return empty(isCurrent ? "No offers yet." : "");
   const largest = Math.max(...[...bids, ...asks].map((level) => roughly(level.size)));
@@ -30,7 +33,7 @@ function draw(market, sides, isCurrent) {
   };
   const places = market.price_step.split(".")[1]?.length ?? 0;
   const gap = bids[0] && asks[0] && roughly(asks[0].price) - roughly(bids[0].price);
-  const spread = gap === undefined ? (bids[0] ? "No asks" : "No bids") : `Spread ${gap.toFixed(places)}`;
+  const spread = gap === undefined ? (bids[0] ? "No asks" : "No bids") : gap > 0 ? `Spread ${gap.toFixed(places)}` : "Crossed";
   return table(
     [`Price (${market.quote})`, `Size (${market.base})`],
     [
@@ -49,11 +52,24 @@ function draw(market, sides, isCurrent) {
 export function showBook(streams, market, until) {
   const sides = { buy: new Map(), sell: new Map() };
   const [isCurrent, mark] = [{ buy: false, sell: false }, staleMarker("book")];
-  const redraw = () => byId("book").replaceChildren(draw(market, sides, isCurrent.buy && isCurrent.sell));
-  for (const side of /** @type {Side[]} */ (["buy", "sell"])) {
+  const [shown, isComplete] = [{ buy: LEVELS.first, sell: LEVELS.first }, { buy: true, sell: true }];
+  const redraw = () => {
+    byId("levels").replaceChildren(draw(market, sides, shown, isCurrent.buy && isCurrent.sell));
+    for (const side of SIDES) {
+      const hidden = Math.max(sides[side].size - shown[side], 0);
+      const count = isComplete[side] ? hidden : hidden > 0 ? `Over ${hidden}` : "The broker lists no";
+      const textContent = `${count} more ${NAMES[side].toLowerCase().slice(0, -1)} ${count === 1 ? "level" : "levels"}`;
+      Object.assign(byId(`more-${side}`), { textContent, disabled: hidden === 0, hidden: hidden === 0 && isComplete[side] });
+    }
+  };
+  for (const side of SIDES) {
+    byId(`more-${side}`).onclick = () => {
+      shown[side] += LEVELS.more;
+      redraw();
+    };
     streams.subscribe({ channel: "book", market: market.name, side }, until, {
       hear(message) {
-        if (message.type === "snapshot") sides[side].clear();
+        if (message.type === "snapshot") [sides[side], isComplete[side]] = [new Map(), message.complete !== false];
         for (const { price, size } of message.levels ?? []) {
           if (roughly(size) === 0) sides[side].delete(price);
           else sides[side].set(price, size);

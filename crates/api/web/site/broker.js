@@ -2,12 +2,16 @@
 
 /** @import { StreamMessage } from "./types.js" */
 
-const RETRY_MS = 1000;
+export const RETRY_MS = 1000;
 /** The broker ends a read after 5 s, and sends a quiet stream's heartbeat every 5 s. */
 const PATIENCE_MS = 7000;
 const NO_ANSWER = "the broker does not answer";
 
+/** @param {number} ms */
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
 /**
+ * An error's `cause` is the broker's code for it, if the broker answered.
  * @param {string} path
  * @param {Record<string, string>} parameters
  * @param {object} [body] Makes it a POST.
@@ -19,7 +23,7 @@ export async function call(path, parameters = {}, body) {
   const answer = await fetch(`v1/${path}?${query}`, { ...post, signal })
     .then((response) => response.json())
     .catch(() => ({ error: { message: NO_ANSWER } }));
-  if (answer.error) throw new Error(answer.error.message);
+  if (answer.error) throw new Error(answer.error.message, { cause: answer.error.code });
   return answer;
 }
 
@@ -38,7 +42,7 @@ export function paced(work, pauseMs) {
     while (wanted) {
       wanted = false;
       await work().catch(() => (wanted = true));
-      await new Promise((resolve) => setTimeout(resolve, pauseMs));
+      await sleep(pauseMs);
     }
     running = false;
   };
@@ -69,10 +73,17 @@ export class Streams {
   #heardAt = 0;
   #isLost = false;
   #count = 0;
+  /** Whether the broker at the other end of this socket is known to serve the page's network. */
+  #isChecked = false;
+  #network;
   #report;
 
-  /** @param {(state: "live" | "behind" | "lost") => void} report */
-  constructor(report) {
+  /**
+   * @param {string} network Its id. The page loads afresh if the broker comes back with another.
+   * @param {(state: "live" | "behind" | "lost") => void} report
+   */
+  constructor(network, report) {
+    this.#network = network;
     this.#report = report;
     this.#connect();
     setInterval(() => this.#checkSilence(), RETRY_MS / 4);
@@ -82,10 +93,19 @@ export class Streams {
     const url = new URL("v1/stream", location.href);
     url.protocol = url.protocol.replace("http", "ws");
     this.#heardAt = performance.now();
-    this.#socket = new WebSocket(url);
-    this.#socket.onopen = () => this.#subscriptions.forEach((_, id) => this.#ask(id));
+    [this.#socket, this.#isChecked] = [new WebSocket(url), false];
+    this.#socket.onopen = () => this.#check();
     this.#socket.onmessage = (event) => this.#hear(JSON.parse(event.data));
     this.#socket.onclose = () => this.#reconnect();
+  }
+
+  async #check() {
+    const [socket, network] = [this.#socket, await call("network").catch(() => undefined)];
+    if (socket !== this.#socket) return;
+    if (!network) return this.#reconnect();
+    if (network.id !== this.#network) return location.reload();
+    this.#isChecked = true;
+    this.#subscriptions.forEach((_, id) => this.#ask(id));
   }
 
   /** A frozen broker never finishes a close, so nothing waits for one. */
@@ -118,7 +138,7 @@ export class Streams {
 
   /** @param {object} message */
   #send(message) {
-    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
+    if (this.#isChecked && this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
   }
 
   /** @param {string} id */

@@ -39,12 +39,13 @@ function gridPrices(candles, tick) {
  * Intervals with no trade take no room.
  * @param {Market} market
  * @param {Candle[]} newestFirst
+ * @param {string} earlier Why older candles are missing, if any may be.
  */
-export function drawChart(market, newestFirst) {
+export function drawChart(market, newestFirst, earlier) {
   const box = byId("chart");
   const [right, floor] = [box.clientWidth - AXIS.right, box.clientHeight - AXIS.bottom];
   const candles = newestFirst.slice(0, Math.floor(right / SLOT.least));
-  if (candles.length === 0) return box.replaceChildren(empty("The chart starts with the first trade."));
+  if (candles.length === 0) return box.replaceChildren(empty(earlier || "The chart starts with the first trade."));
   const slot = Math.min(right / candles.length, SLOT.most);
   const body = (/** @type {number} */ x) => ({ x: x - 0.3 * slot, width: 0.6 * slot });
   const prices = gridPrices(candles, roughly(market.price_step));
@@ -61,10 +62,10 @@ export function drawChart(market, newestFirst) {
     const x = right - (age + 0.5) * slot;
     const [open, close] = [y(roughly(candle.open)), y(roughly(candle.close))];
     const volume = (VOLUME_HEIGHT * roughly(candle.volume)) / mostVolume;
-    const summary = `${clock(candle.start)}: ${candle.open} to ${candle.close}, volume ${candle.volume}`;
+    const summary = `${clock(candle.start)}: ${candle.open} to ${candle.close}, volume ${candle.volume}${candle.partial ? " (its start is missing)" : ""}`;
     const bar = shape(
       "g",
-      { class: close <= open ? "buy" : "sell" },
+      { class: `${close <= open ? "buy" : "sell"}${candle.partial ? " partial" : ""}` },
       shape("title", {}, summary),
       shape("line", { x1: x, x2: x, y1: y(roughly(candle.high)), y2: y(roughly(candle.low)) }),
       shape("rect", { ...body(x), y: Math.min(open, close), height: Math.abs(open - close) || 1 }),
@@ -73,5 +74,6 @@ export function drawChart(market, newestFirst) {
     const label = shape("text", { x, y: floor + 16, "text-anchor": "middle" }, clock(candle.start));
     return age % Math.ceil(100 / slot) === 0 && x > 30 ? [bar, label] : [bar];
   });
-  box.replaceChildren(shape("svg", { role: "img", "aria-label": `${market.name} candles` }, ...grid, ...bars));
+  const note = shape("text", { x: 0, y: AXIS.top + 16 }, candles.length === newestFirst.length ? earlier : "");
+  box.replaceChildren(shape("svg", { role: "img", "aria-label": `${market.name} candles` }, ...grid, ...bars, note));
 }

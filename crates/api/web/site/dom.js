@@ -48,6 +48,16 @@ export function table(headings, rows) {
   return el("table", "", el("thead", "", head), el("tbody", "", ...rows));
 }
 
+/**
+ * Runs `work` for a press, but not for the rest of a double click or for a key that is held down.
+ * @param {HTMLElement} button
+ * @param {() => void} work
+ */
+export function onPress(button, work) {
+  button.onclick = (event) => event.detail > 1 || work();
+  button.onkeydown = (event) => !(event.repeat && event.key === "Enter");
+}
+
 /** @param {string} text */
 export const empty = (text) => el("p", "empty", text);
 

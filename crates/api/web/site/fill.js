@@ -1,7 +1,7 @@
 // The fill explorer. The page's fragment names the record shown.
 
 /** @import { Certificate, Money } from "./types.js" */
-import { call } from "./broker.js";
+import { RETRY_MS, call } from "./broker.js";
 import { byId, el, empty, field, link, reason, row, shortKey, table, titled } from "./dom.js";
 
 /** @type {Record<string, string>} */
@@ -52,10 +52,14 @@ function describe(fill) {
 
 async function load() {
   const at = location.hash.slice(1);
-  field("place").value = at;
+  if (document.activeElement !== byId("place")) field("place").value = at;
   let parts = [empty("Pick a fill from the trades to see its legs, steps and signers.")];
   if (at) {
-    parts = await call(`fills/${encodeURIComponent(at)}`).then(describe, (error) => [empty(reason(error))]);
+    parts = await call(`fills/${encodeURIComponent(at)}`).then(describe, (error) => {
+      const isFinal = ["malformed", "not_found"].includes(error.cause);
+      if (!isFinal) setTimeout(() => at === location.hash.slice(1) && load(), RETRY_MS);
+      return [empty(reason(error))];
+    });
   }
   if (at === location.hash.slice(1)) byId("fill").replaceChildren(...parts);
 }

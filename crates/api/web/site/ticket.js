@@ -1,13 +1,15 @@
 // The order form of a test network.
 
 /** @import { Streams } from "./broker.js" */
-/** @import { Answer, Balance, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
-import { call, paced } from "./broker.js";
-import { byId, el, field, reason, row, staleMarker, table } from "./dom.js";
-import { act } from "./signing.js";
+/** @import { Letter, Outbox } from "./outbox.js" */
+/** @import { Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
+import { call, paced, sleep } from "./broker.js";
+import { byId, clock, el, field, onPress, reason, row, staleMarker, table } from "./dom.js";
+import { OrderList } from "./orders.js";
 
-const ORDERS_SHOWN = 6;
 const TRADES_NAMED = 6;
+/** An account's orders are listed this many at a time, over all the markets of an asset. */
+const ORDERS_PAGE = "500";
 /** An answer can come between the two presses of a double click, so the buttons stay off for this long. */
 const DOUBLE_CLICK_MS = 500;
 
@@ -22,9 +24,10 @@ const ENDINGS = {
 };
 
 /** @param {Answer} answer */
-function summary({ result, might_run, error }) {
-  if (might_run) return `It may still run: ${error?.message}. Press again to find out; it will not run twice.`;
-  if (!result) return "The order was not admitted in time.";
+function summary({ status, result, might_run, error }) {
+  if (might_run) return `It may still run: ${error?.message}. The page keeps asking, and it will not run twice.`;
+  if (status === "never_ran") return "It was not admitted in time, and never will be.";
+  if (!result) return `It has no result: ${error?.message ?? "the broker gave none"}.`;
   const isLong = result.paged || result.trades.length > TRADES_NAMED;
   const trades = isLong ? result.filled : result.trades.map(({ size, price }) => `${size} at ${price}`).join(", ");
   const own = result.own_offers_cancelled?.length;
@@ -35,85 +38,136 @@ function summary({ result, might_run, error }) {
   ].filter(Boolean).join(" ");
 }
 
+/** @param {Letter} letter */
+const title = ({ what, sentAt }) => `${what}, sent at ${clock(sentAt)}`;
+
 /**
- * @param {DemoTrader} trader
- * @param {object} action
+ * Lists the actions that were not answered at once, each with what has become of it.
+ * @param {Outbox} outbox
  */
-async function send(trader, action) {
-  const buttons = document.querySelectorAll("fieldset");
-  buttons.forEach((set) => (set.disabled = true));
-  const pause = new Promise((resolve) => setTimeout(resolve, DOUBLE_CLICK_MS));
-  byId("result").replaceChildren("Signing and sending…");
+export function showOutbox(outbox) {
+  const draw = () => {
+    const letters = outbox.letters();
+    const lines = letters.map((it) => `${title(it)}, ${it.answer ? `got this answer: ${summary(it.answer)}` : "may still run."}`);
+    if (lines.join("") !== byId("outbox").textContent) byId("outbox").replaceChildren(...lines.map((line) => el("li", "", line)));
+    if (letters.every((letter) => letter.answer)) document.querySelector("#result .open")?.remove();
+  };
+  outbox.addEventListener("change", draw);
+  draw();
+}
+
+/**
+ * @param {Outbox} outbox
+ * @param {Parameters<Outbox["send"]>} action
+ * @returns {Promise<Answer | undefined>}
+ */
+async function send(outbox, ...action) {
+  const say = (/** @type {string} */ state, /** @type {string} */ text) => byId("result").replaceChildren(el("span", state, text));
+  say("", "Signing and sending…");
   try {
-    const answer = await act(trader, action);
-    byId("result").replaceChildren(el("span", answer.result?.status === "refused" ? "bad" : "", summary(answer)));
+    const { answer, earlier } = await outbox.send(...action);
+    const text = summary(answer);
+    const again = answer.might_run ? "" : " Press again to send another.";
+    const state = answer.might_run ? "open" : answer.result?.status === "refused" ? "bad" : "";
+    say(state, earlier ? `Nothing new was sent. This is about ${title(earlier)}: ${text}${again}` : text);
     if (answer.fills[0]) location.hash = answer.fills[0].at;
+    return answer;
   } catch (error) {
-    byId("result").replaceChildren(el("span", "bad", reason(error)));
+    say("bad", reason(error));
   }
-  await pause;
-  buttons.forEach((set) => (set.disabled = false));
-}
-
-/**
- * Runs `work` for a press, but not for the rest of a double click or for a key that is held down.
- * @param {HTMLElement} button
- * @param {() => void} work
- */
-function onPress(button, work) {
-  button.onclick = (event) => event.detail > 1 || work();
-  button.onkeydown = (event) => !(event.repeat && event.key === "Enter");
 }
 
 /**
  * @param {DemoTrader} trader
- * @param {Market} market
- * @param {AbortSignal} until
+ * @param {string} asset
+ * @param {number} pages
+ * @returns {Promise<{orders: OpenOrder[], next: string | null}>}
  */
-async function loadAccount(trader, market, until) {
-  if (until.aborted) return;
-  const assets = [market.base, market.quote];
-  const [{ balances }, ...pages] = await Promise.all([
-    call("balances", { accounts: trader.account, assets: assets.join() }),
-    ...assets.map((asset) => call(`accounts/${trader.account}/orders`, { asset })),
-  ]);
-  if (until.aborted) return;
-  const holding = (/** @type {Balance} */ { asset, free, escrowed }) => row([asset, free, escrowed]);
-  byId("balances").replaceChildren(table(["Asset", "Free", "Escrowed"], balances.map(holding)));
-  /** @type {OpenOrder[]} */
-  const orders = pages.flatMap((page) => page.orders).filter((order) => order.market === market.name);
-  const rows = orders.slice(-ORDERS_SHOWN).map((order) => {
-    const cancel = el("button", "", "Cancel");
-    onPress(cancel, () => send(trader, { type: "cancel", order: order.id }));
-    return row([el("span", order.side, order.price), order.size, order.filled, cancel]);
-  });
-  const count = `${pages.some((page) => page.next) ? "at least " : ""}${orders.length}`;
-  const list = [el("h3", "", `Open orders: ${count}`), table(["Price", "Size", "Filled", ""], rows)];
-  byId("orders").replaceChildren(...(rows.length > 0 ? list : []));
+async function readOrders(trader, asset, pages) {
+  const read = (after = {}) => call(`accounts/${trader.account}/orders`, { asset, limit: ORDERS_PAGE, ...after });
+  const all = await read();
+  for (let page = 1; page < pages && all.next; page++) {
+    const { orders, next } = await read({ after: all.next });
+    Object.assign(all, { orders: all.orders.concat(orders), next });
+  }
+  return all;
 }
 
 /**
- * @param {Streams} streams
+ * Each asset is followed by itself, so that one whose group is down hides nothing of the other.
+ * @param {{streams: Streams, outbox: Outbox}} broker
  * @param {Market} market
  * @param {DemoTrader} trader
  * @param {AbortSignal} until
  */
-export function showTicket(streams, market, trader, until) {
+function showAccount({ streams, outbox }, market, trader, until) {
+  const cancel = async (/** @type {OpenOrder} */ { id, side, size, price }) => {
+    const what = `cancel of the order to ${side} ${size} at ${price} (${id.slice(-8)})`;
+    const answer = await send(outbox, trader, { type: "cancel", order: id }, what);
+    return ["cancelled", "nothing_to_cancel"].includes(answer?.result?.status ?? "");
+  };
+  const [list, mark] = [new OrderList([market.base, market.quote], cancel, until), staleMarker("ticket")];
+  /** @type {Set<string>} */
+  const hasMore = new Set();
+  let pages = 1;
+  byId("more-orders").hidden = true;
+  const follow = (/** @type {string} */ side, /** @type {string} */ asset) => {
+    const [free, escrowed] = [el("span", ""), el("span", "")];
+    const refresh = paced(async () => {
+      if (until.aborted) return;
+      const [{ balances }, { orders, next }] = await Promise.all([
+        call("balances", { accounts: trader.account, assets: asset }),
+        readOrders(trader, asset, pages),
+      ]).catch((error) => {
+        if (!until.aborted) mark(`${asset} orders`, reason(error));
+        throw error;
+      });
+      if (until.aborted) return;
+      mark(`${asset} orders`, undefined);
+      [free.textContent, escrowed.textContent] = [balances[0].free, balances[0].escrowed];
+      list.update(asset, orders.filter((order) => order.market === market.name), !next);
+      hasMore[next ? "add" : "delete"](asset);
+      byId("more-orders").hidden = hasMore.size === 0;
+    }, 300);
+    streams.subscribe({ channel: "account", account: trader.account, asset }, until, {
+      hear: refresh,
+      mark(trouble) {
+        mark(asset, trouble);
+        byId("ticket-panel").classList.toggle(`stale-${side}`, Boolean(trouble));
+      },
+    });
+    return { refresh, line: row([asset, free, escrowed], `pays-${side}`) };
+  };
+  const halves = [follow("sell", market.base), follow("buy", market.quote)];
+  byId("balances").replaceChildren(table(["Asset", "Free", "Escrowed"], halves.map((half) => half.line)));
+  byId("more-orders").onclick = () => {
+    pages++;
+    halves.forEach((half) => half.refresh());
+  };
+}
+
+/**
+ * @param {{streams: Streams, outbox: Outbox}} broker
+ * @param {Market} market
+ * @param {DemoTrader} trader
+ * @param {AbortSignal} until
+ */
+export function showTicket(broker, market, trader, until) {
   byId("price-label").textContent = `Price (${market.quote})`;
   byId("size-label").textContent = `Size (${market.base})`;
   field("price").placeholder = `in steps of ${market.price_step}`;
   field("size").placeholder = `in steps of ${market.size_step}`;
-  for (const id of ["balances", "orders"]) byId(id).replaceChildren();
-  const refresh = paced(() => loadAccount(trader, market, until), 300);
-  const mark = staleMarker("ticket");
-  for (const asset of [market.base, market.quote]) {
-    const listener = { hear: refresh, mark: (/** @type {string | undefined} */ trouble) => mark(asset, trouble) };
-    streams.subscribe({ channel: "account", account: trader.account, asset }, until, listener);
-  }
+  showAccount(broker, market, trader, until);
   for (const side of ["buy", "sell"]) {
-    onPress(byId(side), () => {
-      const [price, size, tif] = ["price", "size", "tif"].map((id) => field(id).value);
-      if (field("ticket").reportValidity()) send(trader, { type: "place", market: market.name, side, price, size, tif });
+    onPress(byId(side), async () => {
+      if (!field("ticket").reportValidity()) return;
+      const [price = "", size = "", tif] = ["price", "size", "tif"].map((id) => field(id).value.trim());
+      const plain = (/** @type {string} */ decimal) => decimal.replace(/^0+(?=\d)/, "").replace(/(\.\d*?)0+$/, "$1").replace(/\.$/, "");
+      const what = `${tif} order to ${side} ${plain(size)} ${market.name} at ${plain(price)}`;
+      const action = { type: "place", market: market.name, side, price, size, tif };
+      field("sides").disabled = true;
+      await Promise.all([send(broker.outbox, trader, action, what), sleep(DOUBLE_CLICK_MS)]);
+      field("sides").disabled = false;
     });
   }
 }

@@ -5,7 +5,7 @@ export interface Market { name: string; base: string; quote: string; size_step: 
 export interface Network { id: string; name: string; test_network: boolean; broker: number; markets: Market[] }
 export interface Level { price: string; size: string }
 export interface Print extends Level { id: string; at: string; fill: string; time: number; taker_side: Side }
-export interface Candle { start: number; open: string; high: string; low: string; close: string; volume: string }
+export interface Candle { start: number; open: string; high: string; low: string; close: string; volume: string; partial: boolean }
 export interface Member { seat: number; firm: string; key: string }
 export interface Party { order: string; owner: string }
 export interface Money { asset: string; amount: string }
@@ -43,13 +43,14 @@ export interface Result {
   message?: string;
 }
 
-export interface Answer { might_run: boolean; result: Result | null; fills: Fill[]; error?: Failure }
+export interface Answer { status: string; might_run: boolean; result: Result | null; fills: Fill[]; error?: Failure }
 
 export interface StreamMessage {
   type: "snapshot" | "resumed" | "update" | "heartbeat" | "unsubscribed" | "error";
   id: string;
   sequence: number;
   latest?: number;
+  complete?: boolean;
   levels?: Level[];
   trades?: Print[];
   error?: Failure;

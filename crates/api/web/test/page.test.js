@@ -1,90 +1,19 @@
 // Trades from the page, in a real browser, on `harbourline dev`.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { writeFileSync } from "node:fs";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { pipeline } from "node:stream";
+import { test } from "node:test";
+import { act, call, dir, found, freeze, open, place, shows, textOf, url } from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
 
-const dir = mkdtempSync(join(tmpdir(), "harbourline-page-"));
-const dev = spawn(process.env.HARBOURLINE, ["dev", "--dir", join(dir, "net")], { stdio: ["ignore", "pipe", "inherit"] });
-const ended = once(dev, "exit");
-let url = "";
-let browser;
-
-before(async () => {
-  for await (const line of createInterface({ input: dev.stdout })) {
-    url = line.match(/http:\/\/\S+/)?.[0];
-    if (url) break;
-  }
-  assert.ok(url, "dev prints its URL");
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-});
-
-after(async () => {
-  await browser?.close();
-  dev.kill();
-  await ended;
-  rmSync(dir, { recursive: true });
-});
-
-/**
- * Opens the page, and fails the test on a script error, a breach of the policy or an outside request.
- * @param {import("node:test").TestContext} context
- * @param {(page: Page) => Promise<unknown>} [prepare]
- */
-async function open(context, prepare) {
-  const page = await browser.newPage({ viewport: { width: 1400, height: 1050 } });
-  const faults = [];
-  page.setDefaultTimeout(60_000);
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && faults.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || faults.push(request.url()));
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(faults, []);
-  });
-  await prepare?.(page);
-  await page.goto(url);
-  await shows(page, "#connection", "Live");
-  return page;
-}
-
-/** @type {(page: Page, selector: string, text: string | RegExp) => Promise<void>} */
-const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
-
-/** @type {(page: Page, trader: number, side: string, size: string, price: string) => Promise<void>} */
-async function place(page, trader, side, size, price) {
-  await page.selectOption("#trader", String(trader));
-  await page.fill("#price", price);
-  await page.fill("#size", size);
-  await page.click(`#${side}`);
-  await page.locator("#buy:enabled").waitFor();
-}
-
-/**
- * Freezes some of this network's peers until the function that it returns is called, or the test ends.
- * @param {import("node:test").TestContext} context
- * @param {number[]} peers Four to a group, in the order BTC, EUR, GOLD.
- */
-function freeze(context, peers) {
-  const tasks = `/proc/${dev.pid}/task`;
-  const children = readdirSync(tasks).flatMap((task) => readFileSync(`${tasks}/${task}/children`, "utf8").match(/\d+/g) ?? []);
-  const pids = peers.map((peer) => children.find((pid) => readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(`/${peer}.toml`)));
-  const signal = (name) => pids.forEach((pid) => process.kill(Number(pid), name));
-  signal("SIGSTOP");
-  context.after(() => signal("SIGCONT"));
-  return () => signal("SIGCONT");
-}
-
-/** @type {(page: Page, selector: string) => Promise<string>} */
-const textOf = (page, selector) => page.locator(selector).innerText();
+/** @param {import("playwright-core").Route} route */
+const loseAnswer = (route) => route.fetch().then(() => route.abort());
 
 test("a newcomer trades, and sees the certificate", async (context) => {
   const page = await open(context);
@@ -170,11 +99,12 @@ test("a double click acts once, however soon the answer comes", async (context) 
 test("an order whose answer was lost runs once when it is sent again", async (context) => {
   const page = await open(context);
   await page.selectOption("#market", { label: "GOLD/BTC" });
-  await page.route(/v1\/requests/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.route(/v1\/requests/, loseAnswer);
   await place(page, 1, "buy", "1", "0.01");
   await shows(page, "#result", "It may still run");
+  await page.unrouteAll({ behavior: "wait" });
   await page.click("#buy");
-  await shows(page, "#result", "resting in the book");
+  await shows(page, "#result", /Nothing new was sent.*resting in the book/);
   await place(page, 1, "buy", "1", "0.02");
   await shows(page, "#orders", "0.02");
   await shows(page, "#orders", "Open orders: 2");
@@ -248,4 +178,207 @@ test("names from the network stay text, and a real network has no order form", a
   assert.equal(await page.locator("b, img[src=x]").count(), 0);
   assert.ok(await page.locator("#ticket").isHidden());
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+/** @type {(side: string, price: number, changes?: object) => object} */
+const order = (side, price, changes) => ({ type: "place", market: "BTC/EUR", side, size: "0.001", price: String(price), ...changes });
+
+/** @type {(count: number, make: (n: number) => object) => object[]} */
+const many = (count, make) => Array.from({ length: count }, (_, n) => make(n));
+
+/** Cancels every demo trader's orders. */
+const clearBooks = () =>
+  Promise.all([0, 1, 2].flatMap((trader) => ["BTC", "EUR", "GOLD"].map((asset) => act(trader, [{ type: "cancel_all" }], asset))));
+
+test("after a lost answer the page finds out by itself, and the same order later is a new one", async (context) => {
+  await clearBooks();
+  const page = await open(context, (page) => page.clock.install());
+  await page.route(/v1\/requests/, loseAnswer, { times: 1 });
+  await place(page, 1, "buy", "0.1", "100");
+  await shows(page, "#outbox", /Trader 1's gtc order to buy 0.1 BTC\/EUR at 100, .* got this answer: Escrowed/);
+  assert.doesNotMatch(await textOf(page, "#messages"), /may still run/);
+  await page.clock.setSystemTime(Date.now() + 180_000);
+  await page.click("#buy");
+  await shows(page, "#result", /^Escrowed/);
+  await shows(page, "#orders", "Open orders: 2");
+});
+
+test("a reload and a second press do not trade twice", async (context) => {
+  await clearBooks();
+  await act(0, [order("sell", 200, { size: "1" })]);
+  const page = await open(context);
+  await page.route(/v1\/requests/, loseAnswer);
+  await place(page, 1, "buy", "0.1", "200");
+  await shows(page, "#result", "it will not run twice");
+  await page.reload();
+  await shows(page, "#outbox", "may still run");
+  await place(page, 1, "buy", "0.10", "200");
+  await shows(page, "#result", /Nothing new was sent.*may still run/);
+  await page.screenshot({ path: "screenshots/unanswered.png", fullPage: true });
+  await page.unrouteAll({ behavior: "wait" });
+  await shows(page, "#outbox", "Filled 0.100 at 200");
+  await page.reload();
+  await place(page, 1, "buy", "0.1", "200");
+  await shows(page, "#result", /Nothing new was sent.*Filled 0.100 at 200/);
+  assert.deepEqual((await call("depth?market=BTC/EUR")).asks.levels, [{ price: "200", size: "0.900" }]);
+});
+
+test("trades and candles are found behind pages of requotes", async (context) => {
+  await clearBooks();
+  const gold = (side, price, tif) => order(side, price, { market: "GOLD/EUR", size: "1", tif });
+  /** A read of the book ends its delta, and a page of history has at most 1,000 of those. */
+  const requote = async () => {
+    const requoter = async (trader) => {
+      let [{ id }] = await act(trader, [gold("sell", 9000)]);
+      for (let n = 1; n <= 10; n++) [{ id }] = await act(trader, [{ ...gold("sell", 9000 + n), replaces: id }]);
+    };
+    const head = async () => (await call("depth?market=GOLD/EUR&limit=1")).asks.sequence;
+    const goal = (await head()) + 1100;
+    let isDone = false;
+    const read = async () => {
+      while (!isDone) isDone = (await head()) >= goal;
+    };
+    const write = async () => {
+      while (!isDone) await requoter(2);
+    };
+    await Promise.all([read(), read(), read(), write(), write(), write()]);
+  };
+  const trade = async (price) => {
+    await act(0, [gold("sell", price)]);
+    await act(1, [gold("buy", price, "ioc")]);
+  };
+  await trade(1500);
+  await requote();
+  await trade(1700);
+  await requote();
+  assert.deepEqual((await call("trades?market=GOLD/EUR")).trades, []);
+
+  // A day's candle holds both trades, so it comes in parts.
+  const byDay = (route) => route.continue({ url: route.request().url().replace(/interval_ms=\d+/, "interval_ms=86400000") });
+  const page = await open(context, (page) => page.route(/v1\/candles/, byDay));
+  await page.selectOption("#market", { label: "GOLD/EUR" });
+  const showsAll = async (last) => {
+    await shows(page, "#last", last);
+    const trades = [];
+    for (let from = "", page; from !== null; from = page.next) {
+      page = await call(`trades?market=GOLD/EUR${from && `&from=${from}`}`);
+      trades.push(...page.trades);
+    }
+    const day = trades.filter(({ time }) => Math.floor(time / 86_400_000) === Math.floor(trades[0].time / 86_400_000));
+    await shows(page, "#chart g", new RegExp(`${day.at(-1).price} to ${day[0].price}, volume ${day.length}\\.00$`));
+    await page.locator("#trades tbody tr").nth(trades.length - 1).waitFor();
+    assert.deepEqual(await page.locator("#trades td:nth-child(2)").allInnerTexts(), trades.map(({ price }) => price));
+  };
+  await showsAll("1700");
+  await trade(1600);
+  await showsAll("1600");
+  await page.locator("#trades .empty").waitFor({ state: "hidden" });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a reload, or Back from a certificate, keeps the trader, the market and the kind of order", async (context) => {
+  await act(0, [order("sell", 2000, { market: "GOLD/EUR", size: "1" })]);
+  const page = await open(context);
+  await page.selectOption("#market", { label: "GOLD/EUR" });
+  await page.selectOption("#tif", "ioc");
+  await place(page, 1, "buy", "1", "2000");
+  const choices = () => Promise.all(["#trader", "#market", "#tif"].map((list) => page.inputValue(list)));
+  const chosen = await choices();
+  const leaveAndReturn = async () => {
+    await page.getByText("Certificate as JSON").click();
+    await page.waitForURL(/certificate/);
+    await page.goBack();
+  };
+  for (const leave of [() => page.reload(), leaveAndReturn]) {
+    await leave();
+    await shows(page, "#balances", "GOLD");
+    assert.deepEqual(await choices(), chosen);
+  }
+});
+
+test("every open order can be cancelled, and the book says how many more levels it has", async (context) => {
+  await clearBooks();
+  for (const first of [0, 255]) await act(0, many(255, (n) => order("sell", 70_000 + 10 * (first + n))));
+  await act(0, many(9, (n) => order("buy", 50_000 - 10 * n)));
+  const page = await open(context);
+  await shows(page, "#orders", "Open orders: at least 509");
+  await page.click("#more-orders");
+  await shows(page, "#orders", "Open orders: 519");
+  await shows(page, "#more-sell", "502 more ask levels");
+  await page.screenshot({ path: "screenshots/deep.png", fullPage: true });
+  await page.getByText("1 more bid level").click();
+  await shows(page, "#book", "49920");
+  assert.ok(await page.locator("#more-buy").isHidden());
+  await page.locator("#orders tr", { hasText: "72530" }).getByText("Cancel").click();
+  await shows(page, "#orders", "Open orders: 518");
+  await shows(page, "#more-sell", "501 more");
+});
+
+test("while one asset's group is down, the other's orders can be seen and cancelled", async (context) => {
+  await clearBooks();
+  const page = await open(context);
+  await shows(page, "#orders", "Open orders: 0");
+  freeze(context, [6, 7]);
+  await page.reload();
+  await place(page, 0, "sell", "0.1", "80000");
+  await shows(page, "#orders", "Open orders: at least 1");
+  await shows(page, "#ticket-note", "EUR not current");
+  await page.screenshot({ path: "screenshots/half.png", fullPage: true });
+  await page.locator("#orders tr", { hasText: "80000" }).getByText("Cancel").click();
+  await shows(page, "#result", "Cancelled");
+});
+
+test("a press on Cancel outlasts a redraw, and a second one finds no other order under it", async (context) => {
+  await clearBooks();
+  for (const price of [1000, 1010, 1020, 1030]) await act(0, [order("sell", price, { size: "0.002" })]);
+  const page = await open(context);
+  await shows(page, "#orders", "Open orders: 4");
+  const line = page.locator("#orders tr", { hasText: "1010" });
+  await line.getByRole("button").hover();
+  const place = await line.boundingBox();
+  await page.mouse.down();
+  await act(1, [order("buy", 1010, { size: "0.003", tif: "ioc" })]);
+  await shows(page, "#orders", "Open orders: 3");
+  await page.mouse.up();
+  await shows(page, "#result", "Cancelled");
+  await shows(page, "#orders", "Open orders: 2");
+  assert.deepEqual(await line.boundingBox(), place);
+  await page.screenshot({ path: "screenshots/cancelled.png", fullPage: true });
+  await page.mouse.down();
+  await page.mouse.up();
+  await page.mouse.move(0, 0);
+  await line.waitFor({ state: "detached" });
+  assert.deepEqual((await call("depth?market=BTC/EUR")).asks.levels.map(({ price }) => price), ["1020", "1030"]);
+});
+
+test("a page that loads while its broker is paused starts when that is back", async (context) => {
+  let thaw;
+  const pauseFirst = (route) => {
+    thaw = freeze(context, [0]);
+    return route.continue();
+  };
+  const page = await open(context, (page) => page.route(/v1\/network/, pauseFirst, { times: 1 }), { state: "Waiting: the broker does not answer" });
+  thaw();
+  await shows(page, "#connection", "Live");
+  await shows(page, "#balances", "BTC");
+});
+
+test("when dev starts anew, the page signs nothing until it shows the new network", async (context) => {
+  await act(0, [order("sell", 500)]);
+  // The new network may get other ports, so the page comes through a relay. Its socket is held back at first.
+  const relay = createServer((socket) => pipeline(socket, connect(new URL(url).port, "127.0.0.1"), socket, () => {}));
+  await once(relay.listen(0, "127.0.0.1"), "listening");
+  context.after(() => void relay.close());
+  let isHeld = false;
+  const hold = (page) => page.routeWebSocket(/stream/, (socket) => (isHeld ? socket.close() : socket.connectToServer()));
+  const page = await open(context, hold, { origin: `http://127.0.0.1:${relay.address().port}` });
+  await shows(page, "#book", "500");
+  isHeld = true;
+  await found();
+  await place(page, 1, "buy", "0.001", "500");
+  await shows(page, "#result", "Nothing was sent: this broker now serves a new network");
+  isHeld = false;
+  await shows(page, "#notice", "new network");
+  await shows(page, "#book", "No offers yet");
+  await shows(page, "#trades", "No trades yet");
 });

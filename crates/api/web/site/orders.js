@@ -1,0 +1,108 @@
+// A trader's open orders in one market, as a list that holds still under a finger or a pointer.
+
+/** @import { OpenOrder } from "./types.js" */
+import { byId, el, onPress, row, table } from "./dom.js";
+
+/** A closed order keeps its row for this long, and for as long as the list is pointed at. */
+const LINGER_MS = 3000;
+const MOST_LINGERING = 200;
+/** Rows that have just moved take no press for this long. */
+const SETTLE_MS = 600;
+
+/**
+ * @typedef {object} Line
+ * @property {string} asset
+ * @property {HTMLElement} element
+ * @property {HTMLElement} filled
+ * @property {HTMLButtonElement} button
+ * @property {number} [closedAt]
+ */
+
+export class OrderList {
+  /** @type {Map<string, Line>} */
+  #lines = new Map();
+  /** @type {Map<string, boolean>} For each asset, whether all its orders are listed. */
+  #isWhole;
+  #heading = el("h3", "");
+  #table = table(["Price", "Size", "Filled", ""], []);
+  #box = el("fieldset", "", this.#table);
+  #cancel;
+
+  /**
+   * @param {string[]} assets
+   * @param {(order: OpenOrder) => Promise<boolean>} cancel Says whether the order is over.
+   * @param {AbortSignal} until
+   */
+  constructor(assets, cancel, until) {
+    this.#isWhole = new Map(assets.map((asset) => [asset, false]));
+    this.#cancel = cancel;
+    byId("orders").replaceChildren(this.#heading, this.#box);
+    this.#count();
+    const timer = setInterval(() => this.#tidy(), LINGER_MS / 6);
+    until.addEventListener("abort", () => clearInterval(timer));
+  }
+
+  /**
+   * Takes the orders that one asset pays for. A new one goes last, so that no row moves.
+   * @param {string} asset
+   * @param {OpenOrder[]} orders
+   * @param {boolean} isWhole
+   */
+  update(asset, orders, isWhole) {
+    const open = new Set(orders.map((order) => order.id));
+    for (const [id, line] of this.#lines) {
+      if (line.asset === asset && !open.has(id)) this.#close(line);
+    }
+    for (const order of orders) (this.#lines.get(order.id) ?? this.#add(asset, order)).filled.textContent = order.filled;
+    this.#isWhole.set(asset, isWhole);
+    this.#count();
+  }
+
+  /**
+   * @param {string} asset
+   * @param {OpenOrder} order
+   */
+  #add(asset, order) {
+    const [filled, button] = [el("span", ""), /** @type {HTMLButtonElement} */ (el("button", "", "Cancel"))];
+    const element = row([el("span", order.side, order.price), order.size, filled, button], `pays-${order.side}`);
+    /** @type {Line} */
+    const line = { asset, element, filled, button };
+    onPress(button, async () => {
+      button.disabled = true;
+      if (await this.#cancel(order)) this.#close(line);
+      button.disabled = line.closedAt !== undefined;
+      this.#count();
+    });
+    this.#table.querySelector("tbody")?.append(element);
+    this.#lines.set(order.id, line);
+    return line;
+  }
+
+  /** @param {Line} line */
+  #close(line) {
+    line.closedAt ??= performance.now();
+    line.element.classList.add("closed");
+    Object.assign(line.button, { disabled: true, textContent: "Closed" });
+  }
+
+  #count() {
+    const open = [...this.#lines.values()].filter((line) => line.closedAt === undefined).length;
+    const isWhole = [...this.#isWhole.values()].every(Boolean);
+    this.#heading.textContent = `Open orders: ${isWhole ? open : open > 0 ? `at least ${open}` : "not known"}`;
+    this.#box.hidden = this.#lines.size === 0;
+  }
+
+  #tidy() {
+    const lingering = [...this.#lines].filter(([, line]) => line.closedAt !== undefined);
+    const isOld = (/** @type {Line} */ { closedAt = 0 }) => performance.now() - closedAt > LINGER_MS;
+    const isInUse = this.#box.matches(":hover") || !lingering.every(([, line]) => isOld(line));
+    if (lingering.length === 0 || (isInUse && lingering.length <= MOST_LINGERING)) return;
+    for (const [id, line] of lingering) {
+      line.element.remove();
+      this.#lines.delete(id);
+    }
+    this.#box.toggleAttribute("disabled", true);
+    setTimeout(() => this.#box.removeAttribute("disabled"), SETTLE_MS);
+    this.#count();
+  }
+}
