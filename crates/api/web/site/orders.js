@@ -1,7 +1,7 @@
 // A trader's open orders in one market, as a list that holds still under a finger or a pointer.
 
 /** @import { OpenOrder } from "./types.js" */
-import { byId, el, onPress, row, table } from "./dom.js";
+import { byId, el, onPress, roughly, row, table } from "./dom.js";
 
 /** A closed order keeps its row for this long, and for as long as the list is pointed at. */
 const LINGER_MS = 3000;
@@ -53,7 +53,8 @@ export class OrderList {
     for (const [id, line] of this.#lines) {
       if (line.asset === asset && !open.has(id)) this.#close(line);
     }
-    for (const order of orders) (this.#lines.get(order.id) ?? this.#add(asset, order)).filled.textContent = order.filled;
+    const byPrice = orders.toSorted((a, b) => roughly(b.price) - roughly(a.price));
+    for (const order of byPrice) (this.#lines.get(order.id) ?? this.#add(asset, order)).filled.textContent = order.filled;
     this.#isWhole.set(asset, isWhole);
     this.#count();
   }

@@ -34,7 +34,9 @@ const post = (signed) =>
 /** Letters are kept in the browser's storage, under their network, their trader and what they ask. */
 export class Outbox extends EventTarget {
   #network;
-  /** @type {Set<string>} The letters that this tab is sending. */
+  /** @type {Set<string>} The letters that this tab is sending for the first time. */
+  #new = new Set();
+  /** @type {Set<string>} Those that it is sending again. */
   #busy = new Set();
 
   /** @param {string} network */
@@ -52,7 +54,7 @@ export class Outbox extends EventTarget {
 
   /** Those that have had their first try, oldest first. */
   letters() {
-    const late = this.#stored().filter(([key]) => !this.#busy.has(`first ${key}`));
+    const late = this.#stored().filter(([key]) => !this.#new.has(key));
     return late.map(([, letter]) => letter).sort((a, b) => a.sentAt - b.sentAt);
   }
 
@@ -69,7 +71,7 @@ export class Outbox extends EventTarget {
   #tend() {
     for (const [key, letter] of this.#stored()) {
       if (letter.answeredAt && Date.now() - letter.answeredAt > UNSEEN_MS) this.#store(key);
-      else if (!letter.answer && !this.#busy.has(key)) this.#askAgain(key, letter);
+      else if (!letter.answer && !this.#new.has(key) && !this.#busy.has(key)) this.#askAgain(key, letter);
     }
     this.dispatchEvent(new Event("change"));
   }
@@ -105,15 +107,14 @@ export class Outbox extends EventTarget {
       (await sign(this.#network, trader, action).catch((error) => {
         throw new Error(`Nothing was sent: ${reason(error)}`);
       }));
-    const marks = earlier ? [] : [key, `first ${key}`];
-    marks.forEach((mark) => this.#busy.add(mark));
+    if (!earlier) this.#new.add(key);
     try {
       if (!earlier) this.#store(key, { what: `Trader ${trader.number}'s ${what}`, sentAt: Date.now(), signed });
       const answer = earlier?.answer ?? (await post(signed));
       if (!answer.might_run) this.#store(key);
       return { answer, earlier };
     } finally {
-      marks.forEach((mark) => this.#busy.delete(mark));
+      this.#new.delete(key);
       this.dispatchEvent(new Event("change"));
     }
   }

@@ -1,7 +1,7 @@
 // The order form of a test network.
 
 /** @import { Streams } from "./broker.js" */
-/** @import { Letter, Outbox } from "./outbox.js" */
+/** @import { Outbox } from "./outbox.js" */
 /** @import { Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
 import { call, paced, sleep } from "./broker.js";
 import { byId, clock, el, field, onPress, reason, row, staleMarker, table } from "./dom.js";
@@ -38,9 +38,6 @@ function summary({ status, result, might_run, error }) {
   ].filter(Boolean).join(" ");
 }
 
-/** @param {Letter} letter */
-const title = ({ what, sentAt }) => `${what}, sent at ${clock(sentAt)}`;
-
 /**
  * Lists the actions that were not answered at once, each with what has become of it.
  * @param {Outbox} outbox
@@ -48,7 +45,9 @@ const title = ({ what, sentAt }) => `${what}, sent at ${clock(sentAt)}`;
 export function showOutbox(outbox) {
   const draw = () => {
     const letters = outbox.letters();
-    const lines = letters.map((it) => `${title(it)}, ${it.answer ? `got this answer: ${summary(it.answer)}` : "may still run."}`);
+    const lines = letters.map(
+      ({ what, sentAt, answer }) => `${what}, sent at ${clock(sentAt)}, ${answer ? `got this answer: ${summary(answer)}` : "may still run."}`,
+    );
     if (lines.join("") !== byId("outbox").textContent) byId("outbox").replaceChildren(...lines.map((line) => el("li", "", line)));
     if (letters.every((letter) => letter.answer)) document.querySelector("#result .open")?.remove();
   };
@@ -69,7 +68,7 @@ async function send(outbox, ...action) {
     const text = summary(answer);
     const again = answer.might_run ? "" : " Press again to send another.";
     const state = answer.might_run ? "open" : answer.result?.status === "refused" ? "bad" : "";
-    say(state, earlier ? `Nothing new was sent. This is about ${title(earlier)}: ${text}${again}` : text);
+    say(state, earlier ? `Nothing new was sent. You sent the same at ${clock(earlier.sentAt)}. ${text}${again}` : text);
     if (answer.fills[0]) location.hash = answer.fills[0].at;
     return answer;
   } catch (error) {

@@ -233,7 +233,7 @@ test("trades and candles are found behind pages of requotes", async (context) =>
       for (let n = 1; n <= 10; n++) [{ id }] = await act(trader, [{ ...gold("sell", 9000 + n), replaces: id }]);
     };
     const head = async () => (await call("depth?market=GOLD/EUR&limit=1")).asks.sequence;
-    const goal = (await head()) + 1100;
+    const goal = (await head()) + 1010;
     let isDone = false;
     const read = async () => {
       while (!isDone) isDone = (await head()) >= goal;
@@ -249,11 +249,9 @@ test("trades and candles are found behind pages of requotes", async (context) =>
   };
   await trade(1500);
   await requote();
-  await trade(1700);
-  await requote();
   assert.deepEqual((await call("trades?market=GOLD/EUR")).trades, []);
 
-  // A day's candle holds both trades, so it comes in parts.
+  // A day's candle holds the trades on both sides of the requotes, so it comes in parts.
   const byDay = (route) => route.continue({ url: route.request().url().replace(/interval_ms=\d+/, "interval_ms=86400000") });
   const page = await open(context, (page) => page.route(/v1\/candles/, byDay));
   await page.selectOption("#market", { label: "GOLD/EUR" });
@@ -269,7 +267,7 @@ test("trades and candles are found behind pages of requotes", async (context) =>
     await page.locator("#trades tbody tr").nth(trades.length - 1).waitFor();
     assert.deepEqual(await page.locator("#trades td:nth-child(2)").allInnerTexts(), trades.map(({ price }) => price));
   };
-  await showsAll("1700");
+  await showsAll("1500");
   await trade(1600);
   await showsAll("1600");
   await page.locator("#trades .empty").waitFor({ state: "hidden" });

@@ -61,6 +61,7 @@ fn story(net: &mut Net) -> Answers {
     batch(2, vec![("gtc over two offers", buy(661, 5, Gtc))]);
     let offer = batch(0, vec![("offer", sell(700, 50))]);
     batch(1, vec![("take", Action::Take { limit: limit(0, Buy, 700, 2), offer, fee })]);
+    batch(1, vec![("low take", Action::Take { limit: limit(0, Buy, 699, 2), offer, fee })]);
     batch(1, vec![("fok", buy(700, 2, Fok))]);
     batch(1, vec![("refused", buy(700, 500, Fok))]);
     batch(0, vec![("other market", order(limit(2, Buy, 90, 9), PostOnly))]);

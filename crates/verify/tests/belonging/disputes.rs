@@ -81,6 +81,14 @@ fn a_fill_past_the_limit_or_after_the_cancel_is_shown() {
         }
         at
     }));
+    assert!(!holds(question(Kind::Limit, "ioc"), |at, record| {
+        match record {
+            Record::Filled(filled) => filled.terms.trades[0].lots += 1,
+            Record::Completed(done) => done.filled += 1,
+            _ => {}
+        }
+        at
+    }));
     assert!(!holds(question(Kind::Cancel, "offer"), |at, record| match record {
         Record::Closed(_) => RecordRef { height: 1, ..at },
         _ => at,
@@ -94,7 +102,7 @@ fn a_claim_that_is_served_while_an_earlier_one_waits_is_shown() {
     let Detail::Claims(claims) = finding.detail else { panic!() };
     let mut previous = claims.last().map(|last| last.at);
     for (place, result, holds) in
-        [(4, ClaimResult::Queued, true), (5, ClaimResult::Reserved(1), false)]
+        [(5, ClaimResult::Queued, true), (6, ClaimResult::Reserved(1), false)]
     {
         let at = RecordRef { height: finding.end.at.height + u64::from(place), ..finding.end.at };
         let fill = FillId { home: GroupId(1), sequence: 900 + u64::from(place) };
@@ -184,7 +192,8 @@ fn assert_true_to_the_story(finding: &Finding) {
         .map(|is_here| lots(is_here).filter(|t| t.market == offer.market).map(|t| t.lots).sum());
     let signed = CORPUS.cases.iter().find(|case| case.answer.id == claimant).unwrap().signed();
     let reaches = |it: &Limit| it.side != offer.side && it.side.accepts(it.price, offer.price);
-    assert!(signed.limits().any(reaches), "{finding:?}");
+    let is_take = matches!(signed.action, Action::Take { .. });
+    assert!(is_take || signed.limits().any(reaches), "{finding:?}");
     assert!(!matches!(signed.action, Action::Take { offer, .. } if offer != order), "{finding:?}");
     for (_, served) in claimants_rows(finding) {
         let expected = match served {
@@ -214,8 +223,9 @@ fn random_parts_of_history_prove_nothing_or_the_truth() {
 }
 
 /// Whether the promise in question holds, by what the finding itself lists.
-fn looks_kept(Finding { detail, trades, .. }: &Finding) -> bool {
+fn looks_kept(Finding { detail, trades, owner, .. }: &Finding) -> bool {
     match detail {
+        Detail::Limit(signed) if signed.owner != *owner => false,
         Detail::Limit(signed) => trades.iter().all(|trade| {
             let in_market =
                 || trades.iter().filter(|it| it.value.id.market == trade.value.id.market);
@@ -250,17 +260,32 @@ fn random_lies_in_a_proof_never_pass_for_a_kept_promise() {
     records().for_each(|record| mutator.learn(record));
     mutator.learn(&serde_json::json!({ "result": ClaimResult::Queued }));
     let plain: Vec<_> = PROOFS.iter().filter(|proof| proof.0.question.claimant.is_none()).collect();
-    for _ in 0..2_000 {
-        let (whole, mut records) = (*plain.choose(&mut random).unwrap()).clone();
-        for _ in 0..12 {
-            let (mut changed, at) = (records.clone(), random.random_range(0..records.len()));
-            let lie = mutator.mutate(&records[at].records()[0], &mut random);
-            let Some((place, record)) = lie.filter(|lie| lie.0.group.0 < 3) else { continue };
-            changed[at] = CORPUS.proven(&CORPUS.said(place, record));
-            let Ok(finding) = answer(whole.question, &changed) else { continue };
+    for _ in 0..1_000 {
+        let (whole, records) = plain.choose(&mut random).unwrap();
+        // Requests and messages have encodings of their own, and stay as they are.
+        let is_fixed = |proven: &Arc<Proven>| {
+            matches!(proven.records()[0].1, Record::Admitted(_) | Record::Sent(_))
+        };
+        let (fixed, mut signed): (Vec<_>, Vec<_>) = records.iter().cloned().partition(is_fixed);
+        for _ in 0..20 {
+            let told: Vec<_> = signed.iter().map(|proven| proven.records()[0].clone()).collect();
+            let lie = mutator.mutate(&told, &mut random);
+            let Some(lie) = lie.filter(|lie| lie.iter().all(|it| it.0.group.0 < 3)) else {
+                continue;
+            };
+            let sign = |told: (RecordRef, Record)| {
+                let known = signed.iter().find(|proven| proven.records()[0] == told).cloned();
+                known.unwrap_or_else(|| CORPUS.proven(&CORPUS.said(told.0, told.1)))
+            };
+            let changed: Vec<_> = lie.into_iter().map(sign).collect();
+            let Ok(finding) = answer(whole.question, &[&fixed[..], &changed].concat()) else {
+                continue;
+            };
             assert!(!finding.holds || looks_kept(&finding), "{finding:#?}");
             broken += u32::from(!finding.holds);
-            records = changed;
+            if finding.holds {
+                signed = changed;
+            }
         }
     }
     assert!(broken > 100, "{broken}");

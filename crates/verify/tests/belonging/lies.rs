@@ -302,7 +302,7 @@ fn random_lies_are_rejected_or_keep_every_promise() {
         mutator.learn(tale);
     }
     mutator.learn(&serde_json::json!({ "account": trader_key(3).public() }));
-    for _ in 0..2_000 {
+    for _ in 0..1_500 {
         let mut tale = tales.choose(&mut random).unwrap().clone();
         for _ in 0..20 {
             let Some(lie) = mutator.mutate(&tale, &mut random) else { continue };

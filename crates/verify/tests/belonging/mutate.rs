@@ -57,8 +57,10 @@ impl Mutator {
         let new = self.other(name, &old, random).filter(|new| *new != old)?;
         *value.pointer_mut(pointer)? = new.clone();
         // A good liar keeps to its story.
-        if random.random_ratio(1, 4) {
-            for (pointer, _) in all.iter().filter(|part| part.1 == *name) {
+        if random.random() {
+            let is_same = |part: &&(String, String)| value.pointer(&part.0) == Some(&old);
+            let other = all.iter().filter(is_same).choose(random).map(|part| &part.1);
+            for (pointer, _) in all.iter().filter(|part| Some(&part.1) == other) {
                 if let Some(part) = value.pointer_mut(pointer).filter(|part| **part == old) {
                     *part = new.clone();
                 }
