@@ -2,8 +2,7 @@
 
 use crate::violation::{Check, Violation, fault, require};
 use harbourline_types::{
-    Digest, Genesis, GroupId, Header, Height, Record, RecordRef, StoredCommit, Verifier, codec,
-    merkle::Tree,
+    Genesis, GroupId, Header, Height, Record, RecordRef, StoredCommit, Verifier, codec,
 };
 use rayon::prelude::*;
 use std::{iter::Peekable, sync::Arc};
@@ -136,21 +135,19 @@ fn choose<'a>(
         }
         let is_only = *signed.get_or_insert(header) == header;
         require!(is_only, OneHistory, "a quorum signed two headers for this height");
-        chosen = (root(version) == Some(header.root)).then_some(version);
+        chosen = version.is_true().then_some(version);
     }
     chosen.ok_or_else(|| fault!(Certified, "no copy has a quorum's signatures on its records"))
 }
 
-fn root(commit: &StoredCommit) -> Option<Digest> {
-    let count = commit.records.len();
-    let whole = count > 0 && count == commit.header.header.records as usize;
-    whole.then(|| Tree::new(&commit.records).root())
-}
-
+/// A record that history has dropped stands as an empty list of such records.
 fn decode(commit: &StoredCommit) -> Result<Commit, Violation> {
     let header = commit.header.header;
     let records = commit.records.iter().enumerate().map(|(index, bytes)| {
         let unknown = |e| fault!(TrueRecords, "{e}, unless the peers are newer than this auditor");
+        if StoredCommit::is_dropped(bytes) {
+            return Ok(Record::Passing(Box::default()));
+        }
         codec::decode(bytes).map_err(|e| unknown(e).at(place(&header, index)))
     });
     Ok(Commit { header, records: records.collect::<Result<_, _>>()? })

@@ -186,9 +186,7 @@ impl RemoteHistory<'_> {
             [("asset", &**symbol), ("height", &height), ("limit", &most), ("records", "false")];
         let attempt = || {
             let extracts = self.broker.extracts("/v1/commits", &query)?;
-            let is_whole = |Extract { header, records, .. }: &Extract| {
-                (header.header.group, header.header.records as usize) == (head.group, records.len())
-            };
+            let is_whole = |it: &Extract| it.header.header.group == head.group && it.is_whole();
             ensure!(
                 extracts.iter().all(is_whole)
                     && Verifier::new(self.genesis.clone()).all_valid(&extracts),
@@ -196,8 +194,7 @@ impl RemoteHistory<'_> {
             );
             let run =
                 extracts.into_iter().zip(from..from + limit).map_while(|(extract, height)| {
-                    let records = extract.records.into_iter().map(|(_, bytes)| bytes).collect();
-                    let commit = StoredCommit { header: extract.header, records };
+                    let commit = StoredCommit::from_whole(extract);
                     (commit.header.header.height == height).then_some(commit)
                 });
             Ok(Some(run.collect::<Vec<_>>()).filter(|run| !run.is_empty()))

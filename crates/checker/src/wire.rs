@@ -136,6 +136,9 @@ formats! {
         Bonded { id: Id, owner: Key, amount: u64, until: u64 },
         Noted { id: Id, owner: Key },
         StopDone { id: Id, owner: Key, closed: u32, finished: Vec<(FillId, Id, u64)> },
+        Passing,
+        Trickled { id: Id, from: Key, to: Key, amount: u64 },
+        Pooled { owner: Key, transfers: u64, amount: u64 },
     }
     #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
@@ -166,7 +169,7 @@ formats! {
         FeeTooHigh, TooLate, Expired, CancelledFirst, NothingToReplace, WouldTake, OfferGone, NotEnoughOffered,
         Contended, GroupUnreachable, FillAborted, TooManyOpen, AbortBudget, Overloaded, RateLimited, CatchingUp,
         SelfTrade, Superseded, TooManyOffers, InDoubt,
-        Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped,
+        Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
     }
 
     pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }
@@ -177,7 +180,7 @@ formats! {
     #[derive(Copy)] pub struct Party { pub order: Id, pub owner: Key }
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
-        Note, Appeals,
+        Note, Appeals, GiveWay,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Vec<Trade>), Refused, Ready(Digest), GiveUp, Concede,
@@ -289,6 +292,7 @@ impl Record {
             | Self::Closed { cause: Cause::Cancel(id), .. }
             | Self::NothingToCancel { id, .. }
             | Self::Transferred { id, .. }
+            | Self::Trickled { id, .. }
             | Self::Duplicate { id, .. }
             | Self::Acknowledged { id, .. }
             | Self::StopDone { id, .. } => Some(*id),
@@ -336,6 +340,8 @@ impl Record {
             | Self::Released { owner, .. }
             | Self::Bonded { owner, .. }
             | Self::Noted { owner, .. }
+            | Self::Pooled { owner, .. }
+            | Self::Trickled { from: owner, .. }
             | Self::Account { account: owner, .. } => *owner == key,
             Self::Transferred { from, to, .. } | Self::FeePaid { from, to, .. } => {
                 *from == key || *to == key

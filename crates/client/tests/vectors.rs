@@ -240,6 +240,13 @@ fn records() -> Vec<Record> {
         read(Query::Keys(owner), Reading::Keys(vec![party(1, 0).owner])),
         read(Query::Locks, Reading::Locks(Some(locks()))),
         Record::Noted { id, owner, action: Action::GrantKey { key: party(1, 0).owner }.into() },
+        Record::Passing(Box::new(Passing {
+            reads: Spans(vec![(1, 2), (7, 1)]),
+            requests: Spans(vec![(4, 2)]),
+            until: TIME,
+        })),
+        Record::Trickled { id, from: owner, to: party(1, 0).owner, amount: 1 },
+        Record::Pooled { owner, transfers: 300, amount: 301 },
     ]
 }
 

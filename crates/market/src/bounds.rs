@@ -14,6 +14,11 @@ pub struct Room {
     pub free_settings: u32,
     /// The same for an owner who holds less than a bond.
     pub unbacked_settings: u32,
+    /// Client ids of orders, open or over, and of transfers.
+    pub free_order_ids: u64,
+    pub free_transfer_ids: u64,
+    /// Transfers of less than a bond that one account's history lists one by one in a day (O15).
+    pub listed_dust: u32,
 }
 
 impl Room {
@@ -23,6 +28,9 @@ impl Room {
         free_accounts: 16_000_000,
         free_settings: 4_000_000,
         unbacked_settings: 250_000,
+        free_order_ids: 8_000_000,
+        free_transfer_ids: 4_000_000,
+        listed_dust: 256,
     };
 }
 

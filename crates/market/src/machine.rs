@@ -140,8 +140,10 @@ impl Machine for Exchange {
         self.tend_markets(out);
         self.publish_gone(out);
         self.engine.end_commit(out);
+        self.show_pools(out);
         self.accounts.chain(out);
         self.resume_reads(out);
+        out.name_passing();
         self.core.members.conclude(out);
         if let Some(Record::Handover(handover)) = out.records().last() {
             self.engine.unseat(handover.replacement.seat);

@@ -22,6 +22,7 @@ impl Exchange {
             Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
             Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
             Event::Note { from, fill, note } => self.take_note(from, fill, note, out),
+            Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
             Event::Top { from, market, price } => self.take_top(from, market, price),
             Event::TopWanted { market, height } => {
                 self.scratch.tops_wanted.insert(market, height);
@@ -72,6 +73,7 @@ impl Exchange {
     fn certify(&mut self, filled: Filled, out: &mut Output) {
         let fill = filled.terms.fill;
         self.use_up_sizes(&filled);
+        self.tally_certified(&filled.terms);
         self.credit(&filled, Mark::next(out).record(self.group));
         out.push(Record::Filled(filled));
         if let Some(order) = self.taker_in(fill).filter(|order| order.group == self.group) {
@@ -94,7 +96,7 @@ impl Exchange {
             }
             self.print(fill, at, trade);
         }
-        self.tally(with, &filled.terms);
+        self.tally(with, &filled);
         self.credit(&filled, at);
         out.push(Record::Filled(filled));
         for (order, (from, to, amount)) in fees {
@@ -173,8 +175,8 @@ impl Exchange {
                 self.after_attempt(order, aborted, hold.brimming, out);
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
-            (None, Some(slot)) => self.after_claim(slot, aborted, hold.brimming, out),
-            (None, None) if fill.home == self.group => self.after_match(fill, &hold, aborted, out),
+            (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),
+            (None, None) if fill.home == self.group => self.after_match(fill, &hold, aborted),
             (None, None) => {}
         }
     }

@@ -1,17 +1,20 @@
 //! What a request may say of an action besides its own fields.
 
-use crate::{Digest, limits::MAX_CLIENT_ID};
+use crate::{Digest, Millis, limits::MAX_CLIENT_ID};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
 /// An option of one action. A new option is a new variant, so the request keeps its form.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Extra {
-    /// No other action of the signer runs under this id while this one is open, or for a minute
-    /// after (O9).
+    /// No other action of the signer runs under this id while this one is open, or for a time
+    /// after: a day for an order, for good for a transfer, and otherwise a minute (O9).
     ClientId(ClientId),
     /// A replacement has all of its size, whatever the old order has filled (O3).
     FullSize,
+    /// The group time at which the action was first tried under its client id. If the ledger may
+    /// have forgotten such a try, it refuses this one (O9).
+    FirstTried(Millis),
 }
 
 impl Extra {
@@ -20,6 +23,7 @@ impl Extra {
         match self {
             Extra::ClientId(_) => 0,
             Extra::FullSize => 1,
+            Extra::FirstTried(_) => 2,
         }
     }
 }
@@ -32,7 +36,14 @@ impl<'a> Extras<'a> {
     pub fn client_id(self) -> Option<&'a ClientId> {
         self.0.iter().find_map(|(_, extra)| match extra {
             Extra::ClientId(id) => Some(id),
-            Extra::FullSize => None,
+            _ => None,
+        })
+    }
+
+    pub fn first_tried(self) -> Option<Millis> {
+        self.0.iter().find_map(|(_, extra)| match extra {
+            Extra::FirstTried(time) => Some(*time),
+            _ => None,
         })
     }
 

@@ -1,5 +1,9 @@
 //! Certified records: a whole commit, or some of its records with their proof (R1).
 
+mod passing;
+
+pub use passing::{Passing, Spans, Thinned};
+
 use crate::{Digest, Record, RecordRef, SignedHeader, codec, merkle};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,11 +13,11 @@ use std::sync::Arc;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredCommit {
     pub header: Arc<SignedHeader>,
-    /// Each an encoded [`Record`].
+    /// Each an encoded [`Record`], unless it [`StoredCommit::is_dropped`].
     pub records: Vec<Bytes>,
 }
 
-/// A whole commit with its tree, ready to give out extracts.
+/// A commit from which nothing is dropped, with its tree, ready to give out extracts.
 #[derive(Clone, Debug)]
 pub struct CertifiedCommit {
     pub stored: StoredCommit,

@@ -41,6 +41,11 @@ pub fn is_full_part(records: usize, bytes: usize) -> bool {
     records >= 1 << 16 || bytes >= 4 << 20
 }
 
+/// How long an action keeps its client id once it is over: an order, and any other but a transfer,
+/// which keeps it for good (O9).
+pub const ORDER_ID_MS: u64 = 24 * 3_600_000;
+pub const OTHER_ID_MS: u64 = 60_000;
+
 /// How long a bond for an account or a setting stays in escrow: 30 days (O13).
 pub const BOND_MS: u64 = 30 * 24 * 3_600_000;
 

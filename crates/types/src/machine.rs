@@ -1,6 +1,8 @@
 //! The contract between a group's ordering and its deterministic ledger.
 
-use crate::{GroupId, Height, Input, Millis, Record, RecordRef, Rules, Seat, codec::DecodeError};
+use crate::{
+    GroupId, Height, Input, Millis, Passing, Record, RecordRef, Rules, Seat, codec::DecodeError,
+};
 use bytes::Bytes;
 
 /// The records of the commit that is being applied.
@@ -11,13 +13,15 @@ pub struct Output {
     time: Millis,
     rules: Rules,
     records: Vec<Record>,
+    passing: Passing,
 }
 
 impl Output {
     /// `height` is the one that the header will have. A commit without records has no header, and
     /// leaves the height to the next.
     pub fn new(group: GroupId, height: Height, time: Millis) -> Output {
-        Output { group, height, time, rules: Rules::NEWEST, records: Vec::new() }
+        let (records, passing) = Default::default();
+        Output { group, height, time, rules: Rules::NEWEST, records, passing }
     }
 
     /// The same for a commit under other rules than the newest.
@@ -49,6 +53,26 @@ impl Output {
         let index = self.records.len() as u32;
         self.records.push(record);
         RecordRef { group: self.group, height: self.height, index }
+    }
+
+    /// Adds the answer to a read or to a repeat, which history need not keep (K9).
+    pub fn push_passing(&mut self, record: Record) {
+        let index = self.push(record).index;
+        self.passing.reads.add(index, 1);
+    }
+
+    /// Lets history drop the records from the index `first` on, at the group time `until`.
+    pub fn pass_from(&mut self, first: usize, until: Millis) {
+        self.passing.requests.add(first as u32, (self.records.len() - first) as u32);
+        self.passing.until = self.passing.until.max(until);
+    }
+
+    /// Adds the record that names the passing ones, if there are any. It comes once in a commit.
+    pub fn name_passing(&mut self) {
+        if !self.passing.is_empty() {
+            let passing = std::mem::take(&mut self.passing);
+            self.push(Record::Passing(passing.into()));
+        }
     }
 
     pub fn records(&self) -> &[Record] {

@@ -58,8 +58,9 @@ impl Record {
 pub fn for_each_mention_in(commit: &[u8], mut visit: impl FnMut(Mention)) {
     let parts = postcard::from_bytes::<(crate::SignedHeader, Vec<&[u8]>)>(commit);
     let Ok((signed, records)) = parts else { return };
-    for record in records.into_iter().filter_map(|bytes| crate::codec::decode::<Record>(bytes).ok())
-    {
+    let passing = crate::Passing::among(records.iter().copied());
+    let lasting = (0..).zip(records).filter(|(index, _)| !passing.contains(*index));
+    for record in lasting.filter_map(|(_, bytes)| crate::codec::decode::<Record>(bytes).ok()) {
         record.for_each_mention(signed.header.group, &mut visit);
     }
 }

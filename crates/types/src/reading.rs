@@ -6,7 +6,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Fills that a provisional reading names. Any more are left unnamed.
+/// Under rules 2, the most fills that a provisional reading named.
 pub const MAX_IN_DOUBT: usize = 16;
 
 /// A question for the group `id.group`. The asker picks `id.tag` at random, so an answer that

@@ -89,4 +89,10 @@ pub enum Reason {
     BondNeeded,
     #[error("the request has no stamp: upgrade the program that signed it")]
     Unstamped,
+    #[error("the named offer is on the same side, or in another market")]
+    WrongOffer,
+    #[error(
+        "the first try is too old for the ledger to know whether it ran; see the account's history"
+    )]
+    RetryTooOld,
 }

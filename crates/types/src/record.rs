@@ -97,7 +97,7 @@ pub enum Record {
     /// These rules hold from this commit on, of which it is the first record (V1).
     Rules(crate::Rules),
     /// A [`Record::Reading`] that leaves out fills whose outcome this group has yet to learn,
-    /// though it has waited (S2). It names at most [`crate::MAX_IN_DOUBT`] of them.
+    /// though it has waited (S2). It names them all.
     Provisional {
         id: ActionId,
         query: Query,
@@ -143,6 +143,22 @@ pub enum Record {
         closed: u32,
         /// At most [`limits::MAX_FINISHED`]. The account's history has any more.
         finished: Vec<Finished>,
+    },
+    /// Names the records of this commit that history need not keep (K9).
+    Passing(Box<crate::Passing>),
+    /// As [`Record::Transferred`], for one of a flood of tiny payments. It is in the payer's history
+    /// alone. The payee has the amount at once, and its history has it in a [`Record::Pooled`] (O15).
+    Trickled {
+        id: ActionId,
+        from: Account,
+        to: Account,
+        amount: Atoms,
+    },
+    /// The sum of the [`Record::Trickled`] payments to `owner` since its last change.
+    Pooled {
+        owner: Account,
+        transfers: u64,
+        amount: Atoms,
     },
 }
 
@@ -307,6 +323,7 @@ impl Record {
             | Record::Refused { id, .. }
             | Record::NothingToCancel { id, .. }
             | Record::Transferred { id, .. }
+            | Record::Trickled { id, .. }
             | Record::Acknowledged { id, .. }
             | Record::StopDone { id, .. }
             | Record::Skipped { id, .. }
@@ -380,6 +397,8 @@ impl Record {
             | Record::Released { owner, .. }
             | Record::Noted { owner, .. }
             | Record::Bonded { owner, .. }
+            | Record::Pooled { owner, .. }
+            | Record::Trickled { from: owner, .. }
             | Record::Account(AccountChange { account: owner, .. }) => visit(owner),
             Record::Transferred { from, to, .. } | Record::FeePaid { from, to, .. } => {
                 [from, to].into_iter().for_each(visit)

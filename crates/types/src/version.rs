@@ -85,10 +85,15 @@ pub enum Rule {
     Stars,
     /// New fills have every group for their panel, and appeals travel in bundles (P1, P6).
     FullPanel,
+    /// An order keeps its client id for a day, and a transfer for good (O9).
+    LastingIds,
 }
 
 impl Rule {
     fn since(self) -> Rules {
-        Rules(2)
+        match self {
+            Rule::LastingIds => Rules(3),
+            _ => Rules(2),
+        }
     }
 }

@@ -371,7 +371,8 @@ impl Case<'_> {
                 self.cancels(order)?;
                 (owner, Effect::NothingToCancel { order })
             }
-            &Record::Transferred { from, to, amount, .. } => {
+            &Record::Transferred { from, to, amount, .. }
+            | &Record::Trickled { from, to, amount, .. } => {
                 self.answers(|action| *action == Action::Transfer { to, amount })?;
                 (from, Effect::Transferred { to, amount })
             }

@@ -606,6 +606,36 @@ class StopDone(Acknowledged):
     finished: tuple[Finished, ...]
 
 
+@struct
+class Span:
+    first: U32
+    count: U32
+
+
+@struct
+class Passing:
+    """The records of this commit that history need not keep."""
+
+    reads: tuple[Span, ...]
+    requests: tuple[Span, ...]
+    until: int
+
+    def names(self, index: int) -> bool:
+        return any(0 <= index - span.first < span.count for span in self.reads + self.requests)
+
+
+@struct
+class Trickled(Transferred):
+    """One of a flood of tiny transfers. The payee's history has it in a `Pooled`."""
+
+
+@struct
+class Pooled:
+    owner: PublicKey
+    transfers: int
+    amount: int
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -639,6 +669,9 @@ Record = (
     | Bonded
     | Noted
     | StopDone
+    | Passing
+    | Trickled
+    | Pooled
 )
 
 
@@ -654,6 +687,8 @@ def concerns(record: object, account: bytes) -> bool:
     match record:
         case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded() | Noted():
             return record.owner == account
+        case Pooled(owner=owner) | Trickled(from_=owner):
+            return owner == account
         case Transferred() | FeePaid():
             return account in (record.from_, record.to)
         case Filled():

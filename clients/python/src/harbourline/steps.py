@@ -301,7 +301,14 @@ class Appeals:
     cases: tuple[Case, ...]
 
 
-Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note | Appeals
+@struct
+class GiveWay:
+    fill: FillId
+    self_trades: tuple[U16, ...]
+    would_take: tuple[U16, ...]
+
+
+Message = Ack | Fill | Top | Pair | Panel | AskTop | FreshTop | Note | Appeals | GiveWay
 
 
 class Stage(StrEnum):

@@ -81,6 +81,8 @@ class Reason(StrEnum):
     DISK_FULL = auto()
     BOND_NEEDED = auto()
     UNSTAMPED = auto()
+    WRONG_OFFER = auto()
+    RETRY_TOO_OLD = auto()
 
 
 @struct
@@ -267,7 +269,14 @@ class FullSize:
     """A replacement has all of its size, whatever the old order has filled."""
 
 
-Extra = ClientId | FullSize
+@struct
+class FirstTried:
+    """The group time at which the action was first tried under its client id."""
+
+    time: int
+
+
+Extra = ClientId | FullSize | FirstTried
 Extras = tuple[tuple[U8, Extra], ...]
 
 

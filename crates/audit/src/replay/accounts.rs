@@ -14,6 +14,8 @@ pub(super) struct Accounts {
     balances: Map<Account, Balance>,
     /// Accounts that this commit owes an [`AccountChange`], and how many records concern each.
     owed: Map<Account, u32>,
+    /// The number and sum of the payments that each account's history has yet to show (O15).
+    pools: Map<Account, (u64, Atoms)>,
 }
 
 impl Accounts {
@@ -22,7 +24,7 @@ impl Accounts {
         for (account, amount) in opening.grants(group) {
             balances.entry(*account).or_default().free += amount;
         }
-        Accounts { balances, owed: Map::default() }
+        Accounts { balances, owed: Map::default(), pools: Map::default() }
     }
 
     fn touch(&mut self, account: &Account) -> &mut Balance {
@@ -46,10 +48,30 @@ impl Accounts {
         if amount == 0 {
             return Ok(());
         }
+        self.debit(from, amount)?;
+        self.touch(to).free += amount;
+        Ok(())
+    }
+
+    fn debit(&mut self, from: &Account, amount: Atoms) -> Check {
         let payer = self.touch(from);
         let short = || fault!(Conserved, "{from} pays {amount}, more than it has");
         payer.free = payer.free.checked_sub(amount).ok_or_else(short)?;
-        self.touch(to).free += amount;
+        Ok(())
+    }
+
+    /// A payment that the payee's history shows later, in a sum.
+    pub fn trickle(&mut self, from: &Account, to: &Account, amount: Atoms) -> Check {
+        self.debit(from, amount)?;
+        self.balances.entry(*to).or_default().free += amount;
+        let (transfers, sum) = self.pools.entry(*to).or_default();
+        (*transfers, *sum) = (*transfers + 1, sum.saturating_add(amount));
+        Ok(())
+    }
+
+    pub fn pooled(&mut self, owner: &Account, stated: (u64, Atoms)) -> Check {
+        let is_true = self.pools.remove(owner) == Some(stated);
+        require!(is_true, TrueRecords, "{owner}'s small payments have another sum");
         Ok(())
     }
 
@@ -70,6 +92,8 @@ impl Accounts {
     pub fn check_change(&mut self, change: &AccountChange, height: Height) -> Check {
         let account = change.account;
         let records = self.owed.remove(&account).unwrap_or(0);
+        let is_shown = !self.pools.contains_key(&account);
+        require!(is_shown, TrueRecords, "{account}'s change leaves out small payments");
         let ours = self.balances.entry(account).or_default();
         compare(&account, ours, change.free, change.escrowed)?;
         let linked = (change.sequence, change.previous) == (ours.sequence + 1, ours.height);

@@ -2,7 +2,7 @@
 
 use super::{
     Replay,
-    client_ids::{ClientIds, Name},
+    client_ids::{self, ClientIds, Name},
 };
 use crate::{
     Map, Set,
@@ -27,6 +27,8 @@ pub(super) struct Signed {
     pub stamp: Option<Stamp>,
     pub full_size: bool,
     name: Option<Box<Name>>,
+    /// For how long after its end it surely keeps that.
+    pub term: Option<Millis>,
 }
 
 #[derive(Default)]
@@ -61,7 +63,9 @@ impl Actions {
         let barred = is_order && self.cancelled_first.contains(&(id, *owner));
         require!(!barred, CancelIsFinal, "{id} runs after its cancel was acknowledged");
         self.ended.insert(id, End::Ran);
-        signed.name.iter().try_for_each(|name| self.client_ids.take(**name, id, time))?;
+        if let Some((name, term)) = signed.name.as_deref().zip(signed.term) {
+            self.client_ids.take(*name, id, (time, term))?;
+        }
         Ok(signed)
     }
 
@@ -168,6 +172,7 @@ impl Replay {
                     action: action.clone(),
                     stamp: request.stamp,
                     full_size: extras.is_full_size(),
+                    term: name.map(|_| client_ids::term(self.rules, action, extras)),
                     name: name.map(|name| Box::new((request.namer(), *name))),
                 });
                 if matches!(action, Action::CancelAll { .. }) {
@@ -184,6 +189,7 @@ impl Replay {
     pub(super) fn refused(&mut self, id: ActionId, reason: Reason) -> Check {
         self.check_refusal(id)?;
         self.actions.client_ids.refused(&id);
+        self.end_bond(&id);
         if self.orders.get(&id).is_some() {
             self.actions.ended.remove(&id);
             self.refuse_order(id, reason)?;
@@ -209,8 +215,7 @@ impl Replay {
         let as_signed =
             self.actions.run(id, &from, self.time)?.action == Action::Transfer { to, amount };
         require!(as_signed, Signed, "{id} is not this transfer");
-        self.check_payee(id, &to)?;
-        self.accounts.pay(&from, &to, amount)
+        self.check_payee(id, &to)
     }
 
     pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {

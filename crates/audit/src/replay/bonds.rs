@@ -1,7 +1,7 @@
 //! A bond is small, is asked only of an action's owner, and comes back on time (O13).
 
 use super::Replay;
-use crate::violation::{Check, require};
+use crate::violation::{Check, fault, require};
 use harbourline_types::{Account, ActionId, Atoms, Millis, Rule, limits};
 
 pub(super) struct Bond {
@@ -24,21 +24,34 @@ impl Replay {
         amount: Atoms,
         until: Millis,
     ) -> Check {
-        require!(self.actions.pending(&id, &owner).is_some(), Signed, "{owner} did not sign {id}");
-        let is_fair =
-            amount <= self.largest_bond() && until <= self.time.saturating_add(limits::BOND_MS);
+        let signed = self.actions.pending(&id, &owner);
+        let signed = signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id}"))?;
+        // A transfer may pay both for its payee and for its client id.
+        let most = 1 + u64::from(signed.term == Some(Millis::MAX));
+        let is_fair = amount <= most * self.largest_bond()
+            && until <= self.time.saturating_add(limits::BOND_MS);
         require!(is_fair, Escrow, "{id}'s bond is too large or too long");
         let is_first = self.bonds.insert(id, Bond { owner, amount, until }).is_none();
         require!(is_first, AtMostOnce, "{id} posts a second bond");
         self.accounts.hold(&owner, 0, amount)
     }
 
-    /// Frees the escrow of a bond or of an order.
+    /// A refused action keeps no client id, so its bond is due.
+    pub(super) fn end_bond(&mut self, id: &ActionId) {
+        self.bonds.get_mut(id).into_iter().for_each(|bond| bond.until = 0);
+    }
+
+    /// Frees the escrow of a bond that is due, or else of an order.
     pub(super) fn release_escrow(&mut self, id: ActionId) -> Check {
-        let Some(Bond { owner, amount, until }) = self.bonds.remove(&id) else {
-            return self.released(id);
-        };
-        require!(until <= self.time, Escrow, "{id}'s bond comes back early");
-        self.accounts.hold(&owner, amount, 0)
+        match self.bonds.get(&id) {
+            Some(&Bond { owner, amount, until }) if until <= self.time => {
+                self.bonds.remove(&id);
+                self.accounts.hold(&owner, amount, 0)
+            }
+            Some(_) if self.orders.get(&id).is_none() => {
+                Err(fault!(Escrow, "{id}'s bond comes back early"))
+            }
+            _ => self.released(id),
+        }
     }
 }

@@ -123,7 +123,18 @@ impl Replay {
             Record::NothingToCancel { id, owner, order, fate } => {
                 self.nothing_to_cancel(id, owner, order, &fate)
             }
-            Record::Transferred { id, from, to, amount } => self.transferred(id, from, to, amount),
+            Record::Transferred { id, from, to, amount } => {
+                self.transferred(id, from, to, amount)?;
+                self.accounts.pay(&from, &to, amount)
+            }
+            Record::Trickled { id, from, to, amount } => {
+                self.transferred(id, from, to, amount)?;
+                require!(amount < self.largest_bond(), TrueRecords, "{id} is too large to pool");
+                self.accounts.trickle(&from, &to, amount)
+            }
+            Record::Pooled { owner, transfers, amount } => {
+                self.accounts.pooled(&owner, (transfers, amount))
+            }
             Record::Acknowledged { id, owner, .. } | Record::StopDone { id, owner, .. } => {
                 self.acknowledged(id, owner)
             }
@@ -143,7 +154,7 @@ impl Replay {
                 Ok(())
             }
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
-            Record::Round(_) => Ok(()),
+            Record::Round(_) | Record::Passing(_) => Ok(()),
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");
                 require!(

@@ -86,10 +86,12 @@ pub fn once_as_signed(view: &View, tally: &mut Tally) {
         let in_history = act.story.iter().copied().filter(|it| it.record.answers() == Some(*id));
         let answers: BTreeSet<_> =
             act.answers(*id).map(|(_, it)| it).chain(in_history).map(|it| it.at).collect();
-        let runs = act
-            .story
-            .iter()
-            .filter(|it| matches!(it.record, Record::Escrowed { .. } | Record::Transferred { .. }));
+        let runs = act.story.iter().filter(|it| {
+            matches!(
+                it.record,
+                Record::Escrowed { .. } | Record::Transferred { .. } | Record::Trickled { .. }
+            )
+        });
         let runs: Vec<_> = runs.collect();
         require!(
             tally,
@@ -131,6 +133,7 @@ fn is_as_signed(id: Id, act: &Act, record: &Record) -> bool {
     match (act.action, record) {
         (&Action::Transfer { to, amount }, _) => {
             *record == Record::Transferred { id, from, to, amount }
+                || *record == Record::Trickled { id, from, to, amount }
         }
         (_, Record::Escrowed { owner, offer, .. }) => {
             *owner == from

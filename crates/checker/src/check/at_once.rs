@@ -3,7 +3,6 @@
 use super::calm::Troubles;
 use super::view::View;
 use super::{Tally, require};
-use crate::evidence::Certified;
 use crate::log::Event;
 use crate::wire::{FillId, Key, Query, Reason, Record};
 use std::collections::HashMap;
@@ -53,8 +52,6 @@ fn certified_us(view: &View) -> HashMap<FillId, u64> {
 
 /// No fill is settled after a reading that was asked for after its certificate, unless the reading names it as in doubt.
 fn can_be_read(view: &View, tally: &mut Tally) {
-    /// A provisional reading names no more fills than this.
-    const MOST_NAMED: usize = 16;
     let certified = certified_us(view);
     let later_fills = |account: Key, group: u16, height: u64| {
         let history = view.histories.get(&(account, group)).copied().unwrap_or_default();
@@ -66,7 +63,7 @@ fn can_be_read(view: &View, tally: &mut Tally) {
         for found in call.records() {
             let in_doubt = match &found.record {
                 Record::Reading { .. } => &[][..],
-                Record::Provisional { in_doubt, .. } if in_doubt.len() < MOST_NAMED => in_doubt,
+                Record::Provisional { in_doubt, .. } => in_doubt,
                 _ => continue,
             };
             let missed = later_fills(keys[0], *group, found.at.height).find(|fill| {
@@ -82,7 +79,7 @@ fn can_be_read(view: &View, tally: &mut Tally) {
     }
 }
 
-/// Balances that are called whole show each trade, and each of the account's own sweeps, in all of the account's assets or in none (S4).
+/// Balances that are called whole show each fill in all of the account's assets or in none (S4).
 pub fn no_halves(view: &View, tally: &mut Tally) {
     for event in view.events {
         let Event::Whole { account, call } = event else { continue };
@@ -97,21 +94,10 @@ pub fn no_halves(view: &View, tally: &mut Tally) {
             let history = view.histories.get(&(*account, *group)).copied().unwrap_or_default();
             history
                 .iter()
-                .flat_map(|it| units(*account, it).map(|unit| (unit, it.at.height <= *height)))
+                .filter_map(|it| Some((it.record.settlement()?.0, it.at.height <= *height)))
         });
         let half =
             steps.find(|(unit, is_shown)| shown.entry(*unit).or_insert(*is_shown) != is_shown);
         require!(tally, half.is_none(), "{account:?} at {heights:?} shows half of {half:?}");
     }
-}
-
-/// What a record settles for the account that must show whole: a fill in which it claims, or one leg of another's.
-fn units(account: Key, found: &Certified) -> impl Iterator<Item = (FillId, Option<u16>)> {
-    let trades = found.record.settlement().into_iter();
-    let trades = trades.flat_map(|(fill, trades)| trades.iter().map(move |trade| (fill, trade)));
-    trades.filter_map(move |(fill, trade)| match account {
-        _ if trade.claimant.owner == account => Some((fill, None)),
-        _ if trade.offer.owner == account => Some((fill, Some(trade.leg))),
-        _ => None,
-    })
 }

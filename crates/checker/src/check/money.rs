@@ -16,6 +16,11 @@ fn gain(view: &View, account: Key, found: &Certified) -> i128 {
     {
         return flow(from, to, amount.into());
     }
+    match found.record {
+        Record::Trickled { from, amount, .. } if from == account => return -i128::from(amount),
+        Record::Pooled { owner, amount, .. } if owner == account => return amount.into(),
+        _ => {}
+    }
     let trades = found.record.settled_trades().iter();
     let halves = trades.map(|trade| trade.sides()).flat_map(|[a, b]| [(a, b.0), (b, a.0)]);
     halves

@@ -14,9 +14,10 @@ pub fn no_receipt_lost(view: &View, tally: &mut Tally) {
                 Record::Completed { receipt, .. } => {
                     act.receipt().is_some_and(|it| it.at == *receipt)
                 }
-                Record::Escrowed { .. } | Record::Transferred { .. } | Record::Closed { .. } => {
-                    view.last.get(&answer.at) == Some(&answer)
-                }
+                Record::Escrowed { .. }
+                | Record::Transferred { .. }
+                | Record::Trickled { .. }
+                | Record::Closed { .. } => view.last.get(&answer.at) == Some(&answer),
                 _ => continue,
             };
             require!(

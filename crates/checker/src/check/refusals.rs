@@ -19,9 +19,9 @@ pub fn change_nothing(view: &View, tally: &mut Tally) {
         let Record::Refused { reason, .. } = answer.record else { continue };
         let kept: i128 = (act.story.iter().chain(&act.releases))
             .map(|found| match found.record {
-                Record::Escrowed { amount, .. } | Record::Transferred { amount, .. } => {
-                    amount.into()
-                }
+                Record::Escrowed { amount, .. }
+                | Record::Transferred { amount, .. }
+                | Record::Trickled { amount, .. } => amount.into(),
                 Record::Released { amount, .. } => -i128::from(amount),
                 _ => 0,
             })

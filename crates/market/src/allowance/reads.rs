@@ -21,8 +21,9 @@ impl ReadAllowance {
         *self.spent(seat, work) < READ_WORK_PER_COMMIT
     }
 
-    pub fn spend(&mut self, seat: Seat, work: usize) {
-        *self.spent(seat, work) += work;
+    /// A provisional answer also pays for the fills that it names.
+    pub fn spend(&mut self, seat: Seat, work: usize, fills: usize) {
+        *self.spent(seat, work) += work + fills / 4;
     }
 }
 

@@ -8,8 +8,8 @@ use crate::state::Exchange;
 use crate::state::Hold;
 use crate::state::Timer;
 use harbourline_types::{
-    CloseCause, FillId, FillKind, GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading,
-    Reason, Record, Side, Ticks, limits,
+    CloseCause, FillId, FillKind, GiveWay, GroupId, Limit, MarketId, Match, Millis, Output, Query,
+    Reading, Reason, Record, Side, Ticks, limits,
 };
 
 /// The pause after a match that cleared nothing. It doubles with each further one, up to the cap.
@@ -114,25 +114,39 @@ impl Exchange {
         cross.pause = (cross.pause * 2).clamp(FIRST_PAUSE_MS, LONGEST_PAUSE_MS);
     }
 
-    pub(crate) fn after_match(
-        &mut self,
-        fill: FillId,
-        hold: &Hold,
-        aborted: Option<Reason>,
-        out: &mut Output,
-    ) {
+    pub(crate) fn after_match(&mut self, fill: FillId, hold: &Hold, aborted: Option<Reason>) {
         let market = hold.first_leg().limit.market;
         self.offers.touched.insert(market);
         let is_latest = self.cross_mut(market).open.take_if(|open| *open == fill).is_some();
-        // O6: the other group found that the first of these offers is the one to give way.
-        let cause = match aborted {
-            Some(Reason::WouldTake) if hold.first_leg().post_only => CloseCause::WouldTake,
-            Some(Reason::SelfTrade) => CloseCause::SelfTrade,
-            Some(_) if is_latest => return self.back_off(market),
-            _ => return,
-        };
-        if let Some(slot) = self.slot_of(&hold.first_leg().claimant.order) {
-            self.close(slot, cause, out);
+        let is_first_open = self.slot_of(&hold.first_leg().claimant.order).is_some();
+        if aborted.is_some() && is_latest && is_first_open {
+            self.back_off(market);
+        }
+    }
+
+    /// O6: cancels the offers of a match that the other group has found may not trade.
+    pub(crate) fn give_way(
+        &mut self,
+        (from, fill): (GroupId, FillId),
+        legs: &GiveWay,
+        out: &mut Output,
+    ) {
+        let hold = self.core.holds.get(&fill).filter(|hold| {
+            (fill.home, &hold.open.kind) == (self.group, &FillKind::Match)
+                && self.maker_of(hold.first_leg()) == from
+        });
+        let Some(open) = hold.map(|hold| hold.open.clone()) else { return };
+        for (position, leg) in (0..).zip(&open.legs) {
+            let cause = if leg.post_only && legs.would_take.contains(&position) {
+                CloseCause::WouldTake
+            } else if legs.self_trades.contains(&position) {
+                CloseCause::SelfTrade
+            } else {
+                continue;
+            };
+            if let Some(slot) = self.slot_of(&leg.claimant.order) {
+                self.close(slot, cause, out);
+            }
         }
     }
 
@@ -159,7 +173,11 @@ impl Exchange {
         if hint.id.group == self.group {
             let opened = self.would_match(hint) && self.open_match(hint.market, out);
             let query = Query::Book { market: hint.market, after: None, levels: 0 };
-            out.push(Record::Reading { id: hint.id, query, reading: Reading::Match { opened } });
+            out.push_passing(Record::Reading {
+                id: hint.id,
+                query,
+                reading: Reading::Match { opened },
+            });
         }
     }
 }

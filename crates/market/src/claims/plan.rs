@@ -4,7 +4,9 @@ use crate::book::offer::{Offer, Slot};
 use crate::state::Exchange;
 use crate::state::Hold;
 use foldhash::HashMap;
-use harbourline_types::{CloseCause, FillId, FillKind, Leg, Lots, MarketId, Reason, Trade};
+use harbourline_types::{
+    CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
+};
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
 pub const MAX_DEAD: usize = 512;
@@ -39,6 +41,8 @@ pub struct Plan {
     pub offers: Vec<(Slot, Lots)>,
     /// Offers that may not trade with the claim, and give way to it.
     pub evicted: Vec<(Slot, CloseCause)>,
+    /// The legs of a match that must give way themselves.
+    pub give_way: GiveWay,
 }
 
 pub(super) struct Planner<'a> {
@@ -119,6 +123,7 @@ impl<'a> Planner<'a> {
 
     fn what_there_is(&mut self) -> Decision {
         let mut otherwise = Decision::Refuse(Reason::NotEnoughOffered);
+        let is_match = self.hold.open.kind == FillKind::Match;
         for (position, leg) in self.legs() {
             let is_named = !leg.offers.is_empty();
             let free = self.exchange.offers.free(leg.limit.market);
@@ -127,6 +132,15 @@ impl<'a> Planner<'a> {
             match found {
                 Err(_) if self.plan.is_cut && !self.plan.trades.is_empty() => {}
                 Err(Decision::Defer(market)) => return Decision::Defer(market),
+                // Its home cancels it, so the legs behind it are next.
+                Err(Decision::Refuse(why @ (Reason::SelfTrade | Reason::WouldTake)))
+                    if is_match =>
+                {
+                    let GiveWay { self_trades, would_take } = &mut self.plan.give_way;
+                    if why == Reason::SelfTrade { self_trades } else { would_take }.push(position);
+                    otherwise = Decision::Refuse(why);
+                    continue;
+                }
                 Err(stop) => otherwise = stop,
                 Ok(found) if is_named && found.at_best > 0 => otherwise = Decision::Queue,
                 // The legs of a match are in order of priority, so none may pass a short one.
@@ -160,7 +174,15 @@ impl<'a> Planner<'a> {
     fn named(&mut self, position: u16, leg: &Leg) -> Result<Found, Decision> {
         let slots = self.exchange.named(leg);
         if slots.is_empty() {
-            return Err(Decision::Refuse(Reason::OfferGone));
+            let open = leg.offers.iter().filter_map(|id| self.exchange.slot_of(id));
+            let mut markets = open.map(|slot| self.exchange.offers[slot].market);
+            let is_astray = markets.any(|market| market != leg.limit.market)
+                || leg.offers.iter().any(|id| id.group != self.exchange.group);
+            return Err(Decision::Refuse(if is_astray {
+                Reason::WrongOffer
+            } else {
+                Reason::OfferGone
+            }));
         }
         self.walk(position, leg, slots.into_iter())
     }
@@ -211,6 +233,10 @@ impl<'a> Planner<'a> {
         let cause = match (self.is_newer(leg, offer), is_own) {
             _ if !self.exchange.is_live(offer) => None,
             _ if self.seen.get(&slot) == Some(&None) => return Ok(true),
+            // No leg gives way to an offer that those before it have used up.
+            _ if self.hold.open.kind == FillKind::Match && self.is_used_up(slot, offer) => {
+                return Ok(true);
+            }
             (true, _) if offer.flags.is_post_only() => Some(CloseCause::WouldTake),
             (false, _) if leg.post_only => return Err(Decision::Refuse(Reason::WouldTake)),
             (true, true) => return Err(Decision::Refuse(Reason::SelfTrade)),
@@ -234,6 +260,11 @@ impl<'a> Planner<'a> {
             return Err(Decision::Refuse(Reason::TooManyOffers));
         }
         if self.dead > MAX_DEAD { Err(Decision::Defer(offer.market)) } else { Ok(true) }
+    }
+
+    fn is_used_up(&self, slot: Slot, offer: &Offer) -> bool {
+        let entry = self.seen.get(&slot).copied().flatten();
+        entry.is_some_and(|entry| self.plan.offers[entry].1 == offer.unreserved())
     }
 
     /// M2: only in a match can the offer be newer than the claimant. A tie goes to the home.

@@ -4,7 +4,7 @@ use crate::book::offer::Slot;
 use crate::claims::plan::{Decision, Plan};
 use crate::state::Exchange;
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, FillKind, MarketId, Note, Open, Output, Reason, Record,
+    ClaimResult, Claimed, FillId, FillKind, GiveWay, MarketId, Note, Open, Output, Reason, Record,
 };
 use std::sync::Arc;
 
@@ -76,6 +76,9 @@ impl Exchange {
         let evicts = decision == Decision::Grant || !hold.is_all_or_none();
         if evicts {
             self.evict(fill, &mut plan, out);
+        }
+        if plan.give_way != GiveWay::default() {
+            self.engine.send_give_way(fill, std::mem::take(&mut plan.give_way), out);
         }
         match decision {
             Decision::Grant => self.grant(fill, plan, out),

@@ -67,7 +67,7 @@ impl Exchange {
             Query::Book { market, after, levels } => self.read_book(*market, *after, *levels, out),
         };
         let (id, query) = (read.id, read.query.clone());
-        out.push(match in_doubt.is_empty() {
+        out.push_passing(match in_doubt.is_empty() {
             true => Record::Reading { id, query, reading },
             false => Record::Provisional { id, query, reading, in_doubt },
         });

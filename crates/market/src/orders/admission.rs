@@ -28,12 +28,12 @@ impl Exchange {
             return;
         }
         let timely = self.is_in_window(request.admit_by);
-        let mut admitted = false;
+        let (mut admitted, first_record) = (false, out.records().len());
         for position in 0..request.actions.len() {
             let id = ahead.next(self);
             let fate = self.fate(&id);
             if !timely || fate != Fate::NotYet {
-                out.push(Record::Skipped { id, fate });
+                out.push_passing(Record::Skipped { id, fate });
                 continue;
             }
             if !std::mem::replace(&mut admitted, true) {
@@ -49,6 +49,7 @@ impl Exchange {
             }
             self.follow_through(out);
         }
+        self.pass_if_idle(request, first_record, out);
     }
 
     /// The record of a request whose first new action is at `first`. `ids` start with that one's.
@@ -131,11 +132,16 @@ impl Exchange {
         self.check_usable(Some(to))?;
         let payer = self.funded(&party.owner, amount)?;
         let bond = self.room_for_payee(&party.owner, to, amount)?;
+        let bond = bond + self.room_for_transfer_id(party, amount.saturating_add(bond))?;
         self.post_bond(party, bond, out);
         let payee = self.accounts.enter(to);
         self.accounts.pay(payer, payee, amount);
-        let Party { order: id, owner: from } = party;
-        self.answer(&id, Record::Transferred { id, from, to: *to, amount }, 0, out);
+        let (Party { order: id, owner: from }, to) = (party, *to);
+        let record = match payer != payee && self.pool_if_dust(payee, amount) {
+            true => Record::Trickled { id, from, to, amount },
+            false => Record::Transferred { id, from, to, amount },
+        };
+        self.answer(&id, record, 0, out);
         Ok(())
     }
 
@@ -147,8 +153,11 @@ impl Exchange {
 
     pub(crate) fn refuse(&mut self, party: Party, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
-        self.memory.names.remove(&(&id).into());
+        let named = self.memory.names.remove(&(&id).into());
         self.answer(&id, Record::Refused { id, owner, reason }, 0, out);
+        if let Some(until) = named.and_then(|named| named.bonded_until) {
+            self.return_bond_early(&id, until, out);
+        }
     }
 
     pub(crate) fn acknowledge(&mut self, party: Party, closed: u32, out: &mut Output) {

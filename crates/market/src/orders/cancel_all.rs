@@ -30,7 +30,7 @@ impl Exchange {
             return Err(Reason::Overloaded);
         }
         self.stop(party.owner, market, Some((party.order, stamp)), out);
-        let Some(account) = account else {
+        let Some(account) = account.filter(|_| self.has_funds(&party.owner)) else {
             self.acknowledge(party, 0, out);
             return Ok(());
         };

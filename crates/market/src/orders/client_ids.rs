@@ -1,12 +1,16 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
-use crate::state::names::{Fingerprint, Name, Named};
+use crate::state::names::{Fingerprint, Name, Named, Term};
 use crate::state::{Ended, Exchange};
-use harbourline_types::{Duplicate, Fate, Output, Party, Record, Request};
+use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
+use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request};
+
+/// How far ahead of the group's time a signer may have dated its first try.
+const DATED_AHEAD_MS: Millis = 15_000;
 
 impl Exchange {
-    /// Gives the action at `position` its client id, if it has one. If another action holds that,
-    /// answers this one and returns false.
+    /// Gives the action at `position` its client id, if it has one. If another action holds that, or
+    /// it cannot be given, answers this one and returns false.
     pub(crate) fn take_client_id(
         &mut self,
         party: Party,
@@ -26,11 +30,57 @@ impl Exchange {
             (key.id(self.group), over.action == action, fate)
         } else {
             let (key, text) = ((&id).into(), text.as_str().into());
-            self.memory.names.insert(Named { name, key, action, text });
-            return true;
+            match self.find_term(party, (request, position), out) {
+                Ok((term, bonded_until)) => {
+                    self.memory.names.insert(Named { name, key, action, text, term, bonded_until });
+                    return true;
+                }
+                Err(reason) => self.refuse(party, reason, out),
+            }
+            return false;
         };
         let duplicate = Duplicate { id, owner, first, same, fate };
         self.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
         false
+    }
+
+    /// How long a new client id will be kept, and until when that has been paid for (O13).
+    ///
+    /// An order that dates its first try needs no bond. It gets a minute if the free room is used
+    /// up, since a later retry can then be refused.
+    fn find_term(
+        &mut self,
+        party: Party,
+        (request, position): (&Request, usize),
+        out: &mut Output,
+    ) -> Result<(Term, Option<Millis>), Reason> {
+        let (action, now) = (&request.actions[position].1, self.core.now);
+        let (term, first_tried) = (Term::of(action), request.extras_of(position).first_tried());
+        if first_tried.is_some_and(|time| self.may_have_forgotten(term, time)) {
+            return Err(Reason::RetryTooOld);
+        }
+        if term != Term::Day || self.memory.names.of_orders() < self.room.free_order_ids {
+            return Ok((term, None));
+        }
+        self.authorise(request, action)?;
+        if first_tried.is_some() {
+            self.memory.names.cut_short_at = Some(now);
+            return Ok((Term::Minute, None));
+        }
+        let (bond, until) = (self.afford_bond(&party.owner, self.bond(), 0)?, now + ORDER_ID_MS);
+        self.post_bond_until(party, bond, until, out);
+        Ok((term, Some(until)))
+    }
+
+    /// Whether an action that was first tried at `time` could have run, and lost its id since.
+    fn may_have_forgotten(&self, term: Term, time: Millis) -> bool {
+        let earliest = time.saturating_sub(DATED_AHEAD_MS);
+        let is_cut_short = self.memory.names.cut_short_at.is_some_and(|at| at >= earliest);
+        let held_for = match term {
+            Term::Ever => return false,
+            Term::Day if !is_cut_short => ORDER_ID_MS,
+            Term::Day | Term::Minute => OTHER_ID_MS,
+        };
+        self.core.now > earliest.saturating_add(held_for)
     }
 }

@@ -63,7 +63,7 @@ impl Exchange {
         let Party { order: id, owner } = cancel;
         let record = Record::NothingToCancel { id, owner, order: *order, fate: self.fate(order) };
         self.answer(&id, record, 0, out);
-        self.note(cancel, Action::Cancel { order: *order }, out);
+        self.note(cancel, Action::Cancel { order: *order }, false, out);
     }
 
     /// Answers the cancels that waited for `order` to end.
@@ -108,6 +108,7 @@ impl Exchange {
             });
         }
         let (filled, released) = (activity.filled, offer.lots - activity.filled);
+        self.end_arrival(slot, out);
         let closed = Record::Closed(Closed { order, owner, cause, filled, released });
         if let CloseCause::Cancel(id) = cause {
             self.core.waiting.remove(&id);
@@ -135,6 +136,7 @@ impl Exchange {
         if let Some(cause) = offer.activity().closing {
             self.wind_down(slot, cause, out);
         } else if offer.remaining() == 0 {
+            self.end_arrival(slot, out);
             self.dismiss_queue(slot, out);
             self.retire(slot, out);
         } else {

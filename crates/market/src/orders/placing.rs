@@ -92,7 +92,7 @@ impl Exchange {
     ) -> Verdict {
         let amount = self.escrow_for(limit, fee)?;
         if offer.group != self.half(limit.market).1 {
-            return Err(Reason::OfferGone);
+            return Err(Reason::WrongOffer);
         }
         let owner = self.funded(&party.owner, amount)?;
         self.can_claim(limit)?;
@@ -178,31 +178,25 @@ impl Exchange {
         }
     }
 
-    /// Goes on with an arriving offer whose fill has ended. One that was closed and gave the fill
-    /// up is not said to rest. After any other end, members may have countersigned that it does.
-    pub(crate) fn after_claim(
-        &mut self,
-        slot: Slot,
-        aborted: Option<Reason>,
-        more: bool,
-        out: &mut Output,
-    ) {
-        let activity = self.offers[slot].activity();
-        let is_over = activity.closing.is_some() && activity.reserved == 0;
-        match aborted {
-            Some(Reason::FillAborted) if is_over => self.complete_arrival(slot, 0, out),
-            _ => self.continue_arrival(slot, more, out),
+    /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
+    /// One that is cancelled, stopped or expired does not rest, so it is answered when it ends.
+    pub(crate) fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
+        let offer = &self.offers[slot];
+        if !self.is_live(offer) {
+            return self.scratch.stirred.push_back(slot);
+        }
+        let wants = more && offer.unreserved() > 0;
+        if !(wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok()) {
+            self.complete_arrival(slot, self.offers[slot].remaining(), out);
+            self.scratch.stirred.push_back(slot);
         }
     }
 
-    /// Opens a claim for an arriving offer if there may be `more` to take, or else completes it.
-    fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
-        let offer = &self.offers[slot];
-        let wants = more && offer.unreserved() > 0 && self.is_live(offer);
-        if wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok() {
-            return;
+    /// Answers an offer that ends before it has come to rest.
+    pub(crate) fn end_arrival(&mut self, slot: Slot, out: &mut Output) {
+        if self.offers[slot].activity().arriving.is_some() {
+            self.complete_arrival(slot, 0, out);
         }
-        self.complete_arrival(slot, self.offers[slot].remaining(), out);
     }
 
     fn complete_arrival(&mut self, slot: Slot, resting: Lots, out: &mut Output) {
@@ -217,7 +211,6 @@ impl Exchange {
             let completed = Completed { id, owner, receipt, fills, filled, resting };
             activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
         });
-        self.scratch.stirred.push_back(slot);
     }
 
     /// An offer's id and owner.

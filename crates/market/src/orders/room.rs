@@ -5,14 +5,14 @@ use crate::accounts::AccountNo;
 use crate::book::offer::Slot;
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_ORDERS_PER_ACCOUNT};
 use crate::state::{Bond, Exchange};
-use harbourline_types::{Account, Atoms, Output, Party, Reason, Record, limits};
+use harbourline_types::{Account, ActionId, Atoms, Millis, Output, Party, Reason, Record, limits};
 
 /// Accounts whose settings each commit clears of changes that no request can overtake any more.
 const TIDIED_PER_COMMIT: u32 = 32;
 
 impl Exchange {
     /// What the issuer still holds belongs to no trader, so it does not raise the bond.
-    fn bond(&self) -> Atoms {
+    pub(crate) fn bond(&self) -> Atoms {
         let asset = &self.genesis.assets[self.group.index()];
         let unissued = asset.reserve.map_or(0, |reserve| self.balance(&reserve).free);
         limits::bond_for(asset.supply - unissued)
@@ -25,7 +25,7 @@ impl Exchange {
     }
 
     /// Checks that `owner` has a bond free, besides what it is about to spend.
-    fn afford_bond(
+    pub(crate) fn afford_bond(
         &mut self,
         owner: &Account,
         bond: Atoms,
@@ -77,6 +77,22 @@ impl Exchange {
         }
     }
 
+    /// The bond for the client id of a transfer that `spends` so much, if it has one.
+    pub(crate) fn room_for_transfer_id(
+        &mut self,
+        party: Party,
+        spends: Atoms,
+    ) -> Result<Atoms, Reason> {
+        let names = &self.memory.names;
+        if names.transfers.len() < self.room.free_transfer_ids
+            || names.of(&(&party.order).into()).is_none()
+        {
+            Ok(0)
+        } else {
+            self.afford_bond(&party.owner, self.bond(), spends)
+        }
+    }
+
     /// The bond that `owner` must post to keep settings, with one more key if `adds_key`.
     pub(crate) fn room_for_setting(
         &mut self,
@@ -98,9 +114,18 @@ impl Exchange {
 
     /// Locks a bond that has been afforded. Accounts and settings never end, so it ends by itself.
     pub(crate) fn post_bond(&mut self, party: Party, amount: Atoms, out: &mut Output) {
+        self.post_bond_until(party, amount, self.core.now.saturating_add(limits::BOND_MS), out);
+    }
+
+    pub(crate) fn post_bond_until(
+        &mut self,
+        party: Party,
+        amount: Atoms,
+        until: Millis,
+        out: &mut Output,
+    ) {
         if amount > 0 {
             let Party { order: id, owner } = party;
-            let until = self.core.now.saturating_add(limits::BOND_MS);
             let account = self.accounts.enter(&owner);
             self.accounts.lock(account, amount);
             self.memory.bonds.insert(until, Bond { key: (&id).into(), owner: account, amount });
@@ -108,16 +133,27 @@ impl Exchange {
         }
     }
 
-    /// Returns the bonds whose time is up, and frees what settings need no longer.
-    pub(crate) fn tend_room(&mut self, out: &mut Output) {
-        for _ in 0..CLOSES_PER_COMMIT {
-            let Some(Bond { key, owner, amount }) = self.memory.bonds.pop_before(self.core.now)
-            else {
-                break;
-            };
+    fn return_bond(&mut self, Bond { key, owner, amount }: Bond, out: &mut Output) {
+        if amount > 0 {
             self.accounts.unlock(owner, amount);
             let (order, owner) = (key.id(self.group), *self.accounts.key(owner));
             out.push(Record::Released { order, owner, amount });
+        }
+    }
+
+    /// Returns the bond for the client id of an order that has been refused, and so keeps none.
+    pub(crate) fn return_bond_early(&mut self, order: &ActionId, until: Millis, out: &mut Output) {
+        if let Some(bond) = self.memory.bonds.get(until, &order.into()).cloned() {
+            self.memory.bonds.put(until, Bond { amount: 0, ..bond });
+            self.return_bond(bond, out);
+        }
+    }
+
+    /// Returns the bonds whose time is up, and frees what settings need no longer.
+    pub(crate) fn tend_room(&mut self, out: &mut Output) {
+        for _ in 0..CLOSES_PER_COMMIT {
+            let Some(bond) = self.memory.bonds.pop_before(self.core.now) else { break };
+            self.return_bond(bond, out);
         }
         let (now, validity, accounts) =
             (self.core.now, self.longest_validity(), self.accounts.len());

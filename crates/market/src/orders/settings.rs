@@ -79,13 +79,15 @@ impl Exchange {
         settings.keys.extend(is_new.then_some(*key));
         settings.note_change(*key, signed);
         self.acknowledge(party, 0, out);
-        self.note(party, Action::GrantKey { key: *key }, out);
+        self.note(party, Action::GrantKey { key: *key }, is_new, out);
         Ok(())
     }
 
     /// Puts an action that moved nothing in the history of its owner, if that has an account here.
-    pub(crate) fn note(&self, Party { order: id, owner }: Party, action: Action, out: &mut Output) {
-        if self.accounts.find(&owner).is_some() {
+    /// For an owner with no funds, it must have changed a key (K9).
+    pub(crate) fn note(&self, party: Party, action: Action, changes_keys: bool, out: &mut Output) {
+        let Party { order: id, owner } = party;
+        if self.accounts.find(&owner).is_some() && (changes_keys || self.has_funds(&owner)) {
             out.push(Record::Noted { id, owner, action: action.into() });
         }
     }
@@ -113,7 +115,7 @@ impl Exchange {
             settings.note_change(*key, signed);
         }
         self.acknowledge(party, was_granted.into(), out);
-        self.note(party, Action::RevokeKey { key: *key }, out);
+        self.note(party, Action::RevokeKey { key: *key }, was_granted, out);
         Ok(())
     }
 

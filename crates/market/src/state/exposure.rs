@@ -1,7 +1,7 @@
 //! What the undecided fills may change, by subject. It is worked out when wanted, and never stored.
 
 use foldhash::HashMap;
-use harbourline_types::{Account, ActionId, Atoms, FillId, Height, MAX_IN_DOUBT, MarketId};
+use harbourline_types::{Account, ActionId, Atoms, FillId, Height, MarketId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
@@ -14,11 +14,11 @@ pub enum Subject {
 }
 
 /// The undecided fills that may change some subjects.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Exposure {
     /// Of those that are not yet in doubt, the one that this group pledged for first.
     pub oldest: Option<(Height, FillId)>,
-    pub in_doubt: Vec<FillId>,
+    pub is_in_doubt: bool,
     /// No less than they could add to a free balance.
     pub most: Atoms,
 }
@@ -27,11 +27,7 @@ impl Exposure {
     pub fn add(&mut self, other: &Exposure) {
         self.oldest = self.oldest.into_iter().chain(other.oldest).min();
         self.most = self.most.saturating_add(other.most);
-        for fill in &other.in_doubt {
-            if self.in_doubt.len() < MAX_IN_DOUBT && !self.in_doubt.contains(fill) {
-                self.in_doubt.push(*fill);
-            }
-        }
+        self.is_in_doubt |= other.is_in_doubt;
     }
 
     /// A fill that may have had its certificate before the commit at `height`, and may soon end.
@@ -41,3 +37,7 @@ impl Exposure {
 }
 
 pub type Exposures = HashMap<Subject, Exposure>;
+
+/// The undecided fills that may change each subject, each with the commit in which it was pledged,
+/// or 0 if it is in doubt.
+pub type Undecideds = HashMap<Subject, Vec<(Height, FillId)>>;

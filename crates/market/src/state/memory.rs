@@ -1,7 +1,7 @@
 //! What the ledger remembers of actions that are over, so that each runs once (O1, O5).
 
 use crate::accounts::AccountNo;
-use crate::state::names::{HELD_FOR_MS, Names};
+use crate::state::names::Names;
 use crate::state::stops::Stops;
 use crate::tables::{Expiring, Keyed};
 use crate::tables::{Key, Mark};
@@ -59,6 +59,7 @@ pub struct Memory {
     /// by the last time at which it could arrive.
     pub barred: Expiring<Party, 1024>,
     pub names: Names,
+    pub dust: crate::state::dust::Dust,
     pub stops: Stops,
     /// Filed by when they come back.
     pub bonds: Expiring<Bond, 65_536>,
@@ -92,7 +93,7 @@ impl Memory {
     /// Forgets some of what has been over, and past its admit-by time, since before `horizon`. No
     /// request is admitted later than `validity` after it was signed.
     pub fn forget(&mut self, now: Millis, horizon: Millis, validity: Millis) {
-        self.names.lapsing.forget_before(now.saturating_sub(HELD_FOR_MS));
+        self.names.forget(now);
         self.stops.0.forget_before(now.saturating_sub(validity));
         self.prompt.forget_before(horizon);
         self.late.forget_before(horizon);

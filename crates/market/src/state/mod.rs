@@ -1,5 +1,6 @@
 //! The ledger's state. The rules that change it are in `orders`, `claims`, `settlement` and `feeds`.
 
+pub(crate) mod dust;
 mod exposure;
 mod hold;
 mod horizon;
@@ -14,7 +15,7 @@ mod taker;
 mod waits;
 mod work;
 
-pub(crate) use exposure::{Exposure, Exposures, Subject};
+pub(crate) use exposure::{Exposure, Exposures, Subject, Undecideds};
 pub(crate) use hold::Hold;
 pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
 pub(crate) use memory::{Bond, Ended};

@@ -2,11 +2,27 @@
 
 use crate::state::Ended;
 use crate::tables::{Expiring, Index, Key, Keyed, Paged};
+use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Account, Action, ClientId, Digest, Millis, codec};
 use serde::{Deserialize, Serialize};
 
 /// How long an action keeps its client id once it is over.
-pub const HELD_FOR_MS: Millis = 60_000;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Term {
+    Minute,
+    Day,
+    Ever,
+}
+
+impl Term {
+    pub fn of(action: &Action) -> Term {
+        match action {
+            Action::Place(_) | Action::Take { .. } | Action::Sweep { .. } => Term::Day,
+            Action::Transfer { .. } => Term::Ever,
+            _ => Term::Minute,
+        }
+    }
+}
 
 /// A client id together with whose it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +55,9 @@ pub struct Named {
     pub key: Key,
     pub action: Fingerprint,
     pub text: Box<str>,
+    pub term: Term,
+    /// Where its bond is filed, if it is an order that has posted one.
+    pub bonded_until: Option<Millis>,
 }
 
 /// An action that had a client id, and is over.
@@ -64,7 +83,12 @@ pub struct Names {
     open: Paged<Named>,
     by_name: Index<32>,
     by_key: Index<32>,
+    /// Those that are over, by their terms. A lookup tries every bucket, so each table has few.
     pub lapsing: Expiring<Lapsing, 8192>,
+    pub orders: Expiring<Lapsing, { 1 << 24 }>,
+    pub transfers: Expiring<Lapsing, { Millis::MAX }>,
+    /// When an order's id was last given only a minute, for want of room.
+    pub cut_short_at: Option<Millis>,
 }
 
 impl Names {
@@ -84,7 +108,19 @@ impl Names {
     }
 
     pub fn lapsing(&self, name: &Name, now: Millis) -> Option<&Lapsing> {
-        self.lapsing.search(name).filter(|over| now <= over.at + HELD_FOR_MS)
+        (self.lapsing.search(name).filter(|over| now <= over.at + OTHER_ID_MS))
+            .or_else(|| self.orders.search(name).filter(|over| now <= over.at + ORDER_ID_MS))
+            .or_else(|| self.transfers.search(name))
+    }
+
+    /// The ids that are held, or will be, for a day.
+    pub fn of_orders(&self) -> u64 {
+        u64::from(self.open.len()) + self.orders.len()
+    }
+
+    pub fn forget(&mut self, now: Millis) {
+        self.lapsing.forget_before(now.saturating_sub(OTHER_ID_MS));
+        self.orders.forget_before(now.saturating_sub(ORDER_ID_MS));
     }
 
     fn position(&self, key: &Key) -> Option<u32> {
@@ -116,10 +152,15 @@ impl Names {
         self.by_key.remove(&named.key, at);
     }
 
-    /// Starts the last minute of the action's client id, if it has one.
+    /// Starts the term of the action's client id, if it has one.
     pub fn end(&mut self, now: Millis, ended: &Ended) {
-        if let Some(Named { name, action, .. }) = self.remove(&ended.key) {
-            self.lapsing.put(now, Lapsing { name, action, ended: ended.clone(), at: now });
+        if let Some(Named { name, action, term, .. }) = self.remove(&ended.key) {
+            let over = Lapsing { name, action, ended: ended.clone(), at: now };
+            match term {
+                Term::Minute => self.lapsing.put(now, over),
+                Term::Day => self.orders.put(now, over),
+                Term::Ever => self.transfers.put(now, over),
+            }
         }
     }
 }

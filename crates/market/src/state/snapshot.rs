@@ -32,6 +32,11 @@ pub enum Section {
     Lapsing(Millis),
     Stops(Millis),
     Bonds(Millis),
+    OrderIds(Millis),
+    TransferIds(Millis),
+    CutShort,
+    Listed(Millis),
+    Pools(Millis),
 }
 
 /// All but the large tables.
@@ -63,7 +68,12 @@ pub fn freeze(exchange: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
         .chain(table(Section::Named, exchange.memory.names.freeze().into_cells()))
         .chain(buckets(Section::Lapsing, exchange.memory.names.lapsing.freeze()))
         .chain(buckets(Section::Stops, exchange.memory.stops.0.freeze()))
-        .chain(buckets(Section::Bonds, exchange.memory.bonds.freeze()));
+        .chain(buckets(Section::Bonds, exchange.memory.bonds.freeze()))
+        .chain(buckets(Section::OrderIds, exchange.memory.names.orders.freeze()))
+        .chain(buckets(Section::TransferIds, exchange.memory.names.transfers.freeze()))
+        .chain(whole(Section::CutShort, exchange.memory.names.cut_short_at))
+        .chain(buckets(Section::Listed, exchange.memory.dust.listed.freeze()))
+        .chain(buckets(Section::Pools, exchange.memory.dust.pools.freeze()));
     Box::new(chunks)
 }
 
@@ -155,6 +165,21 @@ impl Parts {
                 })?,
                 (Section::Lapsing(at), bytes) => {
                     read_bucket(bytes, at, &mut parts.memory.names.lapsing)?
+                }
+                (Section::OrderIds(at), bytes) => {
+                    read_bucket(bytes, at, &mut parts.memory.names.orders)?
+                }
+                (Section::TransferIds(at), bytes) => {
+                    read_bucket(bytes, at, &mut parts.memory.names.transfers)?
+                }
+                (Section::CutShort, bytes) => {
+                    parts.memory.names.cut_short_at = Some(codec::decode(bytes)?)
+                }
+                (Section::Listed(at), bytes) => {
+                    read_bucket(bytes, at, &mut parts.memory.dust.listed)?
+                }
+                (Section::Pools(at), bytes) => {
+                    read_bucket(bytes, at, &mut parts.memory.dust.pools)?
                 }
                 (Section::Bonds(at), bytes) => read_bucket(bytes, at, &mut parts.memory.bonds)?,
                 (Section::Stops(at), bytes) => read_bucket(bytes, at, &mut parts.memory.stops.0)?,

@@ -119,7 +119,7 @@ impl Exchange {
         let exposure = self.exposure_of_balance(owner);
         match exposure.awaited_by(arrival.height) {
             Some(_) => Ruling::Wait,
-            None if exposure.in_doubt.is_empty() => Ruling::Refuse(Reason::InsufficientFunds),
+            None if !exposure.is_in_doubt => Ruling::Refuse(Reason::InsufficientFunds),
             None => Ruling::Refuse(Reason::InDoubt),
         }
     }

@@ -1,7 +1,7 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
 use crate::money;
-use crate::state::{Exchange, Exposure, Exposures, Hold, Subject};
+use crate::state::{Exchange, Exposure, Exposures, Hold, Subject, Undecideds};
 use harbourline_commit::Undecided;
 use harbourline_types::{Account, Atoms, Fee, Limit, Party, Side};
 
@@ -24,7 +24,7 @@ impl Exchange {
         for fill in self.engine.undecided() {
             let Some(hold) = self.core.holds.get(&fill.fill) else { continue };
             let mut one = match fill.doubt_at <= self.core.now {
-                true => Exposure { in_doubt: vec![fill.fill], ..Exposure::default() },
+                true => Exposure { is_in_doubt: true, ..Exposure::default() },
                 false => {
                     Exposure { oldest: Some((fill.pledged_at, fill.fill)), ..Exposure::default() }
                 }
@@ -32,6 +32,23 @@ impl Exchange {
             let mut note = |subject, most| {
                 one.most = most;
                 all.entry(subject).or_default().add(&one);
+            };
+            self.note_escrow(&fill, hold, &mut note);
+            self.note_payees(&fill, hold, &mut note);
+        }
+        all
+    }
+
+    /// Every undecided fill by subject, for answers that must name those that they leave out.
+    pub(super) fn undecideds(&self) -> Undecideds {
+        let mut all = Undecideds::default();
+        for fill in self.engine.undecided() {
+            let Some(hold) = self.core.holds.get(&fill.fill) else { continue };
+            let entry =
+                (if fill.doubt_at <= self.core.now { 0 } else { fill.pledged_at }, fill.fill);
+            let mut note = |subject, _| {
+                let fills: &mut Vec<_> = all.entry(subject).or_default();
+                fills.extend((fills.last() != Some(&entry)).then_some(entry));
             };
             self.note_escrow(&fill, hold, &mut note);
             self.note_payees(&fill, hold, &mut note);

@@ -3,8 +3,8 @@
 use super::arrival;
 use crate::allowance::ReadAllowance;
 use crate::bounds::MAX_WAITING_READS;
-use crate::state::{Exchange, Exposure, Subject};
-use harbourline_types::{MAX_IN_DOUBT, Output, Query, Read, SEATS, Seat};
+use crate::state::{Exchange, Subject};
+use harbourline_types::{Output, Query, Read, SEATS, Seat};
 
 fn size(query: &Query) -> usize {
     match query {
@@ -23,12 +23,12 @@ impl Exchange {
     /// cannot answer it even so, it is dropped, and its client asks again.
     pub(super) fn answer_due_reads(&mut self, out: &mut Output) {
         let (mut held, mut allowance) = ([0; SEATS], ReadAllowance::default());
-        let lists_dead = self.lists_dead_offers();
+        let (lists_dead, mut undecideds) = (self.lists_dead_offers(), None);
         for (seat, arrival, read) in std::mem::take(&mut self.core.waits.reads) {
             let (work, held) = (self.work_of_read(&read.query), &mut held[seat.index() % SEATS]);
             let would_show_dead = lists_dead && matches!(read.query, Query::Book { .. });
             let can_answer = allowance.has_room(seat, work) && !would_show_dead;
-            let exposure = can_answer.then(|| self.exposure_of_query(&read.query));
+            let exposure = can_answer.then(|| self.exposure(subjects(&read.query)));
             let awaited = exposure.as_ref().and_then(|it| it.awaited_by(arrival.height));
             if !can_answer {
                 self.core.waits.wake_by(self.core.now);
@@ -38,29 +38,35 @@ impl Exchange {
                 *held += size(&read.query);
                 self.core.waits.reads.push((seat, arrival, read));
             } else if let Some(exposure) = exposure {
-                allowance.spend(seat, work);
-                let left_out = awaited.into_iter().chain(exposure.in_doubt).take(MAX_IN_DOUBT);
-                self.read(&read, left_out.collect(), out);
+                let mut left_out = Vec::new();
+                if awaited.is_some() || exposure.is_in_doubt {
+                    let all = undecideds.get_or_insert_with(|| self.undecideds());
+                    let fills = subjects(&read.query).filter_map(|it| all.get(&it)).flatten();
+                    left_out.extend(fills.filter(|it| it.0 < arrival.height).map(|it| it.1));
+                }
+                allowance.spend(seat, work, left_out.len());
+                left_out.sort_unstable();
+                left_out.dedup();
+                self.read(&read, left_out, out);
             }
         }
     }
+}
 
-    fn exposure_of_query(&mut self, query: &Query) -> Exposure {
-        match query {
-            Query::Health
-            | Query::Locks
-            | Query::Keys(_)
-            | Query::Handovers(_)
-            | Query::Header(_) => Exposure::default(),
-            Query::Balances(accounts) | Query::Holdings(accounts) => {
-                let named = accounts.iter().copied().map(Subject::Balance);
-                self.exposure(named.chain([Subject::AnyBalance]))
-            }
-            Query::Fate(order) => self.exposure([Subject::Order(*order)]),
-            Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } => {
-                self.exposure([Subject::Orders(*owner)])
-            }
-            Query::Book { market, .. } => self.exposure([Subject::Book(*market)]),
+/// What an undecided fill must change, if it is to change the answer to `query`.
+fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
+    let (accounts, other): (&[_], _) = match query {
+        Query::Health | Query::Locks | Query::Keys(_) | Query::Handovers(_) | Query::Header(_) => {
+            (&[], None)
         }
-    }
+        Query::Balances(accounts) | Query::Holdings(accounts) => {
+            (accounts, Some(Subject::AnyBalance))
+        }
+        Query::Fate(order) => (&[], Some(Subject::Order(*order))),
+        Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } => {
+            (&[], Some(Subject::Orders(*owner)))
+        }
+        Query::Book { market, .. } => (&[], Some(Subject::Book(*market))),
+    };
+    accounts.iter().copied().map(Subject::Balance).chain(other)
 }

@@ -2,7 +2,8 @@
 //! groups of a fill add shares to its traders' tallies that cancel out once all have settled.
 
 use crate::state::Exchange;
-use harbourline_types::{FillId, GroupId, Terms};
+use harbourline_types::{Account, FillId, FillStage, Filled, GroupId, Terms};
+use std::collections::BTreeSet;
 
 /// A number that looks unrelated to that of any other fill and salt: SplitMix64's finaliser.
 fn share(fill: FillId, salt: u64) -> u64 {
@@ -14,9 +15,40 @@ fn share(fill: FillId, salt: u64) -> u64 {
     mix(mix(fill.sequence) ^ (u64::from(fill.home.0) << 32 | salt))
 }
 
+/// The salt of the share that stands for a trade which is certified here, and has yet to settle.
+const UNSETTLED: u64 = 1 << 31;
+/// With a group's number, the salt of its link in a maker's ring.
+const RING: u64 = 1 << 30;
+
 impl Exchange {
+    /// A wide fill settles pair by pair, and only its certificate shows all of one maker's legs.
+    /// So the groups of those legs now add shares that form a ring, and one for each of their own
+    /// trades that settling takes off again.
+    pub(crate) fn tally_certified(&mut self, terms: &Terms) {
+        let (fill, mut groups) = (terms.fill, BTreeSet::<(Account, GroupId)>::new());
+        for trade in &terms.trades {
+            let market = self.market(trade.market);
+            groups.extend([market.base, market.quote].map(|group| (trade.offer.owner, group)));
+            if self.serves(trade.market) {
+                let account = self.accounts.enter(&trade.offer.owner);
+                self.accounts.add_to_tally(account, share(fill, UNSETTLED));
+            }
+        }
+        for ring in Vec::from_iter(groups).chunk_by(|a, b| a.0 == b.0) {
+            if let Some(ours) = ring.iter().position(|(_, group)| *group == self.group) {
+                let link = |at: usize| share(fill, RING | u64::from(ring[at % ring.len()].1.0));
+                let account = self.accounts.enter(&ring[ours].0);
+                self.accounts.add_to_tally(account, link(ours).wrapping_sub(link(ours + 1)));
+            }
+        }
+    }
+
     /// Adds this group's shares for the trades that it has just settled `with` another.
-    pub(crate) fn tally(&mut self, with: GroupId, terms: &Terms) {
+    pub(crate) fn tally(&mut self, with: GroupId, Filled { terms, stage, .. }: &Filled) {
+        for trade in terms.trades.iter().filter(|_| *stage == FillStage::PairSettled) {
+            let account = self.accounts.enter(&trade.offer.owner);
+            self.accounts.add_to_tally(account, share(terms.fill, UNSETTLED).wrapping_neg());
+        }
         let (fill, open) = (terms.fill, self.core.holds[&terms.fill].open.clone());
         let legs = open.legs.len() as u64;
         for run in terms.trades.chunk_by(|a, b| a.leg == b.leg) {

@@ -174,7 +174,7 @@ fn bad_actions_are_refused_one_by_one_and_change_nothing() {
             Action::Place(Order { expires_at: Some(5), ..Order::new(sell(1, 1), Gtc) }),
             Reason::Expired,
         ),
-        (Action::Take { limit: sell(1, 1), offer: far, fee: None }, Reason::OfferGone),
+        (Action::Take { limit: sell(1, 1), offer: far, fee: None }, Reason::WrongOffer),
         (Action::Cancel { order: far }, Reason::Malformed),
         (Action::Cancel { order: ActionId { group: QUOTE, ..far } }, Reason::WrongGroup),
         (Action::CancelAll { market: Some(MarketId(9)) }, Reason::UnknownMarket),

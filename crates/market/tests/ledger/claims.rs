@@ -137,8 +137,21 @@ fn a_take_fills_only_from_its_offer_and_within_its_limit() {
     let cases = [buy(99, 1), on(1, buy(100, 1)), buy(105, 9), buy(100, 1)];
     let takes = cases.map(|limit| s.take(1, limit, offer));
     let expected =
-        [Err(Reason::NotEnoughOffered), Err(Reason::OfferGone), Ok(5), Err(Reason::OfferGone)];
+        [Err(Reason::NotEnoughOffered), Err(Reason::WrongOffer), Ok(5), Err(Reason::OfferGone)];
     assert_eq!(takes.map(|take| s.outcome(take)), expected);
     s.finish();
     assert_eq!(s.holds(1, QUOTE), (-500, 0));
+}
+
+#[test]
+fn a_take_of_a_live_offer_on_the_wrong_side_or_market_is_not_told_that_it_is_gone() {
+    let mut s = Script::new(3, 2);
+    let is_other = |market: &Market| (market.base, market.quote) == (BASE, GroupId(2));
+    let other = s.genesis.markets.iter().position(is_other).unwrap() as u16;
+    let [bid, elsewhere] = [buy(50, 1), on(other, sell(100, 1))].map(|limit| s.rest(0, limit));
+    for offer in [bid, elsewhere] {
+        let ids = [s.take(1, buy(100, 1), offer), s.sweep(1, &[(buy(100, 1), &[offer])])];
+        assert_eq!(ids.map(|id| s.outcome(id)), [Err(Reason::WrongOffer); 2]);
+    }
+    s.finish();
 }

@@ -4,15 +4,32 @@ use crate::script::*;
 use harbourline_types::*;
 
 /// Signs `action` anew, under the client id `name`.
-fn named(s: &mut Script, trader: u64, name: &str, action: &Action) -> ActionId {
+pub fn named(s: &mut Script, trader: u64, name: &str, action: &Action) -> ActionId {
+    dated(s, trader, (name, None), action)
+}
+
+/// The same, maybe with the time of its first try.
+pub fn dated(
+    s: &mut Script,
+    trader: u64,
+    (name, first): (&str, Option<Millis>),
+    action: &Action,
+) -> ActionId {
     let mut request = s.request(trader, BASE, vec![action.clone()]);
     request.extras.push((0, Extra::ClientId(name.parse().unwrap())));
+    request.extras.extend(first.map(|time| (0, Extra::FirstTried(time))));
     let id = s.submit(trader, &request);
     s.answer(id);
     id
 }
 
-fn duplicate(s: &mut Script, id: ActionId) -> Option<Duplicate> {
+/// Lets time pass with nothing on its way.
+pub fn wait(s: &mut Script, ms: Millis) {
+    s.run_for(2_000);
+    s.now += ms - 2_000;
+}
+
+pub fn duplicate(s: &mut Script, id: ActionId) -> Option<Duplicate> {
     if let Record::Duplicate(duplicate) = s.answer(id) { Some(*duplicate) } else { None }
 }
 
@@ -21,7 +38,7 @@ fn quote(price: Ticks) -> Action {
 }
 
 #[test]
-fn a_client_id_holds_while_its_order_is_open_and_for_a_minute_after() {
+fn a_client_id_holds_while_its_order_is_open_and_for_a_day_after() {
     let mut s = Script::new(2, 2);
     let first = named(&mut s, 0, "a", &quote(9));
     s.run_for(200_000);
@@ -36,7 +53,7 @@ fn a_client_id_holds_while_its_order_is_open_and_for_a_minute_after() {
     assert_eq!(others.map(|id| duplicate(&mut s, id)), [None, None]);
 
     s.place(1, buy(9, 1), Ioc);
-    s.run_for(59_900);
+    wait(&mut s, limits::ORDER_ID_MS - 100);
     let again = named(&mut s, 0, "a", &quote(9));
     let fate = duplicate(&mut s, again).unwrap().fate;
     assert!(matches!(fate, Fate::Answered { filled: 1, open: None, .. }));
@@ -54,6 +71,10 @@ fn a_repeated_transfer_pays_once_and_a_refused_one_keeps_no_id() {
     assert_eq!(s.outcome(too_much), Err(Reason::InsufficientFunds));
     let [first, second] = [(); 2].map(|()| named(&mut s, 0, "deposit-7", &pay(5)));
     assert_eq!(duplicate(&mut s, second).map(|it| it.first), Some(first));
+    wait(&mut s, 4_000 * limits::ORDER_ID_MS);
+    (0..20).for_each(|_| _ = s.read(BASE, Query::Health));
+    let years_later = dated(&mut s, 0, ("deposit-7", Some(0)), &pay(5));
+    assert_eq!(duplicate(&mut s, years_later).map(|it| it.first), Some(first));
     s.finish();
     assert_eq!(s.holds(0, BASE), (-5, 0));
 }
@@ -95,4 +116,22 @@ fn an_id_used_again_beside_a_fresh_action_is_not_admitted_again() {
     };
     assert_eq!(s.records(BASE).filter_map(skipped).collect::<Vec<_>>(), [vec![], vec![1, 2]]);
     assert_eq!(s.holds(0, BASE), (-30, 30));
+}
+
+#[test]
+fn a_retried_ioc_trades_once_and_is_refused_once_its_first_try_may_be_forgotten() {
+    let mut s = Script::new(2, 2);
+    s.rest(1, buy(9, 5));
+    let (ioc, began) = (Action::Place(Order::new(sell(9, 1), Ioc)), Some(s.now));
+    let first = dated(&mut s, 0, ("a", began), &ioc);
+    wait(&mut s, 70_000);
+    for date in [None, began] {
+        let again = dated(&mut s, 0, ("a", date), &ioc);
+        assert_eq!(duplicate(&mut s, again).map(|it| it.first), Some(first));
+    }
+    wait(&mut s, limits::ORDER_ID_MS);
+    let late = dated(&mut s, 0, ("a", began), &ioc);
+    assert_eq!(s.outcome(late), Err(Reason::RetryTooOld));
+    s.finish();
+    assert_eq!(s.trades, 1);
 }

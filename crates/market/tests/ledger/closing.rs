@@ -131,3 +131,23 @@ fn cancel_all_is_spread_out_and_spares_later_orders_and_other_markets() {
     assert!(largest_commit(&s, height) < 1100);
     s.finish();
 }
+
+#[test]
+fn a_gtc_that_is_ended_during_a_fill_is_not_said_to_rest() {
+    for (is_hit, by_stop) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut s = Script::with(2, 3, crate::harness::Conditions::CALM, 1);
+        s.rest(0, sell(100, 1));
+        let order = s.place(1, buy(100, 5), Gtc);
+        s.run_for(2);
+        if is_hit {
+            s.place(2, sell(100, 2), Ioc);
+        }
+        s.run_for(6);
+        let action =
+            if by_stop { Action::CancelAll { market: None } } else { Action::Cancel { order } };
+        s.act(1, QUOTE, action);
+        let Record::Completed(done) = s.answer(order) else { panic!() };
+        s.finish();
+        assert_eq!((done.resting, Some(done.filled)), (0, s.closed(order).map(|closed| closed.1)));
+    }
+}

@@ -130,3 +130,55 @@ fn a_hint_opens_a_match_only_if_it_names_an_offer_that_crosses() {
     assert!(opened.iter().all(|sell| *sell == crossing), "{opened:?}");
     assert!(!opened.is_empty());
 }
+
+#[test]
+fn a_bid_across_a_hundred_own_asks_clears_in_a_few_round_trips_whoever_rests_between() {
+    for (tif, others) in [(Gtc, 0), (PostOnly, 0), (Gtc, 1)] {
+        let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
+        let mut own = Vec::new();
+        for price in 100..200 {
+            own.push(s.order(0, Order::new(sell(price, 1), tif)));
+            (0..others).for_each(|_| _ = s.place(1, sell(price, 1), Gtc));
+        }
+        s.run_for(40);
+        s.cut.insert(BASE);
+        s.place(1, buy(1, 1), Ioc);
+        s.run_for(14_000);
+        let bid = s.rest(0, buy(300, 500));
+        s.cut.clear();
+        while s.closed(own[0]).is_none() {
+            s.run_for(1);
+        }
+        s.run_for(50);
+        assert!(own.iter().all(|ask| s.closed(*ask) == Some((CloseCause::SelfTrade, 0, 1))));
+        s.finish();
+        assert_eq!((s.closed(bid), s.trades), (None, 100 * others));
+    }
+}
+
+#[test]
+fn an_own_offer_that_others_use_up_first_cancels_nothing() {
+    let mut s = Script::new(2, 2);
+    s.cut.insert(BASE);
+    let asks = [s.rest(1, sell(100, 1)), s.rest(0, sell(101, 1))];
+    s.rest(0, buy(102, 1));
+    s.finish();
+    assert_eq!((asks.map(|ask| s.closed(ask)), s.trades), ([None; 2], 1));
+}
+
+#[test]
+fn post_only_offers_that_prove_to_cross_are_cancelled_together() {
+    let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
+    s.cut.insert(BASE);
+    s.rest(1, buy(300, 1));
+    let asks: Vec<_> =
+        (100..200).map(|price| s.order(0, Order::new(sell(price, 1), PostOnly))).collect();
+    s.run_for(40);
+    s.cut.clear();
+    while s.closed(asks[0]).is_none() {
+        s.run_for(1);
+    }
+    s.run_for(30);
+    assert!(asks.iter().all(|ask| s.closed(*ask) == Some((CloseCause::WouldTake, 0, 1))));
+    s.finish();
+}

@@ -1,5 +1,6 @@
 //! O13: a stranger who fills a group's free room cannot keep a trader out.
 
+use crate::client_ids::{dated, duplicate, named, wait};
 use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_market::bounds::Room;
@@ -11,6 +12,9 @@ const ROOM: Room = Room {
     free_accounts: 6,
     free_settings: 8,
     unbacked_settings: 4,
+    free_order_ids: 2,
+    free_transfer_ids: 2,
+    listed_dust: 3,
 };
 /// The two traders have the whole supply.
 const BOND: Atoms = limits::bond_for(2 * FUNDS);
@@ -116,4 +120,97 @@ fn revocations_are_forgotten_once_no_grant_can_overtake_them() {
     let before = size(&mut s);
     (100..164).for_each(|key| _ = run(&mut s, 1, Action::RevokeKey { key: account(key) }));
     assert!(size(&mut s) < before + 32);
+}
+
+#[test]
+fn client_ids_past_the_free_room_take_a_bond_for_as_long_as_they_are_kept() {
+    let mut s = small_group(1);
+    let order = |tif| Action::Place(Order::new(sell(9, 1), tif));
+    let bonds = |s: &Script| s.holds(0, BASE).1 / BOND;
+    let held: Vec<_> =
+        ["a", "b", "c"].map(|id| (named(&mut s, 0, id, &order(Ioc)), bonds(&s)).1).into();
+    assert_eq!(held, [0, 0, 1]);
+    let refused = named(&mut s, 0, "d", &order(Fok));
+    assert_eq!((s.outcome(refused), bonds(&s)), (Err(Reason::NotEnoughOffered), 1));
+    let unpaid = named(&mut s, STRANGER, "a", &order(Ioc));
+    assert_eq!(s.outcome(unpaid), Err(Reason::BondNeeded));
+
+    let began = Some(s.now);
+    dated(&mut s, 0, ("e", began), &order(Ioc));
+    wait(&mut s, 70_000);
+    let [late, again] = [("e", began), ("c", None)].map(|id| dated(&mut s, 0, id, &order(Ioc)));
+    assert_eq!((s.outcome(late), bonds(&s)), (Err(Reason::RetryTooOld), 1));
+    assert!(duplicate(&mut s, again).is_some());
+
+    wait(&mut s, 2 * limits::ORDER_ID_MS);
+    s.read(BASE, Query::Health);
+    named(&mut s, 0, "f", &order(Ioc));
+    assert_eq!(bonds(&s), 0);
+    let pay = Action::Transfer { to: account(1), amount: 1 };
+    assert_eq!(["x", "y", "z"].map(|id| (named(&mut s, 0, id, &pay), bonds(&s)).1), [0, 0, 1]);
+    s.finish();
+}
+
+#[test]
+fn dust_is_in_the_payees_balance_at_once_and_in_its_history_as_one_sum() {
+    let mut s = small_group(100 + BOND);
+    let pay =
+        |s: &mut Script, amount| run(s, STRANGER, Action::Transfer { to: account(1), amount });
+    let history = |s: &Script| -> Vec<_> {
+        let amount = |record: &Record| match *record {
+            Record::Transferred { amount, .. } | Record::Pooled { amount, .. } => Some(amount),
+            _ => None,
+        };
+        s.records(QUOTE).filter(|record| record.concerns(&account(1))).filter_map(amount).collect()
+    };
+    (0..50).for_each(|_| assert_eq!(pay(&mut s, 1), Ok(0)));
+    assert_eq!((history(&s), s.holds(1, QUOTE)), (vec![1, 1, 1], (50, 0)));
+    let Reading::Balances(read) = s.read(QUOTE, Query::Balances(vec![account(1)])) else {
+        panic!()
+    };
+    assert_eq!((history(&s), read[0].sequence), (vec![1, 1, 1, 47], 4));
+
+    [2, 2, BOND, 3].into_iter().for_each(|amount| assert_eq!(pay(&mut s, amount), Ok(0)));
+    assert_eq!(history(&s)[4..], [BOND, 4]);
+    wait(&mut s, limits::ORDER_ID_MS);
+    s.read(QUOTE, Query::Health);
+    assert_eq!((pay(&mut s, 1), &history(&s)[6..]), (Ok(0), &[3, 1][..]));
+    s.finish();
+}
+
+#[test]
+fn reads_and_what_keys_with_no_funds_send_in_vain_leave_a_history_that_still_audits() {
+    let mut s = small_group(1);
+    let (grant, pay) =
+        (Action::GrantKey { key: account(99) }, Action::Transfer { to: account(1), amount: 2 });
+    let order = s.rest(0, buy(5, 1));
+    run(&mut s, 40, grant.clone()).unwrap();
+    let lasting = s.groups[1].history.len();
+    let gone = ActionId { tag: Tag([7; 16]), ..order };
+    let idle = [
+        grant,
+        pay.clone(),
+        Action::RevokeKey { key: account(98) },
+        Action::Cancel { order: gone },
+        Action::Cancel { order },
+        Action::CancelAll { market: None },
+        Action::Place(Order::new(buy(5, 1), Gtc)),
+    ];
+    idle.into_iter().for_each(|action| _ = run(&mut s, 40, action));
+    s.read(QUOTE, Query::OpenOrders { owner: account(0), after: None, limit: 9 });
+    let passing = s.groups[1].history.len();
+    assert_eq!(run(&mut s, STRANGER, pay), Err(Reason::InsufficientFunds));
+
+    let thin = |commit: &mut StoredCommit| {
+        *commit =
+            codec::decode(&Thinned::new(codec::encode(commit).into(), Millis::MAX).commit).unwrap();
+        let kept = commit.clone().into_whole();
+        kept.decoded().any(|(_, record)| !matches!(record, Record::Passing(_) | Record::Sent(_)))
+    };
+    let lasts: Vec<_> = s.groups[1].history.iter_mut().map(thin).collect();
+    assert!(
+        lasts[lasting - 1] && !lasts[lasting..passing].contains(&true) && lasts[passing],
+        "{lasts:?}"
+    );
+    s.finish();
 }

@@ -213,7 +213,13 @@ fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
         s.sweep(BUYER, &legs.map(|leg| (leg, &[][..])));
         for _ in 0..400 {
             s.run_for(1);
-            let all = s.groups.iter().map(|group| group.exchange.holding(&account(BUYER)));
+            let of = |trader| s.groups.iter().map(move |it| it.exchange.holding(&account(trader)));
+            let sold =
+                of(SELLER).filter(|it| it.balance.free + it.balance.escrowed != FUNDS).count();
+            let cancels_out = of(SELLER).fold(0, |sum: u64, it| sum.wrapping_add(it.tally)) == 0;
+            assert!(!cancels_out || sold % 4 == 0, "seed {seed}: the maker sees {sold} groups");
+            assert!(cancels_out || sold < 4, "seed {seed}");
+            let all = of(BUYER);
             let (tally, moved) =
                 all.fold((0u64, 0), |(tally, moved), Holding { balance, tally: t }| {
                     (
@@ -241,5 +247,19 @@ fn a_later_action_does_not_take_the_proceeds_that_an_earlier_one_waits_for() {
     s.run_for(3);
     let second = pay(&mut s);
     assert_eq!([first, second].map(|id| s.outcome(id)), [Ok(0), Err(Reason::InsufficientFunds)]);
+    s.finish();
+}
+
+#[test]
+fn a_provisional_reading_names_every_fill_that_it_leaves_out() {
+    let mut s = Script::with(2, 3, Conditions::CALM, 1);
+    s.rest(SELLER, sell(100, 40));
+    let orders: Vec<_> = (0..40).map(|_| s.place(BUYER, buy(100, 1), Ioc)).collect();
+    s.run_for(12);
+    s.cut.insert(BASE);
+    assert!(orders.iter().all(|order| s.outcome(*order) == Ok(1)));
+    let read = s.ask(BASE, Query::Balances(vec![account(BUYER), account(SELLER)]));
+    let Record::Provisional { in_doubt, .. } = s.answer(read) else { panic!() };
+    assert!(in_doubt.len() == 40 && in_doubt.is_sorted_by(|a, b| a < b), "{in_doubt:?}");
     s.finish();
 }

@@ -3,7 +3,7 @@
 use crate::world::World;
 use anyhow::{Result, ensure};
 use harbourline_client::Outcome;
-use harbourline_types::{FillStage, MAX_IN_DOUBT, Millis, Reason, Record, RecordRef};
+use harbourline_types::{FillStage, Millis, Reason, Record, RecordRef};
 use std::collections::BTreeMap;
 
 pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<()> {
@@ -25,8 +25,7 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         let settled = settled_at.get(&(fill, group, read.with));
         let is_shown = settled.is_some_and(|height| *height <= proof.header().height);
         let mut lists = proof.records().iter().filter_map(|(_, it)| Some(it.reading()?.in_doubt));
-        // A list that is full stands for more.
-        let is_named = lists.any(|list| list.contains(&fill) || list.len() == MAX_IN_DOUBT);
+        let is_named = lists.any(|list| list.contains(&fill));
         ensure!(is_shown || is_named, "a read of group {group} leaves out the certified {fill}");
     }
     for sent in world.sent.iter().filter(|sent| world.follow_ups.spends.contains(&sent.id)) {

@@ -9,6 +9,9 @@ use harbourline_types::{Bytes, Millis};
 use serde::Serialize;
 use std::convert::identity;
 
+/// The term of an open action's client id.
+const A_DAY: u32 = 1;
+
 pub fn all(old: &Exchange) -> impl Iterator<Item = Bytes> {
     let (offers, memory) = (old.offers.freeze().0, &old.memory);
     table(Section::Accounts, old.accounts.freeze().map(|cell| cell.map(account)))
@@ -17,7 +20,7 @@ pub fn all(old: &Exchange) -> impl Iterator<Item = Bytes> {
         .chain(buckets(Section::Prompt, memory.prompt.freeze(), identity))
         .chain(buckets(Section::Late, memory.late.freeze(), identity))
         .chain(buckets(Section::Barred, memory.barred.freeze(), identity))
-        .chain(rows(Section::Named, memory.names.freeze(), identity))
+        .chain(rows(Section::Named, memory.names.freeze(), |old| fields![old, A_DAY, None::<u64>]))
         .chain(buckets(Section::Lapsing, memory.names.lapsing.freeze(), identity))
         .chain(buckets(Section::Stops, memory.stops.0.freeze(), identity))
         .chain(buckets(Section::Bonds, memory.bonds.freeze(), identity))

@@ -309,7 +309,14 @@ impl Sheet<'_> {
                 self.claiming.remove(order);
                 vec![about("released", order, format!("frees {}", self.scale.format(*amount)))]
             }
-            Record::Transferred { id, from, to, amount } => {
+            &Record::Pooled { transfers, amount, .. } => vec![Row {
+                entry: "transfer".into(),
+                amount: self.amount(amount, true),
+                note: format!("the sum of {transfers} small transfers"),
+                ..blank.clone()
+            }],
+            Record::Transferred { id, from, to, amount }
+            | Record::Trickled { id, from, to, amount } => {
                 payment(about("transfer", id, String::new()), from, to, *amount)
             }
             Record::FeePaid { fill, order, from, to, amount } => {

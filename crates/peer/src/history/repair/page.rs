@@ -2,7 +2,7 @@
 
 use harbourline_types::codec::{self, Frame};
 use harbourline_types::{
-    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, StoredCommit, Verifier, merkle,
+    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, StoredCommit, Verifier,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -54,9 +54,7 @@ impl Page {
                 && self.lineage.starts_with(&commit.header.lineage);
             expected = Some(follows.then_some(header.previous)?);
             encoded.push(codec::encode(&commit).into());
-            let root = merkle::Tree::new(&commit.records).root();
-            ((root, commit.records.len()) == (header.root, header.records as usize))
-                .then_some(())?;
+            commit.is_true().then_some(())?;
             signed.push(commit.header);
         }
         encoded.reverse();
