@@ -1,5 +1,6 @@
 //! Checkpoints (K3), one file each: a checksum, a length, a [`Table`], and then the chunks.
 
+use crate::directory::Owner;
 use crate::error::{At, Result};
 use crate::files::{self, Draft};
 use bytes::Bytes;
@@ -22,14 +23,16 @@ struct Table {
     manifest: Bytes,
     chunks: Vec<Extent>,
     log_from: u64,
+    /// Another member's file has a true state, but `log_from` is of that member's log.
+    owner: Option<Owner>,
 }
 
 impl Table {
-    /// The first version's tables end before `log_from`.
+    /// The tables of disk version 1 end before `log_from`, and those of version 2 before `owner`.
     fn decode(bytes: &[u8]) -> Option<Table> {
-        codec::decode(bytes)
-            .or_else(|_| codec::decode(&[bytes, &codec::encode(&0u64)].concat()))
-            .ok()
+        let ends =
+            [Vec::new(), codec::encode(&None::<Owner>), codec::encode(&(0u64, None::<Owner>))];
+        ends.iter().find_map(|end| codec::decode(&[bytes, end].concat()).ok())
     }
 
     /// Lists a chunk that follows the last.
@@ -96,7 +99,7 @@ impl Opened {
     }
 
     fn whole(&self) -> io::Result<Option<SavedCheckpoint>> {
-        let Table { id, manifest, chunks, log_from } = self.table.clone();
+        let Table { id, manifest, chunks, log_from, .. } = self.table.clone();
         let chunks: io::Result<Option<_>> = (0..chunks.len()).map(|i| self.chunk(i)).collect();
         Ok(chunks?.map(|chunks| SavedCheckpoint { id, manifest, chunks, log_from }))
     }
@@ -105,6 +108,7 @@ impl Opened {
 /// The checkpoints of one data directory.
 pub struct Checkpoints {
     directory: PathBuf,
+    owner: Owner,
     /// Oldest first.
     kept: Vec<Opened>,
     staged: Option<(Table, Draft)>,
@@ -117,7 +121,7 @@ fn remove_staged(directory: &Path) -> Result<()> {
 
 impl Checkpoints {
     /// Also returns the newest whole checkpoint, and whether a newer one was damaged.
-    pub fn open(data: &Path) -> Result<(Checkpoints, Option<SavedCheckpoint>, bool)> {
+    pub fn open(data: &Path, owner: Owner) -> Result<(Checkpoints, Option<SavedCheckpoint>, bool)> {
         let directory = data.join("checkpoints");
         files::make_directory(&directory)?;
         remove_staged(&directory)?;
@@ -127,6 +131,10 @@ impl Checkpoints {
         for id in files::numbers(&directory, EXTENSION)?.into_iter().rev() {
             let path = files::numbered(&directory, id, EXTENSION);
             let opened = Opened::new(&path, id).at(&path)?;
+            if opened.as_ref().is_some_and(|it| it.table.owner.is_some_and(|it| it != owner)) {
+                files::set_aside(&path)?;
+                continue;
+            }
             if newest.is_none() {
                 newest = opened.as_ref().map_or(Ok(None), Opened::whole).at(&path)?;
                 damaged |= newest.is_none();
@@ -134,13 +142,14 @@ impl Checkpoints {
             kept.extend(opened.filter(|_| newest.is_some()));
         }
         kept.reverse();
-        Ok((Checkpoints { directory, kept, staged: None }, newest, damaged))
+        Ok((Checkpoints { directory, owner, kept, staged: None }, newest, damaged))
     }
 
     /// Durably saves a checkpoint, and deletes all others but the one before.
     pub fn save(&mut self, checkpoint: &SavedCheckpoint) -> Result<()> {
         let SavedCheckpoint { id, manifest, chunks, log_from } = checkpoint.clone();
-        let mut table = Table { id, manifest, chunks: Vec::new(), log_from };
+        let mut table =
+            Table { id, manifest, chunks: Vec::new(), log_from, owner: Some(self.owner) };
         chunks.iter().for_each(|chunk| table.push(chunk));
         self.write_whole(&table, chunks.iter().cloned().map(Ok))?;
         self.keep(table)
@@ -175,7 +184,16 @@ impl Checkpoints {
             return Ok(staged);
         }
         let draft = Draft::create(self.directory.join(STAGED), ROOM)?;
-        Ok((Table { id, manifest: Bytes::new(), chunks: Vec::new(), log_from: 0 }, draft))
+        Ok((
+            Table {
+                id,
+                manifest: Bytes::new(),
+                chunks: Vec::new(),
+                log_from: 0,
+                owner: Some(self.owner),
+            },
+            draft,
+        ))
     }
 
     fn write_whole(

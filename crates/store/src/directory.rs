@@ -2,9 +2,10 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files;
-use harbourline_types::{NetworkId, PeerId, version};
+use harbourline_types::{Digest, NetworkId, PeerId, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -12,15 +13,24 @@ use std::time::{Duration, Instant};
 /// A process that has been killed holds its lock for a moment after its ports have closed.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 /// The file that names the disk's version and its owner.
-pub const IDENTITY: &str = "identity";
+const IDENTITY: &str = "identity";
+
+/// A hash of a network and a peer in it.
+pub type Owner = Digest;
 
 /// The directory stays locked until this is dropped or the process dies.
-pub struct Claim(File);
+pub struct Claim {
+    lock: File,
+    pub owner: Owner,
+    /// The status time of `identity`, and what that was before this start.
+    pub labelled_at: (i64, i64),
+    pub first_labelled_at: (i64, i64),
+}
 
 impl Drop for Claim {
     /// Closing is not enough while a child that is being started shares the file.
     fn drop(&mut self) {
-        drop(self.0.unlock());
+        drop(self.lock.unlock());
     }
 }
 
@@ -39,6 +49,8 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
 
     let (newest, owner) = (*version::DISK.end(), format!("network {network}, peer {peer}"));
     let path = directory.join(IDENTITY);
+    let status_time = || fs::metadata(&path).map_or((0, 0), |it| (it.ctime(), it.ctime_nsec()));
+    let first_labelled_at = status_time();
     let text = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         Err(error) if files::is_unreadable(&error) => Vec::new(),
@@ -61,7 +73,8 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
             files::replace(&path, [Ok(text)])?;
         }
     }
-    Ok(Claim(lock))
+    let owner = Digest::of(owner.as_bytes());
+    Ok(Claim { lock, owner, labelled_at: status_time(), first_labelled_at })
 }
 
 fn version_and_owner(line: &str) -> Option<(u16, &str)> {

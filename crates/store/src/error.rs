@@ -18,6 +18,11 @@ pub enum StoreError {
         harbourline_types::version::DISK.end()
     )]
     Newer { path: PathBuf, found: u16 },
+    #[error(
+        "{} and {} belong to different logs; move away the one that this peer did not write, or both",
+        .0[0].display(), .0[1].display()
+    )]
+    TwoLogs([PathBuf; 2]),
     #[error("{path} fails its checksum at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
 }

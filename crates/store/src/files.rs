@@ -145,6 +145,14 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     sync_directory(parent(to))
 }
 
+/// Renames a file that is not this peer's. It is left for the operator, since it may be somebody's
+/// only copy of something.
+pub fn set_aside(path: &Path) -> Result<()> {
+    let file = path.display();
+    tracing::warn!(%file, "a file is not this peer's, and has been renamed to .foreign");
+    rename(path, &path.with_added_extension("foreign"))
+}
+
 /// Whether the disk or its file system has lost the bytes that were asked for.
 pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))

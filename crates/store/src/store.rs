@@ -2,9 +2,10 @@
 //! for another.
 
 use crate::checkpoint::Checkpoints;
+use crate::directory::Claim;
 use crate::error::Result;
 use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
-use crate::log::{Log, Reading, SharedLog};
+use crate::log::{self, Log, Reading, SharedLog};
 use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, Index, StoreError, directory, doubt, evidence, lock};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
@@ -67,7 +68,7 @@ impl Store {
     ) -> std::result::Result<(Store, Recovered), StoreError> {
         let data = &options.directory;
         let claim = directory::claim(data, &options.network, options.peer)?;
-        let (checkpoints, log, recovered) = recover(data)?;
+        let (checkpoints, log, recovered) = recover(data, &claim)?;
         let owner = format!("{}-{}", options.network, options.peer);
         Archive::link(options.history_archive.as_ref(), data, &owner)?;
         let history = History::open(data, options.history_retention)?;
@@ -113,6 +114,11 @@ impl Store {
                 self.log.send(std::mem::take(&mut self.held));
             }
             DiskOp::Doubt(doubt) => {
+                if doubt {
+                    tracing::warn!(
+                        "the disk lacks something that this peer signed, so it is out of date"
+                    );
+                }
                 if let Err(error) = doubt::set(&self.directory, doubt) {
                     lock(&self.shared_log).fail();
                     (self.notify)(Err(error));
@@ -166,25 +172,26 @@ impl Store {
 }
 
 /// Opens the checkpoints and the log, and says what they hold.
-fn recover(data: &Path) -> Result<(Checkpoints, Log, Recovered)> {
-    let (checkpoints, checkpoint, damaged) = Checkpoints::open(data)?;
-    let (log, contents) = Log::open(data, checkpoint.as_ref().map_or(0, |saved| saved.log_from))?;
+fn recover(data: &Path, claim: &Claim) -> Result<(Checkpoints, Log, Recovered)> {
+    let (checkpoints, checkpoint, is_damaged) = Checkpoints::open(data, claim.owner)?;
+    let log = log::Stored::read(data, claim, checkpoint.as_ref().map(|saved| saved.log_from))?;
+    let causes = [
+        (is_damaged, "the newest checkpoint is damaged"),
+        (log.is_damaged, "the log is damaged, or lacks its end"),
+        (
+            log.is_restored(),
+            "the data directory has been copied or restored, so it may be out of date",
+        ),
+    ];
     // Damage becomes the mark, so that it is not found again once the peer has made up for it.
-    if contents.copied {
-        tracing::warn!("the data directory has been copied or restored, so it may be out of date");
-    }
-    for (part, _) in
-        [("newest checkpoint", damaged), ("log", contents.damaged)].iter().filter(|it| it.1)
-    {
-        tracing::warn!("the {part} is damaged");
-    }
-    if damaged || contents.damaged || contents.copied {
+    for (_, cause) in causes.into_iter().filter(|(holds, _)| *holds) {
+        tracing::warn!("{cause}");
         doubt::set(data, true)?;
         checkpoints.remove_others()?;
-        log.accept_gaps()?;
     }
+    let (log, segments) = log.open(claim)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
-    let recovered = Recovered { checkpoint, log: contents.segments, damaged, evidence };
+    let recovered = Recovered { checkpoint, log: segments, damaged, evidence };
     Ok((checkpoints, log, recovered))
 }
 

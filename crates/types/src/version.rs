@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 /// The versions of the messages between peers, and with clients, that this build speaks.
 pub const WIRE: RangeInclusive<u16> = 2..=2;
 /// The layouts of a data directory that this build opens. It writes the last.
-pub const DISK: RangeInclusive<u16> = 1..=2;
+pub const DISK: RangeInclusive<u16> = 1..=3;
 
 /// This build's release and versions, as `--version` shows them.
 pub fn summary() -> String {

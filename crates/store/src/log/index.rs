@@ -1,7 +1,6 @@
 //! Where each segment's entries are.
 
 use super::batch::{Batch, Extent};
-use super::pool::EXTENSION;
 use crate::error::{At, Result};
 use crate::files;
 use bytes::Bytes;
@@ -67,7 +66,7 @@ impl Excerpt {
     pub fn read(&self, bytes: usize) -> Result<Vec<Bytes>> {
         let (mut entries, mut total) = (Vec::new(), 0);
         for in_one_file in self.batches.chunk_by(|a, b| a.1.file == b.1.file) {
-            let path = in_one_file[0].1.file.path(&self.directory, EXTENSION);
+            let path = in_one_file[0].1.file.path(&self.directory);
             let file = match File::open(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 file => file.at(&path)?,
@@ -76,7 +75,7 @@ impl Excerpt {
                 let read = files::read_at(&file, *offset, *length).at(&path)?.unwrap_or_default();
                 // A pruned file may already hold later segments.
                 let batch = Batch::decode(&read);
-                let Some((batch, _)) = batch.filter(|(b, _)| b.segment == self.segment) else {
+                let Some((batch, ..)) = batch.filter(|(b, ..)| b.segment == self.segment) else {
                     return Ok(entries);
                 };
                 for entry in batch.entries.into_iter().skip(self.from.saturating_sub(*before)) {

@@ -1,38 +1,44 @@
 //! The log: a run of numbered batches, spread over files.
 //!
-//! Each batch starts a page and is synced before the next is written, and a restart goes on in a new
-//! file. So only the last batch can be torn, and a missing number below the last is real damage.
+//! Each batch is synced before the next is written, never to a page that holds one which is needed, and
+//! a restart goes on in new files. So only the last batch can be torn, and a missing number below the
+//! last is real damage.
 
 mod batch;
 mod index;
+mod mark;
 mod origin;
 mod pool;
 mod shared_log;
 mod survey;
+mod tail;
 mod writer;
 
 pub use shared_log::{Reading, SharedLog};
 
+use crate::directory::Claim;
 use crate::error::{At, Result};
-use crate::files::{self, Name};
-use batch::{Batch, Extent};
+use crate::files;
+use batch::{Batch, Found};
 use bytes::Bytes;
 use index::{Excerpt, Index};
-use pool::{LogFile, Pool};
+use mark::Marker;
+use origin::Origin;
+use pool::{Kind, LogFile, Pool};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use survey::Survey;
+use tail::Tail;
 
-/// Files start small, so a quiet peer stays small, and double while they fill quickly.
-const SMALLEST: u64 = 128 << 10;
+/// A file is made for about this long of the log, so that little is written ahead and not used.
+const FILE_LASTS: Duration = Duration::from_secs(1);
+/// Or for one part in this many of the whole log, if that is more, so that a quiet log has few files.
+const FILES: u64 = 32;
+const SMALLEST: u64 = 32 << 10;
 const LARGEST: u64 = 16 << 20;
-const QUICKLY: Duration = Duration::from_secs(2);
 /// Entries that wait for a sync are written early past this many bytes.
 const MAX_UNSYNCED: usize = 2 << 20;
-
-/// The file with the number below which missing batches are known of.
-const ACCEPTED: &str = "accepted";
 
 /// A file that is no longer written.
 struct Full {
@@ -42,75 +48,95 @@ struct Full {
     end: u64,
 }
 
-/// What [`Log::open`] found.
-pub struct Contents {
-    pub segments: Vec<(u64, u32)>,
-    pub damaged: bool,
-    /// Whether the last batch is in a copy of the file that it was written to.
-    pub copied: bool,
-}
-
-pub struct Log {
+/// A log as the last run left it.
+pub struct Stored {
     directory: PathBuf,
-    current: LogFile,
-    started: Instant,
+    origin: Origin,
     full: Vec<Full>,
-    pool: Pool,
-    /// The batch that the next sync writes, and whether it says anything new.
+    batches: Vec<Found>,
     next: Batch,
-    dirty: bool,
-    unsynced: usize,
-    index: Index,
-    buffer: Vec<u8>,
+    /// Whether a batch that was synced is missing.
+    pub is_damaged: bool,
 }
 
-impl Log {
-    /// It may leave out the segments below `from`.
-    pub fn open(data: &Path, from: u64) -> Result<(Log, Contents)> {
+impl Stored {
+    /// It may leave out the segments below `from`, which a checkpoint covers.
+    pub fn read(data: &Path, claim: &Claim, from: Option<u64>) -> Result<Stored> {
         let directory = data.join("log");
         files::make_directory(&directory)?;
-        let Survey { mut full, mut batches, skipped_below } = Survey::of(&directory, from)?;
-        let next = batches.last().map_or_else(Batch::default, |(last, _)| Batch {
+        let origin = Origin::of(&directory, claim)?;
+        let Survey { full, mut batches, skipped_below } =
+            Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
+        let next = batches.last().map_or_else(Batch::default, |Found { batch: last, .. }| Batch {
             sequence: last.sequence + 1,
             floor: last.floor,
             segment: last.segment,
             entries: Vec::new(),
         });
-        let accepted = read_accepted(&directory)?;
-        let last = batches.last().filter(|(last, _)| last.sequence >= accepted);
-        let copied = last.map_or(Ok(false), |(_, extent)| is_copy(&directory, extent.file))?;
+        batches.retain(|found| found.batch.sequence >= next.floor);
+        let checked_from = next.floor.max(skipped_below).max(origin.label.accepted);
+        let checked = batches.iter().filter(|found| found.batch.sequence >= checked_from).count();
+        // A checkpoint never comes without a log.
+        let reached = origin.mark.map_or(from.is_some().into(), |name| name.0);
+        let is_damaged = next.sequence < reached
+            || next.sequence.checked_sub(checked_from) != Some(checked as u64);
+        Ok(Stored { directory, origin, full, batches, next, is_damaged })
+    }
+
+    /// Whether the log is a copy, and so may be old.
+    pub fn is_restored(&self) -> bool {
+        self.origin.is_restored
+    }
+
+    /// Also returns each segment, and the number of its entries. What casts doubt now will not again.
+    pub fn open(self, claim: &Claim) -> Result<(Log, Vec<(u64, u32)>)> {
+        let Stored { directory, mut origin, mut full, batches, next, is_damaged } = self;
+        let is_in_doubt = is_damaged || origin.is_restored;
+        if is_in_doubt {
+            origin.label.accepted = next.sequence;
+        }
+        let mark = match origin.mark {
+            Some(name) if !is_in_doubt => name,
+            _ => origin.mark_anew(&directory, claim, next.sequence)?,
+        };
         for file in full.extract_if(.., |file| file.end <= next.floor) {
             fs::remove_file(&file.path).at(&file.path)?;
         }
-        batches.retain(|(batch, _)| batch.sequence >= next.floor);
-        let checked_from = next.floor.max(skipped_below).max(accepted);
-        let checked = batches.iter().filter(|(batch, _)| batch.sequence >= checked_from).count();
-        let damaged = next.sequence.checked_sub(checked_from) != Some(checked as u64);
-
         let mut index = Index::new(directory.clone());
-        batches.iter().for_each(|(batch, extent)| index.add(batch, *extent));
-        let segments = index.segments();
+        batches.iter().for_each(|found| index.add(&found.batch, found.extent));
+        let (segments, pool) = (index.segments(), Pool::new(directory.clone(), origin.label.log));
         let log = Log {
-            current: LogFile::prepare(&directory, None, SMALLEST)?,
+            current: pool.make(Kind::Log, SMALLEST)?,
+            tail: Tail::new(pool.make(Kind::Tail, tail::SIZE)?),
+            marker: Marker::start(directory, mark)?,
             started: Instant::now(),
             full,
-            pool: Pool::new(directory.clone()),
-            directory,
+            pool,
             next,
             dirty: false,
             unsynced: 0,
             index,
-            buffer: Vec::new(),
         };
-        Ok((log, Contents { segments, damaged, copied }))
+        Ok((log, segments))
     }
+}
 
-    /// The batches that are missing or copied now will not cast doubt again.
-    pub fn accept_gaps(&self) -> Result<()> {
-        let text = format!("{}\n", self.next.sequence);
-        files::replace(&self.directory.join(ACCEPTED), [Ok(text)])
-    }
+pub struct Log {
+    current: LogFile,
+    started: Instant,
+    /// It holds batches of the segment being written only, and `index` has all the others.
+    tail: Tail,
+    full: Vec<Full>,
+    pool: Pool,
+    marker: Marker,
+    /// The batch that the next sync writes, and whether it says anything new.
+    next: Batch,
+    dirty: bool,
+    unsynced: usize,
+    index: Index,
+}
 
+impl Log {
     pub fn append(&mut self, entry: Bytes) -> Result<()> {
         self.dirty = true;
         self.unsynced += entry.len();
@@ -119,21 +145,21 @@ impl Log {
     }
 
     pub fn start_segment(&mut self, segment: u64) -> Result<()> {
-        self.sync()?;
+        self.settle()?;
         (self.next.segment, self.dirty) = (segment, true);
         Ok(())
     }
 
     /// Takes effect with the next sync. The segment being written always stays.
     pub fn prune(&mut self, below: u64) {
-        self.next.floor =
-            self.index.prune(below.min(self.next.segment)).unwrap_or(self.next.sequence);
+        let first = self.index.prune(below.min(self.next.segment)).or(self.tail.first());
+        self.next.floor = first.unwrap_or(self.next.sequence);
         self.dirty = true;
     }
 
     /// A segment's entries from number `from`.
     fn find(&mut self, segment: u64, from: u32) -> Result<Excerpt> {
-        self.sync()?;
+        self.settle()?;
         Ok(self.index.find(segment, from as usize))
     }
 
@@ -142,13 +168,11 @@ impl Log {
         if !std::mem::take(&mut self.dirty) {
             return Ok(());
         }
-        self.make_room()?;
-        self.buffer = self.next.encode(self.current.name.0, std::mem::take(&mut self.buffer));
-        let LogFile { writer, path, name, .. } = &mut self.current;
-        let extent = Extent { file: *name, offset: writer.end(), length: self.buffer.len() };
-        writer.append(&self.buffer).and_then(|()| writer.sync()).at(path)?;
-        self.index.add(&self.next, extent);
+        if !self.tail.push(&self.next)? {
+            self.empty_tail()?;
+        }
         self.next.sequence += 1;
+        self.marker.reach(self.next.sequence);
         self.next.entries.clear();
         self.unsynced = 0;
         for file in self.full.extract_if(.., |file| file.end <= self.next.floor) {
@@ -157,38 +181,45 @@ impl Log {
         Ok(())
     }
 
-    /// Ends with an empty batch, so that damage to the last real one cannot pass for a torn tail.
-    pub fn close(&mut self) -> Result<()> {
-        self.sync()?;
-        self.dirty = self.current.writer.end() > 0;
-        self.sync()
+    pub fn close(mut self) -> Result<()> {
+        self.settle()?;
+        fs::remove_file(&self.tail.file.path).at(&self.tail.file.path)
     }
 
-    /// Moves to the next file if this one is full. If that is not ready, this one grows.
-    fn make_room(&mut self) -> Result<()> {
+    /// Makes everything so far durable, and puts it in the index.
+    fn settle(&mut self) -> Result<()> {
+        self.sync().and_then(|()| self.empty_tail())
+    }
+
+    fn empty_tail(&mut self) -> Result<()> {
+        let Some(first) = self.tail.first() else { return Ok(()) };
+        self.make_room(first)?;
+        self.tail.move_to(&mut self.current, |batch, extent| self.index.add(batch, extent))
+    }
+
+    /// Moves to the next file if the batches from `first` do not fit. If that is not ready, this one grows.
+    fn make_room(&mut self, first: u64) -> Result<()> {
         let (size, used) = (self.current.size, self.current.writer.end());
-        if used > size / 4 {
-            let busy = self.started.elapsed() < QUICKLY;
-            self.pool.order(if busy { 2 * size } else { size }.clamp(SMALLEST, LARGEST))?;
+        let needed = used + self.tail.bytes();
+        if needed > size / 2 {
+            let least = self.full.iter().map(|file| file.size).sum::<u64>() / FILES;
+            self.pool.order(next_size(size, needed, self.started.elapsed(), least))?;
         }
-        if used + self.unsynced as u64 >= size
+        if needed > size
             && let Some(next) = self.pool.collect()?
         {
             let LogFile { path, .. } = std::mem::replace(&mut self.current, next);
-            self.full.push(Full { path, size: size.max(used), end: self.next.sequence });
+            self.full.push(Full { path, size: size.max(used), end: first });
             self.started = Instant::now();
         }
         Ok(())
     }
 }
 
-fn is_copy(directory: &Path, name: Name) -> Result<bool> {
-    let Name(_, Some(expected)) = name else { return Ok(false) };
-    Ok(origin::fingerprint(&name.path(directory, pool::EXTENSION))? != expected)
-}
-
-fn read_accepted(directory: &Path) -> Result<u64> {
-    let path = directory.join(ACCEPTED);
-    let text = fs::read(&path).or_else(|error| files::unless_gone(error).map(|()| Vec::new()));
-    Ok(String::from_utf8_lossy(&text.at(&path)?).trim().parse().unwrap_or(0))
+/// The size for the file after one of `size` that has taken `used` bytes in the time `taken`. A burst
+/// or a lull changes it only so much.
+fn next_size(size: u64, used: u64, taken: Duration, least: u64) -> u64 {
+    let wanted = (used as f64 * FILE_LASTS.div_duration_f64(taken)) as u64;
+    let size = if wanted < size / 4 { size / 2 } else { wanted.clamp(size, 4 * size) };
+    size.max(least).next_power_of_two().clamp(SMALLEST, LARGEST)
 }

@@ -1,7 +1,6 @@
 //! Log files that are written in advance or reused. Overwriting changes no file metadata, so a
 //! sync costs a third of what it does on a growing file.
 
-use super::origin;
 use super::writer::Writer;
 use crate::error::{At, Result};
 use crate::files::{self, Name};
@@ -10,32 +9,73 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-/// A file is named by its tag and its fingerprint. Those of disk version 1 have only the tag.
-pub const EXTENSION: &str = "log";
 /// Pruned files kept for reuse. More are deleted.
 const MAX_FREE: usize = 64;
 /// A new file is written in pieces of this size, so that a sync never queues behind much.
 const PIECE: u64 = 256 << 10;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Log,
+    Tail,
+}
+
+impl Kind {
+    fn extension(self) -> &'static str {
+        match self {
+            Kind::Log => "log",
+            Kind::Tail => "tail",
+        }
+    }
+}
+
+/// A file is named by its tag and its log's number. Earlier disk versions had no such number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileName {
+    pub name: Name,
+    pub kind: Kind,
+}
+
+impl FileName {
+    pub fn all(directory: &Path) -> Result<Vec<FileName>> {
+        let mut all = Vec::new();
+        for kind in [Kind::Log, Kind::Tail] {
+            let names = files::names(directory, kind.extension())?;
+            all.extend(names.into_iter().map(|name| FileName { name, kind }));
+        }
+        Ok(all)
+    }
+
+    pub fn tag(self) -> [u8; 8] {
+        self.name.0.to_be_bytes()
+    }
+
+    pub fn path(self, directory: &Path) -> PathBuf {
+        self.name.path(directory, self.kind.extension())
+    }
+}
+
 /// A file with a durable name and room for `size` bytes.
 pub struct LogFile {
     pub writer: Writer,
     pub path: PathBuf,
-    pub name: Name,
+    pub name: FileName,
     pub size: u64,
 }
 
 impl LogFile {
-    /// Reuses `old` under a new tag, or else writes a file of `size` bytes.
-    pub fn prepare(directory: &Path, old: Option<PathBuf>, size: u64) -> Result<LogFile> {
-        let draft = directory.join("draft");
+    /// Reuses `old` as `name`, or else writes a file of `size` bytes.
+    fn prepare(
+        directory: &Path,
+        name: FileName,
+        old: Option<PathBuf>,
+        size: u64,
+    ) -> Result<LogFile> {
+        let (draft, path) = (directory.join("draft"), name.path(directory));
         if old.is_none() {
             write_zeros(&draft, size).at(&draft)?;
         }
-        let source = old.unwrap_or(draft);
-        let name = Name(rand::random(), Some(origin::fingerprint(&source)?));
-        let path = name.path(directory, EXTENSION);
-        files::rename(&source, &path)?;
+        files::rename(&old.unwrap_or(draft), &path)?;
         let (writer, size) = (Writer::open(&path).at(&path)?, fs::metadata(&path).at(&path)?.len());
         Ok(LogFile { writer, path, name, size })
     }
@@ -54,13 +94,23 @@ fn write_zeros(path: &Path, size: u64) -> io::Result<()> {
 /// Gets the next file ready on another thread, so that no sync waits for it.
 pub struct Pool {
     directory: PathBuf,
+    log: u64,
     free: Vec<(PathBuf, u64)>,
     next: Option<JoinHandle<Result<LogFile>>>,
 }
 
 impl Pool {
-    pub fn new(directory: PathBuf) -> Pool {
-        Pool { directory, free: Vec::new(), next: None }
+    pub fn new(directory: PathBuf, log: u64) -> Pool {
+        Pool { directory, log, free: Vec::new(), next: None }
+    }
+
+    fn new_name(&self, kind: Kind) -> FileName {
+        FileName { name: Name(rand::random(), Some(self.log)), kind }
+    }
+
+    /// Writes a file on this thread. None may be on its way.
+    pub fn make(&self, kind: Kind, size: u64) -> Result<LogFile> {
+        LogFile::prepare(&self.directory, self.new_name(kind), None, size)
     }
 
     /// Takes a file of `size` bytes that holds only pruned batches.
@@ -73,14 +123,14 @@ impl Pool {
         if self.next.is_some() {
             return Ok(());
         }
-        let suits = |old: &(PathBuf, u64)| (size..2 * size).contains(&old.1);
+        let suits = |old: &(PathBuf, u64)| (size / 2..=2 * size).contains(&old.1);
         let mut surplus: Vec<_> = self.free.extract_if(.., |old| !suits(old)).collect();
         let old = self.free.pop().map(|old| old.0);
         surplus.extend(self.free.drain(MAX_FREE.min(self.free.len())..));
-        let directory = self.directory.clone();
+        let (directory, name) = (self.directory.clone(), self.new_name(Kind::Log));
         let work = move || {
             surplus.iter().try_for_each(|(path, _)| fs::remove_file(path).at(path))?;
-            LogFile::prepare(&directory, old, size)
+            LogFile::prepare(&directory, name, old, size)
         };
         let thread = thread::Builder::new().name("log-spare".into()).spawn(work);
         self.next = Some(thread.at(&self.directory)?);

@@ -80,6 +80,6 @@ impl SharedLog {
     }
 
     pub fn close(&mut self) -> Result<()> {
-        self.log.take().map_or(Ok(()), |mut log| log.close())
+        self.log.take().map_or(Ok(()), Log::close)
     }
 }

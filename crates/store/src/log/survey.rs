@@ -1,10 +1,10 @@
 //! Finds the batches in a log's files at the start. One file is in memory at a time.
 
 use super::Full;
-use super::batch::{self, Batch, Extent};
-use super::pool::EXTENSION;
+use super::batch::{self, Found};
+use super::pool::{FileName, Kind};
 use crate::direct::DirectReader;
-use crate::error::{At, Result};
+use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,18 +13,17 @@ use std::path::Path;
 
 pub struct Survey {
     pub full: Vec<Full>,
-    /// Every whole batch that was looked for, in order.
-    pub batches: Vec<(Batch<()>, Extent)>,
+    /// Every whole batch that was looked for, once and in order.
+    pub batches: Vec<Found>,
     pub skipped_below: u64,
 }
 
 impl Survey {
     /// Reads only the first batch of a file that holds nothing of segment `from` or later.
-    pub fn of(directory: &Path, from: u64) -> Result<Survey> {
-        let names = files::names(directory, EXTENSION)?;
+    pub fn of(directory: &Path, names: &[FileName], from: u64) -> Result<Survey> {
         let mut early = Vec::new();
-        for &name in &names {
-            let path = name.path(directory, EXTENSION);
+        for &name in names.iter().filter(|name| name.kind == Kind::Log) {
+            let path = name.path(directory);
             let first = File::open(&path).and_then(|file| batch::first(name, &file)).at(&path)?;
             early.extend(first.filter(|batch| batch.segment < from).map(|b| (b.sequence, name)));
         }
@@ -32,15 +31,15 @@ impl Survey {
         let skipped: BTreeMap<_, _> = early.windows(2).map(|pair| (pair[0].1, pair[1].0)).collect();
 
         let (mut full, mut batches, mut contents) = (Vec::new(), Vec::new(), Vec::new());
-        for name in names {
-            let path = name.path(directory, EXTENSION);
+        for &name in names {
+            let path = name.path(directory);
             if let Some(&end) = skipped.get(&name) {
                 full.push(Full { size: fs::metadata(&path).at(&path)?.len(), path, end });
                 continue;
             }
             read_whole(&path, &mut contents).at(&path)?;
             let found = batch::scan(name, &contents);
-            let end = found.last().map_or(0, |(batch, _)| batch.sequence + 1);
+            let end = found.iter().map(|found| found.batch.sequence + 1).max().unwrap_or(0);
             full.push(Full { path, size: contents.len() as u64, end });
             batches.extend(found);
         }
@@ -48,8 +47,18 @@ impl Survey {
         if let Some(Full { path, .. }) = full.iter().max_by_key(|file| file.end) {
             File::open(path).and_then(|file| file.sync_data()).at(path)?;
         }
-        batches.sort_by_key(|(batch, _)| batch.sequence);
-        Ok(Survey { full, batches, skipped_below: skipped.into_values().max().unwrap_or(0) })
+        let skipped_below = skipped.into_values().max().unwrap_or(0);
+        batches.retain(|found| found.batch.sequence >= skipped_below);
+        batches.sort_by_key(|found| (found.batch.sequence, found.extent.file.kind));
+        let clash =
+            |[a, b]: &&[Found; 2]| a.batch.sequence == b.batch.sequence && a.checksum != b.checksum;
+        if let Some(pair) = batches.array_windows().find(clash) {
+            return Err(StoreError::TwoLogs(
+                pair.each_ref().map(|it| it.extent.file.path(directory)),
+            ));
+        }
+        batches.dedup_by_key(|found| found.batch.sequence);
+        Ok(Survey { full, batches, skipped_below })
     }
 }
 

@@ -26,6 +26,11 @@ impl Writer {
         self.end
     }
 
+    /// Goes back to the file's start. Nothing in it may be needed any more.
+    pub fn rewind(&mut self) {
+        self.end = 0;
+    }
+
     /// Writes `bytes`, and zeros to the end of their last page.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let pages = self.pages.first(bytes.len().next_multiple_of(PAGE));

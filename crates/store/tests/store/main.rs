@@ -1,6 +1,8 @@
 //! The store through its public calls, with real files that the tests then damage.
 
 mod history;
+mod packing;
+mod strays;
 
 use bytes::Bytes;
 use harbourline_store::{HistoryReader, Options, Store, StoreError};
@@ -82,6 +84,17 @@ fn files(directory: &Path) -> Vec<PathBuf> {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
+fn with_extension(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let has_it = |path: &PathBuf| path.extension().is_some_and(|it| it == extension);
+    files(directory).into_iter().filter(has_it).collect()
+}
+
+/// A running store may rename a file meanwhile, which is then left out.
+fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let read = |path: PathBuf| fs::read(&path).ok().map(|bytes| (path, bytes));
+    files(directory).into_iter().filter_map(read).collect()
+}
+
 fn size(directory: &Path) -> u64 {
     files(directory).iter().map(|path| fs::metadata(path).map_or(0, |file| file.len())).sum()
 }
@@ -107,10 +120,18 @@ fn cut_after_three_syncs() -> TempDir {
     let directory = tempdir().unwrap();
     let mut disk = open(&directory).0;
     (0..3).for_each(|name| disk.write(item(name, 100)));
-    let log = files(&directory.path().join("log")).pop().unwrap();
-    let before_the_stop = fs::read(&log).unwrap();
+    let log = directory.path().join("log");
+    let before_the_stop = contents(&log);
     disk.store.close();
-    fs::write(log, before_the_stop).unwrap();
+    let mark = with_extension(&log, "mark").remove(0);
+    for (path, bytes) in before_the_stop {
+        if path.extension() != mark.extension() {
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    // The last sync is to be torn, so the mark cannot have heard of it.
+    let fingerprint = mark.to_str().unwrap().rsplit_once('-').unwrap().1;
+    fs::rename(&mark, log.join(format!("{:020}-{fingerprint}", 2))).unwrap();
     directory
 }
 
@@ -260,7 +281,12 @@ fn a_directory_that_is_restored_from_a_copy_is_in_doubt_and_a_renamed_one_is_not
         ("cp -a data old", "cp -a old/. data", true),
         ("tar cf old.tar data", "tar xf old.tar", true),
         ("cp -a data/log old", "rm -r data/log; mv old data/log", true),
+        ("cp -a data/log old", "cp -a old/*.log data/log; rm data/log/*.mark", true),
+        ("ls data/log/*.log > old", "ls data/log/*.log | grep -vFf old | xargs rm", true),
         ("true", "mv data elsewhere; mv elsewhere data", false),
+        ("true", "tar cf new.tar --atime-preserve data", false),
+        ("true", "chmod -R g+r data; chown -R $(id -u) data; find data -exec touch {} +", false),
+        ("true", "cp -al data linked", false),
     ] {
         let root = tempdir().unwrap();
         let run = |entry: Option<u64>| {
@@ -289,13 +315,13 @@ fn an_older_disk_is_relabelled_and_a_newer_one_is_refused_untouched() {
         let line = format!("format {version}, network {}, peer {}", Digest::ZERO, PeerId(0));
         format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))
     };
-    fs::write(&path, label(3)).unwrap();
+    fs::write(&path, label(4)).unwrap();
     let refusal = try_open(directory.path(), 0).err().unwrap().to_string();
-    assert!(refusal.contains("has disk version 3, and this program reads up to 2"), "{refusal}");
-    assert_eq!(fs::read_to_string(&path).unwrap(), label(3));
+    assert!(refusal.contains("has disk version 4, and this program reads up to 3"), "{refusal}");
+    assert_eq!(fs::read_to_string(&path).unwrap(), label(4));
     fs::write(&path, label(1)).unwrap();
     assert!(!open(&directory).1.damaged);
-    assert_eq!(fs::read_to_string(&path).unwrap(), label(2));
+    assert_eq!(fs::read_to_string(&path).unwrap(), label(3));
 }
 
 #[test]
@@ -358,7 +384,7 @@ fn log_files_that_the_checkpoint_covers_are_not_read_but_are_still_pruned() {
     disk.store.submit(DiskOp::Prune(4));
     disk.store.close();
     open(&directory).0.store.close();
-    assert_eq!(files(&log).len(), 4);
+    assert_eq!((with_extension(&log, "log").len(), files(&log).len()), (4, 5));
     flip(&log, &item(41, 100));
     assert!(open(&directory).1.damaged);
 }

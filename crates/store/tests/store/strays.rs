@@ -1,0 +1,90 @@
+//! Files of other peers, and of this peer's earlier lives, in a data directory.
+
+use crate::*;
+
+/// Writes `count` segments of one entry each, prunes all but the last two, and saves a checkpoint.
+fn fill(directory: &Path, peer: u16, first: u64, count: u64) {
+    let mut disk = try_open(directory, peer).unwrap().0;
+    for segment in 1..=count {
+        disk.store.submit(DiskOp::StartSegment(segment));
+        disk.store.submit(DiskOp::Prune(segment - 1));
+        disk.write(item(first + segment, 100));
+    }
+    disk.save(count);
+    disk.store.close();
+}
+
+#[test]
+fn files_of_another_peer_or_an_earlier_log_are_set_aside_and_cost_nothing() {
+    for (peer, count, copy, strays) in [
+        (4, 30, "cp other/log/*.log own/log", 1),
+        (4, 2, "mv other/log/*.log own/log", 1),
+        (1, 30, "cp other/log/* own/log", 2),
+        (1, 30, "cp other/checkpoints/* own/checkpoints", 1),
+        (0, 30, "cp other/log/*.log own/log", 1),
+    ] {
+        let (own, root) = (tempdir().unwrap(), tempdir().unwrap());
+        fill(own.path(), 0, 0, 3);
+        fill(&root.path().join("other"), peer, 100, count);
+        // Only one of its files holds anything that is not pruned.
+        let other = root.path().join("other/log");
+        let holds_last = |bytes: &[u8]| bytes.windows(100).any(|it| it == item(100 + count, 100));
+        for path in with_extension(&other, "log") {
+            if !holds_last(&fs::read(&path).unwrap()) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        std::os::unix::fs::symlink(own.path(), root.path().join("own")).unwrap();
+        shell(root.path(), copy);
+
+        let found = open(&own).1;
+        assert_eq!(found.log, [2, 3].map(|n| (n, vec![item(n, 100)])), "{copy}");
+        assert_eq!((found.checkpoint.unwrap().id, found.damaged), (3, false), "{copy}");
+        let aside =
+            ["log", "checkpoints"].map(|it| with_extension(&own.path().join(it), "foreign"));
+        assert_eq!(aside.concat().len(), strays, "{copy}");
+    }
+}
+
+#[test]
+fn a_log_that_is_replaced_by_another_peers_or_is_gone_is_not_used_and_casts_doubt() {
+    for change in ["rm -r own/log; mv other/log own/log", "rm -r own/log"] {
+        let root = tempdir().unwrap();
+        fill(&root.path().join("own"), 0, 0, 3);
+        fill(&root.path().join("other"), 4, 100, 30);
+        shell(root.path(), change);
+        let recovered = try_open(&root.path().join("own"), 0).unwrap().1;
+        assert!(recovered.damaged && recovered.log.is_empty(), "{change}");
+    }
+}
+
+#[test]
+fn two_logs_that_no_mark_tells_apart_are_refused_by_name() {
+    let root = tempdir().unwrap();
+    fill(&root.path().join("own"), 0, 0, 3);
+    fill(&root.path().join("other"), 4, 100, 3);
+    shell(root.path(), "cp other/log/*.log own/log; rm own/log/*.mark");
+    let refusal = try_open(&root.path().join("own"), 0).err().unwrap().to_string();
+    let is_named = |path: &PathBuf| refusal.contains(path.file_name().unwrap().to_str().unwrap());
+    assert!(files(&root.path().join("other/log")).iter().any(is_named), "{refusal}");
+}
+
+#[test]
+fn a_copy_over_the_files_of_a_run_that_was_then_killed_casts_doubt() {
+    let root = tempdir().unwrap();
+    let log = root.path().join("data/log");
+    let mut disk = try_open(&root.path().join("data"), 0).unwrap().0;
+    disk.write(item(1, 100));
+    let backup = contents(&log);
+    disk.write(item(2, 100));
+    let has_reached = |mark: &PathBuf| mark.to_str().unwrap().contains("00000000002-");
+    while !with_extension(&log, "mark").iter().any(has_reached) {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    disk.store.close();
+    // As `rsync --inplace` would, but even with no mark of its own.
+    for (path, bytes) in backup.iter().filter(|(path, _)| path.extension().unwrap() != "mark") {
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(try_open(&root.path().join("data"), 0).unwrap().1.damaged);
+}
