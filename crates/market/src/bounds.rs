@@ -1,6 +1,6 @@
 //! The ledger's own limits. They shape its records, so every member of a group must share them.
 
-use harbourline_types::Millis;
+use harbourline_types::{Genesis, Millis, fixture};
 
 /// How much a group holds before more takes a bond (O13).
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,24 @@ impl Room {
         free_transfer_ids: 4_000_000,
         listed_dust: 256,
     };
+
+    /// Only a test network can have other room than the standard.
+    pub fn of(genesis: &Genesis) -> Room {
+        let room = Room::STANDARD;
+        if !(genesis.test_network && genesis.name == fixture::CROWDED) {
+            return room;
+        }
+        Room {
+            free_orders: room.free_orders / 4_000,
+            most_orders: room.most_orders / 4_000,
+            free_accounts: room.free_accounts / 4_000,
+            free_settings: room.free_settings / 4_000,
+            unbacked_settings: room.unbacked_settings / 4_000,
+            free_order_ids: room.free_order_ids / 4_000,
+            free_transfer_ids: room.free_transfer_ids / 4_000,
+            ..room
+        }
+    }
 }
 
 /// Open orders of one account in one group.

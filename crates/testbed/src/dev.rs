@@ -41,6 +41,9 @@ pub struct Args {
     /// Spread each group over three sites, and hold each frame between two of them for this long.
     #[arg(long, value_name = "MS")]
     pub site_delay_ms: Option<u16>,
+    /// Give each group a 4,000th of the usual free room, to see how a program meets bonds.
+    #[arg(long)]
+    pub crowded: bool,
 }
 
 /// Runs the `dev` command.
@@ -52,7 +55,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let temporary = tempfile::Builder::new().prefix("harbourline-").tempdir()?;
     let (dir, _lock) = network::clear_folder(args.dir.as_deref().unwrap_or(temporary.path()))?;
 
-    let setup = Reader::new(SETUP.as_bytes())?.setup().clone();
+    let mut setup = Reader::new(SETUP.as_bytes())?.setup().clone();
+    if args.crowded {
+        setup.name = fixture::CROWDED.into();
+    }
     let (listeners, ports) = ports::listeners(LOOPBACK, setup.peers(), true)?;
     let addresses: Vec<_> = listeners.iter().map(|listeners| listeners.link.to_string()).collect();
     let carol = Some(fixture::trader_key(2).public());

@@ -13,6 +13,9 @@ fn key(role: &str, number: u64) -> SecretKey {
     SecretKey::from_seed(Digest::of(format!("harbourline test {role} {number}").as_bytes()).0)
 }
 
+/// The name of a test network whose groups have little free room, so that it can be filled (O13).
+pub const CROWDED: &str = "crowded";
+
 /// The key of a test network's peer.
 pub fn peer_key(peer: PeerId) -> SecretKey {
     key("peer", peer.0.into())

@@ -220,7 +220,7 @@ impl Parts {
             core: self.head.core,
             scratch: Default::default(),
             usable: Default::default(),
-            room: Room::STANDARD,
+            room: Room::of(&genesis),
             genesis,
             group,
         }
