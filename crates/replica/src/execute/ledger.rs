@@ -2,6 +2,10 @@
 //!
 //! A large commit is executed on another thread, while the next is checked and voted on. The next is
 //! handed over before that thread needs it, so that it never waits for a busy event loop.
+//!
+//! A commit with no inputs is never worth a job. It goes with the next that has some, or is applied
+//! here once the other thread is done. A member that is behind then gains on a group that runs empty
+//! rounds, however long a job takes.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,8 +19,8 @@ use harbourline_types::{
 use crate::block::EpochRound;
 use crate::order::{Commit, Order};
 
-/// Commits that may be with the other thread: in all, and those that have inputs.
-const MOST_COMMITS: usize = 6;
+/// Commits whose results may be still to come: in all, and those that have inputs.
+const MOST_COMMITS: usize = 64;
 const MOST_WITH_INPUTS: usize = 2;
 
 /// The machine, and the height of the last commit that gave records.
@@ -39,6 +43,8 @@ pub struct Execution<M> {
     ledger: Arc<Mutex<Ledger<M>>>,
     /// Each commit's round, and whether it has inputs.
     under_way: VecDeque<(EpochRound, bool)>,
+    /// The last of them, which have no inputs and are in no job.
+    held: VecDeque<Commit>,
     /// Set if what follows the last of them depends on its result.
     must_drain: bool,
     last_ended: Micros,
@@ -77,11 +83,17 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
     ledger.lock().expect("a panic in the machine stops the peer")
 }
 
+fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
+    let records = lock(ledger).apply(&commit);
+    Applied::new(records, commit)
+}
+
 impl<M: Machine> Execution<M> {
     /// `machine` is the state at `height`.
     pub fn new(group: GroupId, machine: M, height: Height) -> Self {
         let ledger = Arc::new(Mutex::new(Ledger::new(group, machine, height)));
-        Execution { ledger, under_way: VecDeque::new(), must_drain: false, last_ended: 0 }
+        let (under_way, held) = Default::default();
+        Execution { ledger, under_way, held, must_drain: false, last_ended: 0 }
     }
 
     /// Waits for a commit that is being applied.
@@ -99,21 +111,33 @@ impl<M: Machine> Execution<M> {
         self.must_drain || self.under_way.len() >= MOST_COMMITS || with_inputs >= MOST_WITH_INPUTS
     }
 
-    /// The work of executing `commit`. It must run after all work given out before it.
-    pub fn work(&self, commit: Commit) -> impl FnOnce() -> Applied + Send + use<M> {
-        let ledger = self.ledger.clone();
-        move || {
-            let records = lock(&ledger).apply(&commit);
-            Applied::new(records, commit)
-        }
+    /// Executes `commit` on this thread, while no other has work.
+    pub fn apply(&self, commit: Commit) -> Applied {
+        apply(&self.ledger, commit)
     }
 
-    /// Notes that `commit` goes to the other thread. Nothing follows one that may end the epoch, or
-    /// that a checkpoint is to hold, until its result is back.
-    pub fn begin(&mut self, commit: &Commit, before_checkpoint: bool) {
+    /// The next held commit's result, once the other thread has no more work.
+    pub fn apply_held(&mut self) -> Option<Applied> {
+        let commit = (self.held.len() == self.under_way.len()).then(|| self.held.pop_front())??;
+        Some(self.apply(commit))
+    }
+
+    /// Takes `commit` for later, and gives any job for the other thread, which must run after all
+    /// earlier ones. Nothing follows a commit that may end the epoch, or that a checkpoint is to
+    /// hold, until its result is back.
+    pub fn begin(
+        &mut self,
+        commit: Commit,
+        before_checkpoint: bool,
+    ) -> Option<impl FnOnce() -> Vec<Applied> + Send + use<M>> {
         let approves = |(_, input): &(Seat, Input)| matches!(input, Input::Approval(_));
         self.must_drain = before_checkpoint || commit.inputs.iter().any(approves);
-        self.under_way.push_back((commit.round, !commit.inputs.is_empty()));
+        let has_inputs = !commit.inputs.is_empty();
+        self.under_way.push_back((commit.round, has_inputs));
+        self.held.push_back(commit);
+        let (commits, ledger) =
+            has_inputs.then(|| (std::mem::take(&mut self.held), self.ledger.clone()))?;
+        Some(move || commits.into_iter().map(|commit| apply(&ledger, commit)).collect())
     }
 
     /// Notes a result, and gives the time that it took. `None` if a checkpoint has overtaken it.

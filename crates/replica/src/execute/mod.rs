@@ -39,7 +39,7 @@ pub enum Outcome {
     Applied(Applied),
     /// The machine had nothing to do.
     Idle,
-    /// Another thread has it, and gives its result to [`Executor::returned`].
+    /// Its result comes later, from a job or from [`Executor::apply_held`].
     Away,
 }
 
@@ -93,18 +93,26 @@ impl<M: Machine> Executor<M> {
     ) -> Outcome {
         let is_needed = self.idle_ledger().is_none_or(|ledger| ledger.needs(&commit));
         cx.counters.wrong_guesses += u64::from(self.speculation.decided(&commit, is_needed));
-        if self.is_busy() || (may_leave && commit.bytes >= cx.settings.large_commit_bytes) {
-            self.execution.begin(&commit, before_checkpoint);
-            cx.execute(self.execution.work(commit));
+        let is_large = !commit.inputs.is_empty() && commit.bytes >= cx.settings.large_commit_bytes;
+        if self.is_busy() || (may_leave && is_large) {
+            self.execution
+                .begin(commit, before_checkpoint)
+                .into_iter()
+                .for_each(|job| cx.execute(job));
             Outcome::Away
         } else if is_needed {
-            Outcome::Applied(self.execution.work(commit)())
+            Outcome::Applied(self.execution.apply(commit))
         } else {
             Outcome::Idle
         }
     }
 
-    /// Notes a result from the other thread, and gives the time that it took. `None` if a checkpoint
+    /// The result of a commit that has waited only for the other thread to finish.
+    pub fn apply_held(&mut self) -> Option<Applied> {
+        self.execution.apply_held()
+    }
+
+    /// Notes a result that has come later, and gives the time that it took. `None` if a checkpoint
     /// has overtaken it.
     pub fn returned(&mut self, cx: &Context, applied: &Applied) -> Option<Micros> {
         self.execution.end(&applied.commit, cx.now.monotonic)

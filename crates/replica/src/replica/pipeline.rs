@@ -58,8 +58,15 @@ impl<M: Machine> Replica<M> {
         true
     }
 
-    /// Takes a result from the other thread.
-    pub(super) fn on_applied(&mut self, applied: Applied) {
+    /// Takes the results of a job from the other thread.
+    pub(super) fn on_executed(&mut self, results: Vec<Applied>) {
+        results.into_iter().for_each(|applied| self.on_applied(applied));
+        while let Some(applied) = self.executor.apply_held() {
+            self.on_applied(applied);
+        }
+    }
+
+    fn on_applied(&mut self, applied: Applied) {
         let Some(took) = self.executor.returned(&self.cx, &applied) else { return };
         let took = Some(took).filter(|_| !applied.commit.inputs.is_empty());
         took.into_iter().for_each(|took| self.cx.stages.execute.record(0, took));

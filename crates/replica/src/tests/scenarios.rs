@@ -569,3 +569,21 @@ fn mangled_messages_from_one_member_change_nothing() {
     assert_eq!(samples.len(), 7, "a kind of message was not tried");
     world.settle(&SOUND, false);
 }
+
+/// A member that gave each round a job would never gain on a group whose rounds are as quick as its jobs.
+#[test]
+fn a_member_that_catches_up_spends_no_job_on_a_round_with_no_inputs() {
+    let settings = Settings { large_commit_bytes: 1, ..Settings::default() };
+    let mut world = World::running(1, Conditions { settings, ..Conditions::default() });
+    world.crash(2);
+    const INPUTS: u64 = 12;
+    for _ in 0..INPUTS {
+        world.submit(0, Urgency::Urgent);
+        world.run_for(SECOND);
+    }
+    let before = world.executions;
+    world.start(2);
+    world.settle(&ALL, false);
+    assert!(world.replica(2).status().decided_round >= 2 * INPUTS);
+    assert_eq!(world.executions - before, INPUTS);
+}

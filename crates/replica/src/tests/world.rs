@@ -106,6 +106,8 @@ pub struct World {
     /// When each input was first submitted, and to which process last.
     pub submitted: Vec<(Micros, usize)>,
     pub messages: u64,
+    /// Jobs that have gone to an executing thread.
+    pub executions: u64,
     verifier: Verifier,
     links: BTreeMap<(usize, usize), Link>,
     agenda: BTreeMap<(Micros, u64), (usize, u64, Delivery)>,
@@ -126,6 +128,7 @@ impl World {
             checker: Checker::default(),
             submitted: Vec::new(),
             messages: 0,
+            executions: 0,
             links: BTreeMap::new(),
             agenda: BTreeMap::new(),
             sequence: 0,
@@ -354,7 +357,9 @@ impl World {
                 }
                 Event::Disk(op @ DiskOp::Doubt(_)) => drop(self.processes[p].disk.apply(op)),
                 Event::Disk(op) => self.write(p, op),
-                Event::Job(job) | Event::Execute(job) => {
+                Event::Job(job) => self.in_background(p, Background::Job(job)),
+                Event::Execute(job) => {
+                    self.executions += 1;
                     self.in_background(p, Background::Job(job))
                 }
                 Event::Certified(certified) => {
