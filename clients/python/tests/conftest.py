@@ -1,5 +1,6 @@
 """A real network from `harbourline dev`, and traders with fresh accounts on it."""
 
+import asyncio
 import json
 import os
 import signal
@@ -16,10 +17,18 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from liar import Liar
 
+import harbourline.ccxt.pro
 from harbourline import Client, Key, Network
 
 BINARY = os.environ.get("HARBOURLINE", str(Path(__file__).parents[3] / "target/debug/harbourline"))
 NewTrader = Callable[..., Awaitable[Client]]
+
+
+def run(*arguments: object, check: bool = True, cwd: Path | None = None) -> str:
+    command = [BINARY, *map(str, arguments)]
+    return subprocess.run(
+        command, check=check, cwd=cwd, stdout=subprocess.PIPE, text=True, timeout=60
+    ).stdout
 
 
 class Dev:
@@ -80,6 +89,37 @@ async def trader(dev: Dev) -> AsyncIterator[NewTrader]:
             stack.push_async_callback(tidy.cancel_all_orders)
             client = Client(dev.network, urls or dev.urls, key, **options)
             return await stack.enter_async_context(client)
+
+        yield make
+
+
+async def until(watch: Callable[[], Any], is_enough: Callable[[list[Any]], Any]) -> list[Any]:
+    """What a `watch_*` call gives, until that is enough."""
+    rows: list[Any] = []
+    async with asyncio.timeout(60):
+        while not is_enough(rows):
+            rows += await watch()
+    return rows
+
+
+def secret(client: Client) -> str:
+    return bytes(client._sender._key._key).hex()
+
+
+def ccxt_config(dev: Dev, client: Client, **options: Any) -> dict[str, Any]:
+    where = {"genesis": str(dev.genesis), "brokers": dev.urls}
+    return {"secret": secret(client), "options": where | options}
+
+
+@pytest.fixture
+async def exchange(dev: Dev, trader: NewTrader) -> AsyncIterator[Callable[..., Any]]:
+    """Makes CCXT's streaming class for a funded trader."""
+    async with AsyncExitStack() as stack:
+
+        async def make(**options: Any) -> Any:
+            made = harbourline.ccxt.pro.harbourline(ccxt_config(dev, await trader(), **options))
+            made.timeout_on_exit = 0
+            return await stack.enter_async_context(made)
 
         yield make
 

@@ -4,8 +4,8 @@ import asyncio
 import importlib
 import subprocess
 import sys
-from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, closing
+from collections.abc import Callable
+from contextlib import closing
 from decimal import Decimal as D
 from pathlib import Path
 from typing import Any
@@ -14,7 +14,7 @@ import ccxt
 import pytest
 from ccxt.base import types
 from ccxt.test.exchange import base as checks
-from conftest import Dev, NewTrader
+from conftest import Dev, NewTrader, ccxt_config, secret
 from liar import Liar
 
 import harbourline as hl
@@ -24,29 +24,8 @@ import harbourline.ccxt.pro
 MARKET = "BTC/EUR"
 
 
-def secret(client: hl.Client) -> str:
-    return bytes(client._sender._key._key).hex()
-
-
-def config(dev: Dev, client: hl.Client, **options: Any) -> dict[str, Any]:
-    where = {"genesis": str(dev.genesis), "brokers": dev.urls}
-    return {"secret": secret(client), "options": where | options}
-
-
-@pytest.fixture
-async def exchange(dev: Dev, trader: NewTrader) -> AsyncIterator[Callable[..., Any]]:
-    async with AsyncExitStack() as stack:
-
-        async def make(**options: Any) -> Any:
-            made = harbourline.ccxt.pro.harbourline(config(dev, await trader(), **options))
-            made.timeout_on_exit = 0
-            return await stack.enter_async_context(made)
-
-        yield make
-
-
 async def test_the_sync_class_passes_the_tests_of_ccxt(dev: Dev, trader: NewTrader) -> None:
-    maker, settings = await trader(), config(dev, await trader())
+    maker, settings = await trader(), ccxt_config(dev, await trader())
     await maker.create_order(MARKET, "limit", "sell", 1, 60_100)
     await maker.create_order(MARKET, "limit", "buy", 1, 59_900)
 
@@ -129,7 +108,7 @@ async def test_errors_are_those_of_ccxt(
     with pytest.raises(ccxt.OrderNotFound):
         await other.cancel_orders([ask["id"]])
 
-    settings = config(dev, await trader(), brokers=[liar.url]) | {"timeout": 2000}
+    settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 2000}
     liar.lie = lambda answer: answer if "balances" in answer else None
     async with harbourline.ccxt.pro.harbourline(settings) as deaf:
         with pytest.raises(ccxt.RequestTimeout):

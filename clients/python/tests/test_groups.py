@@ -8,6 +8,8 @@ from typing import Any
 
 from conftest import Dev, NewTrader
 
+import harbourline as hl
+from harbourline.answers import Answer
 from harbourline.clock import Instant
 
 MARKET, BTC, EUR, EVERYONE = "BTC/EUR", range(4), range(4, 8), range(12)
@@ -41,6 +43,32 @@ async def test_a_read_names_the_fills_that_it_leaves_out(dev: Dev, trader: NewTr
     after = await taker.fetch_balance()
     assert after["EUR"].consistent
     assert after["EUR"].total + 1000 * after["BTC"].total == 102_000
+
+
+async def test_brokers_in_a_split_group_tell_the_cause_in_time(dev: Dev, trader: NewTrader) -> None:
+    """With a timeout of ten minutes, only the limit of 9 s can end these calls."""
+    client, fresh = [await trader(dev.urls[:4], timeout=600) for _ in range(2)]
+    offer = await client.create_order(MARKET, "limit", "sell", "0.1", 9000)
+    await client.fetch_balance()
+    first, second = range(2), range(2, 4)
+    with (
+        fault(dev, first, "filter", {"deaf_to": [*second], "mute_to": [*second]}, {}),
+        fault(dev, second, "filter", {"deaf_to": [*first], "mute_to": [*first]}, {}),
+    ):
+        calls = (
+            client.create_order(MARKET, "limit", "sell", "0.2", 9000),
+            client.cancel_order(offer.id),
+            client.edit_order(offer.id, MARKET, "limit", "sell", price=9010),
+            fresh.create_order(MARKET, "limit", "sell", "0.2", 9000),
+        )
+        order, cancel, *unsent = await asyncio.wait_for(
+            asyncio.gather(*calls, return_exceptions=True), 10
+        )
+    assert [type(each) for each in (order, cancel)] == [hl.CutOff] * 2
+    assert "cut off from their own group" in str(order) or "cannot reach" in str(order)
+    assert all("nothing was signed" in str(each) for each in unsent)
+    (outcome,) = await client.submit(order.request)
+    assert isinstance(outcome, Answer | hl.NeverRan)
 
 
 async def test_orders_run_after_a_groups_clocks_go_back(dev: Dev, trader: NewTrader) -> None:

@@ -117,10 +117,10 @@ async def test_an_edit_counts_what_has_filled(trader: NewTrader) -> None:
     old = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     await taker.create_order(MARKET, "limit", "buy", "0.4", 1000)
     new = await maker.edit_order(old.id, MARKET, "limit", "sell", 1, 1100)
-    assert (new.amount, new.counted, new.status) == (D("0.6"), D("0.4"), "open")
+    assert (new.amount, new.remaining, new.counted, new.status) == (1, D("0.6"), D("0.4"), "open")
     assert new.replaced == hl.Replaced(old.id, D("0.4"), D(0))
     newer = await maker.edit_order(new.id, MARKET, "limit", "sell", price=1200)
-    assert (newer.amount, newer.counted) == (D("0.6"), D("0.4"))
+    assert (newer.amount, newer.remaining, newer.counted) == (1, D("0.6"), D("0.4"))
     with pytest.raises(hl.Refused, match="already_filled"):
         await maker.edit_order(newer.id, MARKET, "limit", "sell", "0.4")
     full = await maker.edit_order(newer.id, MARKET, "limit", "sell", 1, full_size=True)

@@ -2,6 +2,7 @@
 
 from .client import Client
 from .errors import (
+    AlreadyRan,
     BadRequest,
     CancelFailed,
     Conflict,
@@ -36,11 +37,13 @@ from .results import (
     OrderRequest,
     PublicTrade,
     Replaced,
+    Swept,
     Totals,
     Trade,
 )
 
 __all__ = [
+    "AlreadyRan",
     "BadRequest",
     "Balance",
     "BrokerFee",
@@ -72,6 +75,7 @@ __all__ = [
     "Refused",
     "Replaced",
     "RetiredSigners",
+    "Swept",
     "Totals",
     "Trade",
     "Unavailable",

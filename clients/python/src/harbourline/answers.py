@@ -11,6 +11,7 @@ from .evidence import Evidence
 from .facts import Answer as Answer
 from .facts import Verdict, legs_of, misfits
 from .fills import certify
+from .steps import Stage
 from .wire import COUNTERSIGNED, Action, Id, Ref, Request, SignedRequest
 
 _ID_KEY = b"harbourline/1 action id........."
@@ -66,6 +67,17 @@ def first_uses(evidence: Evidence, ids: Collection[Id]) -> dict[Id, Id]:
     """For each retry among `ids`, the action that ran under its client id (O9)."""
     records = (record for at, record in evidence.records.items() if at.group == _group(record))
     return {d.id: d.first for d in records if isinstance(d, r.Duplicate) and d.id in ids}
+
+
+def unanswered_retries(evidence: Evidence, ids: Collection[Id]) -> dict[Id, r.Duplicate]:
+    """The retries among `ids` whose first try has an answer that `evidence` lacks."""
+    records = (record for at, record in evidence.records.items() if at.group == _group(record))
+    return {
+        retry.id: retry
+        for retry in records
+        if isinstance(retry, r.Duplicate) and retry.id in ids and retry.same
+        if isinstance(retry.fate, r.Answered) and retry.fate.answer not in evidence.records
+    }
 
 
 def missing_records(evidence: Evidence, ids: Collection[Id]) -> list[Ref]:
@@ -144,7 +156,12 @@ def _assemble(evidence: Evidence, id: Id, at: Ref) -> Answer:
     if listed and isinstance(evidence.records.get(listed[-1]), r.Effects):
         effects = evidence.get(listed.pop(), r.Effects)
     fills = {place: certify(evidence, place) for place in listed}
-    return Answer(id, record, evidence.time(at), fills, effects)
+    settled = {
+        p: evidence.time(p) for p in listed if evidence.get(p, r.Filled).stage is Stage.SETTLED
+    }
+    is_later = isinstance(record, r.Completed) and record.receipt.height != at.height
+    receipt = record.receipt if isinstance(record, r.Completed) and is_later else None
+    return Answer(id, record, evidence.time(at), fills, effects, settled, receipt)
 
 
 def _gone_offers(evidence: Evidence, admit_by: int) -> set[Id]:

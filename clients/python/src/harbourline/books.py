@@ -4,6 +4,7 @@ import asyncio
 import heapq
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
+from dataclasses import replace
 
 from .brokers import FIRST_PAUSE, Brokers
 from .chains import DepthChain
@@ -17,10 +18,26 @@ from .views import order_book
 from .wire import Side
 
 MOST_LEVELS = 1000
+_MOST_READS = 4
 Snapshot = tuple[Book, Book, int, tuple[str, ...]]
 
 
-async def read_book(brokers: Brokers, market: Market, levels: int) -> Snapshot:
+async def read_book(brokers: Brokers, market: Market, levels: int) -> OrderBook:
+    """Each half is read at its own moment, so a cross is read until it goes or stands still."""
+    earlier = None
+    for _ in range(_MOST_READS):
+        book = order_book(market, *await _read_halves(brokers, market, levels))
+        if not _is_crossed(book) or book.sequences == earlier:
+            return book
+        earlier = book.sequences
+    return replace(book, consistent=False)
+
+
+def _is_crossed(book: OrderBook) -> bool:
+    return bool(book.bids and book.asks and book.bids[0][0] >= book.asks[0][0])
+
+
+async def _read_halves(brokers: Brokers, market: Market, levels: int) -> Snapshot:
     """The best bids and the best asks, their time, and the undecided fills that they leave out."""
 
     def use(read: Read) -> Snapshot:
@@ -33,6 +50,11 @@ async def read_book(brokers: Brokers, market: Market, levels: int) -> Snapshot:
         )
 
     return await brokers.read("/v1/depth", {"market": market.symbol, "limit": levels}, use)
+
+
+def _is_newer(book: OrderBook, shown: tuple[int, int]) -> bool:
+    paired = zip(book.sequences, shown, strict=True)
+    return book.sequences != shown and all(now >= before for now, before in paired)
 
 
 class _Half:
@@ -76,10 +98,10 @@ async def watch_book(
     brokers: Brokers, market: Market, limit: int
 ) -> AsyncGenerator[OrderBook, None]:
     """The book now, and after it changes. A slow reader gets the newest state."""
-    asked = min(MOST_LEVELS, 4 * limit + 16)
+    asked, shown = min(MOST_LEVELS, 4 * limit + 16), (-1, -1)
     while True:
         (buys, sells, read_at, in_doubt), changed = (
-            await read_book(brokers, market, asked),
+            await _read_halves(brokers, market, asked),
             asyncio.Event(),
         )
         halves = [_Half(side, book, asked) for side, book in zip(Side, (buys, sells), strict=True)]
@@ -90,8 +112,13 @@ async def watch_book(
                 if bids is None or asks is None:
                     break
                 time = max(read_at, *(half.changed_at for half in halves))
-                yield order_book(market, bids, asks, time, in_doubt)
-                in_doubt = ()
+                book, in_doubt = order_book(market, bids, asks, time, in_doubt), ()
+                if _is_newer(book, shown) and _is_crossed(book):
+                    # One half may only be late.
+                    book = await read_book(brokers, market, limit)
+                if _is_newer(book, shown):
+                    shown = book.sequences
+                    yield book
                 await changed.wait()
             for task in tasks:
                 if task.done():

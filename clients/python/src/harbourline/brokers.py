@@ -4,10 +4,12 @@ import asyncio
 import base64
 import copy
 import logging
+import math
 import os
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
+from contextlib import asynccontextmanager
 from typing import Any, Self, TypeVar
 from urllib.parse import urlsplit
 
@@ -26,6 +28,8 @@ from .wire import Extract, Header
 
 T = TypeVar("T")
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
+# Seconds after which an action that cannot reach its group ends, with the cause.
+EXPLAIN_AFTER = 9.0
 _MOST_AT_ONCE = 4
 _NOT_KEPT = ("not_found", "pruned")
 log = logging.getLogger("harbourline")
@@ -37,27 +41,44 @@ class Brokers:
     def __init__(
         self, network: Network, urls: Sequence[str], timeout: float, patience: float
     ) -> None:
-        self.urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
-        if not urls or any(urlsplit(url).scheme not in ("http", "https") for url in self.urls):
-            raise BadRequest("brokers must be a list of one or more http:// or https:// URLs")
-        if not (timeout > 0 and patience > 0):
-            raise BadRequest("timeout and patience must be above zero")
-        self.network, self.timeout, self.patience = network, timeout, patience
+        self.urls: list[str] = []
+        self.network, self.patience, self._last_fault = network, patience, "none answered"
+        self.configure(urls, timeout)
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
         self._roster = Roster(self.verifier)
         self._survey = Survey(network, self._roster, self.urls, self._ask_about_members)
         self._vouching = Vouching(network, self._roster, self._true_digest)
 
-    def apart(self) -> Self:
-        """The same brokers, with a ranking that can change without changing this one."""
+    def configure(self, urls: Sequence[str], timeout: float) -> None:
+        given = list(dict.fromkeys(url.rstrip("/") for url in urls))
+        if not given or any(urlsplit(url).scheme not in ("http", "https") for url in given):
+            raise BadRequest("brokers must be a list of one or more http:// or https:// URLs")
+        if not (timeout > 0 and self.patience > 0):
+            raise BadRequest("timeout and patience must be above zero")
+        if set(given) != set(self.urls):
+            self.urls[:] = given
+        self.timeout = timeout
+
+    def apart(self, within: float = math.inf) -> Self:
+        """The same brokers, with a ranking of its own, and perhaps a shorter timeout."""
         other = copy.copy(self)
-        other.urls = list(self.urls)
+        other.urls, other.timeout = list(self.urls), min(self.timeout, within)
         return other
+
+    @asynccontextmanager
+    async def before_signing(self, what: str) -> AsyncIterator[None]:
+        """Bounds a read that an action needs, so that its trader hears of a partition in time."""
+        try:
+            async with asyncio.timeout(EXPLAIN_AFTER):
+                yield
+        except TimeoutError:
+            why = f"no broker reached {what}; nothing was signed ({self._last_fault})"
+            raise Unavailable(why) from None
 
     def demote(self, url: str, why: object) -> str:
         """Makes `url` the last choice, and returns a description of its fault."""
         self.urls.sort(key=lambda other: other == url)
-        fault = f"{url}: {type(why).__name__}: {why}"
+        self._last_fault = fault = f"{url}: {type(why).__name__}: {why}"
         log.log(logging.WARNING if isinstance(why, Forged) else logging.INFO, "%s", fault)
         return fault
 
@@ -138,6 +159,7 @@ class Brokers:
         running: dict[asyncio.Future[T], str] = {}
         fault, failures, denials = "none answered", 0, Counter[str]()
         deadline = time.monotonic() + self.timeout
+        self.transport.check_home()
         self._survey.refresh()
         try:
             while (left := deadline - time.monotonic()) > 0:

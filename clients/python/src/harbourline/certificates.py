@@ -77,7 +77,7 @@ def _includes(whole: r.Filled, pair: r.Filled) -> bool:
 
 async def paged_trades(brokers: Brokers, owner: bytes, order: Order) -> AsyncGenerator[Trade, None]:
     """The trades behind an order's totals, each checked as those in an answer are."""
-    network, id, left = brokers.network, Id.parse(order.id), order.filled
+    network, id, left = brokers.network, Id.parse(order.id), order.filled - order.counted
     rates, sign = (
         {(id, id.group): order.fee.ppm if order.fee else 0},
         1 if order.side == "buy" else -1,

@@ -7,7 +7,8 @@ from typing import Generic, TypeVar
 
 from . import records as r
 from .brokers import Brokers
-from .errors import Forged
+from .clock import Instant
+from .errors import Forged, NotKept
 from .evidence import Evidence
 from .fills import certify
 from .network import Asset, Market
@@ -37,6 +38,7 @@ class Position:
 @struct
 class Link(Generic[T]):
     sequence: int
+    height: int
     timestamp: int
     before: Position
     value: T
@@ -45,8 +47,8 @@ class Link(Generic[T]):
 class Chain(ABC, Generic[T]):
     """Links numbered from 1, which are the same at every broker."""
 
-    def __init__(self, brokers: Brokers, topic: Query) -> None:
-        self.brokers, self.topic = brokers, topic
+    def __init__(self, brokers: Brokers, group: int, topic: Query) -> None:
+        self.brokers, self.group, self.topic = brokers, group, topic
 
     @abstractmethod
     async def head(self) -> Position:
@@ -63,6 +65,21 @@ class Chain(ABC, Generic[T]):
     @abstractmethod
     def _page_head(self, read: Read) -> Position:
         """The head, in the answer to a page that has no start."""
+
+    async def start(self, began: Instant) -> Position:
+        """The last link that is sure to be older than `began`, however long this takes to ask."""
+        start, since = await self.head(), self.time_at(began)
+        with suppress(NotKept):
+            async for link in self.backward(start=start, size=1):
+                if since is None or link.timestamp <= since:
+                    break
+                start = link.before
+        return start
+
+    def time_at(self, moment: Instant) -> int | None:
+        """A time that the group had reached at `moment`. It needs a recent read of the group."""
+        now = self.brokers.clocks.time(self.group)
+        return None if now is None else now - (Instant.now().monotonic - moment.monotonic)
 
     def run(self, evidence: Evidence, newest: int) -> list[Link[T]]:
         """The unbroken run of links from `newest` down, which must be there."""
@@ -144,7 +161,7 @@ class AccountChain(Chain[Commit]):
         requests: bool = False,
     ) -> None:
         topic = {"channel": "account", "account": account.hex(), "asset": asset.symbol}
-        super().__init__(brokers, topic)
+        super().__init__(brokers, asset.group, topic)
         self._asset, self._account, self._certificates = asset, account, certificates
         self._requests = requests
 
@@ -209,18 +226,20 @@ class AccountChain(Chain[Commit]):
         trades = settled_trades(self.brokers.network, account, timestamp, records, proofs)
         change = Change(balance(self._asset, account, timestamp), trades, (*records.values(),))
         before = Position(account.sequence - 1, str(account.previous))
-        return Link(account.sequence, timestamp, before, Commit(change, (*places,), (*admitted,)))
+        commit = Commit(change, (*places,), (*admitted,))
+        return Link(account.sequence, at.height, timestamp, before, commit)
 
 
 class DepthChain(Chain[r.Depth]):
     """The changes to half a book. The sell half lists the market's trades, and has pages."""
 
     def __init__(self, brokers: Brokers, market: Market, side: Side) -> None:
-        super().__init__(brokers, {"channel": "book", "market": market.symbol, "side": side})
-        self._market, self._group = market, market.payer(side)
+        topic = {"channel": "book", "market": market.symbol, "side": side}
+        super().__init__(brokers, market.payer(side), topic)
+        self._market = market
 
     def book(self, levels: int, read: Read) -> r.Book:
-        return read.reading(self._group, r.BookQuery(self._market.number, None, levels), r.Book)
+        return read.reading(self.group, r.BookQuery(self._market.number, None, levels), r.Book)
 
     async def head(self) -> Position:
         query: Query = {"market": self._market.symbol, "limit": 1}
@@ -239,10 +258,11 @@ class DepthChain(Chain[r.Depth]):
         return {
             depth.sequence: Link(
                 depth.sequence,
+                at.height,
                 evidence.time(at),
                 Position(depth.sequence - 1, str(depth.previous)),
                 depth,
             )
-            for at, depth in evidence.of(self._group, r.Depth)
+            for at, depth in evidence.of(self.group, r.Depth)
             if depth.market == self._market.number
         }

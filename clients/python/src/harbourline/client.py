@@ -4,13 +4,14 @@ import asyncio
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from fractions import Fraction
+from decimal import Decimal
 from typing import Literal, TypeVar, Unpack
 
 from . import records as r
 from . import views, wire
 from .answers import Answer, Outcome
 from .errors import (
+    AlreadyRan,
     BadRequest,
     CancelFailed,
     DuplicateId,
@@ -18,6 +19,7 @@ from .errors import (
     OrderNotFound,
     OutcomeUnknown,
     Refused,
+    Unavailable,
 )
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
@@ -32,11 +34,13 @@ from .results import (
     OrderChanges,
     OrderRequest,
     SideName,
+    Swept,
     TimeInForceName,
-    Trade,
 )
+from .sealing import Sealers
 from .sending import Item, Sender
 from .submitting import Submission
+from .times import placed_at
 from .trades import MOST_FEE_PPM
 from .transfers import earlier_transfer
 from .wire import Action, Extra, SignedRequest
@@ -69,6 +73,14 @@ class Client(Reader):
             self._owner.hex(),
             Sender(self._brokers, key, self._owner, seal),
         )
+
+    @property
+    def seal(self) -> bool:
+        return self._sender.sealers is not None
+
+    @seal.setter
+    def seal(self, seal: bool) -> None:
+        self._sender.sealers = (self._sender.sealers or Sealers(self._brokers)) if seal else None
 
     async def create_order(
         self,
@@ -103,14 +115,15 @@ class Client(Reader):
     ) -> Order:
         """Replaces an open order with one that has a new id, and differs only in what is given.
 
-        `amount` includes what the order has filled. If the edit is refused, the old order stays.
+        `amount` is as the order shows it, and includes what has filled. If the edit is refused, the
+        old order stays.
         """
         _check_type(type)
         order, market = self._action_id(id), self.network.market(symbol)
         old = await self._to_edit(order, may_be_repeat=changes.get("client_id") is not None)
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
-        size = Fraction(old.amount) + Fraction(old.counted) if amount is None else amount
+        size = old.amount if amount is None else amount
         tif = old.time_in_force or "GTC"
         same = OrderRequest(symbol, side, size, old.price, tif, old.expires_at, id, old.fee)
         new = replace(same, price=old.price if price is None else price, **changes)
@@ -121,11 +134,12 @@ class Client(Reader):
 
     async def _to_edit(self, order: wire.Id, may_be_repeat: bool) -> Order:
         """A repeat signs what its first try did, though that has closed the order (O9)."""
+        asset = self.network.assets[order.group]
+        async with self._brokers.before_signing(f"the {asset.symbol} group"):
+            for found in await read_orders(self._brokers, self._owner, asset, order):
+                return found
         if may_be_repeat:
             return await self.fetch_order(str(order))
-        asset = self.network.assets[order.group]
-        for found in await read_orders(self._brokers, self._owner, asset, order):
-            return found
         raise OrderNotFound(f"{order} is not an open order of this account")
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
@@ -137,18 +151,33 @@ class Client(Reader):
                 for order, place in zip(orders, places, strict=True)
             ]
         )
+        times = iter(await placed_at(self._brokers, [a for a in results if isinstance(a, Answer)]))
         return [
-            views.placed(self.network, result, place, order.client_id)
+            views.placed(self.network, result, place, order.client_id, next(times))
             if isinstance(result, Answer)
-            else result
+            else await self._if_still_open(result)
             for order, place, result in zip(orders, places, results, strict=True)
         ]
+
+    async def _if_still_open(self, error: HarbourlineError) -> Order | HarbourlineError:
+        """A retry whose first answer is no longer kept gets the order as it is now."""
+        if isinstance(error, AlreadyRan):
+            with suppress(Unavailable):
+                return next(iter(await self.fetch_open_orders_by_id([error.first])), error)
+        return error
+
+    async def fetch_best_price(self, symbol: str, side: SideName) -> Decimal | None:
+        """The best on offer to an order of `side`. Unlike other reads, it ends within 10 s."""
+        async with self._brokers.before_signing(f"the groups of {symbol}"):
+            book = await self.fetch_order_book(symbol, 1)
+        return next((price for price, _ in (book.asks if side == "buy" else book.bids)), None)
 
     async def fetch_open_order(self, client_id: str, symbol: str | None = None) -> Order:
         """The open order to which this key gave `client_id`."""
         which = r.Named(self._sender.signer, _named(client_id).text)
         reads = (read_orders(self._brokers, self._owner, a, which) for a in self._assets_of(symbol))
-        found = [order for orders in await asyncio.gather(*reads) for order in orders]
+        async with self._brokers.before_signing("the groups that may hold the order"):
+            found = [order for orders in await asyncio.gather(*reads) for order in orders]
         found = [
             o for o in found if symbol is None or o.symbol == self.network.market(symbol).symbol
         ]
@@ -215,18 +244,20 @@ class Client(Reader):
         limit = self._limit(Leg(symbol, side, amount, price))
         take = wire.Take(limit, self._action_id(offer), _fee(fee))
         answer = await self._one(self._payer(limit), take, client_id)
-        return views.placed(self.network, answer, take, client_id)
+        (time,) = await placed_at(self._brokers, [answer])
+        return views.placed(self.network, answer, take, client_id, time)
 
     async def sweep(
         self, legs: Sequence[Leg], *, fee: BrokerFee | None = None, client_id: str | None = None
-    ) -> list[Trade]:
+    ) -> Swept:
         """Fills every leg in full, or raises `Refused` and fills none."""
         if not 1 <= len(legs) <= _MOST_LEGS:
             raise BadRequest(f"a sweep has from 1 to {_MOST_LEGS} legs")
         parts = [wire.SweepLeg(self._limit(x), tuple(map(self._action_id, x.offers))) for x in legs]
         sweep = wire.Sweep(tuple(parts), _fee(fee))
         answer = await self._one(self._home(parts), sweep, client_id)
-        return views.answered_trades(self.network, answer, sweep.fee)
+        trades = views.answered_trades(self.network, answer, sweep.fee)
+        return Swept(trades, str(answer.id), answer.own_offers)
 
     async def transfer(
         self, asset: str, amount: Amount, to: str, *, client_id: str | None = None
@@ -245,7 +276,10 @@ class Client(Reader):
                 raise DuplicateId(str(paid.id))
             if paid:
                 return str(paid.id)
-        return str((await self._one(held.group, transfer, client_id)).id)
+        try:
+            return str((await self._one(held.group, transfer, client_id)).id)
+        except AlreadyRan as paid_before:
+            return paid_before.first
 
     async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
         """Runs any actions, each as `(group, action, *extras)`, with one signature for 256."""

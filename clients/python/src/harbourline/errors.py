@@ -67,6 +67,15 @@ class DuplicateId(HarbourlineError):
         self.first = first
 
 
+class AlreadyRan(DuplicateId):
+    """The same action ran as `first`, and its answer is no longer kept. Do not sign it anew."""
+
+    def __init__(self, first: str, filled_lots: int) -> None:
+        said = f"it has run as {first} and filled {filled_lots} lots, but that answer is not kept"
+        HarbourlineError.__init__(self, said)
+        self.first, self.filled_lots = first, filled_lots
+
+
 class CancelFailed(HarbourlineError):
     """Some cancels of a batch failed. `failures` has them by order, and `results` has all."""
 
@@ -87,7 +96,7 @@ class OutcomeUnknown(HarbourlineError):
 
 
 class CutOff(OutcomeUnknown):
-    """Brokers say that its group is out of reach, or cannot learn how its fill ended."""
+    """Its brokers or its group are out of reach, or that cannot learn how its fill ended."""
 
 
 class Conflict(OutcomeUnknown):

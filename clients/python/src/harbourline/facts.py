@@ -1,6 +1,7 @@
 """Signatures show who said each record. This shows that an answer fits what the trader signed."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import field
 from enum import StrEnum
 
 from . import records as r
@@ -31,6 +32,15 @@ class Answer:
     timestamp: int
     fills: dict[Ref, FillCertificate]
     effects: r.Effects | None = None
+    # When this group settled each of those fills. A wide sweep's legs settle after its answer.
+    settled: dict[Ref, int] = field(default_factory=dict)
+    # The order's receipt, if that is in an earlier commit.
+    earlier_receipt: Ref | None = None
+
+    @property
+    def own_offers(self) -> tuple[str, ...]:
+        """The owner's offers that gave way to the order (O6)."""
+        return tuple(map(str, self.effects.own_offers)) if self.effects else ()
 
     @property
     def counted(self) -> int:

@@ -1,8 +1,9 @@
 """Works out the state of an account's orders from its history in the asset that they give."""
 
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import aclosing, suppress
 from dataclasses import dataclass, field, replace
 
 from . import records as r
@@ -10,104 +11,139 @@ from . import views
 from .answers import admitted_actions
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
-from .errors import BadRequest, Forged, NotKept, OrderNotFound
+from .clock import Instant
+from .errors import Forged, NotKept
+from .evidence import Evidence
 from .network import Asset, Market
-from .orders import read_orders
-from .paging import while_kept
+from .orders import read_open_orders, read_orders
 from .reading import Read
 from .results import Order, Trade
-from .steps import Fill, Open
 from .streams import follow
-from .wire import Action, Id, Limit, Place, Ref, Take
+from .times import with_trade_times
+from .trades import fee_on
+from .wire import Action, Id, Limit, Place, Side, Sweep, Take
+
+Signed = tuple[Action, str | None]
 
 
 @dataclass
 class _Life:
     """What the history has shown of one order so far."""
 
-    receipt: tuple[Ref, r.Escrowed, int] | None = None
-    limit: Limit | None = None
-    signed: tuple[Action, str | None] | None = None
+    receipt: r.Escrowed | None = None
+    signed: Signed | None = None
     trades: list[Trade] = field(default_factory=list)
-    is_over: bool = False
+    placed_at: int = 0
     changed_at: int = 0
+    is_answered_for_good: bool = False
+    is_released: bool = False
 
 
 class OrderHistory:
     def __init__(self, brokers: Brokers, asset: Asset, owner: bytes) -> None:
-        self._brokers, self._asset, self._owner, self._is_pruned = brokers, asset, owner, False
+        self._brokers, self._asset, self._owner = brokers, asset, owner
         self._chain = AccountChain(brokers, asset, owner, requests=True)
         self._lives = defaultdict[Id, _Life](_Life)
+        # The last request that was fetched, whose other orders probably waited too.
+        self._fetched: dict[Id, Signed] = {}
+        self._walked_to, self._is_pruned = 2**64, False
 
-    async def find(self, id: Id) -> Order:
-        """Its time grows with the history since the order was placed."""
-        earliest = id.admit_by - self._brokers.network.genesis.timings.admit_window_ms
-        async for placed in self._placed(None, earliest):
-            if placed == id and (order := await self._state(id)):
-                return order
+    async def find(self, id: Id) -> list[Order]:
+        """The order, or a sweep's legs. Its time grows with the history since it was placed."""
+        async for placed in self._placed(None, self._earliest(id)):
+            if placed == id:
+                return await self._states(id)
             del self._lives[placed]
-        raise OrderNotFound(f"this account has placed no order {id}")
+        return []
 
     async def latest(
         self, market: Market, since: int | None, limit: int, ended: bool
-    ) -> list[Order]:
-        """Every order from `since`, or else the last `limit`, oldest first."""
-        if limit < 1:
-            raise BadRequest("limit must be 1 or more")
+    ) -> tuple[list[Order], bool]:
+        """Every order from `since`, or else the last `limit`, and whether history goes so far."""
         found: list[Order] = []
-        async for id in while_kept(self._placed(None, since or 0), since):
-            order = await self._state(id)
-            del self._lives[id]
-            if order and order.symbol == market.symbol and not (ended and order.status == "open"):
-                found.append(order)
-            if since is None and len(found) == limit:
-                break
-        return found[::-1]
+        try:
+            async for id in self._placed(None, since or 0):
+                found += reversed(await self._states(id, market, ended))
+                del self._lives[id]
+                if since is None and len(found) >= limit:
+                    break
+        except NotKept:
+            # An order stays open for longer than its receipt is kept.
+            held = [] if ended else await read_open_orders(self._brokers, self._owner, self._asset)
+            older = (o for o in held if (since or 0) <= o.timestamp <= self._walked_to)
+            known = {order.id for order in found}
+            kept = [o for o in older if o.symbol == market.symbol and o.id not in known]
+            return kept + found[::-1], False
+        return found[::-1], True
 
-    async def watch(self, market: Market | None) -> AsyncGenerator[Order, None]:
-        start = await self._chain.head()
+    async def watch(self, market: Market | None, began: Instant) -> AsyncGenerator[Order, None]:
+        start = await self._chain.start(began)
         earlier = self._placed(start, 0)
         async with aclosing(follow(self._chain, start.sequence)) as links:
             async for link in links:
+                changed: list[Order] = []
                 for id in self._note(await self._with_requests(link), is_later=True):
-                    order = await self._changed(id, earlier)
-                    if not order or order.status != "open":
+                    orders = await self._changed(id, earlier)
+                    changed += [o for o in orders if not market or o.symbol == market.symbol]
+                    if self._is_over(id, orders):
                         del self._lives[id]
-                    if order and (not market or order.symbol == market.symbol):
-                        yield order
+                for order in await with_trade_times(self._brokers, self._owner, changed):
+                    self._keep_times(order)
+                    yield order
+
+    def _is_over(self, id: Id, orders: list[Order]) -> bool:
+        life = self._lives[id]
+        if life.signed and isinstance(life.signed[0], Sweep) and id.group != self._asset.group:
+            return life.is_released
+        return all(order.status != "open" for order in orders)
+
+    def _keep_times(self, order: Order) -> None:
+        """So that each of an open order's trades is looked up once."""
+        if life := self._lives.get(Id.parse(order.id)):
+            dated = {trade.id: trade for trade in order.trades}
+            life.trades = [dated.get(trade.id, trade) for trade in life.trades]
 
     async def _with_requests(self, link: Link[Commit]) -> Link[Commit]:
         """A stream's update has no requests, and only they show a new order's options."""
         if not any(isinstance(record, r.Escrowed) for record in link.value.change.records):
             return link
-        here = Position(link.sequence, str(link.value.places[0].height))
+        here = Position(link.sequence, str(link.height))
         async with aclosing(self._chain.pages(here, link.sequence - 1)) as pages:
             return (await anext(pages))[0]
 
-    async def _changed(self, id: Id, earlier: AsyncIterator[Id]) -> Order | None:
+    async def _changed(self, id: Id, earlier: AsyncIterator[Id]) -> list[Order]:
         """Looks back as far as the order's receipt. If that is pruned, only a read can tell."""
+        life = self._lives[id]
+        if not (life.receipt or life.trades or life.is_answered_for_good):
+            return []  # A bond has come back, or what was left of a taker's escrow.
         try:
-            while not self._lives[id].receipt and (other := await anext(earlier, None)):
-                if other != id and self._lives[other].is_over:
+            while not life.receipt and self._walked_to >= self._earliest(id):
+                if (other := await anext(earlier, None)) is None:
+                    break
+                past = self._lives[other]
+                if other != id and (past.is_answered_for_good or past.is_released):
                     del self._lives[other]
         except NotKept:
             self._is_pruned = True
-        if self._lives[id].receipt or not self._is_pruned:
-            return await self._state(id)
-        for order in await read_orders(self._brokers, self._owner, self._asset, id):
-            return order
+        if life.receipt or not self._is_pruned:
+            return await self._states(id)
+        if held := await read_orders(self._brokers, self._owner, self._asset, id):
+            return held
         raise NotKept(f"{id} has ended, and its receipt is no longer kept")
+
+    def _earliest(self, id: Id) -> int:
+        return id.admit_by - self._brokers.network.genesis.timings.admit_window_ms
 
     async def _placed(self, start: Position | None, earliest: int) -> AsyncGenerator[Id, None]:
         """The orders, newest first, each once its whole life up to `start` is known."""
-        async for page in self._chain.pages(start):
-            for link in page:
-                if link.timestamp < earliest:
-                    return
-                self._note(link, is_later=False)
-                for record in reversed(link.value.change.records):
-                    if isinstance(record, r.Escrowed):
-                        yield record.id
+        async for link in self._chain.backward(start=start):
+            if link.timestamp < earliest:
+                return
+            self._note(link, is_later=False)
+            self._walked_to = link.timestamp
+            for record in reversed(link.value.change.records):
+                if isinstance(record, r.Escrowed):
+                    yield record.id
 
     def _note(self, link: Link[Commit], is_later: bool) -> list[Id]:
         """Takes in a change from either end, and returns the orders that it touched."""
@@ -115,13 +151,23 @@ class OrderHistory:
         signed = {
             id: signed for each in link.value.admitted for id, signed in admitted_actions(each)
         }
-        for at, record in zip(link.value.places, link.value.change.records, strict=True):
-            for id, ends in _orders_in(record):
-                touched.setdefault(id, [])
-                self._lives[id].is_over |= ends
-                if isinstance(record, r.Escrowed):
-                    self._lives[id].receipt = (at, record, link.timestamp)
-                    self._lives[id].signed = signed.get(id)
+        for record in link.value.change.records:
+            match record:
+                case r.Escrowed(id=id):
+                    life = self._lives[id]
+                    life.receipt, life.placed_at = record, link.timestamp
+                    life.signed = life.signed or signed.get(id)
+                    # A group that pays for another's sweep escrows anew for each attempt.
+                    life.is_released &= not is_later
+                case r.Completed(id=id, resting=resting):
+                    self._lives[id].is_answered_for_good |= not resting
+                case r.Closed(order=id):
+                    self._lives[id].is_answered_for_good = True
+                case r.Released(order=id):
+                    self._lives[id].is_released = True
+                case _:
+                    continue
+            touched.setdefault(id, [])
         for trade in link.value.change.trades:
             if trade.fee_asset == self._asset.symbol:
                 touched[Id.parse(trade.order)].append(trade)
@@ -131,56 +177,83 @@ class OrderHistory:
             life.changed_at = max(life.changed_at, link.timestamp)
         return list(touched)
 
-    async def _state(self, id: Id) -> Order | None:
-        """`None` for a sweep, which has no one market."""
+    async def _states(
+        self, id: Id, market: Market | None = None, ended: bool = False
+    ) -> list[Order]:
         life, network = self._lives[id], self._brokers.network
-        if life.receipt is None or id.group != self._asset.group:
-            return None
-        at, receipt, placed_at = life.receipt
+        if not (receipt := life.receipt):
+            return []
+        if market and receipt.offer and receipt.offer.market != market.number:
+            return []
+        life.signed = life.signed or await self._signed(id)
         action, client_id = life.signed or (None, None)
-        single = action if isinstance(action, Place | Take) else None
-        # An order that waited has its request in an earlier commit, and a replacement may shrink.
-        limit = life.limit or receipt.offer
-        if limit is None and (action is None or (isinstance(action, Place) and action.replaces)):
-            limit = await self._claimed_limit(id, at)
-        limit = life.limit = limit or (single.limit if single else None)
-        if limit is None:
-            return None
-        filled = sum(network.markets[limit.market].size.count(t.amount) for t in life.trades)
-        is_open = not life.is_over and filled < limit.lots
-        order = views.order(network, id, limit, filled, is_open, placed_at)
-        if single:
-            counted = network.markets[limit.market].size.show(single.limit.lots - limit.lots)
-            order = replace(views.with_options(order, single, client_id), counted=counted)
-        return replace(order, as_of=life.changed_at, trades=tuple(life.trades))
+        if isinstance(action, Sweep):
+            orders = self._legs(id, action, client_id)
+        elif isinstance(action, Place | Take):
+            lots = receipt.offer.lots if receipt.offer else self._lots_escrowed(action, receipt)
+            order = self._order(id, action.limit, action.limit.lots - lots)
+            orders = [views.with_options(order, action, client_id)]
+        else:
+            orders = [self._order(id, receipt.offer)] if receipt.offer else []
+        wanted = (o for o in orders if not market or network.market(o.symbol) is market)
+        return [order for order in wanted if not (ended and order.status == "open")]
 
-    async def _claimed_limit(self, id: Id, receipt: Ref) -> Limit | None:
-        """The receipt of an order that only takes has no limit. The Open in its commit has."""
+    def _order(self, id: Id, limit: Limit, counted: int = 0, is_leg: bool = False) -> Order:
+        life, network = self._lives[id], self._brokers.network
+        market = network.markets[limit.market]
+        trades = tuple(t for t in life.trades if (t.symbol, t.side) == (market.symbol, limit.side))
+        filled = sum(market.size.count(trade.amount) for trade in trades)
+        # A sweep is answered when it is certified, and its legs may settle later (F7).
+        is_over = life.is_released or (life.is_answered_for_good and not is_leg)
+        is_open = not is_over and counted + filled < limit.lots
+        order = views.order(network, id, limit, (counted, filled), is_open, life.placed_at)
+        return replace(order, as_of=life.changed_at, trades=trades)
 
-        def use(read: Read) -> Limit | None:
-            evidence = read.evidence
-            if receipt not in evidence.extracts:
-                raise Forged("the commit is left out")
-            count = evidence.extracts[receipt].header.records
-            for index in range(receipt.index, count):
-                record = evidence.records.get(replace(receipt, index=index))
-                match record:
-                    case None:
-                        raise Forged("a part of the commit is left out")
-                    case r.Sent(message=Fill(step=Open(legs=legs))) if legs[0].claimant.order == id:
-                        return legs[0].limit if len(legs) == 1 else None
-            return None
+    def _legs(self, id: Id, sweep: Sweep, client_id: str | None) -> list[Order]:
+        """One order for each side of a market. Only its home lists a sweep that is unfilled."""
+        markets, merged = self._brokers.network.markets, dict[tuple[int, Side], Limit]()
+        for limit in (leg.limit for leg in sweep.legs):
+            if other := merged.get((limit.market, limit.side)):
+                worst = other.price if other.accepts(limit.price) else limit.price
+                limit = replace(limit, price=worst, lots=limit.lots + other.lots)
+            merged[limit.market, limit.side] = limit
+        symbols = tuple(dict.fromkeys(markets[number].symbol for number, _ in merged))
+        legs = (
+            views.with_options(self._order(id, limit, is_leg=True), sweep, client_id)
+            for limit in merged.values()
+            if markets[limit.market].payer(limit.side) == self._asset.group
+        )
+        is_home = id.group == self._asset.group
+        return [replace(leg, sweep=symbols) for leg in legs if is_home or leg.status == "closed"]
 
-        query = {"asset": self._asset.symbol, "height": str(receipt.height), "limit": "1"}
-        return await self._brokers.read("/v1/commits", {**query, "records": "false"}, use)
+    def _lots_escrowed(self, action: Place | Take, receipt: r.Escrowed) -> int:
+        """A taker's receipt has no size, but its escrow is the cost of that, plus the fee (O2)."""
+        limit, ppm = action.limit, action.fee.ppm if action.fee else 0
+        listed = self._brokers.network.genesis.markets[limit.market]
+        each = limit.price * listed.tick if limit.side is Side.BUY else listed.lot
+
+        def escrow(lots: int) -> int:
+            return lots * each + fee_on(lots * each, ppm)
+
+        if isinstance(action, Take) or not action.replaces:
+            return limit.lots
+        return bisect_left(range(min(limit.lots, 2**63 - 1)), receipt.amount, key=escrow)
+
+    async def _signed(self, id: Id) -> Signed | None:
+        """The request of an order that waited is in an earlier commit, and may have been pruned."""
+
+        def use(read: Read) -> dict[Id, Signed]:
+            if id not in (found := _signed_in(read.evidence, id.group, self._owner)):
+                raise Forged("the order's request is left out")
+            return found
+
+        if id not in self._fetched:
+            with suppress(NotKept):
+                self._fetched = await self._brokers.read(f"/v1/actions/{id}/request", {}, use)
+        return self._fetched.get(id)
 
 
-def _orders_in(record: r.Record) -> Iterator[tuple[Id, bool]]:
-    """The order that a record is about, and whether it ends it."""
-    match record:
-        case r.Escrowed(id=id):
-            yield id, False
-        case r.Completed(id=id, resting=resting):
-            yield id, not resting
-        case r.Closed(order=id) | r.Released(order=id):
-            yield id, True
+def _signed_in(evidence: Evidence, group: int, owner: bytes) -> dict[Id, Signed]:
+    admitted = filter(None, (r.admission(record) for _, record in evidence.of(group, object)))
+    own = (each for each in admitted if each.request.request.owner == owner)
+    return {id: signed for each in own for id, signed in admitted_actions(each)}

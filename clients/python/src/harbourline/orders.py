@@ -8,6 +8,18 @@ from .reading import Read
 from .results import Order
 from .wire import Id
 
+_PAGE = 1000
+
+
+async def read_open_orders(brokers: Brokers, owner: bytes, asset: Asset) -> list[Order]:
+    """Each thousand is a read of its own."""
+    orders, after = list[Order](), None
+    while True:
+        orders += (page := await read_orders(brokers, owner, asset, r.Page(after, _PAGE)))
+        if len(page) < _PAGE:
+            return orders
+        after = Id.parse(page[-1].id)
+
 
 async def read_orders(
     brokers: Brokers, owner: bytes, asset: Asset, which: r.Page | Id | r.Named

@@ -1,17 +1,19 @@
-"""Pages of trades, cut from a chain by time, by cursor or from its end."""
+"""Pages of trades and orders, cut by time, by cursor or from the end."""
 
 import re
+from bisect import bisect_right
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import nullcontext, suppress
 from typing import NamedTuple, Self, TypeVar
 
 from .chains import Chain, Link
 from .errors import BadRequest, NotKept
-from .results import PublicTrade, Trade
+from .results import Order, PublicTrade, Trade
 
 L = TypeVar("L")
 T = TypeVar("T", Trade, PublicTrade)
+Row = TypeVar("Row", Order, Trade, PublicTrade)
 _AFTER_ALL = 2**32
 # Some links have no trade.
 _SPARE_LINKS = 16
@@ -43,33 +45,68 @@ class Cursor(NamedTuple):
 async def window(
     chain: Chain[L],
     trades_of: Callable[[Link[L]], list[T]],
+    finish: Callable[[list[T]], Awaitable[list[T]]],
     since: int | None,
     after: int | str | None,
     limit: int,
 ) -> list[T]:
     """The first `limit` trades from `since` and `after`, or with neither the last, oldest first.
 
-    A page by `since` goes on to the end of its last millisecond, so the next can start after it.
+    `finish` completes them, and may move a trade's time back as far as that of the link before.
     """
-    if limit < 1:
-        raise BadRequest("limit must be 1 or more")
-    cursor, found = Cursor.parse(after or 0), deque[T]()
-    links = chain.backward(cursor.whole, size=limit + _SPARE_LINKS)
+    check_limit(limit)
+    cursor, found, pruned = Cursor.parse(after or 0), deque[T](), None
+    links, held = chain.backward(cursor.whole, size=limit + _SPARE_LINKS), limit
     try:
         async for link in while_kept(links, since if after is None else 0):
             if since is not None and link.timestamp < since:
                 break
             found.extendleft(reversed([t for t in trades_of(link) if cursor.precedes(t)]))
             if since is None and after is None and len(found) >= limit:
-                return list(found)[-limit:]
-            while len(found) > limit and (
-                after or found[-1].timestamp > found[limit - 1].timestamp
-            ):
-                found.pop()
+                return await finish(list(found)[-limit:])
+            if len(found) > 2 * held:
+                found = deque(_enough(list(found), limit))
+                held = len(found)
     except NotKept as error:
-        error.kept = list(found)
-        raise
-    return list(found) if after is None else list(found)[:limit]
+        pruned = error
+    trades = page(await finish(_enough(list(found), limit)), since or 0, limit)
+    if pruned:
+        pruned.kept = trades
+        raise pruned
+    return trades if after is None else trades[:limit]
+
+
+def _enough(trades: list[T], limit: int) -> list[T]:
+    """The oldest `limit`, and the links at either end whose times may yet cross the page's."""
+    times, end = [_time(trade) for trade in trades], 0
+    for more in (1, limit, 1):
+        if end + more > len(times):
+            return trades
+        end = bisect_right(times, times[end + more - 1])
+    return trades[:end]
+
+
+def page(rows: Iterable[Row], since: int | None, limit: int | None) -> list[Row]:
+    """The last `limit` rows, or the first from `since`, oldest first.
+
+    A page by `since` goes on to the end of its last millisecond, so the next can start after it.
+    """
+    wanted = sorted((row for row in rows if _time(row) >= (since or 0)), key=_time)
+    if limit is None or len(wanted) <= check_limit(limit):
+        return wanted
+    if since is None:
+        return wanted[-limit:]
+    return wanted[: bisect_right(wanted, _time(wanted[limit - 1]), key=_time)]
+
+
+def _time(row: Order | Trade | PublicTrade) -> int:
+    return row.timestamp or 0
+
+
+def check_limit(limit: int) -> int:
+    if limit < 1:
+        raise BadRequest("limit must be 1 or more")
+    return limit
 
 
 async def while_kept(items: AsyncIterator[L], since: int | None) -> AsyncIterator[L]:

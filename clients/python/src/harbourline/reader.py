@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
+from decimal import Decimal
 from functools import partial
 from typing import Self, get_args
 
@@ -11,24 +12,26 @@ from . import records as r
 from . import views
 from .balances import read_balances
 from .books import MOST_LEVELS, read_book, watch_book
-from .brokers import Brokers
+from .brokers import FIRST_PAUSE, Brokers
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
-from .chains import AccountChain, DepthChain
-from .errors import BadRequest, Forged, NotKept
+from .chains import AccountChain
+from .clock import Instant
+from .errors import BadRequest, Forged, NotKept, OrderNotFound, Unavailable
 from .keys import parse_key
 from .my_trades import MyTrades
 from .network import Asset, Market, Network
 from .order_history import OrderHistory
-from .orders import read_orders
-from .paging import while_kept, window
+from .orders import read_open_orders, read_orders
+from .paging import check_limit, page, while_kept, window
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
 from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
 from .steps import FillCertificate
 from .streams import follow, merged
-from .wire import Id, Ref, Side
+from .times import Tape, with_trade_times
+from .transport import Route
+from .wire import Id, Ref
 
-_ORDERS_PAGE = 1000
 _CLAIMS_PAGE = 100
 _LAST_TRADE_WITHIN = 1000
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
@@ -62,6 +65,11 @@ class Reader:
 
     async def close(self) -> None:
         await self._brokers.close()
+
+    def configure(self, brokers: Sequence[str], timeout: float, route: Route) -> None:
+        """Changes the brokers, the timeout and the way to reach them, also for open streams."""
+        self._brokers.configure(brokers, timeout)
+        self._brokers.transport.route = route
 
     @property
     def markets(self) -> dict[str, Market]:
@@ -98,40 +106,83 @@ class Reader:
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:
         """The best `limit` levels of each half, up to 1,000."""
         market = self.network.market(symbol)
-        return views.order_book(market, *await read_book(self._brokers, market, _levels(limit)))
+        return await read_book(self._brokers, market, _levels(limit))
 
-    async def fetch_open_orders(self, symbol: str | None = None) -> list[Order]:
-        """Every open order. Each thousand is a read of its own."""
+    async def fetch_open_orders(
+        self, symbol: str | None = None, since: int | None = None, limit: int | None = None
+    ) -> list[Order]:
+        """Every open order, the last `limit`, or the first from `since`, oldest first."""
         market = None if symbol is None else self.network.market(symbol)
-        lists = await asyncio.gather(*map(self._open_orders, self._assets_of(symbol)))
-        return [o for orders in lists for o in orders if not market or o.symbol == market.symbol]
+        reads = (read_open_orders(self._brokers, self._owner, a) for a in self._assets_of(symbol))
+        orders = (order for orders in await asyncio.gather(*reads) for order in orders)
+        return page((o for o in orders if not market or o.symbol == market.symbol), since, limit)
 
-    async def _open_orders(self, asset: Asset) -> list[Order]:
-        orders, after = list[Order](), None
-        while True:
-            page = await read_orders(self._brokers, self._owner, asset, r.Page(after, _ORDERS_PAGE))
-            orders += page
-            if len(page) < _ORDERS_PAGE:
-                return orders
-            after = Id.parse(page[-1].id)
+    async def fetch_open_orders_by_id(self, ids: Sequence[str]) -> list[Order]:
+        """Those of `ids` that are open. Several in one asset are picked from all of its orders."""
+        by_group: dict[int, set[Id]] = {}
+        for id in map(self._action_id, ids):
+            by_group.setdefault(id.group, set()).add(id)
+
+        async def read(asset: Asset, wanted: set[Id]) -> list[Order]:
+            if len(wanted) == 1:
+                return await read_orders(self._brokers, self._owner, asset, *wanted)
+            held = await read_open_orders(self._brokers, self._owner, asset)
+            return [order for order in held if Id.parse(order.id) in wanted]
+
+        reads = (read(self.network.assets[group], wanted) for group, wanted in by_group.items())
+        return [order for orders in await asyncio.gather(*reads) for order in orders]
 
     async def fetch_order(self, id: str, symbol: str | None = None) -> Order:
-        """An order as it is now. One that has ended is worked out from the account's history."""
-        order = self._action_id(id)
+        """An order as it is now. One that has ended is worked out from the account's history.
+
+        For a sweep it is the leg in `symbol`, or else the first that its home paid for.
+        """
+        order, began = self._action_id(id), Instant.now()
+        market, was_answered = None if symbol is None else self.network.market(symbol), False
         asset = self.network.assets[order.group]
-        if found := await read_orders(self._brokers, self._owner, asset, order):
-            return found[0]
-        return await OrderHistory(self._brokers, asset, self._owner).find(order)
+        while not (found := await self._orders_under(order, asset)):
+            # An order that waits for funds, or for a market's delay, has no receipt yet.
+            fate = await self.fetch_fate(id)
+            if was_answered or not isinstance(fate, r.Pending | r.Answered):
+                raise OrderNotFound(f"this account has placed no order {id}")
+            if not began.is_within(int(1000 * self._brokers.timeout)):
+                raise Unavailable(f"{id} has been admitted, and is still waiting to be placed")
+            was_answered = isinstance(fate, r.Answered)
+            await asyncio.sleep(0 if was_answered else FIRST_PAUSE)
+        if market and market.symbol in found[0].sweep:
+            for other in {market.base, market.quote} - {asset}:
+                found += await OrderHistory(self._brokers, other, self._owner).find(order)
+            found.sort(key=lambda leg: leg.symbol != market.symbol)
+        return (await self.fetch_trade_times(found[:1]))[0]
+
+    async def _orders_under(self, id: Id, asset: Asset) -> list[Order]:
+        held = await read_orders(self._brokers, self._owner, asset, id)
+        return held or await OrderHistory(self._brokers, asset, self._owner).find(id)
 
     async def fetch_orders(
         self, symbol: str, since: int | None = None, limit: int = 100, *, ended: bool = False
     ) -> list[Order]:
         """The last `limit` orders placed, or the first from `since`, oldest first."""
-        market = self.network.market(symbol)
-        histories = (OrderHistory(self._brokers, a, self._owner) for a in self._assets_of(symbol))
+        market, assets, until = self.network.market(symbol), self._assets_of(symbol), 2**64
+        check_limit(limit)
+        if since is not None:
+            # Each side is read at its own moment, and a page must not pass what one lacks.
+            until = max(
+                held.timestamp for held in (await self.fetch_balance(_symbols(assets))).values()
+            )
+        histories = (OrderHistory(self._brokers, asset, self._owner) for asset in assets)
         sides = await asyncio.gather(*(h.latest(market, since, limit, ended) for h in histories))
-        orders = sorted(sides[0] + sides[1], key=lambda order: order.timestamp)
-        return orders[-limit:] if since is None else orders[:limit]
+        orders = (order for found, _ in sides for order in found if order.timestamp <= until)
+        dated = await self.fetch_trade_times(page(orders, since, limit))
+        if since is not None and not all(is_whole for _, is_whole in sides):
+            error = NotKept(f"the account's history is not kept as far back as {since}")
+            error.kept = dated
+            raise error
+        return dated
+
+    async def fetch_trade_times(self, orders: Sequence[Order]) -> list[Order]:
+        """The same orders, with the times of purchases, which settle after their answer."""
+        return await with_trade_times(self._brokers, self._owner, orders)
 
     async def fetch_trading_keys(self, assets: Sequence[str] | None = None) -> dict[str, list[str]]:
         """The keys that the account has granted, by asset."""
@@ -246,11 +297,7 @@ class Reader:
     ) -> list[Trade]:
         """The account's last `limit` trades, or its first from `since` or `after`, oldest first."""
         mine = MyTrades(self._brokers, self.network.market(symbol), self._owner, certificates)
-        try:
-            return await mine.with_fees(await window(mine.chain, mine.of, since, after, limit))
-        except NotKept as error:
-            error.kept = await mine.with_fees(error.kept)
-            raise
+        return await window(mine.chain, mine.of, mine.with_fees, since, after, limit)
 
     async def fetch_trades(
         self,
@@ -261,23 +308,15 @@ class Reader:
         after: int | str | None = None,
     ) -> list[PublicTrade]:
         """The market's last `limit` trades, or its first from `since` or `after`, oldest first."""
-        market = self.network.market(symbol)
-        return await window(
-            DepthChain(self._brokers, market, Side.SELL),
-            lambda link: views.public_trades(market, link.value, link.timestamp),
-            since,
-            after,
-            limit,
-        )
+        tape = Tape(self._brokers, self.network.market(symbol))
+        return await window(tape.chain, tape.of, tape.dated, since, after, limit)
 
     async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
         """`None` if there was none in the last thousand changes of the asks."""
-        market, seen = self.network.market(symbol), 0
-        async for link in while_kept(
-            DepthChain(self._brokers, market, Side.SELL).backward(size=1), None
-        ):
+        tape, seen = Tape(self._brokers, self.network.market(symbol)), 0
+        async for link in while_kept(tape.chain.backward(size=1), None):
             if link.value.trades:
-                return views.public_trades(market, link.value, link.timestamp)[-1]
+                return next(iter(await tape.dated(tape.of(link)[-1:])), None)
             if (seen := seen + 1) == _LAST_TRADE_WITHIN:
                 break
         return None
@@ -289,17 +328,14 @@ class Reader:
         market, parts = self.network.market(symbol), re.fullmatch(r"([1-9]\d{0,5})(.)", timeframe)
         if not parts or parts[2] not in _UNIT_MS or limit < 1:
             raise BadRequest("a timeframe is like 30s, 1m, 4h or 1d, and a limit is 1 or more")
-        interval, trades = int(parts[1]) * _UNIT_MS[parts[2]], dict[int, list[r.Print]]()
-        async for link in while_kept(
-            DepthChain(self._brokers, market, Side.SELL).backward(), since
-        ):
-            start = link.timestamp - link.timestamp % interval
-            is_full = len(trades) == limit and start not in trades
-            if is_full if since is None else start < since:
-                break
-            if link.value.trades:
-                trades.setdefault(start, []).extend(reversed(link.value.trades))
-        return [views.candle(market, at, trades[at][::-1]) for at in sorted(trades)[:limit]]
+        interval = int(parts[1]) * _UNIT_MS[parts[2]]
+        trades: dict[int, list[tuple[Decimal, Decimal]]] = {}
+        async with aclosing(Tape(self._brokers, market).intervals(interval, since)) as past:
+            async for start, trade in past:
+                if since is None and len(trades) == limit and start not in trades:
+                    break
+                trades.setdefault(start, []).append((trade.price, trade.amount))
+        return [views.candle(start, trades[start][::-1]) for start in sorted(trades)[:limit]]
 
     def watch_order_book(self, symbol: str, limit: int = 100) -> AsyncGenerator[OrderBook, None]:
         """The book now, and after it changes. A slow reader gets the newest state."""
@@ -309,11 +345,14 @@ class Reader:
         self, symbol: str, after: int | None = None
     ) -> AsyncGenerator[list[PublicTrade], None]:
         """The market's trades from now, or after a `sequence`: one list for each number."""
-        market = self.network.market(symbol)
-        async with aclosing(follow(DepthChain(self._brokers, market, Side.SELL), after)) as links:
+        tape, began, since = Tape(self._brokers, self.network.market(symbol)), Instant.now(), 0
+        if after is None:
+            after = (await tape.chain.start(began)).sequence
+            since = tape.chain.time_at(began) or 0
+        async with aclosing(follow(tape.chain, after)) as links:
             async for link in links:
-                if link.value.trades:
-                    yield views.public_trades(market, link.value, link.timestamp)
+                if trades := [t for t in await tape.dated(tape.of(link)) if t.timestamp > since]:
+                    yield trades
 
     async def watch_account(
         self, asset: str, after: int | None = None
@@ -324,6 +363,11 @@ class Reader:
             async for link in links:
                 yield link.value.change
 
+    async def sequence_before(self, asset: str, moment: Instant) -> int:
+        """What to pass as `after`, for every change in `asset` since a moment of this program."""
+        chain = AccountChain(self._brokers, self.network.asset(asset), self._owner)
+        return (await chain.start(moment)).sequence
+
     async def watch_balance(self, asset: str) -> AsyncGenerator[Balance, None]:
         """The balance now, and after each change."""
         (first,) = (await self.fetch_balance([asset])).values()
@@ -332,17 +376,24 @@ class Reader:
             async for change in changes:
                 yield change.balance
 
-    def watch_orders(self, symbol: str | None = None) -> AsyncGenerator[Order, None]:
+    async def watch_orders(self, symbol: str | None = None) -> AsyncGenerator[Order, None]:
         """Each of the account's orders whenever it is placed, trades or ends, from now."""
         market = None if symbol is None else self.network.market(symbol)
         histories = (OrderHistory(self._brokers, a, self._owner) for a in self._assets_of(symbol))
-        return merged([history.watch(market) for history in histories])
+        began = Instant.now()
+        async with aclosing(merged([each.watch(market, began) for each in histories])) as orders:
+            async for order in orders:
+                yield order
 
     def watch_my_trades(
         self, symbol: str, after: int | str | None = None
     ) -> AsyncGenerator[Trade, None]:
         """The account's trades from now, or after a trade's `cursor` or the base's `sequence`."""
         return MyTrades(self._brokers, self.network.market(symbol), self._owner, True).watch(after)
+
+
+def _symbols(assets: Sequence[Asset]) -> list[str]:
+    return [asset.symbol for asset in assets]
 
 
 def _levels(limit: int) -> int:

@@ -1,5 +1,6 @@
 """What calls take and return. Amounts are in each asset's own units, and times in milliseconds."""
 
+from collections.abc import Iterable
 from dataclasses import field
 from decimal import Decimal
 from typing import Literal, NamedTuple, TypedDict, get_args
@@ -65,7 +66,8 @@ class Leg:
 class Trade:
     """The account's side of a trade. `fee` is paid in `fee_asset`, on top of what the trade costs.
 
-    In a `Change`, `fee` is `None` if that is another asset. Outside an order's answer,
+    In a `Change`, `fee` is `None` if that is another asset. `timestamp` is when the base asset
+    settled, and is `None` where only the other asset's records are at hand. Outside an answer,
     `certificate` may be missing, and `cursor` is what to pass as `after` for later trades.
     """
 
@@ -80,7 +82,7 @@ class Trade:
     fee: Decimal | None
     fee_asset: str
     taker_or_maker: Literal["taker", "maker"]
-    timestamp: int
+    timestamp: int | None
     place: str
     certificate: FillCertificate | None = field(compare=False)
     cursor: str | None = None
@@ -111,9 +113,11 @@ class Order:
     """An order at the time `as_of`. It was placed at `timestamp`, and `trades` came on arrival.
 
     `remaining` is what has not filled. It rests in the book only if the status is `open`.
-    An order that is worked out from history has all its trades, but may lack its options.
+    An order that is worked out from history has all its own trades.
     An IOC through thousands of offers has `totals` in place of `trades`.
-    `counted` is what the orders that it replaced took off its signed size.
+    `amount` is the size that an edit takes. Like `filled`, it includes `counted`: what the orders
+    that this one replaced had filled or reserved.
+    A leg of a sweep has the sweep's id, and in `sweep` the symbols of all its legs.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it.
     """
@@ -138,6 +142,15 @@ class Order:
     totals: Totals | None = None
     cancelled_own: tuple[str, ...] = ()
     in_doubt: tuple[str, ...] = ()
+    sweep: tuple[str, ...] = ()
+
+
+class Swept(list[Trade]):
+    """A sweep's trades, with its id and the account's own offers that gave way to it."""
+
+    def __init__(self, trades: Iterable[Trade], id: str, cancelled_own: tuple[str, ...]) -> None:
+        super().__init__(trades)
+        self.id, self.cancelled_own = id, cancelled_own
 
 
 @struct
@@ -179,7 +192,10 @@ class Change:
 
 @struct
 class OrderBook:
-    """Prices and sizes, best first. Each half has its own group, and so its own sequence number."""
+    """Prices and sizes, best first. Each half has its own group, and so its own sequence number.
+
+    Unless `consistent`, it is crossed, and its halves may never have stood so together.
+    """
 
     symbol: str
     bids: list[tuple[Decimal, Decimal]]
@@ -187,6 +203,7 @@ class OrderBook:
     sequences: tuple[int, int]
     timestamp: int
     in_doubt: tuple[str, ...] = ()
+    consistent: bool = True
 
 
 @struct

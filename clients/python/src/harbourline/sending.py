@@ -21,7 +21,6 @@ from .submitting import Submission
 from .wire import Action, Extra, SignedRequest
 
 _ADMIT_WITHIN_MS = 15_000
-_TIME_WITHIN = 9.0
 _OTHER_PAYERS_WITHIN = 2.0
 _MOST_ACTIONS = 256
 _REQUESTS_AT_ONCE = 4
@@ -125,14 +124,8 @@ class Sender:
         if not 0 <= group < len(assets):
             raise BadRequest(f"there is no group {group}")
         while (now := self._brokers.clocks.time(group)) is None:
-            try:
-                async with asyncio.timeout(_TIME_WITHIN):
-                    await read_balances(self._brokers, self._owner, [assets[group]])
-            except TimeoutError:
-                symbol = assets[group].symbol
-                raise Unavailable(
-                    f"no broker reached the {symbol} group; nothing was signed"
-                ) from None
+            async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
+                await read_balances(self._brokers, self._owner, [assets[group]])
         return now
 
 

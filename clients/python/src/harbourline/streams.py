@@ -7,6 +7,7 @@ from typing import Generic, NoReturn, TypeVar
 
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE
 from .chains import Chain, Link
+from .clock import Instant
 from .errors import BadRequest
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError
@@ -24,7 +25,7 @@ async def follow(chain: Chain[T], after: int | None) -> AsyncGenerator[Link[T], 
 
     Raises `Unavailable` if the chain's head, or a page of a gap, cannot be had in the timeout.
     """
-    head, pause = await chain.head(), FIRST_PAUSE
+    head, pause = await (chain.start(Instant.now()) if after is None else chain.head()), FIRST_PAUSE
     after = head.sequence if after is None else after
     if not 0 <= after <= head.sequence:
         raise BadRequest(f"after must be from 0 to the latest sequence, {head.sequence}")
@@ -46,7 +47,7 @@ async def follow(chain: Chain[T], after: int | None) -> AsyncGenerator[Link[T], 
 async def listen(chain: Chain[T], after: int) -> AsyncGenerator[Link[T], None]:
     """The links that the best broker sends, until it fails or falls behind."""
     url, listener = chain.brokers.urls[0], _Listener(chain, after)
-    async with running([listener.receive(url), listener.keep_up()]) as tasks:
+    async with running([listener.receive(url), listener.keep_up(url)]) as tasks:
         for task in tasks:
             task.add_done_callback(lambda _: listener.news.set())
         while not (ended := [task for task in tasks if task.done()]):
@@ -80,15 +81,16 @@ class _Listener(Generic[T]):
                 self._received = link.sequence
                 self.news.set()
 
-    async def keep_up(self) -> NoReturn:
+    async def keep_up(self, url: str) -> NoReturn:
         """A heartbeat could be old, so only a read with our nonce shows what the broker owes."""
         await asyncio.sleep(_BETWEEN_READS)
-        while True:
+        while url in self._chain.brokers.urls:
             owed, self._reader_was_slow = (await self._chain.head()).sequence, self.unread.full()
             await asyncio.sleep(_TO_CATCH_UP)
             if self._received < owed and not self._reader_was_slow:
                 raise BrokerError(f"it has not sent update {self._received + 1}")
             await asyncio.sleep(_BETWEEN_READS - _TO_CATCH_UP)
+        raise BrokerError("it is no longer one of the brokers")
 
 
 async def merged(streams: Sequence[AsyncGenerator[T, None]]) -> AsyncGenerator[T, None]:

@@ -15,15 +15,18 @@ from .answers import (
     missing_records,
     outcomes,
     subject,
+    unanswered_retries,
 )
 from .brokers import Brokers
+from .causes import Causes
 from .chains import AccountChain
 from .clock import Instant
-from .errors import CutOff, Forgotten, OutcomeUnknown, Unavailable
+from .errors import AlreadyRan, CutOff, Forgotten, NeverRan, NotKept, OutcomeUnknown, Unavailable
 from .evidence import Evidence
 from .postcard import encode
 from .sealing import Sealers
-from .transport import BrokerError, Query
+from .tasks import running
+from .transport import BROKER_FAULTS, BrokerError, Query
 from .wire import Id, Ref, SignedRequest
 
 _FETCHES_AT_ONCE = 4
@@ -31,18 +34,6 @@ _FETCHES_AT_ONCE = 4
 _REFERENCE_DEPTH = 3
 # With the second broker's later start, its word comes within 10 s.
 _LONGEST_WAIT_MS = 7_000
-_PARTITIONS = {
-    "group_unreachable": "brokers cannot reach a group that it needs",
-    "in_doubt": "its group has admitted it, but is cut off from the others in its fill",
-}
-
-
-def _partition_in(answer: Any) -> str | None:
-    """The broker's word on why an action has no outcome, if that is a partition."""
-    with suppress(LookupError, TypeError, AttributeError):
-        codes = ((each.get("error") or {}).get("code") for each in answer["answers"])
-        return next((code for code in codes if code in _PARTITIONS), None)
-    return None
 
 
 class Submission:
@@ -58,23 +49,35 @@ class Submission:
         self._ids = list(actions_by_id(signed.request))
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
-        self._causes: dict[str, str] = {}
+        self._unanswered: dict[Id, tuple[r.Duplicate, Evidence]] = {}
+        self._causes = Causes(len(brokers.urls))
 
     async def run(self) -> list[Outcome]:
         why, unknown = "", OutcomeUnknown
         try:
-            await self._brokers.race(self._attempt)
+            racing = self._brokers.race(self._attempt)
+            async with running([racing, self._causes.until_cut_off()]) as either:
+                for task in (await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    task.result()
             if self._open():
-                why, unknown = _PARTITIONS[max(self._causes.values())], CutOff
+                why, unknown = self._causes.partition(), CutOff
+            await asyncio.gather(*map(self._fetch_first, self._unanswered.keys() - self._found))
             if sought := self._forgotten - self._found.keys():
                 await self._search_history(sought)
         except Unavailable as error:
             self._brokers.clocks.forget(self._group)
-            why = str(error)
-        return [self._found.get(i) or unknown(str(i), self._signed, why) for i in self._ids]
+            why = "; ".join(filter(None, (self._causes.refusal(), str(error))))
+        found = (self._found.get(id) or unknown(str(id), self._signed, why) for id in self._ids)
+        return list(map(self._explained, found))
+
+    def _explained(self, outcome: Outcome) -> Outcome:
+        if isinstance(outcome, NeverRan) and (refusal := self._causes.refusal()):
+            return NeverRan(f"{outcome}: {refusal}")
+        return outcome
 
     def _open(self) -> list[Id]:
-        return [id for id in self._ids if id not in self._found and id not in self._forgotten]
+        settled = self._found.keys() | self._forgotten | self._unanswered.keys()
+        return [id for id in self._ids if id not in settled]
 
     async def _attempt(self, url: str) -> None:
         brokers, signed = self._brokers, self._signed
@@ -85,13 +88,19 @@ class Submission:
             "records": "false",
             "early": str(may_end_early(signed.request)).lower(),
         }
-        answer = await self._post(url + "/v1/requests", query)
+        try:
+            answer = await self._post(url + "/v1/requests", query)
+        except BROKER_FAULTS as fault:
+            self._causes.failed(url, fault)
+            raise
+        self._causes.answered(url, answer)
         evidence = await brokers.verify(answer)
         self._learn_time(evidence)
         await self._take(url, evidence)
-        if self._open() and (cause := _partition_in(answer)):
-            self._causes[url] = cause
-            if len(self._causes) >= min(2, len(brokers.urls)):
+        for id, retry in unanswered_retries(evidence, self._open()).items():
+            self._unanswered[id] = retry, evidence
+        if self._open() and (cause := self._causes.partition_at(url)):
+            if self._causes.is_agreed():
                 return
             raise BrokerError(cause)
         for id in self._open():
@@ -110,7 +119,7 @@ class Submission:
                 sealers.forget(self._group)
             raise
 
-    async def _take(self, url: str, evidence: Evidence) -> None:
+    async def _take(self, url: str, evidence: Evidence, also: Collection[Id] = ()) -> None:
         """Notes what `evidence` settles, and fetches the records that it only points to."""
         turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
 
@@ -121,7 +130,8 @@ class Submission:
 
         self._found |= outcomes(self._signed, evidence)
         for _ in range(_REFERENCE_DEPTH):
-            if missing := self._open() and missing_records(evidence, set(self._open())):
+            wanted = {*self._open(), *also} - self._found.keys()
+            if missing := wanted and missing_records(evidence, wanted):
                 await asyncio.gather(*map(fetch, missing), return_exceptions=True)
                 self._found |= outcomes(self._signed, evidence)
 
@@ -155,16 +165,26 @@ class Submission:
                     places[id] = at
         for id in sought:
             if id in places:
-                await self._fetch_answer(id, places[id])
+                with suppress(Unavailable):
+                    await self._fetch_answer(id, places[id])
             else:
                 self._found[id] = Forgotten(f"{id} is over, and placed, filled and moved nothing")
 
-    async def _fetch_answer(self, id: Id, at: Ref) -> None:
+    async def _fetch_first(self, retry: Id) -> None:
+        """An order stays open, and a client id holds, for longer than an answer may be kept."""
+        used, evidence = self._unanswered[retry]
+        fate = used.fate
+        assert isinstance(fate, r.Answered)
+        try:
+            await self._fetch_answer(retry, fate.answer, evidence)
+        except NotKept:
+            self._found[retry] = AlreadyRan(str(used.first), fate.filled)
+
+    async def _fetch_answer(self, id: Id, at: Ref, evidence: Evidence | None = None) -> None:
         async def attempt(url: str) -> None:
-            await self._take(url, (await self._brokers.ask(f"{url}/v1/records/{at}", {})).evidence)
+            read = await self._brokers.ask(f"{url}/v1/records/{at}", {}, into=evidence)
+            await self._take(url, read.evidence, [id])
             if id not in self._found:
                 raise BrokerError("it proved no outcome")
 
-        self._forgotten.discard(id)
-        with suppress(Unavailable):
-            await self._brokers.race(attempt)
+        await self._brokers.race(attempt)

@@ -41,7 +41,7 @@ def own_trades(
     account: bytes,
     terms: Terms,
     at: Ref,
-    timestamp: int,
+    settled_at: int | None,
     certificate: FillCertificate | None,
     rates: Mapping[tuple[Id, int], int],
 ) -> Iterator[Trade]:
@@ -67,7 +67,7 @@ def own_trades(
                 fee=None if rate is None else asset.amount.show(fee_on(paid, rate)),
                 fee_asset=asset.symbol,
                 taker_or_maker="taker" if is_taker else "maker",
-                timestamp=timestamp,
+                timestamp=settled_at if at.group == market.base.group else None,
                 place=str(at),
                 certificate=certificate,
             )

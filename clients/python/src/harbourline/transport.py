@@ -2,8 +2,11 @@
 
 import asyncio
 import json
-from collections.abc import AsyncIterator, Mapping
+import os
+import ssl
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
@@ -16,6 +19,17 @@ _MOST_VALUES = 500_000
 _HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "2"}
 _CLOSE_WITHIN = 0.05
 Query = Mapping[str, str | int]
+
+
+@dataclass(frozen=True)
+class Route:
+    """How brokers are reached. `log` is told each call."""
+
+    proxy: str | None = None
+    socket_proxy: str | None = None
+    tls: ssl.SSLContext | bool = True
+    headers: Mapping[str, str] = field(default_factory=dict)
+    log: Callable[..., object] | None = None
 
 
 class BrokerError(Exception):
@@ -48,13 +62,20 @@ class Transport:
 
     def __init__(self) -> None:
         self._session: aiohttp.ClientSession | None = None
+        self.route, self._process = Route(), os.getpid()
+        self._loop: asyncio.AbstractEventLoop | None = None
+
+    def check_home(self) -> None:
+        """Another loop would wait for ever on our tasks, and a fork would share its stamps."""
+        self._loop = self._loop or asyncio.get_running_loop()
+        if (self._process, self._loop) != (os.getpid(), asyncio.get_running_loop()):
+            raise BadRequest("a client serves one process and one event loop, so make another")
 
     @property
     def session(self) -> aiohttp.ClientSession:
         if self._session is None:
             connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=5)
             self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
-            self._session.headers.update(_HEADERS)
         if self._session.closed:
             raise BadRequest("the client is closed")
         return self._session
@@ -63,10 +84,20 @@ class Transport:
         if self._session is not None:
             await self._session.close()
 
+    def _way(self, method: str, url: str, proxy: str | None) -> dict[str, Any]:
+        if self.route.log:
+            self.route.log(method, url)
+        return {
+            "proxy": proxy,
+            "ssl": self.route.tls,
+            "headers": {**self.route.headers, **_HEADERS},
+        }
+
     async def call(self, url: str, query: Query, body: object = None) -> dict[str, Any]:
         method, text = "GET" if body is None else "POST", bytearray()
+        way = self._way(method, url, self.route.proxy)
         async with self.session.request(
-            method, url, params=query, json=body, allow_redirects=False
+            method, url, params=query, json=body, allow_redirects=False, **way
         ) as response:
             async for chunk in response.content.iter_any():
                 text += chunk
@@ -76,7 +107,8 @@ class Transport:
 
     @asynccontextmanager
     async def subscribe(self, url: str, topic: Query) -> AsyncIterator["Subscription"]:
-        socket = await self.session.ws_connect(url + "/v1/stream", max_msg_size=MOST_BYTES)
+        way = self._way("GET", url := url + "/v1/stream", self.route.socket_proxy)
+        socket = await self.session.ws_connect(url, max_msg_size=MOST_BYTES, **way)
         try:
             await socket.send_json({"op": "subscribe", "id": "0", "records": False, **topic})
             yield Subscription(socket)

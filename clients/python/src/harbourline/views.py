@@ -1,6 +1,7 @@
 """Turns verified records, in atoms, lots and ticks, into results in decimal amounts."""
 
 from dataclasses import replace
+from decimal import MAX_PREC, Decimal, localcontext
 from typing import Literal
 
 from . import records as r
@@ -35,54 +36,62 @@ def balance(
 def answered_trades(network: Network, answer: Answer, fee: wire.Fee | None) -> list[Trade]:
     if not isinstance(answer.record, r.Completed):
         return []
-    owner, time = answer.record.owner, answer.timestamp
+    owner = answer.record.owner
     rates = {(answer.id, asset.group): fee.ppm if fee else 0 for asset in network.assets}
     return [
         trade
         for at, fill in answer.fills.items()
-        for trade in own_trades(network, owner, fill.terms, at, time, fill, rates)
+        for trade in own_trades(network, owner, fill.terms, at, answer.settled.get(at), fill, rates)
     ]
 
 
-def order(network: Network, id: Id, limit: Limit, filled: int, is_open: bool, time: int) -> Order:
-    market = network.markets[limit.market]
+def order(
+    network: Network, id: Id, limit: Limit, lots: tuple[int, int], is_open: bool, time: int
+) -> Order:
+    """`limit` is as it was signed. `lots` are what earlier orders count for, and its own fills."""
+    market, filled = network.markets[limit.market], sum(lots)
     status: Literal["open", "closed", "canceled"] = (
         "open" if is_open else "closed" if filled == limit.lots else "canceled"
     )
     amount, done, left = map(market.size.show, (limit.lots, filled, limit.lots - filled))
-    price = market.price.show(limit.price)
-    return Order(str(id), market.symbol, limit.side, price, amount, done, left, status, time, time)
+    price, counted = market.price.show(limit.price), market.size.show(lots[0])
+    sizes = amount, done, left
+    return Order(
+        str(id), market.symbol, limit.side, price, *sizes, status, time, time, counted=counted
+    )
 
 
-def with_options(order: Order, action: wire.Place | wire.Take, client_id: str | None) -> Order:
-    order = replace(order, client_id=client_id, fee=_broker_fee(action.fee), time_in_force="IOC")
-    if isinstance(action, wire.Take):
-        return order
+def with_options(
+    order: Order, action: wire.Place | wire.Take | wire.Sweep, client_id: str | None
+) -> Order:
+    order = replace(order, client_id=client_id, fee=_broker_fee(action.fee))
+    if not isinstance(action, wire.Place):
+        return replace(order, time_in_force="IOC" if isinstance(action, wire.Take) else "FOK")
     name = TIME_IN_FORCE_NAMES[action.tif]
     return replace(order, time_in_force=name, expires_at=action.expires_at)
 
 
 def placed(
-    network: Network, answer: Answer, action: wire.Place | wire.Take, client_id: str | None
+    network: Network,
+    answer: Answer,
+    action: wire.Place | wire.Take,
+    client_id: str | None,
+    placed_at: int,
 ) -> Order:
     """An order as its answer leaves it."""
     done, effects, size = answer.record, answer.effects, network.markets[action.limit.market].size
-    limit = replace(action.limit, lots=action.limit.lots - answer.counted)
     filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
-    old = effects.replaced if effects else None
+    old, lots = effects.replaced if effects else None, (answer.counted, filled)
+    plain = order(network, answer.id, action.limit, lots, resting > 0, answer.timestamp)
     return replace(
-        with_options(
-            order(network, answer.id, limit, filled, resting > 0, answer.timestamp),
-            action,
-            client_id,
-        ),
+        with_options(plain, action, client_id),
+        timestamp=placed_at,
         trades=tuple(answered_trades(network, answer, action.fee)),
-        counted=size.show(answer.counted),
         replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
         if old
         else None,
         totals=_totals(network, answer, action.limit),
-        cancelled_own=tuple(map(str, effects.own_offers)) if effects else (),
+        cancelled_own=answer.own_offers,
     )
 
 
@@ -99,14 +108,14 @@ def open_order(
     network: Network, detail: r.OrderDetail, time: int, in_doubt: tuple[str, ...]
 ) -> Order:
     held = detail.open
+    signed = replace(held.limit, lots=held.limit.lots + detail.counted)
     return replace(
-        order(network, held.id, held.limit, held.filled, True, time),
+        order(network, held.id, signed, (detail.counted, held.filled), True, time),
         timestamp=detail.placed_at,
         client_id=detail.client_id,
         time_in_force="PO" if detail.post_only else "GTC",
         expires_at=held.expires_at,
         fee=_broker_fee(detail.fee),
-        counted=network.markets[held.limit.market].size.show(detail.counted),
         in_doubt=in_doubt,
     )
 
@@ -142,10 +151,9 @@ def public_trades(market: Market, depth: r.Depth, timestamp: int) -> list[Public
     ]
 
 
-def candle(market: Market, start: int, trades: list[r.Print]) -> Candle:
-    """`trades` are oldest first."""
-    prices = [trade.price for trade in trades]
-    first, high, low, last = map(
-        market.price.show, (prices[0], max(prices), min(prices), prices[-1])
-    )
-    return Candle(start, first, high, low, last, market.size.show(sum(t.lots for t in trades)))
+def candle(start: int, trades: list[tuple[Decimal, Decimal]]) -> Candle:
+    """`trades` are prices and amounts, oldest first."""
+    prices = [price for price, _ in trades]
+    with localcontext(prec=MAX_PREC):
+        volume = sum((amount for _, amount in trades), Decimal(0))
+    return Candle(start, prices[0], max(prices), min(prices), prices[-1], volume)

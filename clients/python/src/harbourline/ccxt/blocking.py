@@ -1,6 +1,7 @@
 """The sync class. Its calls run in an event loop on a thread of its own."""
 
 import asyncio
+import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine
@@ -9,56 +10,72 @@ from typing import Any
 
 import ccxt
 
-from ..client import Client
-from .calls import UNIFIED, Calls, description
+from .calls import Calls
+from .exchange import INHERITED, Base, delegate, unified
 from .structures import Json
 
 
 class _Worker:
-    """Runs a client's calls, and closes it when it stops."""
-
-    def __init__(self, client: Client) -> None:
-        self._client, self._loop = client, asyncio.new_event_loop()
+    def __init__(self) -> None:
+        self._loop, self._process = asyncio.new_event_loop(), os.getpid()
         self._thread = threading.Thread(target=self._work, name="harbourline", daemon=True)
         self._thread.start()
+        # What the thread closes when it stops.
+        self.calls: Calls | None = None
 
     def run(self, call: Coroutine[Any, Any, Any]) -> Any:
         return asyncio.run_coroutine_threadsafe(call, self._loop).result()
 
     def stop(self) -> None:
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        if threading.current_thread() is not self._thread:
-            self._thread.join()
+        if self._process == os.getpid():
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            if threading.current_thread() is not self._thread:
+                self._thread.join()
 
     def _work(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.get_loop().run_forever()
-            runner.run(self._client.close())
+            if self.calls:
+                runner.run(self.calls.retire("it was dropped"))
 
 
-class harbourline(Calls, ccxt.Exchange):  # type: ignore[misc]
+class harbourline(Base, ccxt.Exchange):  # type: ignore[misc]
     def __init__(self, config: Json | None = None) -> None:
         self._running: tuple[_Worker, Callable[[], object]] | None = None
         self._lock = threading.Lock()
-        super().__init__(config or {})
-        self._set_up(self)
-
-    def describe(self) -> Any:
-        return self.deep_extend(super().describe(), description())
+        super().__init__(config)
+        _ALL.add(self)
 
     def close(self, *_: object) -> None:
-        """A later call connects again."""
+        """Waits for calls under way. A later call connects again."""
         with self._lock:
             if self._running:
-                self._running[1]()
-                self._running, self._client = None, self._new_client()
+                (worker, stop), self._running = self._running, None
+                worker.run(self._disconnect())
+                stop()
+
+    def _current(self) -> Calls:
+        calls = super()._current()
+        if running := self._running:
+            running[0].calls = calls
+        return calls
 
     def _worker(self) -> _Worker:
         with self._lock:
             if self._running is None:
-                worker = _Worker(self._client)
+                worker = _Worker()
                 self._running = worker, weakref.finalize(self, worker.stop)
             return self._running[0]
+
+
+_ALL = weakref.WeakSet[harbourline]()
+
+
+def _start_afresh() -> None:
+    """A forked process has none of its parent's threads, but may have a lock that one held."""
+    for exchange in _ALL:
+        INHERITED.append(exchange._running)
+        exchange._running, exchange._lock = None, threading.Lock()
 
 
 def _blocking(call: Callable[..., Any]) -> Callable[..., Any]:
@@ -69,5 +86,7 @@ def _blocking(call: Callable[..., Any]) -> Callable[..., Any]:
     return wait
 
 
-for _name in UNIFIED:
-    setattr(harbourline, _name, _blocking(getattr(Calls, _name)))
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_start_afresh)
+for _name in unified(Calls):
+    setattr(harbourline, _name, _blocking(delegate(Calls, _name)))

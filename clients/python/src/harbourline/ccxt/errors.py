@@ -20,6 +20,9 @@ _REASONS = {
     Reason.GROUP_UNREACHABLE: ccxt.ExchangeNotAvailable,
     Reason.FILL_ABORTED: ccxt.ExchangeNotAvailable,
     Reason.OVERLOADED: ccxt.ExchangeNotAvailable,
+    Reason.DISK_FULL: ccxt.ExchangeNotAvailable,
+    Reason.CATCHING_UP: ccxt.ExchangeNotAvailable,
+    Reason.RATE_LIMITED: ccxt.RateLimitExceeded,
     Reason.SUPERSEDED: ccxt.OperationRejected,
     Reason.UNUSABLE_ACCOUNT: ccxt.InvalidAddress,
 }

@@ -46,11 +46,11 @@ class Feed(Generic[T]):
             raise batch.error
         return batch.items
 
-    async def close(self) -> None:
+    async def close(self, why: str) -> None:
         if pump := self._pump:
             pump.cancel()
             await asyncio.wait([pump])
-        self._fail(ccxt.ExchangeClosedByUser("harbourline was closed"))
+        self._fail(ccxt.ExchangeClosedByUser(f"harbourline has stopped this watch: {why}"))
 
     def _fail(self, error: Exception) -> None:
         self._batch.error, self._pump = error, None

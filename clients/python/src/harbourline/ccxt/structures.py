@@ -1,9 +1,9 @@
 """Results as CCXT's unified structures. `info` has each one's exact values, as text."""
 
 from collections.abc import Mapping
-from dataclasses import fields, is_dataclass
+from dataclasses import fields, is_dataclass, replace
 from decimal import Decimal
-from typing import Any
+from typing import Any, Literal
 
 from ..network import Asset, Market
 from ..results import Balance, Cancellation, Order, OrderBook, PublicTrade, Trade
@@ -26,8 +26,8 @@ def exact(value: Any) -> Any:
 class Structures:
     """CCXT's own helpers fill in each structure, with numbers of the exchange's `number` type."""
 
-    def __init__(self, exchange: Any, fee_ppm: int) -> None:
-        self._exchange, self._fee_rate = exchange, Decimal(fee_ppm) / 10**6
+    def __init__(self, exchange: Any) -> None:
+        self._exchange = exchange
 
     def number(self, value: Decimal | None) -> Any:
         return self._exchange.parse_number(exact(value))
@@ -35,8 +35,9 @@ class Structures:
     def _dated(self, timestamp: int | None, info: Any) -> Json:
         return {"timestamp": timestamp, "datetime": self._exchange.iso8601(timestamp), "info": info}
 
-    def market(self, market: Market) -> Any:
-        base, quote, rate = market.base.symbol, market.quote.symbol, self.number(self._fee_rate)
+    def market(self, market: Market, fee_ppm: int) -> Any:
+        base, quote = market.base.symbol, market.quote.symbol
+        rate = self.number(Decimal(fee_ppm) / 10**6)
         steps = {"amount": market.size.step, "price": market.price.step, "cost": market.cost.step}
         names = {"id": market.symbol, "symbol": market.symbol, "numericId": market.number}
         kinds = dict.fromkeys(("margin", "swap", "future", "option", "contract"), False)
@@ -68,13 +69,17 @@ class Structures:
     def book(self, book: OrderBook) -> Json:
         bids, asks = ([[*map(self.number, x)] for x in half] for half in (book.bids, book.asks))
         levels = {"symbol": book.symbol, "bids": bids, "asks": asks, "nonce": sum(book.sequences)}
-        return levels | self._dated(book.timestamp, {"sequences": book.sequences})
+        info = {
+            name: exact(getattr(book, name)) for name in ("sequences", "in_doubt", "consistent")
+        }
+        return levels | self._dated(book.timestamp, info)
 
     def ticker(self, book: OrderBook, last: PublicTrade | None) -> Any:
         ticker = {"symbol": book.symbol, "last": exact(last.price) if last else None}
         for name, half in (("bid", book.bids), ("ask", book.asks)):
             ticker[name], ticker[f"{name}Volume"] = exact(half[0]) if half else (None, None)
-        return self._exchange.safe_ticker(ticker | self._dated(book.timestamp, dict(ticker)))
+        info = ticker | {"consistent": book.consistent}
+        return self._exchange.safe_ticker(ticker | self._dated(book.timestamp, info))
 
     def trade(self, trade: Trade | PublicTrade) -> Any:
         info = exact(trade)
@@ -97,18 +102,24 @@ class Structures:
         # CCXT would guess these from the limit, or from only some of the trades.
         if sum(trade.amount for trade in order.trades) != order.filled:
             unified |= {"cost": None, "average": None, "fee": None, "fees": []}
-        if totals := order.totals:
+        if (totals := order.totals) and not order.counted:
             fee = {"currency": totals.fee_asset, "cost": self.number(totals.fee)}
             cost, average = map(self.number, (totals.cost, totals.cost / order.filled))
             unified |= {"cost": cost, "average": average, "fee": fee, "fees": [fee]}
         return unified
 
-    def cancellation(self, done: Cancellation, market: Market | None) -> Any:
-        order = {"id": done.id, "status": "canceled", "lastUpdateTimestamp": done.timestamp}
-        if market:
-            filled, left = map(market.size.show, (done.filled_lots, done.released_lots))
-            order |= {"symbol": market.symbol, "filled": exact(filled), "remaining": exact(left)}
-        return self._exchange.safe_order(order | {"info": exact(done)})
+    def cancellation(self, done: Cancellation, terms: tuple[Market, Order] | None) -> Any:
+        """`terms` are the order's, as it stood at any time. A cancel's answer has only lots."""
+        if terms is None:
+            order = {"id": done.id, "status": "canceled", "lastUpdateTimestamp": done.timestamp}
+            return self._exchange.safe_order(order | {"info": exact(done)})
+        market, known = terms
+        counted = market.size.count(known.counted) if known.counted else 0
+        filled, left = map(market.size.show, (counted + done.filled_lots, done.released_lots))
+        status: Literal["canceled", "closed"] = "canceled" if left else "closed"
+        ended = replace(known, filled=filled, remaining=left, status=status, as_of=done.timestamp)
+        shown = self.order(ended)
+        return shown | {"info": shown["info"] | exact(done) | {"timestamp": known.timestamp}}
 
     def rejection(self, error: Exception, is_certain: bool) -> Any:
         """An order of a batch that failed. It has no status if it may yet run."""

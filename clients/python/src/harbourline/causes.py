@@ -1,0 +1,69 @@
+"""Brokers' word on why a request has no outcome yet. It is only ever a reason for "unknown"."""
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+from .brokers import EXPLAIN_AFTER, FIRST_PAUSE
+from .transport import BrokerError
+
+# A broker says these only once it has waited, so two that agree end the wait at once.
+_PARTITIONS = {
+    "in_doubt": "its group has admitted it, but is cut off from the others in its fill",
+    "group_unreachable": "brokers cannot reach a group that it needs",
+}
+_OUT_OF_TOUCH = {
+    "catching_up": "its brokers are cut off from their own group, or are catching up with it",
+    "unavailable": "its brokers are cut off from the network",
+    "no_connection": "no broker can be reached",
+}
+# A copy may still run after these, so the request is followed to its outcome.
+_REFUSALS = {
+    "disk_full": "brokers say that its group is short of disk space, and takes only cancels",
+    "overloaded": "brokers say that its group is overloaded",
+    "rate_limited": "brokers say that this program sends too much",
+}
+_ANSWERED, _SLOW = "answered", "timeout"
+
+
+class Causes:
+    def __init__(self, brokers: int) -> None:
+        self._enough, self._last, self._ever = min(2, brokers), dict[str, str](), set[str]()
+
+    def answered(self, url: str, answer: Any) -> None:
+        codes = []
+        with suppress(LookupError, TypeError, AttributeError):
+            codes = [str(it["error"]["code"]) for it in answer["answers"] if it.get("error")]
+        self._note(
+            url, next((code for code in _PARTITIONS if code in codes), [*codes, _ANSWERED][0])
+        )
+
+    def failed(self, url: str, fault: Exception) -> None:
+        self._note(url, str(fault.code) if isinstance(fault, BrokerError) else "no_connection")
+
+    def _note(self, url: str, code: str) -> None:
+        self._last[url] = code
+        self._ever |= {code} & _REFUSALS.keys()
+
+    def partition_at(self, url: str) -> str | None:
+        return _PARTITIONS.get(self._last[url])
+
+    def is_agreed(self) -> bool:
+        return sum(code in _PARTITIONS for code in self._last.values()) >= self._enough
+
+    async def until_cut_off(self) -> None:
+        """Returns once the trader is owed the cause, unless the request is only slow or refused."""
+        await asyncio.sleep(EXPLAIN_AFTER)
+        while any(code in (_ANSWERED, _SLOW, *_REFUSALS) for code in self._last.values()):  # noqa: ASYNC110
+            await asyncio.sleep(FIRST_PAUSE)
+
+    def partition(self) -> str:
+        said = (
+            why
+            for code, why in (_PARTITIONS | _OUT_OF_TOUCH).items()
+            if code in self._last.values()
+        )
+        return next(said, "no broker answers")
+
+    def refusal(self) -> str | None:
+        return next((why for code, why in _REFUSALS.items() if code in self._ever), None)

@@ -1,0 +1,104 @@
+"""The verifying client behind an exchange, for as long as one identity trades through it."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+import ccxt
+
+from ..client import Client
+from ..errors import HarbourlineError
+from ..keys import Key, parse_key
+from ..network import Market, Network
+from .settings import Settings
+from .structures import Json, Structures
+
+
+class Connection:
+    settings: Settings
+
+    def __init__(self, exchange: Any, settings: Settings) -> None:
+        who = settings.identity
+        try:
+            self._network = Network.load(who.genesis)
+        except OSError as error:
+            raise ccxt.BadRequest(f"harbourline cannot read its genesis file: {error}") from None
+        self._key = Key(parse_key(who.secret, "secret")) if who.secret else Key.generate()
+        self._client = Client(self._network, settings.brokers, self._key, account=who.account)
+        self._exchange, self._show = exchange, Structures(exchange)
+        self._under_way, self._idle, self._next_turn = 0, asyncio.Event(), 0.0
+        self._idle.set()
+        self._apply(settings)
+        self._load_markets()
+
+    def adopt(self, settings: Settings) -> None:
+        """Takes new settings for the same identity. Streams and the session go on."""
+        if (before := self.settings) != settings:
+            self._apply(settings)
+            if (before.fee, before.number) != (settings.fee, settings.number):
+                self._load_markets()
+
+    def _apply(self, settings: Settings) -> None:
+        if settings.wants_sandbox and not self._network.genesis.test_network:
+            raise ccxt.NotSupported("harbourline has no sandbox but a test network's genesis file")
+        if {name.lower() for name in settings.names} - {self._key.public, self._client.account}:
+            raise ccxt.AuthenticationError(
+                "harbourline needs no apiKey or walletAddress, and this one is not its account's"
+            )
+        self._client.configure(settings.brokers, settings.timeout, settings.route)
+        self._client.seal = settings.seal
+        self.settings = settings
+
+    def _load_markets(self) -> None:
+        self._exchange.set_markets(self._markets(), self._currencies())
+
+    def _markets(self) -> list[Any]:
+        ppm = self.settings.fee.ppm if self.settings.fee else 0
+        return [self._show.market(market, ppm) for market in self._network.markets]
+
+    def _currencies(self) -> Json:
+        return {asset.symbol: self._show.currency(asset) for asset in self._network.assets}
+
+    @asynccontextmanager
+    async def turn(self, is_paced: bool) -> AsyncIterator[None]:
+        """Keeps calls `rateLimit` apart and in order, and the client open until they have ended."""
+        self._under_way += 1
+        self._idle.clear()
+        try:
+            if is_paced and self.settings.gap:
+                start = max(now := time.monotonic(), self._next_turn)
+                self._next_turn = start + self.settings.gap
+                await asyncio.sleep(start - now)
+            yield
+        finally:
+            self._under_way -= 1
+            if not self._under_way:
+                self._idle.set()
+
+    async def retire(self, why: str) -> None:
+        await self._idle.wait()
+        await self._client.close()
+
+    @property
+    def _reader(self) -> Client:
+        """For reads of the account."""
+        return self._client if self.settings.identity.account else self._signer
+
+    @property
+    def _signer(self) -> Client:
+        if not self.settings.identity.secret:
+            raise ccxt.AuthenticationError("harbourline needs a secret for this call")
+        return self._client
+
+    def _market(self, symbol: str | None) -> Market:
+        if symbol is None:
+            raise ccxt.ArgumentsRequired("harbourline needs a symbol for this call")
+        try:
+            return self._network.market(symbol)
+        except HarbourlineError as error:
+            raise ccxt.BadSymbol(f"harbourline {error}") from None
+
+    def _symbol(self, symbol: str | None) -> str | None:
+        return None if symbol is None else self._market(symbol).symbol

@@ -1,0 +1,107 @@
+"""What the sync and async classes share. Each call runs under the settings of that moment."""
+
+import asyncio
+import os
+from collections.abc import Callable, Coroutine
+from functools import wraps
+from typing import Any
+
+import ccxt
+
+from . import settings
+from .calls import Calls
+from .connection import Connection
+from .errors import translating
+from .structures import Json
+
+_ALSO_HAS = (
+    *("spot", "publicAPI", "privateAPI", "createLimitOrder", "createMarketOrder"),
+    *("createPostOnlyOrder", "fetchL2OrderBook"),
+)
+# What a forked process has of its parent's connections. Closing them would disturb the parent.
+INHERITED: list[object] = []
+
+
+def unified(calls: type[Calls]) -> list[str]:
+    """The names of CCXT's calls that a class implements."""
+    return [name for name in dir(calls) if not name.startswith("_") and name not in dir(Connection)]
+
+
+def camel_case(name: str) -> str:
+    first, *rest = name.split("_")
+    return first + "".join("OHLCV" if word == "ohlcv" else word.title() for word in rest)
+
+
+class Base:
+    """It goes before one of CCXT's classes."""
+
+    _kind: type[Calls] = Calls
+
+    def __init__(self, config: Json | None = None) -> None:
+        super().__init__(config or {})  # type: ignore[call-arg]
+        self._own_session = None if "session" in (config or {}) else getattr(self, "session", None)
+        self._calls: Calls | None = None
+        self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
+        self._retiring: set[asyncio.Task[None]] = set()
+        with translating():
+            self._calls = self._kind(self, settings.read(self, self._own_session))
+
+    def describe(self) -> Any:
+        ours = {
+            "id": "harbourline",
+            "name": "Harbourline",
+            "dex": True,
+            "timeout": 30_000,
+            "rateLimit": 2,
+            "precisionMode": ccxt.TICK_SIZE,
+            "requiredCredentials": {"apiKey": False, "secret": True},
+            "has": dict.fromkeys((*map(camel_case, unified(self._kind)), *_ALSO_HAS), True),
+            "timeframes": {it: it for it in ("1s", "1m", "5m", "15m", "30m", "1h", "4h", "1d")},
+            "options": {"slippage": "0.01"},
+        }
+        return ccxt.Exchange.deep_extend(super().describe(), ours)  # type: ignore[misc]
+
+    def set_sandbox_mode(self, enabled: bool) -> None:
+        """The genesis file says which network this is. A sandbox must be a test network."""
+        self.isSandboxModeEnabled = enabled
+
+    def _current(self) -> Calls:
+        """A client belongs to one identity, one process and one event loop."""
+        now, home = (
+            settings.read(self, self._own_session),
+            (os.getpid(), asyncio.get_running_loop()),
+        )
+        if self._home not in (None, home):
+            if self._home[0] != home[0]:
+                INHERITED.append((self._calls, self._retiring))
+            self._calls, self._retiring = None, set()
+        self._home = home
+        if self._calls and self._calls.settings.identity != now.identity:
+            self._retire("its secret, account or genesis has changed")
+        if self._calls:
+            self._calls.adopt(now)
+        else:
+            self._calls = self._kind(self, now)
+        return self._calls
+
+    def _retire(self, why: str) -> None:
+        if self._calls:
+            self._retiring.add(task := asyncio.create_task(self._calls.retire(why)))
+            task.add_done_callback(self._retiring.discard)
+        self._calls = None
+
+    async def _disconnect(self) -> None:
+        if self._home == (os.getpid(), asyncio.get_running_loop()):
+            self._retire("it was closed")
+            await asyncio.gather(*self._retiring)
+
+
+def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, Any]]:
+    @wraps(getattr(kind, name))
+    async def call(self: Base, *arguments: Any, **keywords: Any) -> Any:
+        with translating():
+            calls = self._current()
+            async with calls.turn(is_paced=not name.startswith("watch")):
+                return await getattr(calls, name)(*arguments, **keywords)
+
+    return call

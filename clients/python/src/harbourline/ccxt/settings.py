@@ -1,0 +1,135 @@
+"""An exchange's settings as they are now. Each is honoured or refused, whenever it was set."""
+
+import ssl
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import Any
+
+import ccxt
+import certifi
+
+from ..results import BrokerFee
+from ..transport import Route
+from ..wire import struct
+
+_OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "slippage"}
+# CCXT's own entries, and two that hold here whatever their value: no clock or nonce of ours counts.
+_BESIDE = {
+    *("networksById", "withdrawTagRequiredCurrencies", "cachedCurrencies", "limitsLoaded"),
+    *("lastNonce", "sandbox", "testnet", "adjustForTimeDifference", "recvWindow"),
+}
+_ONLY = {"defaultType": "spot", "createMarketBuyOrderRequiresPrice": False}
+_PROXIES = (
+    *("proxy", "proxies", "proxyUrl", "proxy_url", "proxyUrlCallback", "proxy_url_callback"),
+    *("httpProxyCallback", "http_proxy_callback", "httpsProxyCallback", "https_proxy_callback"),
+    *("socksProxy", "socks_proxy", "socksProxyCallback", "socks_proxy_callback"),
+    *("wsSocksProxy", "ws_socks_proxy", "trust_env", "aiohttp_trust_env", "requests_trust_env"),
+)
+_REFUSED = {
+    **dict.fromkeys(_PROXIES, "use httpProxy and wsProxy"),
+    **dict.fromkeys(
+        ("privateKey", "password", "token", "twofa", "login"), "give the key as secret"
+    ),
+    **dict.fromkeys(("uid", "accountId"), "give the owner as the option account"),
+    "hostname": "give URLs in the option brokers",
+    "tcp_connector": "it makes its own connections",
+    "validateClientSsl": "brokers ask for no certificate",
+}
+
+
+@struct
+class Identity:
+    """Who trades, and on which network. Another identity takes another client."""
+
+    genesis: str
+    secret: str | None
+    account: str | None
+
+
+@struct
+class Settings:
+    identity: Identity
+    brokers: tuple[str, ...]
+    timeout: float
+    route: Route
+    seal: bool
+    fee: BrokerFee | None
+    assets: list[str] | None
+    slippage: Any
+    # Seconds between calls.
+    gap: float
+    number: Any
+    # What `apiKey` and `walletAddress` say, which must be the account or the key.
+    names: tuple[str, ...]
+    wants_sandbox: bool
+
+
+def read(exchange: Any, own_session: object) -> Settings:
+    options: Mapping[str, Any] = exchange.options
+    _refuse_the_rest(exchange, own_session)
+    if not (options.get("genesis") and options.get("brokers")):
+        raise ccxt.ArgumentsRequired("harbourline needs the options genesis and brokers")
+    if isinstance(options["brokers"], str):
+        raise ccxt.BadRequest("harbourline needs a list of URLs as the option brokers")
+    try:
+        fee = BrokerFee(**options["fee"]) if options.get("fee") else None
+    except TypeError:
+        raise ccxt.BadRequest('harbourline needs a fee like {"to": ACCOUNT, "ppm": 2000}') from None
+    sandbox = exchange.isSandboxModeEnabled or exchange.sandbox or exchange.testnet
+    return Settings(
+        Identity(str(options["genesis"]), exchange.secret or None, options.get("account") or None),
+        tuple(options["brokers"]),
+        exchange.timeout / 1000,
+        _route(exchange),
+        bool(options.get("seal")),
+        fee,
+        options.get("assets"),
+        options.get("slippage"),
+        exchange.rateLimit / 1000 if exchange.enableRateLimit else 0.0,
+        exchange.number,
+        tuple(filter(None, (exchange.apiKey, exchange.walletAddress))),
+        bool(sandbox or options.get("sandbox") or options.get("testnet")),
+    )
+
+
+def _refuse_the_rest(exchange: Any, own_session: object) -> None:
+    refused = {name: why for name, why in _REFUSED.items() if getattr(exchange, name, None)}
+    if exchange.session is not own_session or getattr(own_session, "proxies", None):
+        refused["session"] = "it makes its own connections"
+    if (exchange.urls or {}).get("api"):
+        refused["urls"] = _REFUSED["hostname"]
+    if not getattr(exchange, "newUpdates", True):
+        refused["newUpdates"] = "a watch gives what is new"
+    for name in exchange.options.keys() - _OPTIONS - _BESIDE:
+        if exchange.options[name] not in (None, _ONLY.get(name)):
+            refused[name] = f"its options are {', '.join(sorted(_OPTIONS))}"
+    for name, why in refused.items():
+        raise ccxt.NotSupported(f"harbourline cannot honour the setting {name}: {why}")
+
+
+def _route(exchange: Any) -> Route:
+    """CCXT's own checks refuse proxies that conflict."""
+    proxy = next(filter(None, (*exchange.check_proxy_settings(), exchange.aiohttp_proxy)), None)
+    socket_proxy = next(filter(None, exchange.check_ws_proxy_settings()), None)
+    agent = exchange.userAgent or exchange.user_agent
+    named = {"User-Agent": agent} if isinstance(agent, str) else agent or {}
+    headers, log = named | (exchange.headers or {}), exchange.log if exchange.verbose else None
+    return Route(proxy, socket_proxy, _tls(exchange), headers, log)
+
+
+def _tls(exchange: Any) -> ssl.SSLContext | bool:
+    """With no word on it, the system's certificate authorities are trusted."""
+    if not (exchange.verify and exchange.validateServerSsl):
+        return False
+    if isinstance(exchange.ssl_context, ssl.SSLContext):
+        return exchange.ssl_context
+    given = exchange.verify if exchange.verify is not True else getattr(exchange, "cafile", None)
+    return given in (None, certifi.where()) or _trusting(str(given))
+
+
+@lru_cache(8)
+def _trusting(path: str) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=path)
+    except OSError as error:
+        raise ccxt.BadRequest(f"harbourline cannot read the certificates {path}: {error}") from None

@@ -1,0 +1,145 @@
+"""CCXT's `watch_*` calls."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Callable, Hashable
+from contextlib import aclosing
+from typing import Any, TypeVar
+
+from ..clock import Instant
+from ..results import Balance, OrderBook, PublicTrade, Trade
+from ..streams import merged
+from .arguments import Params, accept
+from .calls import Calls
+from .feeds import Feed
+from .settings import Settings
+from .structures import Json
+
+T = TypeVar("T")
+
+
+class Watches(Calls):
+    def __init__(self, exchange: Any, settings: Settings) -> None:
+        super().__init__(exchange, settings)
+        self._feeds: dict[Hashable, Feed[Any]] = {}
+
+    async def retire(self, why: str) -> None:
+        await asyncio.gather(*(feed.close(why) for feed in self._feeds.values()))
+        await super().retire(why)
+
+    async def _next(
+        self,
+        key: Hashable,
+        source: Callable[[T | None], AsyncGenerator[T, None]],
+        is_state: bool = False,
+    ) -> list[T]:
+        return await self._feeds.setdefault(key, Feed(source, is_state)).next()
+
+    async def watch_order_book(
+        self, symbol: str, limit: int | None = None, params: Params = None
+    ) -> Any:
+        accept(params)
+        name, levels = self._market(symbol).symbol, limit or 100
+
+        def books(_: OrderBook | None) -> AsyncGenerator[OrderBook, None]:
+            return self._client.watch_order_book(name, levels)
+
+        (book,) = await self._next(("book", name, levels), books, is_state=True)
+        self._exchange.orderbooks[name] = self._show.book(book)
+        return self._exchange.orderbooks[name]
+
+    async def watch_ticker(self, symbol: str, params: Params = None) -> Any:
+        accept(params)
+        name = self._market(symbol).symbol
+        (ticker,) = await self._next(("ticker", name), lambda _: self._tickers(name), is_state=True)
+        self._exchange.tickers[name] = ticker
+        return ticker
+
+    async def _tickers(self, symbol: str) -> AsyncGenerator[Any, None]:
+        book, last = None, await self._client.fetch_last_trade(symbol)
+        trades = self._client.watch_trades(symbol, last.sequence if last else None)
+        streams: list[AsyncGenerator[Any, None]] = [
+            self._client.watch_order_book(symbol, 1),
+            trades,
+        ]
+        async with aclosing(merged(streams)) as updates:
+            async for update in updates:
+                book, last = (update, last) if isinstance(update, OrderBook) else (book, update[-1])
+                if book:
+                    yield self._show.ticker(book, last)
+
+    async def watch_trades(
+        self, symbol: str, since: int | None = None, limit: int | None = None, params: Params = None
+    ) -> Any:
+        accept(params)
+        name = self._market(symbol).symbol
+
+        def trades(last: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
+            return self._client.watch_trades(name, last[-1].sequence if last else None)
+
+        batches = await self._next(("trades", name), trades)
+        return _from(since, [self._show.trade(trade) for batch in batches for trade in batch])
+
+    async def watch_my_trades(
+        self,
+        symbol: str | None = None,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Params = None,
+    ) -> Any:
+        """The first call may give `since`, or a trade's cursor as `after`, to start in the past."""
+        name, after = self._market(symbol).symbol, accept(params, "after").get("after")
+        began = Instant.now()
+
+        async def trades(last: Trade | None) -> AsyncGenerator[Trade, None]:
+            nonlocal after
+            after = last.cursor if last else after
+            if after is None:
+                after = await self._start_of_trades(name, since, began)
+            async with aclosing(self._reader.watch_my_trades(name, after)) as stream:
+                async for trade in stream:
+                    yield trade
+
+        return _from(since, [*map(self._show.trade, await self._next(("mine", name), trades))])
+
+    async def _start_of_trades(self, symbol: str, since: int | None, began: Instant) -> int:
+        """The base asset's last change before `since`, or before the first call began."""
+        base = self._market(symbol).base.symbol
+        if since is None:
+            return await self._reader.sequence_before(base, began)
+        async for change in self._reader.fetch_history(base):
+            if change.balance.timestamp < since:
+                return change.balance.sequence
+        return 0
+
+    async def watch_orders(
+        self,
+        symbol: str | None = None,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Params = None,
+    ) -> Any:
+        accept(params)
+        name = self._symbol(symbol)
+        orders = await self._next(("orders", name), lambda _: self._reader.watch_orders(name))
+        return _from(since, self._orders(orders))
+
+    async def watch_balance(self, params: Params = None) -> Any:
+        assets = self._assets(params) or [asset.symbol for asset in self._network.assets]
+        key = ("balance", *assets)
+        (balances,) = await self._next(key, lambda _: self._balances(assets), is_state=True)
+        self._exchange.balance = self._show.balances(balances)
+        return self._exchange.balance
+
+    async def _balances(self, assets: list[str]) -> AsyncGenerator[dict[str, Balance], None]:
+        """Each asset has its own stream, so a change prompts a read that shows all legs of it."""
+        yield (shown := await self._reader.fetch_balance(assets))
+        streams = [self._reader.watch_account(code, held.sequence) for code, held in shown.items()]
+        async with aclosing(merged(streams)) as changes:
+            async for change in changes:
+                if change.balance.sequence > shown[change.balance.asset].sequence:
+                    yield (shown := await self._reader.fetch_balance(assets))
+
+
+def _from(since: int | None, rows: list[Json]) -> list[Json]:
+    """`limit` is not applied to updates, since a row that is dropped would never come again."""
+    return [row for row in rows if row["timestamp"] >= (since or 0)]

@@ -1,0 +1,134 @@
+"""When things happened, so that an order or a trade has one time in every call.
+
+An order's is that of its receipt. A trade's is that of the commit in which its base asset settled,
+which is the order of both the public feed and an account's trades.
+"""
+
+import asyncio
+from collections.abc import AsyncGenerator, Collection, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+
+from . import records as r
+from . import views
+from .brokers import Brokers
+from .chains import AccountChain, DepthChain, Link
+from .errors import Forged, NotKept, Unavailable
+from .facts import Answer
+from .network import Market
+from .paging import while_kept
+from .reading import Read
+from .results import Order, PublicTrade, Trade
+from .settling import OtherLeg
+from .wire import Ref, Side
+
+_HEIGHTS_IN_A_CALL = 100
+# What has run must not wait long for its time. A read may itself wait 2.5 s for a fill.
+_SECONDS = 3.0
+
+
+class Tape:
+    """A market's trades. A delta may publish those of several commits before it."""
+
+    def __init__(self, brokers: Brokers, market: Market) -> None:
+        self.chain, self._market = DepthChain(brokers, market, Side.SELL), market
+        self._times: dict[int, int] = {}
+
+    def of(self, link: Link[r.Depth]) -> list[PublicTrade]:
+        """Until they are `dated`, the trades have their delta's time, which is no earlier."""
+        if link.value.trades and link.value.trades[-1].record.height == link.height:
+            self._times[link.height] = link.timestamp
+        return views.public_trades(self._market, link.value, link.timestamp)
+
+    async def dated(self, trades: Sequence[PublicTrade]) -> list[PublicTrade]:
+        """Leaves out any that are older than the history that is kept."""
+        heights = [Ref.parse(trade.place).height for trade in trades]
+        times, self._times = self._times, {}
+        wanted = sorted(set(heights) - times.keys())
+        for start in range(0, len(wanted), _HEIGHTS_IN_A_CALL):
+            times |= await self._fetch(wanted[start : start + _HEIGHTS_IN_A_CALL])
+        paired = zip(trades, heights, strict=True)
+        return [
+            replace(each, timestamp=times[height]) for each, height in paired if height in times
+        ]
+
+    async def intervals(
+        self, length: int, since: int | None
+    ) -> AsyncGenerator[tuple[int, PublicTrade], None]:
+        """Each trade, newest first, with the start of its interval, if that is from `since` on."""
+        newer, start = list[PublicTrade](), 0
+
+        async def exactly() -> list[tuple[int, PublicTrade]]:
+            dated = [(t.timestamp - t.timestamp % length, t) for t in await self.dated(newer)]
+            return [each for each in reversed(dated) if each[0] >= (since or 0)]
+
+        async for link in while_kept(self.chain.backward(), since):
+            # Only the first delta of an interval can have trades of an earlier one.
+            is_within = link.timestamp >= start
+            for each in [(start, t) for t in reversed(newer)] if is_within else await exactly():
+                yield each
+            start = link.timestamp - link.timestamp % length
+            if start < (since or 0):
+                return
+            newer = self.of(link)
+        for each in await exactly():
+            yield each
+
+    async def _fetch(self, heights: list[int]) -> dict[int, int]:
+        def use(heights: Collection[int], read: Read) -> dict[int, int]:
+            places = read.evidence.of(self.chain.group, object)
+            times = {at.height: read.evidence.time(at) for at, _ in places}
+            if not times.keys() >= set(heights):
+                raise Forged("a commit's header is left out")
+            return times
+
+        while heights:
+            query = {"asset": self._market.base.symbol, "heights": ",".join(map(str, heights))}
+            with suppress(NotKept):
+                return await self.chain.brokers.read("/v1/times", query, partial(use, heights))
+            heights = heights[1:]
+        return {}
+
+
+async def placed_at(brokers: Brokers, answers: Sequence[Answer]) -> list[int]:
+    """The time of each order's receipt, or of its answer if no broker serves that at once."""
+    brokers = brokers.apart(within=_SECONDS)
+
+    async def fetch(at: Ref) -> int | None:
+        def use(read: Read) -> int:
+            read.evidence.get(at, r.Escrowed)
+            return read.evidence.time(at)
+
+        with suppress(Unavailable):
+            return await brokers.read(f"/v1/records/{at}", {}, use)
+        return None
+
+    receipts = [answer.earlier_receipt for answer in answers]
+    wanted = {(at.group, at.height): at for at in receipts if at}
+    times = dict(zip(wanted, await asyncio.gather(*map(fetch, wanted.values())), strict=True))
+    return [
+        (at and times[at.group, at.height]) or answer.timestamp
+        for answer, at in zip(answers, receipts, strict=True)
+    ]
+
+
+async def with_trade_times(brokers: Brokers, owner: bytes, orders: Iterable[Order]) -> list[Order]:
+    """Finds the times that the orders' trades lack. They stay `None` if a base is out of reach."""
+    orders, brokers = list(orders), brokers.apart(within=_SECONDS)
+    undated: dict[int, list[tuple[Trade, int]]] = {}
+    for order in orders:
+        for trade in (trade for trade in order.trades if trade.timestamp is None):
+            base = brokers.network.market(trade.symbol).base
+            undated.setdefault(base.group, []).append((trade, order.timestamp))
+    dated: dict[Trade, Trade] = {}
+
+    async def search(group: int, trades: list[tuple[Trade, int]]) -> None:
+        base = OtherLeg(AccountChain(brokers, brokers.network.assets[group], owner))
+        base.expected = len(trades)
+        with suppress(Unavailable):
+            for trade, since in reversed(trades):
+                dated[trade] = replace(trade, timestamp=(await base.of(trade, since)).timestamp)
+
+    await asyncio.gather(*(search(*each) for each in undated.items()))
+    return [replace(o, trades=tuple(dated.get(t, t) for t in o.trades)) for o in orders]

@@ -1,0 +1,154 @@
+"""Each of CCXT's settings is honoured whenever it is set, or refused."""
+
+import asyncio
+import json
+import subprocess
+import sys
+from contextlib import closing
+from decimal import Decimal as D
+from typing import Any
+
+import ccxt
+import pytest
+from aiohttp import web
+from conftest import Dev, NewTrader, ccxt_config, secret
+from liar import Liar
+
+import harbourline as hl
+import harbourline.ccxt
+
+MARKET = "BTC/EUR"
+
+
+async def test_a_secret_counts_from_when_it_is_set(dev: Dev, trader: NewTrader) -> None:
+    first, second, delegate = await trader(), await trader(), hl.Key.generate()
+    await first.create_order(MARKET, "limit", "sell", 1, 5000)
+    await first.grant_key(delegate.public)
+
+    def run() -> None:
+        keyless = ccxt_config(dev, first) | {"secret": None}
+        with closing(harbourline.ccxt.harbourline(keyless)) as venue:
+            with pytest.raises(ccxt.AuthenticationError):
+                venue.cancel_all_orders()
+            venue.secret = secret(first)
+            assert venue.fetch_balance()["BTC"] == {"free": 1, "used": 1, "total": 2}
+            venue.cancel_all_orders()
+            venue.secret = secret(second)
+            venue.create_order(MARKET, "limit", "sell", 0.2, 5000)
+            venue.secret, venue.options["account"] = bytes(delegate._key).hex(), first.account
+            venue.create_order(MARKET, "limit", "sell", 0.3, 5000)
+            venue.secret = None
+            with pytest.raises(ccxt.AuthenticationError):
+                venue.cancel_all_orders()
+            venue.secret = "nonsense"
+            with pytest.raises(ccxt.BadRequest):
+                venue.fetch_balance()
+
+    await asyncio.to_thread(run)
+    assert [order.amount for order in await first.fetch_open_orders()] == [D("0.3")]
+    assert [order.amount for order in await second.fetch_open_orders()] == [D("0.2")]
+
+
+async def test_a_watch_does_not_outlive_its_account(exchange: Any, trader: NewTrader) -> None:
+    venue, other = await exchange(), await trader()
+    await other.create_order(MARKET, "limit", "sell", 1, 5000)
+    assert (await venue.watch_balance())["BTC"]["used"] == 0
+    old = asyncio.ensure_future(venue.watch_balance())
+    await asyncio.sleep(0)
+    venue.secret = secret(other)
+    assert (await venue.watch_balance())["BTC"]["used"] == 1
+    with pytest.raises(ccxt.ExchangeClosedByUser, match="secret"):
+        await old
+
+
+async def test_other_settings_count_from_when_they_are_set(exchange: Any, liar: Liar) -> None:
+    venue, heard, payee = await exchange(), list[web.Request](), hl.Key.generate().public
+    bodies: list[bytes] = []
+
+    async def listen(request: web.Request) -> web.Response:
+        heard.append(request)
+        bodies.append(await request.read())
+        return await liar.relay(request)
+
+    await venue.fetch_balance()
+    liar.instead["/v1/requests"], logged = listen, list[Any]()
+    venue.options |= {"brokers": [liar.url], "seal": True, "fee": {"to": payee, "ppm": 2000}}
+    venue.options["assets"], venue.headers["X-Desk"], venue.userAgent = ["BTC"], "7", "desk/1"
+    venue.number, venue.verbose, venue.log = D, True, lambda *line: logged.append(line)
+    order = await venue.create_order(MARKET, "limit", "sell", 0.1, 5000)
+    assert (order["amount"], order["info"]["fee"]) == (D("0.1"), {"to": payee, "ppm": 2000})
+    assert venue.market(MARKET)["taker"] == D("0.002")
+    assert (heard[0].headers["X-Desk"], heard[0].headers["User-Agent"]) == ("7", "desk/1")
+    assert b'"seal"' in bodies[0]
+    assert ("POST", liar.url + "/v1/requests") in logged
+    assert (await venue.fetch_balance())["total"] == {"BTC": 2}
+
+    # The liar is this test's proxy too, and sees the broker's own address in what it is asked.
+    venue.options["brokers"], venue.httpProxy = [liar.honest], liar.url
+    await venue.cancel_order(order["id"])
+    assert liar.honest.endswith(heard[-1].headers["Host"])
+
+    venue.timeout, liar.lie = 200, lambda _: None
+    with pytest.raises(ccxt.ExchangeNotAvailable, match=r"in 0\.2 s"):
+        await venue.fetch_balance()
+
+
+async def test_what_cannot_be_honoured_is_refused(exchange: Any) -> None:
+    venue = await exchange()
+    refused = {"socksProxy": "socks5://x", "proxyUrl": "x", "privateKey": "00", "newUpdates": False}
+    for name, value in (refused | {"apiKey": hl.Key.generate().public, "session": 1}).items():
+        before = getattr(venue, name)
+        setattr(venue, name, value)
+        with pytest.raises((ccxt.NotSupported, ccxt.AuthenticationError), match=name):
+            await venue.create_order(MARKET, "limit", "sell", 1, 5000)
+        setattr(venue, name, before)
+    for name, value in {"acount": "misspelt", "defaultType": "swap"}.items():
+        venue.options[name] = value
+        with pytest.raises(ccxt.NotSupported, match=name):
+            await venue.create_order(MARKET, "limit", "sell", 1, 5000)
+        del venue.options[name]
+    venue.options["defaultType"] = "spot"
+    venue.set_sandbox_mode(True)
+    assert await venue.fetch_open_orders() == []
+
+
+FORKS = """
+import asyncio, json, os, sys
+import harbourline as hl, harbourline.ccxt, harbourline.ccxt.pro
+
+config = json.loads(sys.argv[1])
+venue, streaming = harbourline.ccxt.harbourline(config), harbourline.ccxt.pro.harbourline(config)
+native = hl.Reader(hl.Network.load(config["options"]["genesis"]), config["options"]["brokers"])
+loop = asyncio.new_event_loop()
+venue.create_order("BTC/EUR", "limit", "sell", 0.1, 5000)
+loop.run_until_complete(streaming.fetch_balance())
+loop.run_until_complete(native.fetch_order_book("BTC/EUR"))
+
+async def in_the_child():
+    await streaming.create_order("BTC/EUR", "limit", "sell", 0.3, 5000)
+    await streaming.close()
+    try:
+        await native.fetch_order_book("BTC/EUR")
+    except hl.BadRequest as error:
+        print(error)
+
+if os.fork() == 0:
+    venue.create_order("BTC/EUR", "limit", "sell", 0.2, 5000)
+    asyncio.run(in_the_child())
+    sys.exit()
+os.wait()
+print(sorted(order["amount"] for order in venue.fetch_open_orders()))
+"""
+
+
+async def test_a_forked_worker_trades_and_leaves_its_parent_working(
+    dev: Dev, trader: NewTrader
+) -> None:
+    command = [sys.executable, "-c", FORKS, json.dumps(ccxt_config(dev, await trader()))]
+    done = await asyncio.to_thread(
+        subprocess.run, command, stdout=subprocess.PIPE, text=True, timeout=60, check=True
+    )
+    assert done.stdout.splitlines() == [
+        "a client serves one process and one event loop, so make another",
+        "[0.1, 0.2, 0.3]",
+    ]

@@ -1,0 +1,121 @@
+"""A network with a delay for cancels, a vast supply, and disks that run short."""
+
+import asyncio
+import json
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from decimal import Decimal as D
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import BINARY, Dev, NewTrader, run, until
+
+import harbourline as hl
+import harbourline.ccxt.pro
+
+MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
+SPEC = 'name = "founded"\n' + "".join(
+    f'[[asset]]\nsymbol = "{symbol}"\ndecimals = {decimals}\n'
+    for symbol, decimals in ASSETS.items()
+)
+SPEC += '[[market]]\nbase = "BTC"\nquote = "EUR"\nsize_step = "0.001"\nprice_step = "10"\n'
+SPEC += "cancel_delay_ms = 50\n"
+
+
+class Founded(Dev):
+    def __init__(self, folder: Path) -> None:
+        self.members = [folder / f"{symbol}-{n}" for symbol in ASSETS for n in range(4)]
+        self._running: dict[Path, subprocess.Popen[bytes]] = {}
+        with ExitStack() as held:
+            sockets = [
+                held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(24)
+            ]
+            ports = [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
+        (folder / "setup").mkdir()
+        bank = json.loads(run("key", "new", "--json", "--key", folder / "setup/carol.key"))
+        rows = "".join(f"{bank['account']},{symbol},100000000\n" for symbol in ASSETS)
+        (folder / "balances.csv").write_text("account,asset,amount\n" + rows)
+        (folder / "spec.toml").write_text(SPEC)
+        (folder / "http.txt").write_text("\n".join(f"http://{port}" for port in ports[12:]))
+        for member, port in zip(self.members, ports, strict=False):
+            asset = member.name.split("-")[0]
+            run("member", "new", member, "--firm", member.name, "--asset", asset, "--address", port)
+        files = ("--spec", "spec.toml", "--balances", "balances.csv")
+        run("genesis", "assemble", *files, *(m / "member.json" for m in self.members), cwd=folder)
+        super().__init__(folder, 0)
+        for member, port in zip(self.members, ports[12:], strict=True):
+            run("member", "config", member, "--genesis", self.genesis, "--http", port)
+
+    def start(self, members: list[Path]) -> None:
+        for member in members:
+            command = [BINARY, "node", "--config", member / "node.toml"]
+            self._running[member] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        for _ in range(600):
+            status = run("status", "--json", "--genesis", self.genesis, check=False)
+            if status and all(group["ready"] == 4 for group in json.loads(status)):
+                return
+        pytest.fail("the network did not start")
+
+    def stop(self, members: list[Path]) -> None:
+        for member in members:
+            self._running[member].terminate()
+        for member in members:
+            self._running[member].wait()
+
+
+@pytest.fixture(scope="module")
+def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
+    network = Founded(tmp_path_factory.mktemp("founded"))
+    try:
+        network.start(network.members)
+        yield network
+    finally:
+        network.stop(network.members)
+
+
+async def test_an_edit_that_waited_keeps_its_client_id_and_its_size(exchange: Any) -> None:
+    maker, taker = await exchange(), await exchange()
+    old = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await taker.create_market_buy_order(MARKET, 0.1)
+
+    def has_another(orders: list[Any]) -> bool:
+        return any(order["id"] != old["id"] for order in orders)
+
+    watching = asyncio.ensure_future(until(partial(maker.watch_orders, MARKET), has_another))
+    params = {"clientOrderId": "again", "postOnly": True}
+    new = await maker.edit_order(old["id"], MARKET, "limit", "sell", 1, 1010, params)
+    seen = [new, (await watching)[-1], *await maker.fetch_open_orders()]
+    await maker.cancel_order("", MARKET, {"clientOrderId": "again"})
+    seen += [await maker.fetch_order(new["id"]), (await maker.fetch_orders(MARKET))[-1]]
+    facts = ("id", "clientOrderId", "timeInForce", "amount", "remaining", "timestamp")
+    wanted = [new["id"], "again", "PO", 1, 0.9, new["timestamp"]]
+    assert [[order[name] for name in facts] for order in seen] == [wanted] * 5
+
+
+async def test_a_float_of_16_digits_is_paid_to_the_atom(dev: Founded, trader: NewTrader) -> None:
+    payee, where = await trader(), {"genesis": dev.genesis, "brokers": dev.urls}
+    settings = {"secret": dev.key("carol").read_text(), "options": where}
+    async with harbourline.ccxt.pro.harbourline(settings) as bank:
+        await bank.transfer("BTC", 12345678.12345676, "spot", payee.account)
+    assert (await payee.fetch_balance())["BTC"].total == 2 + D("12345678.12345676")
+
+
+async def test_an_order_to_a_group_that_is_short_of_disk_is_told_so(
+    dev: Founded, trader: NewTrader
+) -> None:
+    """This is last, since BTC's disks stay short."""
+    client = await trader(dev.urls[4:])
+    for member in dev.members[:2]:
+        dev.stop([member])
+        config = member / "node.toml"
+        config.write_text(f"disk_reserve_mb = {2**32 - 1}\n{config.read_text()}")
+        await asyncio.to_thread(dev.start, [member])
+    async with asyncio.timeout(120):
+        with pytest.raises(hl.NeverRan, match="short of disk"):  # noqa: PT012
+            # The other members take a moment to hear of it.
+            while True:
+                await client.create_order(MARKET, "limit", "sell", "0.001", 9000)
