@@ -606,10 +606,8 @@ class StopDone(Acknowledged):
     finished: tuple[Finished, ...]
 
 
-@struct
-class Span:
-    first: U32
-    count: U32
+# The first index of some records, and their number.
+Span = tuple[U32, U32]
 
 
 @struct
@@ -619,9 +617,6 @@ class Passing:
     reads: tuple[Span, ...]
     requests: tuple[Span, ...]
     until: int
-
-    def names(self, index: int) -> bool:
-        return any(0 <= index - span.first < span.count for span in self.reads + self.requests)
 
 
 @struct
