@@ -734,7 +734,7 @@ components:
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
-        unusable_account, bond_needed]
+        unusable_account, bond_needed, unstamped]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -1086,7 +1086,7 @@ components:
         | closing | order, owner, cause, cancel, released_lots | It left the book, but fills hold some of its size. |
         | nothing_to_cancel | id, owner, order, fate | The cancel found nothing open. |
         | transferred | id, from, to, amount | |
-        | acknowledged | id, owner, closed | Cancel-all, the switch or a key took effect. |
+        | acknowledged | id, owner, closed, finished | Cancel-all, the switch or a key took effect. `finished` is there if a cancel-all waited for fills that then settled: each has fill, order and lots. |
         | skipped | id, fate | A repeat, or outside its time window. |
         | claimed | offer, place, previous, fill, result (queued, reserved or refused), reserved_lots or reason | One claim on one offer. |
         | sent | to (asset), sequence, ack, step, fill (or null) | A message to another group. |

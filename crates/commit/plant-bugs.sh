@@ -36,22 +36,8 @@ plant 'F7: relayed pledges are not verified' commit/src/pledges.rs \
     '|| !world.certified(witness)' ''
 plant "F8: the home's word counts for a partner's pledge" commit/src/pledges/star.rs \
     '&& !self.are_neighbours(world.genesis(), relayed.group, me)' ''
-plant 'N2: a member signs what it has renounced' commit/src/countersigner.rs \
-    'sequence > self.renounced_through &&' ''
-plant 'N3: a home gives up whatever its members have signed' commit/src/fill.rs \
-    'self.past_deadline && self.guard.is_none()' 'self.past_deadline'
-plant 'N3: one renunciation is enough' commit/src/guard.rs \
-    'renounced < QUORUM' 'renounced < QUORUM - 1'
-plant 'N3: shown steps wait for their stream' commit/src/protocol.rs \
-    'in &report.shown' 'in &report.shown[..0]'
-plant 'N4: a restart forgets what was signed' commit/src/countersigner.rs \
-    '_ = self.hold(steps)' 'drop(steps)'
-plant 'N4: a restart forgets what was renounced' commit/src/countersigner.rs \
-    'self.renounced_through.max(renounced_through)' 'renounced_through.min(0)'
-plant 'N4: an empty disk renounces earlier fills' commit/src/guard.rs \
-    '.filter(|old| old.memory == memory)' ''
-plant 'N4: a newcomer renounces earlier fills' commit/src/guard.rs \
-    '.map(Option::take)' ''
+plant 'N1: a home gives up whatever its members have signed' commit/src/fill.rs \
+    'self.past_deadline && !self.guarded' 'self.past_deadline'
 plant 'P1: quorums share one group' types/src/panel.rs \
     'size.div_ceil(2) + 1' 'size.div_ceil(2)'
 plant 'P1: a group that gave up does not appeal' commit/src/round.rs \

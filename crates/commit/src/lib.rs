@@ -4,12 +4,10 @@
 
 mod acceptor;
 mod bundles;
-mod countersigner;
 mod early;
 mod engine;
 mod event;
 mod fill;
-mod guard;
 mod inbox;
 pub mod limits;
 mod links;
@@ -26,7 +24,6 @@ mod shape;
 mod undecided;
 mod world;
 
-pub use countersigner::{Countersigner, Foreseen, Remembered, View};
 pub use engine::{Engine, State};
 pub use event::Event;
 pub use undecided::Undecided;

@@ -28,8 +28,6 @@ pub const PANEL_BYTES: usize = 128 << 20;
 /// The share of that for its cases with one partner, or for all its cases of three or more groups.
 /// So a partner that never lets its cases close cannot block appeals about other pairs.
 pub const PANEL_SHARE_BYTES: usize = 40 << 20;
-/// Bytes of another group's steps that one report shows (N3). A larger extract is not countersigned.
-pub const SHOWN_BYTES: usize = 256 << 10;
 /// Fills whose timers fire in one commit. The rest wait for the next.
 pub const TIMERS_PER_COMMIT: usize = 1_024;
 

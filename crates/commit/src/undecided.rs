@@ -22,13 +22,13 @@ impl<'a> Undecided<'a> {
             fill: pledges.fill,
             pledged_at: own.record()?.height,
             doubt_at: fill.opened_at.saturating_add(genesis.timings.appeal_after_ms),
-            is_guarded: fill.guard().is_some(),
+            is_guarded: fill.is_guarded(),
             pledges,
         })
     }
 
     /// Whether it may have a certificate while this group has yet to hear of a grant. The panel
-    /// can give it one, and so can this group's own members (N2).
+    /// can give it one, and so could this group's own members (N1).
     pub fn may_commit_unheard(&self, now: Millis) -> bool {
         self.is_guarded || self.doubt_at <= now
     }

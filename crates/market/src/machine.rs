@@ -30,8 +30,7 @@ impl Exchange {
             Input::Membership(input) => {
                 self.core.members.take((&self.genesis, self.group), (seat, input), out);
             }
-            Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) => {}
-            Input::Signer(report) => self.take_report(seat, report, out),
+            Input::Revise | Input::Sealed { .. } | Input::Unsealing(_) | Input::Signer(_) => {}
         }
     }
 
@@ -145,9 +144,6 @@ impl Machine for Exchange {
         self.resume_reads(out);
         out.name_passing();
         self.core.members.conclude(out);
-        if let Some(Record::Handover(handover)) = out.records().last() {
-            self.engine.unseat(handover.replacement.seat);
-        }
         self.memory.forget(self.core.now, self.remembers_from(), self.longest_validity());
     }
 

@@ -51,6 +51,7 @@ impl Exchange {
     fn credit(&mut self, filled: &Filled, at: RecordRef) {
         let fill = filled.terms.fill;
         self.credit_own_offers(fill);
+        self.note_finished(&filled.terms);
         if let Some(order) = self.taker_in(fill) {
             let taker = self.taker_mut(&order);
             if filled.stage == FillStage::Certified {

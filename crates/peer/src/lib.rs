@@ -40,4 +40,4 @@ pub use status::{Stage, Status, Versions};
 pub use tuning::{BatchTuning, DiskTuning, Limits, LinkTuning, Tuning};
 
 /// Its order of iteration differs between runs, so none may reach an effect.
-type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::RandomState>;
+type Map<K, V> = hashbrown::HashMap<K, V, harbourline_types::TableSeed>;

@@ -85,6 +85,8 @@ pub enum Rule {
     Stars,
     /// New fills have every group for their panel, and appeals travel in bundles (P1, P6).
     FullPanel,
+    /// Stops are ordered by the heights that requests cite, and spare their own sessions' later orders (O8).
+    CitedHeights,
     /// An order keeps its client id for a day, and a transfer for good (O9).
     LastingIds,
 }
@@ -92,7 +94,7 @@ pub enum Rule {
 impl Rule {
     fn since(self) -> Rules {
         match self {
-            Rule::LastingIds => Rules(3),
+            Rule::CitedHeights | Rule::LastingIds => Rules(3),
             _ => Rules(2),
         }
     }

@@ -114,7 +114,7 @@ impl Machine for Ledger {
                 old.exchange.apply(inputs, out);
             }
             Stage::Old(old) => {
-                *self = convert::ledger(&old.origin, &old.exchange).into();
+                *self = convert::ledger(&old.origin, &old.exchange, out.height()).into();
                 self.apply(inputs, out);
             }
         }

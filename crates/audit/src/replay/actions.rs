@@ -25,6 +25,10 @@ pub(super) struct Signed {
     owner: Account,
     pub action: Action,
     pub stamp: Option<Stamp>,
+    /// The height of this group that it cites.
+    pub seen: u64,
+    /// The actions before it in its request, if it is a cancel-all.
+    pub earlier: Box<[ActionId]>,
     pub full_size: bool,
     name: Option<Box<Name>>,
     /// For how long after its end it surely keeps that.
@@ -165,12 +169,16 @@ impl Replay {
             );
             let for_us = request.group == self.group || matches!(action, Action::Sweep { .. });
             if for_us && !(owner_only && delegate.is_some()) && !actions.ended.contains_key(&id) {
+                let before_stop =
+                    if matches!(action, Action::CancelAll { .. }) { position } else { 0 };
                 let extras = request.extras_of(position);
                 let name = extras.client_id().filter(|_| is_exact);
                 actions.admitted.entry(id).or_insert_with(|| Signed {
                     owner: request.owner,
                     action: action.clone(),
                     stamp: request.stamp,
+                    seen: request.seen.of(self.group),
+                    earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
                     term: name.map(|_| client_ids::term(self.rules, action, extras)),
                     name: name.map(|name| Box::new((request.namer(), *name))),

@@ -1,6 +1,6 @@
 //! Open orders, their escrow and their places in the book (O2-O4).
 
-use super::{Replay, claims::Claims, replacing::Vacated};
+use super::{Replay, claims::Claims, replacing::Vacated, stops::Origin};
 use crate::{
     Map,
     summary::short_id,
@@ -8,8 +8,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Side, Ticks, TimeInForce,
-    Totals, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Rule, Side, Ticks,
+    TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -40,6 +40,7 @@ pub(super) struct Order {
     expires_at: Millis,
     /// Counts the group's orders as they are escrowed.
     pub number: u64,
+    pub origin: Origin,
     pub replaced: Option<Box<Replaced>>,
     /// Of its trades so far, if it is an ioc.
     pub totals: Option<Box<Totals>>,
@@ -71,7 +72,12 @@ pub(super) struct Orders {
 }
 
 impl Order {
-    fn new(owner: Account, action: Action, genesis: &Genesis, group: GroupId) -> Option<Order> {
+    fn new(
+        (owner, origin): (Account, Origin),
+        action: Action,
+        genesis: &Genesis,
+        group: GroupId,
+    ) -> Option<Order> {
         let part = |limit: Limit, named: Vec<ActionId>| {
             let paid_here = genesis.market(limit.market)?.paying_group(limit.side) == group;
             Some(Part { limit, named: named.into(), filled: 0, reserved: 0, paid_here })
@@ -99,6 +105,7 @@ impl Order {
             expires_at: expires_at.unwrap_or(Millis::MAX),
             bond: 0,
             number: 0,
+            origin,
             replaced: None,
             totals: None,
             owes_effects: false,
@@ -220,9 +227,11 @@ impl Replay {
         let Escrowed { id, owner, amount, .. } = *receipt;
         let mut signed = self.actions.run(id, &owner, self.time)?;
         let replaced = self.replace(id, &mut signed)?;
-        let order = Order::new(owner, signed.action, &self.genesis, self.group);
+        let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
+        let (origin, seen) = (Origin { id, stamp: signed.stamp, height }, signed.seen);
+        let order = Order::new((owner, origin), signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
-        let is_barred = signed.stamp.is_some_and(|stamp| self.stops.bar(&order, &stamp));
+        let is_barred = self.is_barred(&order, seen);
         require!(!is_barred, CancelIsFinal, "{id} runs, though it was signed before a stop");
         order.fee.iter().try_for_each(|fee| self.check_payee(id, &fee.to))?;
         order.owes_effects =
@@ -320,6 +329,7 @@ impl Replay {
             CloseCause::DeadMansSwitch => {
                 order.arrival.is_some_and(|at| self.actions.switch_covers(owner, at, self.time))
             }
+            CloseCause::CancelAll if self.stops.spare(order) => false,
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
             // The owner's other order is in another group's history.
             CloseCause::SelfTrade => true,

@@ -5,7 +5,16 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, Action, ActionId, MarketId, Millis, Stamp};
+use harbourline_types::{Account, Action, ActionId, MarketId, Millis, Rule, Stamp};
+
+/// When an order was signed.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub id: ActionId,
+    pub stamp: Option<Stamp>,
+    /// Where it was escrowed; zero under rules that kept no order's session.
+    pub height: u64,
+}
 
 struct Stop {
     market: Option<MarketId>,
@@ -16,11 +25,23 @@ struct Stop {
     stamp: Option<Stamp>,
     /// The number of the last order that was escrowed before it.
     through: u64,
+    height: u64,
+    /// The height that it cites, under rules by which it spares later orders that came first.
+    seen: Option<u64>,
+    earlier: Box<[ActionId]>,
 }
 
 impl Stop {
     fn covers(&self, order: &Order) -> bool {
-        order.number <= self.through && self.is_for(order)
+        order.number <= self.through && self.is_for(order) && !self.spares(order.origin)
+    }
+
+    /// Whether its own session signed the order later.
+    fn spares(&self, order: Origin) -> bool {
+        let both = self.stamp.zip(order.stamp).filter(|(own, its)| own.session == its.session);
+        both.zip(self.seen).is_some_and(|((own, its), seen)| {
+            its.sequence >= own.sequence && order.height > seen && !self.earlier.contains(&order.id)
+        })
     }
 
     fn is_for(&self, order: &Order) -> bool {
@@ -46,25 +67,41 @@ impl Stops {
         self.of(order).any(|stop| stop.acknowledged && stop.covers(order))
     }
 
-    /// Whether an arriving order was signed before a stop.
-    pub fn bar(&self, order: &Order, signed: &Stamp) -> bool {
-        self.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
-            Some(own) if own.session == signed.session => signed.sequence < own.sequence,
-            _ => signed.time < stop.time,
-        })
+    /// Whether the order was open at a stop, but its session signed it after each that it met.
+    pub fn spare(&self, order: &Order) -> bool {
+        let mut met = self.of(order).filter(|it| order.number <= it.through && it.is_for(order));
+        met.next().is_some() && !self.cover(order)
     }
 
     pub fn acknowledge(&mut self, owner: &Account, id: ActionId) {
         let Some(stops) = self.0.get_mut(owner) else { return };
         let Some(at) = stops.iter().position(|stop| stop.awaited == Some(id)) else { return };
         (stops[at].awaited, stops[at].acknowledged) = (None, true);
-        // It says more than the earlier ones like it, except of its own session's orders.
+        // It says more than the earlier ones like it, except of its own session's orders, which a
+        // switch may still be closing.
         let (market, time) = (stops[at].market, stops[at].time);
-        stops.retain(|stop| stop.awaited.is_some() || stop.market != market || stop.time >= time);
+        stops.retain(|stop| !stop.acknowledged || stop.market != market || stop.time >= time);
     }
 }
 
 impl Replay {
+    /// Whether an arriving order, which cites the height `seen`, may have been signed before a stop.
+    pub(super) fn is_barred(&self, order: &Order, seen: u64) -> bool {
+        // The home of a sweep may have admitted it under older rules.
+        let is_admitted_here = order.origin.id.group == self.group;
+        let Some(signed) = order.origin.stamp else {
+            return is_admitted_here && self.rules.has(Rule::CitedHeights);
+        };
+        // A ledger forgets a stop once no order from before it can still be admitted.
+        let validity = self.genesis.timings.admit_window_ms.saturating_mul(2);
+        let is_kept = |stop: &Stop| self.time < stop.time.saturating_add(validity);
+        self.stops.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
+            Some(own) if own.session == signed.session => signed.sequence < own.sequence,
+            _ if !self.rules.has(Rule::CitedHeights) => signed.time < stop.time,
+            _ => is_kept(stop) && seen < stop.height,
+        })
+    }
+
     pub(super) fn stopped(
         &mut self,
         owner: Account,
@@ -79,9 +116,23 @@ impl Replay {
         require!(asked, StaysFillable, "{owner}'s orders are stopped without cause");
         let (time, stamp, through) =
             (self.time, signed.and_then(|it| it.stamp), self.orders.arrivals);
+        let height = self.at.height;
+        let seen = signed.map(|it| if it.seen < height { it.seen } else { 0 });
+        let seen = seen.filter(|_| self.rules.has(Rule::CitedHeights));
+        let earlier = signed.map(|it| it.earlier.clone()).unwrap_or_default();
         let stops = self.stops.0.entry(owner).or_default();
         stops.retain(|stop| by.is_some() || stop.awaited.is_some() || stop.acknowledged);
-        stops.push(Stop { market, time, awaited: by, acknowledged: false, stamp, through });
+        stops.push(Stop {
+            market,
+            time,
+            awaited: by,
+            acknowledged: false,
+            stamp,
+            through,
+            height,
+            seen,
+            earlier,
+        });
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! An order that has a place in the book.
 
 use crate::accounts::AccountNo;
+use crate::state::{Placed, Serial};
 use crate::tables::{Key, Mark};
 use harbourline_types::{
     Atoms, CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef,
@@ -40,6 +41,7 @@ pub struct Offer {
     /// [`NEVER`] if it does not expire.
     pub expires_at: Millis,
     pub activity: Option<Box<Activity>>,
+    pub serial: Serial,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -134,6 +136,10 @@ impl Offer {
 
     pub fn activity_mut(&mut self) -> &mut Activity {
         self.activity.get_or_insert_with(|| Box::new(UNTOUCHED))
+    }
+
+    pub fn placed(&self) -> Placed {
+        Placed { key: self.key, receipt: self.receipt, serial: self.serial }
     }
 
     pub fn priority(&self) -> Priority {

@@ -3,7 +3,7 @@
 use crate::book::offer::{Offer, Slot};
 use crate::state::Exchange;
 use crate::state::Hold;
-use foldhash::HashMap;
+use crate::tables::HashMap;
 use harbourline_types::{
     CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
 };

@@ -1,6 +1,5 @@
 //! What the ledger tells readers: book deltas, offers that are gone, and certified reads.
 
 mod depth;
-mod forecast;
 mod gone;
 pub mod reads;

@@ -7,7 +7,7 @@ use crate::state::Exchange;
 use crate::tables::Key;
 use foldhash::{HashSet, HashSetExt};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Lots, Millis, Output, Party, Reason, Record, Request,
+    Account, Action, ActionId, Atoms, Fate, Lots, Millis, Output, Party, Reason, Record,
     SignedRequest,
 };
 use std::sync::Arc;
@@ -88,32 +88,32 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
-        let Request { stamp, admit_by, .. } = *request;
+        let signing = self.signing(request, out)?;
         self.authorise(request, action)?;
-        if stamp.is_some_and(|stamp| admit_by.saturating_sub(stamp.time) > self.longest_validity())
-        {
-            return Err(Reason::Malformed);
-        }
         if matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. }) {
-            if self.memory.is_barred(admit_by, &party) {
+            if self.memory.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
             }
-            self.check_stops(request, action, self.core.now)?;
+            self.check_stops(&party.owner, action, signing)?;
         }
-        let told = stamp.is_some();
+        let serial = signing.serial;
         match action {
             Action::Place(order) => {
-                let counts_fills = told && !request.extras_of(position).is_full_size();
-                self.place(party, order, Manner { told, counts_fills }, out)
+                let counts_fills = !request.extras_of(position).is_full_size();
+                self.place(party, order, Manner { serial, counts_fills }, out)
             }
             Action::Cancel { order } => self.cancel(party, order, out),
-            Action::Take { limit, offer, fee } => self.take(party, (limit, offer, fee), told, out),
+            Action::Take { limit, offer, fee } => {
+                self.take(party, (limit, offer, fee), serial, out)
+            }
             Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, out),
             Action::Transfer { to, amount } => self.transfer(party, to, *amount, out),
-            Action::CancelAll { market } => self.cancel_all(party, *market, stamp, out),
-            Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, stamp, out),
-            Action::GrantKey { key } => self.grant_key(party, key, stamp, out),
-            Action::RevokeKey { key } => self.revoke_key(party, key, stamp, out),
+            Action::CancelAll { market } => {
+                self.cancel_all(party, *market, (request, position), out)
+            }
+            Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
+            Action::GrantKey { key } => self.grant_key(party, key, signing, out),
+            Action::RevokeKey { key } => self.revoke_key(party, key, signing, out),
         }
     }
 

@@ -4,9 +4,8 @@ use crate::accounts::AccountNo;
 use crate::bounds::{MAX_WAITING, WITHDRAWALS_PER_COMMIT};
 use crate::orders::admission::Verdict;
 use crate::state::Exchange;
-use crate::state::Purge;
-use crate::tables::Mark;
-use harbourline_types::{ActionId, MarketId, Output, Party, Reason, Stamp};
+use crate::state::{Purge, Signing};
+use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Request};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -18,7 +17,7 @@ impl Exchange {
         &mut self,
         party: Party,
         market: Option<MarketId>,
-        stamp: Option<Stamp>,
+        (request, position): (&Request, usize),
         out: &mut Output,
     ) -> Verdict {
         if market.is_some_and(|market| self.genesis.market(market).is_none()) {
@@ -29,36 +28,21 @@ impl Exchange {
         if purges.is_some_and(|purges| purges.len() >= MAX_WAITING) {
             return Err(Reason::Overloaded);
         }
-        self.stop(party.owner, market, Some((party.order, stamp)), out);
+        let earlier = request.identified().take(position).map(|(id, _)| (&id).into()).collect();
+        let signed = Signing::of(request, self.group, out.height());
+        let purge =
+            Purge { id: Some(party.order), market, signed, earlier, ..Purge::of_switch(out) };
+        self.stop(party.owner, &purge, out);
         let Some(account) = account.filter(|_| self.has_funds(&party.owner)) else {
             self.acknowledge(party, 0, out);
             return Ok(());
         };
         self.core.waiting.insert(party.order, None);
-        self.start_purge(account, Some(party.order), market, out);
+        self.start_purge(account, purge, out);
         Ok(())
     }
 
-    pub(crate) fn start_purge(
-        &mut self,
-        owner: AccountNo,
-        id: Option<ActionId>,
-        market: Option<MarketId>,
-        out: &mut Output,
-    ) {
-        let purge = Purge {
-            id,
-            market,
-            began: Mark::next(out),
-            cursor: None,
-            scanning: true,
-            closed: 0,
-            closing: Vec::new(),
-            withdrawing: true,
-            withdrawn_through: None,
-            // Until they are counted, at the end of the commit.
-            takers: 1,
-        };
+    pub(crate) fn start_purge(&mut self, owner: AccountNo, purge: Purge, out: &mut Output) {
         let purges = self.core.purges.entry(owner).or_default();
         let at = purges.len();
         purges.push(purge);
@@ -105,6 +89,7 @@ impl Exchange {
         self.follow_through(out);
         while purge.closing.pop_if(|key| self.offers.find(key).is_none()).is_some() {}
         let purges = self.core.purges.entry(owner).or_default();
+        purge.finished = std::mem::take(&mut purges[at].finished);
         if purge.scanning || !purge.closing.is_empty() || purge.takers > 0 {
             purges[at] = purge;
             return true;
@@ -116,9 +101,20 @@ impl Exchange {
         if let Some(order) = purge.id {
             self.core.waiting.remove(&order);
             let party = Party { order, owner: *self.accounts.key(owner) };
-            self.acknowledge(party, purge.closed, out);
+            self.answer_stop(party, purge, out);
         }
         false
+    }
+
+    fn answer_stop(&mut self, party: Party, purge: Purge, out: &mut Output) {
+        let (Party { order: id, owner }, closed) = (party, purge.closed);
+        let list = |((fill, order), lots)| Finished { fill, order, lots };
+        let finished: Vec<_> = purge.finished.into_iter().map(list).collect();
+        if finished.is_empty() {
+            self.acknowledge(party, closed, out);
+        } else {
+            self.answer(&id, Record::StopDone { id, owner, closed, finished }, 0, out);
+        }
     }
 
     fn purge_next(&mut self, owner: AccountNo, purge: &mut Purge, out: &mut Output) {
@@ -127,7 +123,9 @@ impl Exchange {
             (purge.scanning, purge.cursor) = (true, Some(next.0));
             purge.market.is_none_or(|market| market == next.2)
         });
-        let Some((key, slot, _)) = found.filter(|f| self.offers[f.1].receipt < purge.began) else {
+        let Some((key, slot, _)) =
+            found.filter(|f| purge.covers(self.offers[f.1].placed(), |_| true))
+        else {
             return;
         };
         purge.closed += u32::from(self.offers[slot].activity().closing.is_none());

@@ -10,14 +10,9 @@ use harbourline_types::{
 
 impl Exchange {
     /// Starts the list for an order that a Completed or Refused record will answer.
-    pub(crate) fn expect_effects(
-        &mut self,
-        order: ActionId,
-        replaced: Option<Replaced>,
-        told: bool,
-    ) {
+    pub(crate) fn expect_effects(&mut self, order: ActionId, replaced: Option<Replaced>) {
         let (own_offers, totals) = (Vec::new(), Some(Totals::default()));
-        let effects = SideEffects { replaced, own_offers, told, fills: 0, totals };
+        let effects = SideEffects { replaced, own_offers, fills: 0, totals };
         self.core.effects.insert(order, effects);
     }
 
@@ -29,19 +24,6 @@ impl Exchange {
     /// Records the order's effects, if it had any that its request does not imply.
     pub(crate) fn tell_effects(&mut self, party: Party, out: &mut Output) -> Option<RecordRef> {
         self.core.effects.remove(&party.order)?.tell(party, out)
-    }
-
-    /// What the order's effects will be once `maker`'s `notes` on its fill are counted.
-    pub(crate) fn effects_with(
-        &self,
-        order: &ActionId,
-        maker: GroupId,
-        notes: &[Note],
-    ) -> Option<SideEffects> {
-        let mut effects = self.core.effects.get(order)?.clone();
-        let noted = notes.iter().flat_map(|note| &note.own_offers).copied();
-        add(&mut effects.own_offers, noted.filter(|id| id.group == maker));
-        Some(effects)
     }
 
     /// Adds a fill's trades to the totals of the taker `order` (O14).
@@ -98,12 +80,12 @@ impl SideEffects {
 
     pub(crate) fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
         let Party { order: id, owner } = party;
-        let SideEffects { replaced, own_offers, told, fills, totals } = self;
+        let SideEffects { replaced, own_offers, fills, totals } = self;
         let totals = totals.filter(|_| fills >= limits::MAX_CARRIED as u64);
         let is_news = replaced.is_some_and(|old| !old.was_untouched()) || !own_offers.is_empty();
         let effects =
             || Record::Effects(Effects { id, owner, replaced, own_offers, totals }.into());
-        (told && is_news || totals.is_some()).then(|| out.push(effects()))
+        (is_news || totals.is_some()).then(|| out.push(effects()))
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::book::offer::{Activity, Flags, NEVER, Offer, Slot};
 use crate::money;
 use crate::orders::admission::Verdict;
-use crate::state::Exchange;
+use crate::state::{Exchange, Serial};
 use crate::tables::Mark;
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Lots, Open, Order,
@@ -13,8 +13,7 @@ use harbourline_types::{
 /// What the request says of how to place an order.
 #[derive(Clone, Copy)]
 pub(crate) struct Manner {
-    /// Whether its signer can read the record of its effects.
-    pub told: bool,
+    pub serial: Serial,
     /// Whether its size includes what the order that it replaces has filled (O3).
     pub counts_fills: bool,
 }
@@ -73,12 +72,12 @@ impl Exchange {
             TimeInForce::Fok => FillKind::Whole,
             TimeInForce::Gtc | TimeInForce::PostOnly => {
                 self.accounts.lock(owner, amount + bond);
-                self.rest(party, (order, amount + bond, bond), old, manner.told, out);
+                self.rest(party, (order, amount + bond, bond), old, manner.serial, out);
                 return Ok(());
             }
         };
-        self.expect_effects(party.order, old, manner.told);
-        self.stake(owner, Open::new(kind, vec![leg]), order.fee, out);
+        self.expect_effects(party.order, old);
+        self.stake(owner, Open::new(kind, vec![leg]), order.fee, manner.serial, out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -87,7 +86,7 @@ impl Exchange {
         &mut self,
         party: Party,
         (limit, offer, fee): (&Limit, &ActionId, &Option<Fee>),
-        told: bool,
+        serial: Serial,
         out: &mut Output,
     ) -> Verdict {
         let amount = self.escrow_for(limit, fee)?;
@@ -97,8 +96,8 @@ impl Exchange {
         let owner = self.funded(&party.owner, amount)?;
         self.can_claim(limit)?;
         let legs = vec![self.leg(party, *limit, vec![*offer])];
-        self.expect_effects(party.order, None, told);
-        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, out);
+        self.expect_effects(party.order, None);
+        self.stake(owner, Open::new(FillKind::Partial, legs), *fee, serial, out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -136,7 +135,7 @@ impl Exchange {
         party: Party,
         (order, amount, bond): (&Order, Atoms, Atoms),
         old: Option<Replaced>,
-        told: bool,
+        serial: Serial,
         out: &mut Output,
     ) {
         let Limit { market, side, price, lots } = order.limit;
@@ -145,7 +144,7 @@ impl Exchange {
             self.match_if_due(market, out);
         }
         // A receipt cannot say what the replaced order had filled, so a Completed record follows.
-        let claiming = takes || (told && old.is_some_and(|old| !old.was_untouched()));
+        let claiming = takes || old.is_some_and(|old| !old.was_untouched());
         let Party { order: id, owner } = party;
         let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };
         let mut offer = Offer {
@@ -160,6 +159,7 @@ impl Exchange {
             escrowed_at: self.core.now,
             expires_at: order.expires_at.unwrap_or(NEVER),
             activity: None,
+            serial,
         };
         if order.fee.is_some() || bond > 0 {
             let activity = offer.activity_mut();
@@ -169,7 +169,7 @@ impl Exchange {
             let activity = offer.activity_mut();
             (activity.arriving, activity.counted) =
                 (Some(Vec::new()), old.map_or(0, |old| old.counted));
-            self.expect_effects(id, old, told);
+            self.expect_effects(id, old);
         }
         self.accounts.get_mut(offer.owner).open_orders += 1;
         let slot = self.offers.insert(offer);

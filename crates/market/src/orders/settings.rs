@@ -1,15 +1,15 @@
 //! An account's trading keys and its dead man's switch.
 //!
-//! Requests may overtake each other, and a broker may hold one back. So of two settings, the one
-//! that was signed later holds (O5).
+//! Requests may overtake each other, and a broker may hold one back. So what lifts a safeguard must
+//! show that it was signed after that was set (O5).
 
 use crate::accounts::AccountNo;
-use crate::accounts::settings::{Settings, Signed};
+use crate::accounts::settings::{Change, Settings, SwitchSet};
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_KEYS};
 use crate::orders::admission::Verdict;
-use crate::state::Exchange;
+use crate::state::{Exchange, Purge, Signing};
 use harbourline_types::{
-    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Stamp,
+    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request,
 };
 
 impl Exchange {
@@ -30,13 +30,9 @@ impl Exchange {
         if may { Ok(()) } else { Err(Reason::NotAuthorised) }
     }
 
-    fn signed(&self, party: Party, stamp: Option<Stamp>) -> Signed {
-        Signed {
-            stamp,
-            admit_by: party.order.admit_by,
-            now: self.core.now,
-            is_backed: self.is_backed(&party.owner),
-        }
+    fn note_change(&mut self, account: AccountNo, change: Change) {
+        let (now, is_backed) = (self.core.now, self.is_backed(self.accounts.key(account)));
+        self.accounts.settings_mut(account).note_change(change, now, is_backed);
     }
 
     /// Finds room for a setting. Only an account that has settings already can be refused after this.
@@ -60,24 +56,24 @@ impl Exchange {
         &mut self,
         party: Party,
         key: &PublicKey,
-        stamp: Option<Stamp>,
+        signed: Signing,
         out: &mut Output,
     ) -> Verdict {
         self.check_trading_key(party, key)?;
         self.check_usable(Some(key))?;
-        let (signed, none) = (self.signed(party, stamp), Settings::default());
+        let none = Settings::default();
         let known = self.settings(&party.owner).unwrap_or(&none);
         let is_new = !known.keys.contains(key);
-        if (is_new || stamp.is_none()) && known.bars_grant(key, signed) {
+        let is_remembered = !known.has_stale_changes(self.core.now, self.longest_validity());
+        if is_new && is_remembered && known.bars_grant(key, signed) {
             return Err(Reason::Superseded);
         } else if is_new && known.keys.len() >= MAX_KEYS {
             return Err(Reason::TooManyOpen);
         }
         let account = self.enter_for_setting(party, is_new, out)?;
         self.accounts.settings_kept += u32::from(is_new);
-        let settings = self.accounts.settings_mut(account);
-        settings.keys.extend(is_new.then_some(*key));
-        settings.note_change(*key, signed);
+        self.accounts.settings_mut(account).keys.extend(is_new.then_some(*key));
+        self.note_change(account, Change { key: *key, by: signed.serial, revoked_at: 0 });
         self.acknowledge(party, 0, out);
         self.note(party, Action::GrantKey { key: *key }, is_new, out);
         Ok(())
@@ -92,28 +88,28 @@ impl Exchange {
         }
     }
 
-    /// The answer counts the key if it had been granted.
+    /// The answer counts the key if it had been granted. Only a later change by the same session
+    /// keeps it from running.
     pub(crate) fn revoke_key(
         &mut self,
         party: Party,
         key: &PublicKey,
-        stamp: Option<Stamp>,
+        signed: Signing,
         out: &mut Output,
     ) -> Verdict {
         self.check_trading_key(party, key)?;
         let account = self.enter_for_setting(party, false, out)?;
-        // If it is unclear which of a grant and a revocation was signed later, the key loses.
-        let signed = self.signed(party, stamp).at_the_latest();
         let settings = self.accounts.settings_mut(account);
         let was_granted = settings.keys.contains(key);
-        if !settings.has_later_change(key, signed) {
-            settings.revoke(*key, signed);
-            self.accounts.settings_kept -= u32::from(was_granted);
-        } else if was_granted {
+        if was_granted && settings.has_later_change(key, signed.serial) {
             return Err(Reason::Superseded);
-        } else {
-            settings.note_change(*key, signed);
         }
+        settings.keys.retain(|granted| granted != key);
+        self.accounts.settings_kept -= u32::from(was_granted);
+        self.note_change(
+            account,
+            Change { key: *key, by: signed.serial, revoked_at: out.height() },
+        );
         self.acknowledge(party, was_granted.into(), out);
         self.note(party, Action::RevokeKey { key: *key }, was_granted, out);
         Ok(())
@@ -123,14 +119,17 @@ impl Exchange {
         &mut self,
         party: Party,
         after_ms: Option<Millis>,
-        stamp: Option<Stamp>,
+        request: &Request,
         out: &mut Output,
     ) -> Verdict {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
         let account = self.enter_for_setting(party, false, out)?;
-        let (signed, settings) = (self.signed(party, stamp), self.accounts.settings_mut(account));
-        if !settings.order_switch(due.is_some(), signed) {
+        let signed = Signing::of(request, self.group, out.height());
+        let time = request.stamp.map_or(0, |stamp| stamp.time_seen_at(out.time()));
+        let new = SwitchSet { by: signed.serial, height: out.height(), time };
+        let settings = self.accounts.settings_mut(account);
+        if !settings.order_switch(due.is_some(), signed, new) {
             return Err(Reason::Superseded);
         }
         if let Some(old) = std::mem::replace(&mut settings.switch, due) {
@@ -147,8 +146,9 @@ impl Exchange {
             let Some(&(_, account)) = due else { return };
             self.switches.pop_first();
             self.accounts.settings_mut(account).switch = None;
-            self.stop(*self.accounts.key(account), None, None, out);
-            self.start_purge(account, None, None, out);
+            let purge = Purge::of_switch(out);
+            self.stop(*self.accounts.key(account), &purge, out);
+            self.start_purge(account, purge, out);
         }
     }
 }

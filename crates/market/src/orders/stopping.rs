@@ -4,12 +4,12 @@
 use crate::accounts::AccountNo;
 use crate::book::offer::Offer;
 use crate::orders::admission::Verdict;
-use crate::state::{Exchange, Hold, Purge, Timer};
-use crate::tables::Mark;
+use crate::state::{Exchange, Hold, Placed, Purge, Serial, Signing, Timer};
 use harbourline_types::{
-    Account, Action, ActionId, CloseCause, FillId, Leg, MarketId, Millis, Output, Reason, Record,
-    Request, Stamp,
+    Account, Action, ActionId, CloseCause, FillId, Leg, Lots, Market, MarketId, Millis, Output,
+    Reason, Record, Request, Side, Terms, limits::MAX_FINISHED,
 };
+use std::collections::BTreeMap;
 
 /// How long a stop lets a fill run from its start. A trader who could end any fill at once could
 /// keep a book reserved for nothing.
@@ -25,56 +25,94 @@ impl Exchange {
         self.genesis.timings.admit_window_ms.saturating_mul(2)
     }
 
-    /// Bars the owner's earlier orders that have yet to be escrowed. `by` is a cancel-all.
-    pub(crate) fn stop(
-        &mut self,
-        owner: Account,
-        market: Option<MarketId>,
-        by: Option<(ActionId, Option<Stamp>)>,
-        out: &mut Output,
-    ) {
-        out.push(Record::Stopped { owner, market, by: by.map(|(id, _)| id) });
-        self.memory.stops.add(self.core.now, owner, market, by.and_then(|(_, stamp)| stamp));
-        self.stop_waiting_orders(&owner, market, out);
+    /// What `request` shows of when it was signed. One that could outlast the memory of a stop is refused.
+    pub(crate) fn signing(&self, request: &Request, out: &Output) -> Result<Signing, Reason> {
+        let stamp = request.stamp.ok_or(Reason::Unstamped)?;
+        if request.admit_by.saturating_sub(stamp.time) > self.longest_validity() {
+            return Err(Reason::Malformed);
+        }
+        Ok(Signing::of(request, self.group, out.height()))
     }
 
-    /// Refuses an order that was signed before a stop. Its stamp is in the time of the group that
-    /// `admitted` it, which for another home's sweep may be ahead of ours. Its age there is not.
-    pub(crate) fn check_stops(
-        &self,
-        request: &Request,
-        order: &Action,
-        admitted: Millis,
-    ) -> Verdict {
+    /// Bars the owner's earlier orders that have yet to be escrowed.
+    pub(crate) fn stop(&mut self, owner: Account, purge: &Purge, out: &mut Output) {
+        let Purge { id: by, market, signed, .. } = *purge;
+        out.push(Record::Stopped { owner, market, by });
+        self.memory.stops.add((self.core.now, out.height()), owner, market, signed.serial);
+        let is_meant = |id: ActionId, request: &Request, action: &Action| {
+            let is_later = Serial::of(request.stamp).follows(signed.serial) == Some(true);
+            action.limits().any(|limit| market.is_none_or(|market| market == limit.market))
+                && (!is_later || purge.earlier.contains(&(&id).into()))
+        };
+        self.end_waiting(&owner, is_meant, Reason::Stopped, out);
+    }
+
+    /// Refuses an order that may have been signed before a stop.
+    pub(crate) fn check_stops(&self, owner: &Account, order: &Action, signed: Signing) -> Verdict {
         let is_in = |market| order.limits().any(|limit| limit.market == market);
-        let lead = admitted.saturating_sub(self.core.now);
-        match request.stamp.map(|stamp| Stamp { time: stamp.time.saturating_sub(lead), ..stamp }) {
-            Some(stamp) if self.memory.stops.bars(&request.owner, &stamp, is_in) => {
-                Err(Reason::Stopped)
+        if self.memory.stops.bars(owner, signed, is_in) { Err(Reason::Stopped) } else { Ok(()) }
+    }
+
+    /// The purges that are to end this order, which is in the markets that `is_in` picks.
+    fn purges_of(
+        &self,
+        (owner, order): (AccountNo, Placed),
+        is_in: impl Fn(MarketId) -> bool,
+    ) -> impl Iterator<Item = &Purge> {
+        let purges = self.core.purges.get(&owner).into_iter().flatten();
+        purges.filter(move |purge| purge.covers(order, &is_in))
+    }
+
+    /// Lists what stopped orders trade in a fill, for the cancel-alls that wait for it.
+    pub(crate) fn note_finished(&mut self, terms: &Terms) {
+        if self.core.purges.is_empty() {
+            return;
+        }
+        let mut traded = BTreeMap::<_, Lots>::new();
+        for trade in &terms.trades {
+            let pays = self.half_if_ours(trade.market).map(|side| side == trade.side);
+            let order =
+                pays.map(|pays| if pays { trade.claimant.order } else { trade.offer.order });
+            order.into_iter().for_each(|order| *traded.entry(order).or_default() += trade.lots);
+        }
+        for (order, lots) in traded {
+            let offer = self.slot_of(&order).map(|slot| &self.offers[slot]);
+            let taker = self.core.takers.get(&order).filter(|taker| !taker.answered);
+            let (owner, placed) = match (offer, taker) {
+                (Some(offer), _) => (offer.owner, offer.placed()),
+                (None, Some(taker)) => (taker.owner, taker.placed()),
+                (None, None) => continue,
+            };
+            let is_in = |market| {
+                offer.is_some_and(|it| it.market == market)
+                    || taker.is_some_and(|it| it.is_in(market))
+            };
+            for purge in self.core.purges.get_mut(&owner).into_iter().flatten() {
+                if purge.id.is_some()
+                    && purge.finished.len() < MAX_FINISHED
+                    && purge.covers(placed, is_in)
+                {
+                    purge.finished.entry((terms.fill, order)).or_insert(lots);
+                }
             }
-            _ => Ok(()),
         }
     }
 
-    /// The purges that are to end the order with this receipt, in the markets that `is_in` picks.
-    fn purges_of(
-        &self,
-        (owner, receipt): (AccountNo, Mark),
-        is_in: impl Fn(MarketId) -> bool,
-    ) -> impl Iterator<Item = &Purge> {
-        let purges = self.core.purges.get(&owner);
-        purges.into_iter().flatten().filter(move |purge| purge.covers(receipt, &is_in))
+    /// The side whose offers this group holds in `market`, if it is one of its two.
+    fn half_if_ours(&self, market: MarketId) -> Option<Side> {
+        let Market { base, quote, .. } = self.market(market);
+        [*base, *quote].contains(&self.group).then(|| self.half(market).0)
     }
 
     /// Whether an offer may still trade. It may be some commits until one that may not is closed.
     pub(crate) fn is_live(&self, offer: &Offer) -> bool {
-        let mut purges = self.purges_of((offer.owner, offer.receipt), |it| it == offer.market);
+        let mut purges = self.purges_of((offer.owner, offer.placed()), |it| it == offer.market);
         offer.is_live(self.core.now) && purges.next().is_none()
     }
 
     fn purges_of_taker(&self, order: &ActionId) -> impl Iterator<Item = &Purge> {
         self.core.takers.get(order).into_iter().flat_map(|taker| {
-            self.purges_of((taker.owner, taker.receipt), |market| taker.is_in(market))
+            self.purges_of((taker.owner, taker.placed()), |market| taker.is_in(market))
         })
     }
 
@@ -91,7 +129,7 @@ impl Exchange {
         let may_rest = fill.home == self.group && hold.open.kind.sweep().is_none();
         let legs = if may_rest { &hold.open.legs[..] } else { &[] };
         let offer = |leg: &Leg| Some(&self.offers[self.slot_of(&leg.claimant.order)?]);
-        let of_offer = |it: &'a Offer| self.purges_of((it.owner, it.receipt), |m| m == it.market);
+        let of_offer = |it: &'a Offer| self.purges_of((it.owner, it.placed()), |m| m == it.market);
         let of_taker = self.purges_of_taker(&hold.first_leg().claimant.order);
         legs.iter().filter_map(offer).flat_map(of_offer).chain(of_taker)
     }
@@ -150,7 +188,7 @@ impl Exchange {
         self.core.purges.values_mut().flatten().for_each(|purge| purge.takers = 0);
         for taker in self.core.takers.values().filter(|taker| !taker.answered) {
             let purges = self.core.purges.get_mut(&taker.owner).into_iter().flatten();
-            for purge in purges.filter(|it| it.covers(taker.receipt, |market| taker.is_in(market)))
+            for purge in purges.filter(|it| it.covers(taker.placed(), |market| taker.is_in(market)))
             {
                 purge.takers += 1;
                 purge.closed += u32::from(purge.began.record(self.group).height == out.height());

@@ -3,7 +3,7 @@
 use crate::accounts::AccountNo;
 use crate::money;
 use crate::orders::admission::Verdict;
-use crate::state::Exchange;
+use crate::state::{Exchange, Serial, Signing};
 use harbourline_types::{
     Action, ActionId, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record,
     SignedRequest, SweepLeg, participants,
@@ -30,8 +30,8 @@ impl Exchange {
         if self.is_spanning(&open) && self.is_in_debt(self.group, party.owner) {
             return Err(Reason::AbortBudget);
         }
-        self.expect_effects(party.order, None, signed.request.stamp.is_some());
-        self.stake(owner, open, *fee, out);
+        self.expect_effects(party.order, None);
+        self.stake(owner, open, *fee, Serial::of(signed.request.stamp), out);
         self.attempt(party.order, out);
         Ok(())
     }
@@ -75,10 +75,11 @@ impl Exchange {
         } else if self.core.takers.contains_key(&party.order) {
             return Err(Reason::Contended);
         }
-        self.check_stops(&signed.request, action, open.legs[0].escrowed_at)?;
+        let signing = Signing::of(&signed.request, self.group, out.height());
+        self.check_stops(&party.owner, action, signing)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
-        self.stake(owner, open.clone(), *fee, out).fill = Some(fill);
+        self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
         self.hold(fill, open).locked = true;
         self.engine.fund(fill, out);
         Ok(())

@@ -3,6 +3,7 @@
 use crate::accounts::AccountNo;
 use crate::money;
 use crate::state::Exchange;
+use crate::state::Serial;
 use crate::state::Taker;
 use crate::state::Timer;
 use harbourline_types::{
@@ -38,6 +39,7 @@ impl Exchange {
         owner: AccountNo,
         open: impl Into<Arc<Open>>,
         fee: Option<Fee>,
+        serial: Serial,
         out: &mut Output,
     ) -> &mut Taker {
         let open = open.into();
@@ -57,6 +59,7 @@ impl Exchange {
             fills: Vec::new(),
             filled: 0,
             answered: false,
+            serial,
         }))
     }
 

@@ -46,7 +46,7 @@ impl Exchange {
         for (key, slot, market) in next {
             purge.withdrawn_through = Some(key);
             let offer = &self.offers[slot];
-            if purge.covers(offer.receipt, |it| it == market) {
+            if purge.covers(offer.placed(), |it| it == market) {
                 purge.closed += u32::from(offer.standing().held);
                 self.withdraw_offer(slot, purge.cause(), out);
             }

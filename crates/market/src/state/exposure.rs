@@ -1,6 +1,6 @@
 //! What the undecided fills may change, by subject. It is worked out when wanted, and never stored.
 
-use foldhash::HashMap;
+use crate::tables::HashMap;
 use harbourline_types::{Account, ActionId, Atoms, FillId, Height, MarketId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -19,8 +19,9 @@ pub(crate) use exposure::{Exposure, Exposures, Subject, Undecideds};
 pub(crate) use hold::Hold;
 pub(crate) use markets::{Cross, Feed, NamedGrants, Shelter, Tie, Waiter};
 pub(crate) use memory::{Bond, Ended};
-pub(crate) use purge::Purge;
+pub(crate) use purge::{Placed, Purge};
 pub(crate) use rivals::Turn;
+pub(crate) use stops::{Serial, Signing};
 pub(crate) use taker::{SideEffects, Taker};
 pub(crate) use waits::{Arrival, UnfundedSweep, WaitingRequest, Waits};
 

@@ -1,41 +1,74 @@
-//! Remembers each stop for as long as an order that was signed before it could still arrive (O8).
+//! Orders requests against the stops and revocations that they may have been signed before, with no
+//! clock. Remembers each stop for as long as such an order could still arrive (O8).
 
 use crate::tables::{Expiring, Keyed};
-use harbourline_types::{Account, MarketId, Millis, Stamp};
+use harbourline_types::{Account, GroupId, Height, MarketId, Millis, Request, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// All of an account's stops in one market, or in every market, folded into one.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Stop {
-    /// When the latest took effect.
-    time: Millis,
-    /// Its stamp. What that session signed later is spared, however soon it was signed.
-    by: Option<Stamp>,
-    /// When the latest that another session made, or the switch, took effect.
-    before_that: Millis,
+/// The sessions whose stops of one market are kept. An older one's height is below all of theirs.
+const SESSIONS: usize = 4;
+
+/// A request's place among its session's. Every offer has one, so it is packed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(Rust, packed(4))]
+pub struct Serial {
+    session: u32,
+    /// One more than the stamp's sequence number; zero if there is no session.
+    place: u64,
 }
 
-impl Stop {
-    fn bars(&self, order: &Stamp) -> bool {
-        match self.by.filter(|by| by.session == order.session) {
-            Some(by) => order.precedes(&by) || order.time < self.before_that,
-            None => order.time < self.time,
-        }
+impl Serial {
+    pub fn of(stamp: Option<Stamp>) -> Serial {
+        let of = |it: Stamp| Serial { session: it.session, place: it.sequence.saturating_add(1) };
+        stamp.map(of).unwrap_or_default()
     }
 
-    fn followed_by(self, time: Millis, by: Option<Stamp>) -> Stop {
-        match self.by.zip(by).filter(|(old, new)| old.session == new.session) {
-            Some((old, new)) if new.precedes(&old) => Stop { time, ..self },
-            Some(_) => Stop { time, by, ..self },
-            None => Stop { time, by, before_that: self.time },
-        }
+    /// Whether it was signed with `other` or later; `None` unless one session signed both.
+    pub fn follows(self, other: Serial) -> Option<bool> {
+        let (ours, theirs) = (self.place, other.place);
+        (self.session == other.session && ours > 0 && theirs > 0).then_some(ours >= theirs)
     }
+
+    /// The later of two of one session.
+    pub fn or_later(self, other: Serial) -> Serial {
+        if other.follows(self) == Some(true) { other } else { self }
+    }
+}
+
+/// What a request shows of when it was signed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Signing {
+    pub serial: Serial,
+    /// The height of this group that its signer had seen.
+    pub seen: Height,
+}
+
+impl Signing {
+    /// As `group` reads it in the commit at `height`, which no honest signer can have seen.
+    pub fn of(request: &Request, group: GroupId, height: Height) -> Signing {
+        let seen = Some(request.seen.of(group)).filter(|seen| *seen < height);
+        Signing { serial: Serial::of(request.stamp), seen: seen.unwrap_or(0) }
+    }
+
+    /// Whether it is certain to have been signed after what `by` signed, which ran at `height`.
+    pub fn follows(self, by: Serial, height: Height) -> bool {
+        self.serial.follows(by).unwrap_or(self.seen >= height)
+    }
+}
+
+/// One session's latest stop, or the switch's, in one market or in all.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Stop {
+    market: Option<MarketId>,
+    by: Serial,
+    height: Height,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stopped {
     owner: Account,
-    stops: Vec<(Option<MarketId>, Stop)>,
+    /// Oldest first.
+    stops: Vec<Stop>,
 }
 
 impl Keyed for Stopped {
@@ -53,21 +86,24 @@ pub struct Stops(pub Expiring<Stopped, 65_536>);
 impl Stops {
     pub fn add(
         &mut self,
-        now: Millis,
+        (now, height): (Millis, Height),
         owner: Account,
         market: Option<MarketId>,
-        by: Option<Stamp>,
+        by: Serial,
     ) {
         let mut stops = self.0.search(&owner).map_or(Vec::new(), |known| known.stops.clone());
-        let old = stops.extract_if(.., |(its, _)| *its == market).next().unwrap_or_default().1;
-        let time = by.map_or(now, |by| by.time_seen_at(now).max(now));
-        stops.push((market, old.followed_by(time.max(old.time), by)));
+        let is_alike = |old: &Stop| old.market == market;
+        let is_own = |old: &Stop| is_alike(old) && (old.by == by || old.by.follows(by).is_some());
+        let is_full = stops.iter().filter(|old| is_alike(old)).count() >= SESSIONS;
+        let oldest = stops.iter().position(is_alike).filter(|_| is_full);
+        let replaced = stops.iter().position(is_own).or(oldest).map(|at| stops.remove(at).by);
+        stops.push(Stop { market, by: by.or_later(replaced.unwrap_or(by)), height });
         self.0.put(now, Stopped { owner, stops });
     }
 
-    /// Whether an order with this stamp, in the markets that `is_in` picks, was signed before a stop.
-    pub fn bars(&self, owner: &Account, order: &Stamp, is_in: impl Fn(MarketId) -> bool) -> bool {
+    /// Whether an order in the markets that `is_in` picks may have been signed before a stop.
+    pub fn bars(&self, owner: &Account, order: Signing, is_in: impl Fn(MarketId) -> bool) -> bool {
         let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
-        stops.any(|(market, stop)| market.is_none_or(&is_in) && stop.bars(order))
+        stops.any(|stop| stop.market.is_none_or(&is_in) && !order.follows(stop.by, stop.height))
     }
 }

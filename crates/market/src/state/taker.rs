@@ -1,5 +1,6 @@
 //! An order that never rests, while it holds escrow.
 
+use super::{Placed, Serial};
 use crate::accounts::AccountNo;
 use crate::tables::Mark;
 use harbourline_types::{
@@ -24,6 +25,7 @@ pub struct Taker {
     pub filled: Lots,
     /// A sweep of three or more groups is answered by its certificate, before it settles (F7).
     pub answered: bool,
+    pub serial: Serial,
 }
 
 /// What an arriving order has done so far to its owner's other orders (O10).
@@ -31,8 +33,6 @@ pub struct Taker {
 pub struct SideEffects {
     pub replaced: Option<Replaced>,
     pub own_offers: Vec<ActionId>,
-    /// A request in the first form gets no record that its signer could not read.
-    pub told: bool,
     /// How many fills an ioc has had so far.
     pub fills: u64,
     /// Of those fills' trades. `None` if a sum has overflowed.
@@ -42,6 +42,10 @@ pub struct SideEffects {
 impl Taker {
     pub fn is_in(&self, market: MarketId) -> bool {
         self.open.legs.iter().any(|leg| leg.limit.market == market)
+    }
+
+    pub fn placed(&self) -> Placed {
+        Placed { key: (&self.party().order).into(), receipt: self.receipt, serial: self.serial }
     }
 
     pub fn party(&self) -> Party {

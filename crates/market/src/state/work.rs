@@ -1,6 +1,6 @@
 //! What a commit has spent, and what waits for a later one (B).
 
-use foldhash::HashMap;
+use crate::tables::HashMap;
 use harbourline_types::{Account, Input};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;

@@ -1,6 +1,6 @@
 //! A hash index over entries that are stored elsewhere.
 
-use foldhash::fast::RandomState;
+use harbourline_types::TableSeed;
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
 
@@ -12,7 +12,7 @@ use std::hint::black_box;
 #[derive(Debug)]
 pub struct Index<const SHARDS: usize> {
     shards: [Shard; SHARDS],
-    hasher: RandomState,
+    hasher: TableSeed,
 }
 
 /// Its length is zero or a power of two, and at least a quarter of its cells are empty.
@@ -67,7 +67,7 @@ impl Shard {
 impl<const SHARDS: usize> Default for Index<SHARDS> {
     fn default() -> Self {
         let shards = [const { Shard { cells: Vec::new(), full: 0 } }; SHARDS];
-        Index { shards, hasher: RandomState::default() }
+        Index { shards, hasher: TableSeed::default() }
     }
 }
 

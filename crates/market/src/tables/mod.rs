@@ -12,3 +12,6 @@ pub use index::Index;
 pub use lists::{Links, List, merge};
 pub use paged::Paged;
 pub use short::{Key, Mark};
+
+/// Its order of iteration differs between members, so none may reach a record.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, harbourline_types::TableSeed>;

@@ -41,6 +41,10 @@ impl Mark {
         Mark(NonZeroU64::new(height * (1 << INDEX_BITS) + index + 1).expect("one was added"))
     }
 
+    pub fn height(self) -> u64 {
+        (self.0.get() - 1) >> INDEX_BITS
+    }
+
     /// Where the next record will stand.
     pub fn next(out: &Output) -> Mark {
         Mark::new(out.height(), out.records().len() as u64)

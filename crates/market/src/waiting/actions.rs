@@ -4,9 +4,10 @@
 use super::arrival;
 use crate::accounts::AccountNo;
 use crate::bounds::MAX_WAITING_ACTIONS;
-use crate::state::{Arrival, Exchange, Subject, UnfundedSweep, WaitingRequest};
+use crate::state::{Arrival, Exchange, UnfundedSweep, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, SignedRequest,
+    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, Request,
+    SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,12 +20,11 @@ enum Ruling {
 }
 
 fn spends(action: &Action) -> bool {
-    matches!(action, Action::Transfer { .. }) || is_order_in(action, None)
+    matches!(action, Action::Transfer { .. }) || is_order(action)
 }
 
-/// Whether `action` is an order, and has a leg in `market` if one is given.
-fn is_order_in(action: &Action, market: Option<MarketId>) -> bool {
-    action.limits().any(|limit| market.is_none_or(|market| market == limit.market))
+fn is_order(action: &Action) -> bool {
+    action.limits().next().is_some()
 }
 
 impl Exchange {
@@ -85,7 +85,7 @@ impl Exchange {
         }
         if let Action::Place(order) = action
             && let Some(old) = order.replaces
-            && (self.is_waiting(&party.owner, old) || self.may_have_answer(old, arrival))
+            && self.is_waiting(&party.owner, old)
         {
             return false;
         }
@@ -106,13 +106,6 @@ impl Exchange {
     fn is_waiting(&self, owner: &Account, action: ActionId) -> bool {
         let requests = self.core.waits.requests.get(owner).into_iter().flatten();
         requests.flat_map(|request| &request.actions).any(|(id, _)| *id == action)
-    }
-
-    /// Whether an order that is still arriving here may have been told that some of it rests (N2).
-    fn may_have_answer(&mut self, order: ActionId, arrival: Arrival) -> bool {
-        let offer = self.slot_of(&order).map(|slot| &self.offers[slot]);
-        offer.is_some_and(|offer| offer.activity().arriving.is_some())
-            && self.exposure([Subject::Order(order)]).awaited_by(arrival.height).is_some()
     }
 
     fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
@@ -181,25 +174,15 @@ impl Exchange {
 
     /// Refuses the owner's waiting order with this id, if there is one.
     pub(crate) fn cancel_waiting(&mut self, order: Party, out: &mut Output) {
-        let is_meant = |id, action: &Action| id == order.order && is_order_in(action, None);
+        let is_meant = |id, _: &Request, action: &Action| id == order.order && is_order(action);
         self.end_waiting(&order.owner, is_meant, Reason::CancelledFirst, out);
     }
 
-    /// Refuses all the owner's waiting orders, or those in one market.
-    pub(crate) fn stop_waiting_orders(
+    /// Refuses those of the owner's waiting actions that `is_meant` picks.
+    pub(crate) fn end_waiting(
         &mut self,
         owner: &Account,
-        market: Option<MarketId>,
-        out: &mut Output,
-    ) {
-        let is_meant = |_, action: &Action| is_order_in(action, market);
-        self.end_waiting(owner, is_meant, Reason::Stopped, out);
-    }
-
-    fn end_waiting(
-        &mut self,
-        owner: &Account,
-        is_meant: impl Fn(ActionId, &Action) -> bool,
+        is_meant: impl Fn(ActionId, &Request, &Action) -> bool,
         reason: Reason,
         out: &mut Output,
     ) {
@@ -207,7 +190,7 @@ impl Exchange {
             let all = &request.signed.request.actions;
             self.core.waits.held -= all.len();
             request.actions.retain(|&(order, position)| {
-                let ends = is_meant(order, &all[position].1);
+                let ends = is_meant(order, &request.signed.request, &all[position].1);
                 if ends {
                     self.core.waiting.remove(&order);
                     self.refuse(Party { order, owner: *owner }, reason, out);

@@ -77,7 +77,7 @@ fn replacements_count_every_earlier_fill_and_say_so() {
 }
 
 #[test]
-fn a_full_size_replacement_and_one_in_the_first_form_count_nothing() {
+fn a_full_size_replacement_counts_nothing() {
     let mut s = Script::new(2, 2);
     let first = s.rest(0, sell(100, 10));
     fill(&mut s, 4);
@@ -89,10 +89,6 @@ fn a_full_size_replacement_and_one_in_the_first_form_count_nothing() {
         (resting, effects.replaced.map(|old| (old.filled, old.counted))),
         (10, Some((4, 0)))
     );
-    fill(&mut s, 4);
-    s.session = None;
-    let third = s.order(0, replacing(second, sell(102, 10), Gtc));
-    assert!(matches!(s.answer(third), Record::Escrowed(Escrowed { amount: 100, .. })));
     s.finish();
 }
 

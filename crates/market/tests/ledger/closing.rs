@@ -126,7 +126,8 @@ fn cancel_all_is_spread_out_and_spares_later_orders_and_other_markets() {
     s.run_for(6);
     let purge = s.act(0, BASE, Action::CancelAll { market: Some(MarketId(0)) });
     s.place(0, sell(9, 7), Gtc);
-    assert!(matches!(s.answer(purge), Record::Acknowledged { closed: 3000, .. }));
+    assert!(matches!(s.answer(purge), Record::StopDone { closed: 3000, .. }));
+    assert_eq!(s.answer(purge).finished().len(), 1);
     assert_eq!(s.holds(0, BASE), (-3080, 3070));
     assert!(largest_commit(&s, height) < 1100);
     s.finish();

@@ -19,6 +19,7 @@ mod reads;
 mod room;
 mod script;
 mod shelter;
+mod signing;
 mod stops;
 mod sweeps;
 mod traces;

@@ -103,12 +103,12 @@ impl Dice<'_> {
         let is_agent = self.rng.random_bool(0.2);
         let request = Request {
             signer: is_agent.then(|| account(signer)),
-            ..Request::new(
+            ..fixture::stamped(Request::new(
                 if is_agent { self.trader() } else { account(signer) },
                 self.group,
                 self.admit_by(),
                 actions,
-            )
+            ))
         };
         (signer, request)
     }

@@ -76,13 +76,21 @@ impl Script {
         Script { net: Net::new(network, conditions, seed), sent: 0, session }
     }
 
-    /// A request that may be admitted for ten seconds.
+    /// A request that may be admitted for ten seconds, from a signer who has just read every group.
     pub fn request(&mut self, trader: u64, group: GroupId, actions: Vec<Action>) -> Request {
         let actions: Vec<_> = (self.sent..).zip(actions).collect();
         self.sent += actions.len() as u64;
         let (time, sequence) = (self.now, self.sent);
-        let stamp = self.session.map(|session| Stamp { time, session, sequence });
-        Request { stamp, ..Request::new(account(trader), group, time + 10_000, actions) }
+        let is_upgraded = self.conditions.rules < self.groups[group.index()].rules;
+        let stamp = self.session.or(is_upgraded.then_some(1)).map(|session| Stamp {
+            time,
+            session,
+            sequence,
+        });
+        let cites = stamp.is_some() && self.groups.iter().all(|it| it.rules == Rules::NEWEST);
+        let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.height));
+        let plain = Request::new(account(trader), group, time + 10_000, actions);
+        Request { stamp, seen: seen.collect(), ..plain }
     }
 
     /// Signs with the key of `signer`, sends, and returns the first action's id.

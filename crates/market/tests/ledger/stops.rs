@@ -197,8 +197,7 @@ fn of_two_settings_the_one_signed_later_holds() {
     let key = account(1);
     let (grant, revoke) = (Action::GrantKey { key }, Action::RevokeKey { key });
     let disarm = Action::CancelAllAfter { after_ms: None };
-    let pairs = [(&grant, &revoke, false), (&revoke, &grant, true), (&switch(50), &disarm, false)];
-    for (earlier, later, is_granted) in pairs {
+    for (earlier, later) in [(&grant, &revoke), (&switch(50), &disarm)] {
         let mut s = Script::new(2, 2);
         let offer = s.rest(0, sell(9, 1));
         // As over HTTP, the earlier one may be admitted for longer.
@@ -212,7 +211,7 @@ fn of_two_settings_the_one_signed_later_holds() {
         assert_eq!(s.outcome(held), Err(Reason::Superseded));
         let by_key = Request { signer: Some(key), ..s.request(0, BASE, vec![quote(9)]) };
         let by_key = s.submit(1, &by_key);
-        assert_eq!(s.outcome(by_key).is_ok(), is_granted);
+        assert_eq!(s.outcome(by_key), Err(Reason::NotAuthorised));
         s.finish();
         assert_eq!(s.closed(offer), None);
     }
@@ -225,7 +224,6 @@ fn a_setting_that_ran_is_not_undone_by_an_earlier_one_whose_signer_knew_the_time
     for (earlier, later, first_runs_first) in [
         (Action::GrantKey { key }, Action::RevokeKey { key }, false),
         (Action::GrantKey { key }, Action::RevokeKey { key }, true),
-        (switch(60_000), disarm.clone(), false),
         (disarm, switch(60_000), false),
     ] {
         let mut s = Script::new(2, 2);

@@ -26,7 +26,7 @@ fn dead_offer(net: &mut Net) -> ActionId {
 fn signed(net: &Net, trader: u64, action: Action) -> Arc<SignedRequest> {
     let (key, admit_by) = (fixture::trader_key(trader), net.now().wall + 15_000);
     let actions = vec![(net.elapsed, action)];
-    let request = Request::new(key.public(), QUOTE, admit_by, actions);
+    let request = fixture::stamped(Request::new(key.public(), QUOTE, admit_by, actions));
     request.sign(net.genesis.id(), &key).into()
 }
 

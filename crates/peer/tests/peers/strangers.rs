@@ -17,7 +17,7 @@ fn transfer() -> Action {
 fn signed(net: &Net, trader: u64, client_id: u64) -> Arc<SignedRequest> {
     let (key, actions) = (trader_key(trader), vec![(client_id, transfer())]);
     let (owner, admit_by) = (key.public(), net.now().wall + 9_000);
-    let request = Request::new(owner, BASE, admit_by, actions);
+    let request = harbourline_types::fixture::stamped(Request::new(owner, BASE, admit_by, actions));
     request.sign(net.genesis.id(), &key).into()
 }
 

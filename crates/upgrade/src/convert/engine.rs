@@ -18,7 +18,6 @@ fn protocol(old: &Protocol, me: GroupId) -> impl Serialize {
         &old.early,
         &old.closings,
         &old.acceptor,
-        &old.signers,
         // Under rules 1 nothing kept track, so any fill so far may have been late.
         old.last_late.unwrap_or(old.last_opened(me)),
     ]
@@ -35,7 +34,6 @@ fn fill(old: &Fill) -> impl Serialize {
         old.past_deadline,
         old.settled,
         old.reason,
-        old.guard,
-        old.noted_at,
+        old.guard.is_some(),
     ]
 }

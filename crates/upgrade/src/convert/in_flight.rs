@@ -1,5 +1,6 @@
 //! The ledger's state apart from its large tables.
 
+use super::stops::serial;
 use crate::frozen::market::members::Members;
 use crate::frozen::market::state::{Exchange, Hold, Purge, Taker, WaitingRequest, Waits};
 use harbourline_types::Millis;
@@ -30,7 +31,7 @@ pub fn core(exchange: &Exchange) -> impl Serialize {
         &old.sealing,
         old.rules,
         waits(&old.waits),
-        &old.effects,
+        pairs(&old.effects, |old| fields![old.replaced, &old.own_offers, old.fills, old.totals]),
         old.withdrawn_through,
         old.haste_debt,
         &old.backlogs,
@@ -74,12 +75,13 @@ fn taker(old: &Taker) -> impl Serialize {
         old.attempts,
         &old.fills,
         old.filled,
-        old.answered
+        old.answered,
+        serial(None)
     ]
 }
 
 fn purge(old: &Purge) -> impl Serialize {
-    old
+    fields![old, (serial(None), 0_u64), [(); 0].as_slice(), [(); 0].as_slice()]
 }
 
 fn waits(old: &Waits) -> impl Serialize {

@@ -13,14 +13,16 @@ macro_rules! fields {
 
 mod engine;
 mod in_flight;
+mod stops;
 mod tables;
 
 use crate::frozen::market::Exchange as Old;
 use harbourline_market::checkpoint::{Section, whole};
 use harbourline_market::{Exchange, Members, Origin};
-use harbourline_types::{Machine, codec};
+use harbourline_types::{Height, Machine, codec};
 
-pub fn ledger(origin: &Origin, old: &Old) -> Exchange {
+/// `height` is that of the first commit under the live rules.
+pub fn ledger(origin: &Origin, old: &Old, height: Height) -> Exchange {
     if old.is_unused() {
         return Exchange::new(origin);
     }
@@ -29,7 +31,7 @@ pub fn ledger(origin: &Origin, old: &Old) -> Exchange {
         engine::state(old.engine.state(), origin.group),
         old.offers.freeze().1
     ];
-    let chunks = whole(Section::Head, Some(head)).chain(tables::all(old));
+    let chunks = whole(Section::Head, Some(head)).chain(tables::all(old, height.saturating_sub(1)));
     Exchange::restore(origin, &chunks.collect::<Vec<_>>()).expect("the layouts are the live ones")
 }
 

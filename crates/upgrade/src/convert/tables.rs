@@ -1,57 +1,49 @@
 //! The ledger's large tables, row by row. A new table that starts empty needs nothing here.
 
+use super::stops::{serial, settings, stopped};
 use crate::frozen::market::Exchange;
-use crate::frozen::market::accounts::{Saved, settings::Settings};
+use crate::frozen::market::accounts::Saved;
 use crate::frozen::market::book::offer::Offer;
 use crate::frozen::market::tables::Paged;
 use harbourline_market::checkpoint::{Section, table};
-use harbourline_types::{Bytes, Millis};
+use harbourline_types::{Bytes, Height, Millis};
 use serde::Serialize;
 use std::convert::identity;
 
 /// The term of an open action's client id.
 const A_DAY: u32 = 1;
 
-pub fn all(old: &Exchange) -> impl Iterator<Item = Bytes> {
+/// `height` is that of the last commit under the old rules.
+pub fn all(old: &Exchange, height: Height) -> impl Iterator<Item = Bytes> {
+    let last = (old.core.now, height);
     let (offers, memory) = (old.offers.freeze().0, &old.memory);
-    table(Section::Accounts, old.accounts.freeze().map(|cell| cell.map(account)))
-        .chain(rows(Section::Offers, offers.table, offer))
-        .chain(rows(Section::Vacant, offers.vacant, identity))
-        .chain(buckets(Section::Prompt, memory.prompt.freeze(), identity))
-        .chain(buckets(Section::Late, memory.late.freeze(), identity))
-        .chain(buckets(Section::Barred, memory.barred.freeze(), identity))
-        .chain(rows(Section::Named, memory.names.freeze(), |old| fields![old, A_DAY, None::<u64>]))
-        .chain(buckets(Section::Lapsing, memory.names.lapsing.freeze(), identity))
-        .chain(buckets(Section::Stops, memory.stops.0.freeze(), identity))
-        .chain(buckets(Section::Bonds, memory.bonds.freeze(), identity))
+    table(
+        Section::Accounts,
+        old.accounts.freeze().map(move |cell| cell.map(|it| account(it, last))),
+    )
+    .chain(rows(Section::Offers, offers.table, offer))
+    .chain(rows(Section::Vacant, offers.vacant, identity))
+    .chain(buckets(Section::Prompt, memory.prompt.freeze(), identity))
+    .chain(buckets(Section::Late, memory.late.freeze(), identity))
+    .chain(buckets(Section::Barred, memory.barred.freeze(), identity))
+    .chain(rows(Section::Named, memory.names.freeze(), |old| fields![old, A_DAY, None::<u64>]))
+    .chain(buckets(Section::Lapsing, memory.names.lapsing.freeze(), identity))
+    .chain(buckets(Section::Stops, memory.stops.0.freeze(), move |old| stopped(old, height)))
+    .chain(buckets(Section::Bonds, memory.bonds.freeze(), identity))
 }
 
-fn account(old: Saved) -> impl Serialize {
+fn account(old: Saved, last: (Millis, Height)) -> impl Serialize {
     fields![
         old.account,
         old.balance,
         old.open_orders,
-        old.settings.map(|old| settings(*old)),
+        old.settings.map(|old| settings(*old, last)),
         old.tally,
     ]
 }
 
-fn settings(old: Settings) -> impl Serialize {
-    fields![
-        old.keys,
-        old.revoked,
-        old.no_grants_until,
-        old.switch,
-        old.switch_as_of,
-        old.switch_signed,
-        old.keys_signed,
-        old.no_grants_before,
-        old.switch_signed_by
-    ]
-}
-
 fn offer(old: Offer) -> impl Serialize {
-    old
+    fields![old, serial(None)]
 }
 
 fn rows<T: Clone, Live: Serialize>(

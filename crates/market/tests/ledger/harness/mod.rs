@@ -64,7 +64,7 @@ pub struct Group {
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
     twin: Option<Tested>,
     inbox: Vec<(Seat, Input)>,
-    height: Height,
+    pub height: Height,
     pub history: Vec<StoredCommit>,
     pub records: Vec<(RecordRef, Record)>,
     /// The processor time that each commit took to apply.

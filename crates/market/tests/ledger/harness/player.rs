@@ -60,12 +60,12 @@ impl Player {
         self.net.run_until(START + line.at_us / 1000);
         let (trader, group, action) = self.translate(&line.op);
         self.sent += 1;
-        let request = Request::new(
+        let request = fixture::stamped(Request::new(
             self.net.opening.accounts[trader as usize],
             group,
             self.net.now + VALID_FOR_MS,
             vec![(self.sent, action)],
-        );
+        ));
         let id = request.action_id(self.sent);
         if let (Op::Offer(offer), Action::Place(order)) = (&line.op, &request.actions[0].1) {
             self.offers.insert(offer.id, (id, trader, order.limit));
