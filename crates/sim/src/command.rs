@@ -1,6 +1,6 @@
 //! `harbourline sim`.
 
-use crate::{Fairness, Kind, simulate};
+use crate::{Fairness, Kind, simulate, simulate_plain};
 use anstream::println;
 use anyhow::{bail, ensure};
 use std::{
@@ -26,8 +26,11 @@ pub struct Args {
     /// Draw only these kinds of fault, to search one mix of them harder.
     #[arg(long, value_delimiter = ',', value_name = "KIND,..")]
     pub only: Vec<Kind>,
+    /// Leave every option of the network, its markets and its clients at its default.
+    #[arg(long)]
+    pub plain: bool,
     /// Race a trader against members that also trade, and print its fills against each.
-    #[arg(long, conflicts_with_all = ["only", "counts"])]
+    #[arg(long, conflicts_with_all = ["only", "counts", "plain"])]
     pub fairness: bool,
     /// Seeds to run at once. The default is one for each core.
     #[arg(long)]
@@ -107,6 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     failed.sort_unstable();
     if let Some(first) = failed.first() {
         let same = if args.only.is_empty() { "" } else { " and the same --only" };
+        let same = if args.plain { " and the same flags" } else { same };
         let same = if args.fairness { " --fairness" } else { same };
         bail!(
             "{} failed; see the first with: harbourline sim --seeds {first} --verbose{same}",
@@ -128,6 +132,7 @@ fn work(args: &Args, taken: &AtomicU64, totals: &Mutex<Totals>) {
         let result = if args.fairness {
             Fairness::of(seed, args.verbose).map(|scores| (BTreeMap::new(), scores))
         } else {
+            let simulate = if args.plain { simulate_plain } else { simulate };
             simulate(seed, &args.only, args.verbose).map(|run| (run.counts, Fairness::default()))
         };
         let mut totals = totals.lock().expect("a panic exits");

@@ -38,7 +38,16 @@ pub struct Run {
 /// Runs one seed, with `only` these kinds of fault if any are named. With `verbose`, prints its
 /// plan, its answers and its history.
 pub fn simulate(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
-    let plan = plan::Plan::draw(seed, only);
+    play(plan::Plan::draw(seed, only, false), only, verbose)
+}
+
+/// The same on a network and clients with no options, and with no requests sent again by others.
+pub fn simulate_plain(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    play(plan::Plan::draw(seed, only, true), only, verbose)
+}
+
+fn play(plan: plan::Plan, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    harbourline_types::seed_tables(plan.seed);
     if verbose {
         println!("{plan}");
     }

@@ -1,6 +1,6 @@
 //! A quick range of seeds.
 
-use harbourline_sim::{Fairness, Kind, Seeds, simulate};
+use harbourline_sim::{Fairness, Kind, Seeds, simulate, simulate_plain};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -39,6 +39,14 @@ fn trust_in_a_group_outlives_all_its_keys() {
 #[test]
 fn a_take_that_is_refused_early_cancels_no_own_offer() {
     simulate(32_984_535, &[], false).unwrap();
+}
+
+/// In the first a switch fires long after it is due. In the second both clients sign one order.
+#[test]
+fn a_stop_is_judged_by_its_commit_and_by_the_copy_of_an_order_that_ran() {
+    for seed in [20_376_138, 41_725_842] {
+        simulate_plain(seed, &[], false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
 }
 
 #[test]

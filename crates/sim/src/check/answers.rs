@@ -92,6 +92,7 @@ fn leaves_no_trace(record: &Record) -> bool {
             | Record::Duplicate(_)
             | Record::NothingToCancel { .. }
             | Record::Acknowledged { .. }
+            | Record::StopDone { .. }
     )
 }
 

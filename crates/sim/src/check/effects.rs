@@ -80,8 +80,9 @@ fn check_replacements(
         let told =
             effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.filled + it.reserved);
         ensure!(filled(&old) <= told, "{}'s answer leaves out fills of {old}", sent.id);
-        let total: Lots =
-            std::iter::successors(Some(sent.id), replaced_by).map(|id| filled(&id)).sum();
+        let counted = if world.plan.options.full_size { 1 } else { usize::MAX };
+        let chain = std::iter::successors(Some(sent.id), replaced_by).take(counted);
+        let total: Lots = chain.map(|id| filled(&id)).sum();
         ensure!(total <= limit.lots, "{} and the orders that it replaced fill {total}", sent.id);
     }
     Ok(())

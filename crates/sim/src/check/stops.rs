@@ -1,89 +1,173 @@
-//! A stop ends what was called for before it and nothing later, and the later setting holds (O5, O8).
-//! Calls are ordered by when they really happened, and not by their stamps.
+//! A stop ends what was called for before it and nothing that is known to be later, and no earlier
+//! change of a key undoes a later one (O5, O8). Calls are ordered by when they really happened.
 
+use super::answers::answer;
 use crate::MILLISECOND;
-use crate::plan::{EPOCH, Fault};
+use crate::plan::EPOCH;
 use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
-use harbourline_client::Outcome;
 use harbourline_types::{
-    Account, Action, ActionId, ClaimResult, FillStage, MarketId, Millis, Reason, Record, RecordRef,
-    fixture::trader_key,
+    Account, Action, ActionId, ClaimResult, CloseCause, FillStage, MarketId, Micros, Millis,
+    Reason, Record, RecordRef, fixture::trader_key,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 type Records = [(RecordRef, Millis, Record)];
 
-/// Group time is in whole milliseconds, and trails the clocks by the age of a commit's blocks.
-const TOO_CLOSE_TO_TELL: u64 = 2 * MILLISECOND;
+/// A client signs at its next poll.
+const SIGNED_WITHIN: Micros = 100;
+
+/// The calls that may have led to the copy of an action that ran. Both clients may have signed it.
+#[derive(Clone, Copy)]
+struct Calls<'a> {
+    first: &'a Sent,
+    last: &'a Sent,
+}
+
+struct Stop<'a> {
+    at: RecordRef,
+    owner: Account,
+    market: Option<MarketId>,
+    /// The cancel-all; none for the switch.
+    by: Option<Calls<'a>>,
+    /// It had not run by this true time.
+    not_before: Micros,
+}
 
 pub fn check(world: &World, records: &Records) -> Result<()> {
     if world.plan.over_faulted.is_some() {
         return Ok(());
     }
-    for (at, time, record) in records {
-        let &Record::Stopped { owner, market, by } = record else { continue };
-        let stop = world.sent.iter().filter(|sent| Some(sent.id) == by).min_by_key(|it| it.called);
-        let is_earlier = |order: &Sent| match stop {
-            Some(stop) => is_known_earlier(world, order, stop),
-            None => has_true_clocks(world) && EPOCH + order.called.0 / MILLISECOND < *time,
+    let ran = admitted(world, records);
+    let stop = |(at, time, record): &(RecordRef, Millis, Record)| {
+        let &Record::Stopped { owner, market, by } = record else { return None };
+        let by = by.and_then(|id| ran.get(&id).copied());
+        let not_before = not_before(world, (*at, *time), by);
+        Some(Stop { at: *at, owner, market, by, not_before })
+    };
+    let stops: Vec<_> = records.iter().filter_map(stop).collect();
+    for (id, order) in &ran {
+        let met = || stops.iter().filter(|stop| stop.is_for(world, order.first));
+        for stop in met().filter(|stop| stop.must_end(*order)) {
+            check_ended(*id, (stop.at, stop.by.map(|it| it.first.id)), records)?;
+        }
+        if let Some(at) = stopped_at(*id, records) {
+            let comes_first = |stop: &&Stop| stop.at.group != at.group || stop.at < at;
+            let is_explained = met().filter(comes_first).any(|stop| stop.may_end(world, *order));
+            ensure!(is_explained, "{id} is stopped at {at}, but was known to follow every stop");
+        }
+    }
+    check_keys(world, &ran, records)
+}
+
+/// The admitted actions, each with the calls of the client whose session signed it.
+fn admitted<'a>(world: &'a World, records: &Records) -> BTreeMap<ActionId, Calls<'a>> {
+    let mut ran = BTreeMap::new();
+    for (at, _, record) in records {
+        let (request, skipped) = match record {
+            Record::Admitted(signed) => (&signed.request, &[][..]),
+            Record::PartlyAdmitted { request, skipped } => (&request.request, &skipped[..]),
+            _ => continue,
         };
-        for order in orders_of(world, owner, market).filter(|order| order.id.group == at.group) {
-            if world.sent.iter().filter(|copy| copy.id == order.id).all(is_earlier) {
-                check_ended(order.id, (*at, by), records)?;
+        let session = request.stamp.map(|stamp| stamp.session);
+        for (position, (id, _)) in (0..=u8::MAX).zip(request.identified()) {
+            let is_its = |sent: &&Sent| {
+                sent.id == id && Some(world.clients[sent.act.client].session) == session
+            };
+            let calls = || world.sent.iter().filter(is_its);
+            let both = calls().min_by_key(|it| it.called).zip(calls().max_by_key(|it| it.called));
+            if let Some((first, last)) =
+                both.filter(|_| at.group == id.group && !skipped.contains(&position))
+            {
+                ran.insert(id, Calls { first, last });
             }
         }
     }
-    world.sent.iter().try_for_each(|sent| check_refusal(world, sent, records))?;
-    check_keys(world, records)
+    ran
 }
 
-fn has_true_clocks(world: &World) -> bool {
-    !world.plan.faults.iter().any(|it| matches!(it.2, Fault::Clock(..) | Fault::ClientClock(..)))
+/// A true time by which the record `at` did not exist. Only fast clocks date a commit too late.
+fn not_before(world: &World, (at, time): (RecordRef, Millis), by: Option<Calls>) -> Micros {
+    let dated = time.saturating_sub(EPOCH + 1) * MILLISECOND;
+    let dated = if world.plan.has_fast_time(at.group) { 0 } else { dated };
+    dated.max(by.map_or(0, |by| by.first.at))
 }
 
-/// One client needs no clock to order its calls.
-fn is_known_earlier(world: &World, one: &Sent, other: &Sent) -> bool {
-    match one.act.client == other.act.client {
-        true => one.called < other.called,
-        false => has_true_clocks(world) && one.called.0 + TOO_CLOSE_TO_TELL < other.called.0,
+impl Stop<'_> {
+    fn is_for(&self, world: &World, order: &Sent) -> bool {
+        let action = &order.act.action;
+        trader_key(order.act.owner).public() == self.owner
+            && action.limits().any(|limit| self.market.is_none_or(|it| it == limit.market))
+            && action.payers(&world.plan.network.genesis).any(|payer| payer == self.at.group)
+    }
+
+    fn by_same_client(&self, order: Calls) -> Option<Calls<'_>> {
+        self.by.filter(|by| by.first.act.client == order.first.act.client)
+    }
+
+    fn must_end(&self, order: Calls) -> bool {
+        match self.by_same_client(order) {
+            Some(by) => order.last.called < by.first.called,
+            None => order.last.called.0 + SIGNED_WITHIN < self.not_before,
+        }
+    }
+
+    /// Another program's stop may end an order until its client has had an answer from as late.
+    fn may_end(&self, world: &World, order: Calls) -> bool {
+        let tells = |sent: &Sent| {
+            let is_as_late =
+                |at: RecordRef| at.group == self.at.group && at.height >= self.at.height;
+            sent.act.client == order.first.act.client
+                && sent.ended.as_ref().is_some_and(|(ended, _)| *ended < order.first.called.0)
+                && answer(sent).is_some_and(|answer| is_as_late(answer.at))
+        };
+        match self.by_same_client(order) {
+            Some(by) => order.first.called < by.last.called,
+            None => !world.sent.iter().any(tells),
+        }
     }
 }
 
-fn orders_of<'a>(
-    world: &'a World,
-    owner: Account,
-    market: Option<MarketId>,
-) -> impl Iterator<Item = &'a Sent> {
-    world.sent.iter().filter(move |sent| {
-        sent.act.action.limits().any(|limit| market.is_none_or(|market| market == limit.market))
-            && trader_key(sent.act.owner).public() == owner
-    })
+/// Where an order was refused or closed on account of a stop.
+fn stopped_at(order: ActionId, records: &Records) -> Option<RecordRef> {
+    let is_stop = |cause| matches!(cause, CloseCause::CancelAll | CloseCause::DeadMansSwitch);
+    let found = records.iter().find(|(_, _, record)| match record {
+        Record::Refused { id, reason: Reason::Stopped, .. } => *id == order,
+        Record::Closed(closed) => closed.order == order && is_stop(closed.cause),
+        _ => false,
+    });
+    found.map(|(at, ..)| *at)
 }
 
-/// The order is neither escrowed nor claimed after the stop, and trades no more once that is answered.
+/// The order is neither escrowed nor claimed after the stop. A cancel-all's answer lists what it has
+/// still traded, and it trades no more after that.
 fn check_ended(
     order: ActionId,
     (stop, by): (RecordRef, Option<ActionId>),
     records: &Records,
 ) -> Result<()> {
-    let mut is_answered = false;
+    let (mut is_answered, mut traded) = (false, BTreeSet::new());
     for (at, _, record) in records.iter().filter(|(at, ..)| at.group == stop.group && *at > stop) {
         let goes_on = match record {
             Record::Escrowed(receipt) => receipt.id == order,
             Record::Claimed(claim) => {
                 claim.offer == order && matches!(claim.result, ClaimResult::Reserved(_))
             }
-            Record::Filled(filled) if is_answered && filled.stage != FillStage::PairSettled => {
-                filled
-                    .terms
-                    .trades
-                    .iter()
-                    .any(|it| [it.claimant.order, it.offer.order].contains(&order))
+            Record::Filled(filled) if filled.stage != FillStage::PairSettled => {
+                let mut trades = filled.terms.trades.iter();
+                let trades = trades.any(|it| [it.claimant.order, it.offer.order].contains(&order));
+                traded.extend(trades.then_some(filled.terms.fill));
+                trades && is_answered
             }
             _ => false,
         };
-        is_answered |= matches!(record, Record::Acknowledged { id, .. } if Some(*id) == by);
+        if matches!(record, Record::Acknowledged { id, .. } | Record::StopDone { id, .. } if Some(*id) == by)
+        {
+            let listed = record.finished().iter().filter(|it| it.order == order);
+            let listed: BTreeSet<_> = listed.map(|it| it.fill).collect();
+            ensure!(traded.is_subset(&listed), "the answer at {at} leaves out a fill of {order}");
+            is_answered = true;
+        }
         ensure!(
             !goes_on,
             "{order} goes on at {at}, though it was called for before the stop at {stop}"
@@ -92,65 +176,43 @@ fn check_ended(
     Ok(())
 }
 
-/// An order that its client called for after its own cancel-all is not refused on account of that.
-fn check_refusal(world: &World, sent: &Sent, records: &Records) -> Result<()> {
-    let Some((_, Outcome::Answered(answer))) = &sent.ended else { return Ok(()) };
-    if answer.refusal() != Some(Reason::Stopped) {
-        return Ok(());
-    }
-    let owner = trader_key(sent.act.owner).public();
-    let is_receipt = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == sent.id);
-    if let Some((_, escrowed_at, _)) = records.iter().find(|it| is_receipt(&it.2)) {
-        let is_stop = |(at, time, record): &(RecordRef, Millis, Record)| {
-            matches!(record, Record::Stopped { owner: stopped, .. } if *stopped == owner)
-                && (at.group != sent.id.group || time >= escrowed_at)
-        };
-        ensure!(records.iter().any(is_stop), "{} is refused, but met no stop", sent.id);
-        return Ok(());
-    } else if !world.plan.faults.is_empty() {
-        return Ok(());
-    }
-    // A client's idea of the time trails by the way of a header, and an order may wait a little (S1).
-    let lag = 50 * MILLISECOND + 8 * (world.plan.conditions.latency + world.plan.conditions.jitter);
-    let first = world.sent.iter().filter(|copy| copy.id == sent.id).map(|it| it.called).min();
-    let called = first.unwrap_or(sent.called);
-    let explains = |(at, time, record): &(RecordRef, Millis, Record)| match record {
-        Record::Stopped { owner: stopped, by, .. } if *stopped == owner => {
-            let is_own_earlier = |it: &Sent| it.act.client == sent.act.client && it.called < called;
-            let mut copies = world.sent.iter().filter(|it| Some(it.id) == *by).peekable();
-            let is_followed = copies.peek().is_some() && copies.all(is_own_earlier);
-            let ends_a_wait = (at.group, at.height) == (answer.at.group, answer.at.height);
-            ends_a_wait || !is_followed && called.0 < (time - EPOCH) * MILLISECOND + lag
-        }
-        _ => false,
-    };
-    ensure!(records.iter().any(explains), "{} is refused, but came after every stop", sent.id);
-    Ok(())
-}
-
-/// No change of a key takes effect after a different one that its client called for later.
-fn check_keys(world: &World, records: &Records) -> Result<()> {
-    let key_of = |sent: &Sent| match sent.act.action {
-        Action::GrantKey { key } | Action::RevokeKey { key } => {
-            Some((sent.act.owner, key, sent.id.group))
-        }
-        _ => None,
-    };
-    let acknowledged = records.iter().filter_map(|(_, _, record)| match record {
-        Record::Acknowledged { id, .. } => {
-            let mut copies = world.sent.iter().filter(|sent| sent.id == *id);
-            Some((copies.next()?, copies.next().is_none()))
-        }
-        _ => None,
-    });
-    let changes: Vec<_> = acknowledged.filter(|(sent, _)| key_of(sent).is_some()).collect();
-    for key in changes.iter().map(|(sent, _)| key_of(sent)).collect::<BTreeSet<_>>() {
-        let of_key: Vec<_> = changes.iter().filter(|(sent, _)| key_of(sent) == key).collect();
-        for pair in of_key.windows(2) {
-            let (&(first, first_once), &(then, then_once)) = (pair[0], pair[1]);
-            let undoes = first.act.action != then.act.action && first.act.client == then.act.client;
-            let is_stale = undoes && first_once && then_once && then.called < first.called;
-            ensure!(!is_stale, "{} undoes {}, which was called for later", then.id, first.id);
+/// No change of a key takes effect after a different one that its client called for later, and no
+/// grant after another client's revocation that it cannot have seen. A revocation loses only to its own client.
+fn check_keys(world: &World, ran: &BTreeMap<ActionId, Calls>, records: &Records) -> Result<()> {
+    let mut last = BTreeMap::<_, (Calls, Micros)>::new();
+    for (at, time, record) in records {
+        let Some(new) = record.subject().and_then(|id| ran.get(&id).copied()) else { continue };
+        let Sent { id, act, .. } = new.first;
+        let (Action::GrantKey { key } | Action::RevokeKey { key }) = act.action else { continue };
+        let (subject, is_grant) = ((act.owner, key, id.group), act.action.reverses());
+        match record {
+            Record::Acknowledged { .. } => {
+                let before =
+                    last.insert(subject, (new, not_before(world, (*at, *time), Some(new))));
+                let Some((old, ran_after)) =
+                    before.filter(|it| it.0.first.act.action != act.action)
+                else {
+                    continue;
+                };
+                let is_stale = match old.first.act.client == act.client {
+                    true => new.last.called < old.first.called,
+                    false => is_grant && new.last.called.0 + SIGNED_WITHIN < ran_after,
+                };
+                ensure!(!is_stale, "{id} undoes {}, which it was called for before", old.first.id);
+            }
+            Record::Refused { reason: Reason::Superseded, .. } if !is_grant => {
+                let is_own_later = |it: &Calls| {
+                    let other = &it.last.act;
+                    (other.owner, other.client) == (act.owner, act.client)
+                        && matches!(
+                            other.action,
+                            Action::GrantKey { .. } | Action::RevokeKey { .. }
+                        )
+                        && it.last.called > new.first.called
+                };
+                ensure!(ran.values().any(is_own_later), "the revocation {id} did not run");
+            }
+            _ => {}
         }
     }
     Ok(())

@@ -2,6 +2,7 @@
 //! and fault, so that over many seeds each kind meets each other without a crowd around them.
 
 mod faults;
+mod options;
 mod second_thoughts;
 mod spending;
 mod workload;
@@ -28,6 +29,7 @@ pub struct Plan {
     pub seed: u64,
     pub network: Network,
     pub conditions: Conditions,
+    pub options: options::ClientOptions,
     /// By time.
     pub calls: Vec<(Micros, Call)>,
     pub races: Vec<Race>,
@@ -61,6 +63,7 @@ impl Plan {
             seed,
             network: Network { genesis, opening },
             conditions,
+            options: Default::default(),
             calls: Vec::new(),
             races: Vec::new(),
             follows_up: false,
@@ -72,8 +75,8 @@ impl Plan {
         }
     }
 
-    /// With `only`, its faults are all of those kinds.
-    pub fn draw(seed: u64, only: &[Kind]) -> Plan {
+    /// With `only`, its faults are all of those kinds. Unless it is `plain`, it may have options.
+    pub fn draw(seed: u64, only: &[Kind], plain: bool) -> Plan {
         let rng = &mut Rng::seed_from_u64(seed);
         let conditions = Conditions {
             latency: pick(rng, &[100, 500, 2_000, 10_000]),
@@ -83,6 +86,10 @@ impl Plan {
         };
         let groups = pick(rng, &[2, 2, 2, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 6, 10]);
         let mut plan = Plan::idle(seed, groups, conditions);
+        let choices = &mut Rng::seed_from_u64(seed.rotate_left(32) ^ 1);
+        if !plain && choices.random_ratio(2, 3) {
+            options::draw(&mut plan, choices);
+        }
         let traded = groups.min(rng.random_range(2..=4));
         let span = pick(rng, &[50, 300, 1_500, 6_000]) * MILLISECOND;
         workload::draw(&mut plan, rng, traded, SECOND..SECOND + span);
@@ -175,6 +182,8 @@ fn some_of<T: Copy>(rng: &mut Rng, all: &[T], share: f64) -> Vec<T> {
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "seed {}: {} groups, {:?}", self.seed, self.groups(), self.conditions)?;
+        let GenesisFile { markets, cancel_delays, timings, .. } = &**self.network.genesis;
+        writeln!(f, "{:?}, {timings:?}, delays {cancel_delays:?}, {markets:?}", self.options)?;
         writeln!(f, "faulty {:?}, disturbed {:?}", self.faulty, self.disturbed)?;
         for (from, until, fault) in &self.faults {
             writeln!(f, "fault {from}..{until} {fault:?}")?;

@@ -85,7 +85,7 @@ struct Writer<'a> {
 
 fn markets_among(plan: &Plan, groups: u16) -> Vec<MarketId> {
     let all = (0..).map(MarketId).zip(&plan.network.genesis.markets);
-    all.filter(|(_, market)| market.quote.0 < groups).map(|(id, _)| id).collect()
+    all.filter(|(_, market)| market.base.max(market.quote).0 < groups).map(|(id, _)| id).collect()
 }
 
 /// Adds calls within `span` on markets among the first `traded` groups.

@@ -10,14 +10,16 @@ use harbourline_client::{
     Config, Core, Event, Options, Outcome, Output, Reply, SubmitError, Ticket, Trader,
 };
 use harbourline_types::{
-    ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Request, codec,
-    fixture::trader_key, io::Now,
+    Action, ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Request,
+    codec, fixture::trader_key, io::Now,
 };
 use rand::{Rng as _, seq::IteratorRandom};
 use std::{collections::BTreeMap, sync::Arc};
 
 pub struct Client {
     core: Core,
+    /// The session that its stamps name.
+    pub session: u32,
     pub(super) poll_at: Micros,
     /// The ends of its reads, with the height of each reading.
     pub readings: BTreeMap<Ticket, Option<(u64, Reading)>>,
@@ -43,8 +45,9 @@ impl Client {
     }
 
     pub(super) fn with(genesis: &Arc<Genesis>, config: Config, rng: &mut Rng) -> Client {
-        let core = Core::new(genesis.clone(), config, rng.random());
-        Client { core, poll_at: 0, readings: BTreeMap::new(), proofs: BTreeMap::new() }
+        let mut core = Core::new(genesis.clone(), config, rng.random());
+        let session = core.stamp(Now { monotonic: 0, wall: 0 }, GroupId(0)).session;
+        Client { core, session, poll_at: 0, readings: BTreeMap::new(), proofs: BTreeMap::new() }
     }
 }
 
@@ -98,11 +101,15 @@ impl World<'_> {
             Some(key) => Trader::delegated(trader_key(key), trader_key(act.owner).public()),
             None => Trader::new(trader_key(act.owner)),
         };
+        let replaces = matches!(&act.action, Action::Place(order) if order.replaces.is_some());
         let options = Options {
             broker: Some(act.broker),
             tag: (self.forgotten + self.sent.len()) as u64,
             number: Some(act.number),
             client_id: act.client_id,
+            seal: self.plan.options.seals(act.number),
+            always_order: self.plan.options.always_order,
+            full_size: self.plan.options.full_size && replaces,
             admit_by: (!act.own_clock).then_some(act.id.admit_by),
             ..Options::in_group(act.id.group)
         };
@@ -160,6 +167,7 @@ impl World<'_> {
                 }
                 Output::Send { peer, frame } => {
                     self.retired_overhear(index, peer, &frame);
+                    self.echo(&frame);
                     self.send(node, Node::Process(peer.index()), frame);
                 }
                 Output::Close(peer) => self.hang_up(node, Node::Process(peer.index())),

@@ -2,6 +2,7 @@
 
 mod ambush;
 mod clients;
+mod echoes;
 mod faults;
 mod follow_ups;
 mod links;
@@ -48,6 +49,11 @@ enum Task {
     Late {
         from: PeerId,
         to: PeerId,
+        frame: Bytes,
+    },
+    /// A copy of requests, in a session of its own.
+    Echo {
+        process: usize,
         frame: Bytes,
     },
     Poll(Node),
@@ -149,6 +155,7 @@ impl<'a> World<'a> {
             Task::TimeOut(from, to, link) => self.time_out(from, to, link),
             Task::Frame { from, to, link, frame } => self.arrive(from, to, link, frame),
             Task::Late { from, to, frame } => self.tell(to.index(), Event::Frame { from, frame }),
+            Task::Echo { process, frame } => self.hear_echo(process, frame),
             Task::Poll(Node::Process(process)) => return self.poll_process(process),
             Task::Poll(Node::Client(client)) => self.poll_client(client),
             Task::Disk { process, run, op } => self.finish_disk(process, run, op),
