@@ -1,8 +1,10 @@
 """A lying broker: a proxy in front of an honest one."""
 
 import base64
+import json
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import compress
 from typing import Any
 
 import aiohttp
@@ -36,6 +38,23 @@ class Liar:
             if request.path.endswith(ending):
                 return await handler(request)
         return await (self.stream if request.path == "/v1/stream" else self.relay)(request)
+
+    def prune(self, before: int) -> None:
+        """Serves no record older than a time, as when every member has pruned its history."""
+
+        def keep_the_recent(answer: Json) -> Json:
+            is_kept = [extract.header.time >= before for extract in extracts(answer)]
+            if is_kept and not any(is_kept):
+                return {"error": {"code": "not_found"}}
+            return answer | {"evidence": [*compress(answer.get("evidence", []), is_kept)]}
+
+        async def history(request: web.Request) -> web.Response:
+            # A first page begins with a fresh read, which is no part of the history.
+            answer = json.loads((await self.relay(request)).body)
+            is_bare = len(answer.get("evidence", [])) == 1 and "height" not in request.query
+            return web.json_response({"error": {"code": "not_found"}} if is_bare else answer)
+
+        self.lie, self.instead["/history"] = keep_the_recent, history
 
     def tell(self, answer: Json) -> Json | None:
         self.seen.append(answer)

@@ -6,11 +6,12 @@ from decimal import Decimal as D
 from functools import partial
 
 import pytest
+from aiohttp import web
 from conftest import BINARY, Dev, NewTrader
+from liar import Liar
 
 import harbourline as hl
 from harbourline import wire
-from harbourline.transfers import earlier_transfer
 
 MARKET = "BTC/EUR"
 
@@ -61,29 +62,67 @@ async def test_an_edit_that_is_repeated_gets_the_first_answer(trader: NewTrader)
     assert [each.remaining for each in await maker.fetch_open_orders()] == [D("0.6")]
 
 
-async def test_a_transfer_is_found_in_history_after_the_ledger_lets_its_id_go(
-    dev: Dev, trader: NewTrader
-) -> None:
-    client, to = await trader(), hl.Key.generate().public
-    # The number alone gives the id that a client id would, and the ledger holds no name for it.
-    key, now = client._sender._key, (await client.fetch_balance())["EUR"].timestamp
-    actions = ((wire.ClientId("wages").number, wire.Transfer(bytes.fromhex(to), 500)),)
-    request = wire.Request(bytes.fromhex(key.public), None, 1, now + 10_000, actions)
-    signature = key.sign(dev.network.message(hl.network.Domain.REQUEST, request))
-    (first,) = await client.submit(wire.SignedRequest(request, signature))
-    assert await client.transfer("EUR", 5, to, client_id="wages") == str(first.id)
-    with pytest.raises(hl.DuplicateId):
-        await client.transfer("EUR", 6, to, client_id="wages")
-    command = [BINARY, "transfer", "EUR", "7", to, "--client-id", "rent", "--genesis", dev.genesis]
-    await asyncio.to_thread(subprocess.run, [*command, "--key", dev.key("bob")], check=True)
+async def test_a_transfers_client_id_holds_in_every_program(dev: Dev, trader: NewTrader) -> None:
+    to = await trader()
+    command = [BINARY, "transfer", "EUR", "7", to.account, "--client-id", "rent"]
+    command += ["--genesis", dev.genesis, "--key", dev.key("bob")]
+    await asyncio.to_thread(subprocess.run, command, check=True)
     async with hl.Client(dev.network, dev.urls, hl.Key.load(dev.key("bob"))) as bob:
-        assert await earlier_transfer(
-            bob._brokers,
-            dev.network.asset("EUR"),
-            bob._owner,
-            bytes.fromhex(to),
-            wire.ClientId("rent"),
-        )
+        first = await bob.transfer("EUR", 7, to.account, client_id="rent")
+        rivals = [bob.transfer("EUR", 8 + n, to.account, client_id="rent") for n in range(10)]
+        refusals = await asyncio.gather(*rivals, return_exceptions=True)
+    assert [(type(each), each.first) for each in refusals] == [(hl.DuplicateId, first)] * 10
+    assert (await to.fetch_balance())["EUR"].total == 100_007
+
+
+async def test_a_retry_that_is_too_old_to_be_known_is_refused(trader: NewTrader) -> None:
+    client = await trader()
+    now = (await client.fetch_balance())["EUR"].timestamp
+    bid = partial(client.create_order, MARKET, "limit", "buy", 1, 10)
+    assert await bid(client_id="a", first_tried=now) == await bid(client_id="a", first_tried=now)
+    with pytest.raises(hl.Refused, match="retry_too_old"):
+        await bid(client_id="b", first_tried=now - 2 * 86_400_000)
+
+
+async def test_a_retry_is_answered_when_the_first_answer_is_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, client = await trader(), await trader([liar.url])
+    await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+    tries = (
+        partial(client.create_order, MARKET, "limit", "buy", 1, 10, client_id="rests"),
+        partial(client.transfer, "EUR", 5, maker.account, client_id="pays"),
+        partial(client.create_order, MARKET, "limit", "buy", "0.1", 1000, client_id="fills"),
+    )
+    resting, paid, filled = [await attempt() for attempt in tries]
+    liar.prune(before=(await client.fetch_balance())["EUR"].timestamp)
+    again = await tries[0]()
+    assert (again.id, again.status, again.timestamp) == (resting.id, "open", resting.timestamp)
+    assert await tries[1]() == paid
+    with pytest.raises(hl.AlreadyRan) as ran:
+        await tries[2]()
+    assert (ran.value.first, ran.value.filled_lots) == (filled.id, 100)
+    assert [order.id for order in await client.fetch_orders(MARKET)] == [resting.id]
+    with pytest.raises(hl.NotKept) as cut_short:
+        await client.fetch_orders(MARKET, since=0)
+    assert [order.id for order in cut_short.value.kept] == [resting.id]
+
+
+async def test_an_order_that_brokers_turn_away_is_followed_to_its_outcome(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader(), await trader([liar.url])
+    await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+
+    async def overloaded(request: web.Request) -> web.Response:
+        await liar.relay(request)
+        unknown = {"status": "unknown", "error": {"code": "overloaded"}}
+        return web.json_response({"answers": [unknown], "evidence": []})
+
+    liar.instead["/v1/requests"] = overloaded
+    order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+    assert order.status == "closed"
+    assert order.trades[0].certificate
 
 
 async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: NewTrader) -> None:

@@ -14,7 +14,6 @@ from .errors import (
     AlreadyRan,
     BadRequest,
     CancelFailed,
-    DuplicateId,
     HarbourlineError,
     OrderNotFound,
     OutcomeUnknown,
@@ -42,7 +41,6 @@ from .sending import Item, Sender
 from .submitting import Submission
 from .times import placed_at
 from .trades import MOST_FEE_PPM
-from .transfers import earlier_transfer
 from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
@@ -95,13 +93,14 @@ class Client(Reader):
         replaces: str | None = None,
         fee: BrokerFee | None = None,
         client_id: str | None = None,
+        first_tried: int | None = None,
     ) -> Order:
         """Places an order, and returns once it has taken all that it will on arrival."""
         _check_type(type)
         order = OrderRequest(
             symbol, side, amount, price, time_in_force, expires_at, replaces, fee, client_id
         )
-        return _raising((await self.create_orders([order]))[0])
+        return _raising((await self.create_orders([replace(order, first_tried=first_tried)]))[0])
 
     async def edit_order(
         self,
@@ -147,7 +146,7 @@ class Client(Reader):
         places = [self._place(order) for order in orders]
         results = await self.batch(
             [
-                (self._payer(place.limit), place, *_extras(order.client_id, order.full_size))
+                (self._payer(place.limit), place, *_order_extras(order))
                 for order, place in zip(orders, places, strict=True)
             ]
         )
@@ -264,18 +263,10 @@ class Client(Reader):
     ) -> str:
         """Moves free balance to another account, and returns the transfer's id.
 
-        Under one `client_id`, an account is paid once in the seven days that history keeps.
+        Under one `client_id` it is paid once, however late the retry.
         """
         held = self.network.asset(asset)
         transfer = wire.Transfer(parse_key(to), held.amount.count(amount))
-        if client_id is not None:
-            paid = await earlier_transfer(
-                self._brokers, held, self._owner, transfer.to, _named(client_id)
-            )
-            if paid and paid.amount != transfer.amount:
-                raise DuplicateId(str(paid.id))
-            if paid:
-                return str(paid.id)
         try:
             return str((await self._one(held.group, transfer, client_id)).id)
         except AlreadyRan as paid_before:
@@ -361,9 +352,15 @@ def _named(client_id: str) -> wire.ClientId:
     return wire.ClientId(client_id)
 
 
-def _extras(client_id: str | None, full_size: bool = False) -> list[Extra]:
-    named: list[Extra] = [] if client_id is None else [_named(client_id)]
-    return named + [wire.FullSize()] * full_size
+def _extras(client_id: str | None) -> list[Extra]:
+    return [] if client_id is None else [_named(client_id)]
+
+
+def _order_extras(order: OrderRequest) -> list[Extra]:
+    if order.first_tried is not None and order.client_id is None:
+        raise BadRequest("first_tried dates a client_id, so it needs one")
+    dated = [] if order.first_tried is None else [wire.FirstTried(order.first_tried)]
+    return [*_extras(order.client_id), *[wire.FullSize()] * order.full_size, *dated]
 
 
 def _cancellation(answer: Answer) -> Cancellation:

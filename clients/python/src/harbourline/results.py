@@ -27,7 +27,11 @@ class BrokerFee:
 
 @struct
 class OrderRequest:
-    """One order of a batch. With `full_size`, the fills of the order it replaces do not count."""
+    """One order of a batch. With `full_size`, the fills of the order it replaces do not count.
+
+    With `first_tried`, the time of the first try under `client_id`, a retry is refused once that id
+    could have lapsed.
+    """
 
     symbol: str
     side: SideName
@@ -39,6 +43,7 @@ class OrderRequest:
     fee: BrokerFee | None = None
     client_id: str | None = None
     full_size: bool = False
+    first_tried: int | None = None
 
 
 class OrderChanges(TypedDict, total=False):
@@ -49,6 +54,7 @@ class OrderChanges(TypedDict, total=False):
     fee: BrokerFee | None
     client_id: str | None
     full_size: bool
+    first_tried: int | None
 
 
 @struct

@@ -86,9 +86,7 @@ class Sender:
         is_alone = len(actions) == 1 or not any(isinstance(a, wire.Sweep) for a in actions)
         if not (1 <= len(actions) <= _MOST_ACTIONS and is_alone):
             raise BadRequest(f"a request has 1 to {_MOST_ACTIONS} actions, or one sweep")
-        group, numbers = items[0][0], [*map(_number, items)]
-        if len(set(numbers)) < len(numbers):
-            raise BadRequest("two transfers have the same client id")
+        group, numbers = items[0][0], [secrets.randbits(64) for _ in items]
         clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
         if any(map(_reverses, actions)):
             clocks.forget(group)
@@ -137,12 +135,6 @@ def _reverses(action: Action) -> bool:
 def _is_stopped(outcome: Outcome) -> bool:
     record = outcome.record if isinstance(outcome, Answer) else None
     return isinstance(record, records.Refused) and record.reason == wire.Reason.STOPPED
-
-
-def _number(item: Item) -> int:
-    """A transfer's id shows its client id, so that history can be searched for it."""
-    names = [extra for extra in item[2:] if isinstance(extra, wire.ClientId)]
-    return names[0].number if names and isinstance(item[1], wire.Transfer) else secrets.randbits(64)
 
 
 def _sorted_extras(item: Item) -> list[Extra]:

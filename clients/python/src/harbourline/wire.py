@@ -8,8 +8,6 @@ from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from typing import Annotated, Self, TypeVar, dataclass_transform
 
-from blake3 import blake3
-
 from .errors import BadRequest
 
 T = TypeVar("T")
@@ -252,16 +250,9 @@ Action = (
 
 @struct
 class ClientId:
-    """No other action of the signer runs under it while this one is open, or for a minute after."""
+    """No other action of the signer runs under it for as long as the ledger keeps it (O9)."""
 
     text: Name
-
-    @property
-    def number(self) -> int:
-        """An action's number that follows from it. A decimal number stands for itself."""
-        if re.fullmatch(r"0|[1-9][0-9]{0,19}", self.text) and int(self.text) < 2**64:
-            return int(self.text)
-        return int.from_bytes(blake3(self.text.encode()).digest(8), "little")
 
 
 @struct

@@ -13,7 +13,7 @@ from ..network import Scale
 from ..results import OrderChanges
 
 Params = Mapping[str, Any] | None
-ORDER_PARAMS = ("timeInForce", "postOnly", "clientOrderId", "expiresAt")
+ORDER_PARAMS = ("timeInForce", "postOnly", "clientOrderId", "expiresAt", "firstTried")
 # Past its 15th digit a float that was worked out is noise.
 _FLOAT_NOISE = Fraction(5, 10**15)
 
@@ -66,4 +66,6 @@ def order_options(params: Mapping[str, Any]) -> OrderChanges:
         options["client_id"] = str(params["clientOrderId"])
     if "expiresAt" in params:
         options["expires_at"] = params["expiresAt"]
+    if "firstTried" in params:
+        options["first_tried"] = params["firstTried"]
     return options
