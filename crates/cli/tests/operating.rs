@@ -1,6 +1,8 @@
 //! Follows docs/operating.md with the real programs: firms found a network, run it and change it.
 
 mod custodian;
+mod diagnosing;
+mod filling;
 mod handing_over;
 mod released;
 mod sickness;
@@ -53,6 +55,11 @@ fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 impl Network {
     /// Each test gives a port of its own.
     fn found(port: u16) -> Network {
+        Network::found_with(port, "")
+    }
+
+    /// With `settings` at the top of the spec.
+    fn found_with(port: u16, settings: &str) -> Network {
         let network = Network { running: Vec::new(), root: tempfile::tempdir().unwrap(), port };
         (1..).zip(founders()).for_each(|(host, name)| network.new_member(&name, host));
         let [seller, buyer] = ["seller", "buyer"].map(|trader| {
@@ -61,7 +68,7 @@ impl Network {
         let balances = format!("account,asset,amount\n{seller},BTC,1\n{buyer},EUR,100000\n");
         fs::write(network.path("balances.csv"), balances).unwrap();
         let spec = include_str!("../../../examples/network/network.toml");
-        fs::write(network.path("network.toml"), spec).unwrap();
+        fs::write(network.path("network.toml"), format!("{settings}\n{spec}")).unwrap();
         network.assemble(founders().collect(), ".").unwrap();
         for name in founders() {
             network.ok(&format!("member config {name} --genesis genesis.json"));
@@ -116,9 +123,12 @@ impl Network {
         serde_json::from_str(&self.ok(arguments)).unwrap()
     }
 
-    /// Starts a peer after the shell command `before`.
+    /// Starts a peer after the shell command `before`, which may set `allow` to a flag, and `within` to
+    /// a command that runs it.
     fn start(&mut self, name: &str, before: &str) {
-        let script = format!("{before}; exec \"$0\" --die-with-parent --config {name}/node.toml");
+        let script = format!(
+            "{before}; exec $within \"$0\" $allow --die-with-parent --config {name}/node.toml"
+        );
         let log = File::create(self.path(name).join("log")).unwrap();
         let mut command = Command::new("sh");
         command.args(["-c", &script, NODE]).current_dir(&self.root).stderr(log);

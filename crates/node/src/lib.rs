@@ -17,6 +17,7 @@ mod memory;
 mod net;
 mod process;
 mod seats;
+mod settings;
 mod space;
 mod syncs;
 
@@ -90,6 +91,8 @@ impl Node {
         process::outlive_stray_signals()?;
         memory::allow_huge_pages(false);
         let mut config = Config::load(&args.config)?;
+        settings::check(&config)
+            .with_context(|| format!("config file {}", args.config.display()))?;
         logging::start(&config.log_level)?;
         let setup = seats::setup(&config)?;
         let (genesis, id, key) = (setup.genesis.clone(), setup.id, setup.key.public());

@@ -40,8 +40,12 @@ impl Network {
 
     /// Asks whoever is at a published address.
     pub fn ask(&self, address: &str, timeout: Duration) -> Result<Report> {
-        let address = self.addresses.get(address).map_or(address, String::as_str);
-        remote::ask(&self.genesis, address, Vec::new(), timeout)
+        remote::ask(&self.genesis, self.dialled(address), Vec::new(), timeout)
+    }
+
+    /// Where this machine reaches a published address.
+    pub fn dialled<'a>(&'a self, address: &'a str) -> &'a str {
+        self.addresses.get(address).map_or(address, String::as_str)
     }
 
     /// Adopts the report's handovers that verify and extend the known ones.

@@ -4,12 +4,33 @@ use anyhow::{Result, bail};
 use harbourline_link::blocking::Session;
 use harbourline_peer::Status;
 use harbourline_types::{BrokerMessage, ClientMessage, Genesis, Handover, PublicKey, codec};
-use std::time::Duration;
+use serde::Serialize;
+use std::time::{Duration, Instant, SystemTime};
+
+/// How far a peer's clock is ahead of this machine's, give or take.
+#[derive(Clone, Copy, Serialize)]
+pub struct Clock {
+    pub offset_ms: i64,
+    pub within_ms: u64,
+}
+
+impl Clock {
+    /// `reading` was made at some time between `asked` and now.
+    fn of(reading: u64, asked: Instant) -> Option<Clock> {
+        let half = asked.elapsed() / 2;
+        let here = SystemTime::UNIX_EPOCH.elapsed().ok()?.saturating_sub(half).as_millis() as u64;
+        Some(Clock {
+            offset_ms: reading.checked_signed_diff(here)?,
+            within_ms: half.as_millis() as u64,
+        })
+    }
+}
 
 /// What a peer says. The caller must check that `key` holds the seat that it meant to ask.
 pub struct Report {
     pub key: Option<PublicKey>,
     pub status: Status,
+    pub clock: Option<Clock>,
     /// The handovers that it knows, not yet verified.
     pub lineages: Vec<Vec<Handover>>,
 }
@@ -23,14 +44,16 @@ pub fn ask(
 ) -> Result<Report> {
     let mut session = Session::open(address, genesis.id(), timeout)?;
     messages.push(ClientMessage::Status);
+    let asked = Instant::now();
     session.send(&codec::encode(&messages))?;
     let mut lineages = Vec::new();
     loop {
         for message in codec::decode::<Vec<BrokerMessage>>(&session.receive()?)? {
             match message {
                 BrokerMessage::Status(json) => {
-                    let status = serde_json::from_str(&json)?;
-                    return Ok(Report { key: session.key(), status, lineages });
+                    let status: Status = serde_json::from_str(&json)?;
+                    let clock = Clock::of(status.clock_ms, asked);
+                    return Ok(Report { key: session.key(), status, clock, lineages });
                 }
                 BrokerMessage::Lineage(lineage) => lineages.push(lineage),
                 BrokerMessage::Rejected { reason, .. } | BrokerMessage::Goodbye(reason) => {

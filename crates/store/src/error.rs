@@ -23,6 +23,11 @@ pub enum StoreError {
         .0[0].display(), .0[1].display()
     )]
     TwoLogs([PathBuf; 2]),
+    #[error(
+        "history_archive does not seem to be mounted. Mount it, or, if it is and this peer's history \
+         is to start afresh there, make the directory {0}"
+    )]
+    NoArchive(PathBuf),
     #[error("{path} fails its checksum at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
 }

@@ -163,14 +163,22 @@ pub enum DiskReply {
 }
 
 /// The room that is left on a disk (K6).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Space {
     pub free_bytes: u64,
     /// What is kept for cancels, fills under way and checkpoints.
     pub reserve_bytes: u64,
+    /// Of bytes or of inodes.
     pub is_short: bool,
-    /// Until only the reserve is left, if the disk has been filling.
+    /// Until only the reserve of either is left, if the disk has been filling.
     pub seconds_left: Option<u64>,
+    /// `None` on a file system that makes them as it needs them.
+    pub free_inodes: Option<u64>,
+    pub lacks_inodes: bool,
+    /// Of the archive, if there is one.
+    pub archive_free_bytes: Option<u64>,
+    pub archive_is_absent: bool,
+    pub archive_is_full: bool,
 }
 
 /// What a disk has of its group's history.

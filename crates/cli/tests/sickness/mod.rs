@@ -5,32 +5,32 @@ use harbourline_node::Config;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-const BTC: [&str; 4] = ["BTC-0", "BTC-1", "BTC-2", "BTC-3"];
+pub const BTC: [&str; 4] = ["BTC-0", "BTC-1", "BTC-2", "BTC-3"];
 
 impl Network {
-    fn configure(&self, name: &str, change: impl FnOnce(&mut Config)) {
+    pub fn configure(&self, name: &str, change: impl FnOnce(&mut Config)) {
         let path = self.path(name).join("node.toml");
         let mut config = Config::load(&path).unwrap();
         change(&mut config);
         config.save(&path).unwrap();
     }
 
-    fn local(&self, name: &str) -> Option<Value> {
+    pub fn local(&self, name: &str) -> Option<Value> {
         let status = self.run(&format!("status --local --config {name}/node.toml")).ok()?;
         Some(serde_json::from_str(&status).unwrap())
     }
 
-    fn await_peer(&self, name: &str, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    pub fn await_peer(&self, name: &str, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
         eventually(what, || self.local(name).filter(|status| holds(&status["peer"])))
     }
 
-    fn shell(&self, script: &str) {
+    pub fn shell(&self, script: &str) {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&self.root).status();
         assert!(status.unwrap().success(), "{script}");
     }
 
     /// Starts the peers, and trades until BTC's logs no longer reach back to its first commits.
-    fn start_with_a_past(&mut self) -> usize {
+    pub fn start_with_a_past(&mut self) -> usize {
         for name in BTC {
             self.configure(name, |config| {
                 let ordering = &mut config.tuning.ordering;
@@ -53,7 +53,7 @@ impl Network {
     }
 
     /// The seller's statement is whole, and one member's history alone passes the audit.
-    fn assert_nothing_lost(&mut self, btc_member: &str, trades: usize) {
+    pub fn assert_nothing_lost(&mut self, btc_member: &str, trades: usize) {
         let statement = self.json("statement all.csv --key seller --json");
         assert!((0..2).all(|asset| statement["assets"][asset]["earlier_changes"] == "0"));
         self.ok("verify all.csv");
@@ -99,6 +99,9 @@ fn damaged_history_is_noticed_and_repaired_and_an_archive_serves_it() {
     );
     let archive = network.path("archive");
     network.configure("BTC-3", |c| (c.history_archive, c.history_local_mb) = (Some(archive), 0));
+    let refusal = network.run("node --config BTC-3/node.toml").unwrap_err();
+    assert!(refusal.contains("history_archive does not seem to be mounted"), "{refusal}");
+    fs::create_dir(refusal.split_whitespace().last().unwrap()).unwrap();
     BTC.iter().chain(&["EUR-0"]).for_each(|name| network.start(name, "true"));
     for name in &BTC[..3] {
         network.await_peer(name, "the damage to be repaired", |peer| {
@@ -145,18 +148,67 @@ fn status_names_why_a_restored_member_waits_and_the_remedy_works() {
 }
 
 #[test]
+fn a_backup_a_stray_log_and_a_snapshot_each_get_their_due() {
+    let mut network = Network::found(17457);
+    network.start_all();
+    network.trade("first");
+    let log = |network: &Network| fs::read_to_string(network.path("BTC-0/log")).unwrap();
+    let restart = |network: &mut Network, script: &str| {
+        network.stop("BTC-0", "KILL");
+        network.shell(script);
+        network.start("BTC-0", "true");
+    };
+
+    // With another member away, any doubt would halt the group.
+    network.shell("tar cf backup.tar --atime-preserve BTC-0/data 2>/dev/null || test $? = 1");
+    network.stop("BTC-1", "TERM");
+    restart(&mut network, "cp EUR-0/data/log/*.log EUR-0/data/log/*.tail BTC-0/data/log");
+    network.await_ready([3, 4]);
+    network.trade("second");
+    let said = log(&network);
+    assert!(said.contains("renamed to .foreign") && !said.contains("may lack"), "{said}");
+    network.start("BTC-1", "true");
+    network.await_ready([4, 4]);
+
+    // A snapshot keeps the inodes, which links do here, and all their contents. The member signs
+    // what follows, since the group has no spare.
+    restart(
+        &mut network,
+        "rm BTC-0/data/admin.sock; cp -al BTC-0/data inodes; cp -a BTC-0/data contents",
+    );
+    network.stop("BTC-1", "TERM");
+    network.await_ready([3, 4]);
+    network.trade("third");
+    restart(&mut network, "rm -r BTC-0/data; mv inodes BTC-0/data; cp -a contents/. BTC-0/data");
+    eventually("the group to show the loss", || {
+        log(&network).contains("lacks something that this peer signed").then_some(())
+    });
+    assert!(!log(&network).contains("may lack"), "the disk alone cannot tell");
+    network.start("BTC-1", "true");
+    let groups = network.await_ready([4, 4]);
+    assert_eq!(groups[0]["liars"], json!([]));
+    network.trade("fourth");
+    network.assert_bought("0.04000000");
+}
+
+#[test]
 fn a_group_that_is_short_of_space_says_so_and_takes_only_cancels() {
     let mut network = Network::found(17454);
     network.start_all();
     let offer = network.json("sell BTC/EUR 0.01 60000 --key seller --json")["id"].clone();
+    let disk = rustix::fs::statvfs(network.root.path()).unwrap();
+    let nearly_all_mb = ((disk.f_blocks * disk.f_frsize - 1) >> 20) as u32;
     for name in &BTC[..2] {
         network.stop(name, "TERM");
-        network.configure(name, |config| config.disk_reserve_mb = Some(u32::MAX));
+        network.configure(name, |config| config.disk_reserve_mb = Some(nearly_all_mb));
         network.start(name, "true");
         network.await_peer(name, "the member to be ready", |peer| peer["ready"] == true);
     }
     let table = eventually("all members to know", || {
-        network.run("status").ok().filter(|t| t.matches("it refuses new orders").count() == 4)
+        let table = network.run("status").err()?;
+        let has_verdict = table.contains("BTC: it is short of disk space");
+        (has_verdict && table.matches("the group is short of disk space").count() == 4)
+            .then_some(table)
     });
     assert!(table.contains(" GB") && table.matches("its disk is short").count() == 2, "{table}");
     assert!(network.run("sell BTC/EUR 0.01 60000 --key seller").is_err());
@@ -205,7 +257,7 @@ fn idle_web_sockets_cannot_take_the_files_that_the_disk_needs() {
     };
     let sockets: Vec<_> = (0..300).filter_map(open).collect();
     assert!((16..128).contains(&sockets.len()), "{}", sockets.len());
-    // The log's first file holds 32 syncs.
+    // That fills the log's first file.
     (0..12).for_each(|trade| network.trade(&format!("certificate-{trade}")));
     network.await_ready([4, 4]);
     assert_eq!(network.stop("BTC-0", "TERM"), Some(0));

@@ -6,7 +6,7 @@ use harbourline_types::{Action, Input, Micros, SEATS, Seat};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
-const SLOW: Micros = 30_000;
+pub const SLOW: Micros = 30_000;
 /// A disk that has not ended a sync in this time cannot work.
 const STUCK: Micros = 5_000_000;
 /// A slow disk that has had no sync for this long is given one, to see whether it has recovered.
@@ -18,6 +18,8 @@ pub struct DiskHealth {
     asked: VecDeque<Micros>,
     /// A moving mean.
     sync_time: Micros,
+    /// What the last three took, newest first.
+    latest: [Micros; 3],
     synced_at: Micros,
     pub space: Option<Space>,
     /// What each member last said of its disk.
@@ -32,12 +34,20 @@ impl DiskHealth {
     pub fn synced(&mut self, now: Micros) {
         if let Some(asked) = self.asked.pop_front() {
             self.synced_at = now;
+            self.latest = [now - asked, self.latest[0], self.latest[1]];
             self.sync_time = (3 * self.sync_time + (now - asked).min(8 * SLOW)) / 4;
         }
     }
 
     fn waited(&self, now: Micros) -> Micros {
         self.asked.front().map_or(0, |asked| now - asked)
+    }
+
+    /// What a sync takes now. One odd sync does not count, unless it has yet to end.
+    pub fn recent_sync(&self, now: Micros) -> Micros {
+        let mut latest = self.latest;
+        latest.sort_unstable();
+        latest[1].max(self.waited(now))
     }
 
     /// Whether this member's disk is slow, and most of the others' are not nearly so.

@@ -48,6 +48,8 @@ pub struct Member {
     throttle: Throttle,
     /// When a turn last ended with this member caught up.
     caught_up_at: Option<Micros>,
+    /// When it last turned an input away with its queue at the limit.
+    overloaded_at: Option<Micros>,
 }
 
 impl Member {
@@ -63,6 +65,7 @@ impl Member {
             overload,
             throttle,
             caught_up_at: None,
+            overloaded_at: None,
         }
     }
 
@@ -93,8 +96,12 @@ impl Member {
         self.disk.probe_at().filter(|_| self.stands_aside(now))
     }
 
+    pub fn is_overloaded(&self, now: Micros) -> bool {
+        self.overloaded_at.is_some_and(|at| now < at + STALL)
+    }
+
     /// Whether the group takes only what ends orders and fills (K6).
-    fn must_save_space(&self) -> bool {
+    pub fn must_save_space(&self) -> bool {
         self.disk.must_save_space(|seat| self.replica.is_silent(seat))
     }
 
@@ -178,7 +185,11 @@ impl Member {
             return Ok(());
         }
         if !self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds) {
-            return Err(self.reason_for_queue(cx));
+            let reason = self.reason_for_queue(cx);
+            if reason == Reason::Overloaded && pressure >= 100 {
+                self.overloaded_at = Some(cx.now.monotonic);
+            }
+            return Err(reason);
         }
         self.throttle.admit(cx.now.monotonic, weight(input));
         Ok(())

@@ -1,6 +1,7 @@
 //! Tells an operator what is wrong with a member, and what to do about it.
 
 use super::Member;
+use super::disk_health::SLOW;
 use crate::context::Context;
 use harbourline_replica::{Disagreement, Phase, Status};
 use harbourline_types::Seat;
@@ -8,6 +9,7 @@ use harbourline_types::Seat;
 impl Member {
     pub fn problems(&self, cx: &Context, replica: &Status) -> Vec<String> {
         let now = cx.now.monotonic;
+        let (space, sync) = (self.disk.space.unwrap_or_default(), self.disk.recent_sync(now));
         let conditions = [
             (self.disk.is_stuck(now), "its disk has stopped finishing writes; check or replace it"),
             (
@@ -16,8 +18,21 @@ impl Member {
             ),
             (self.is_cut_off(now), "it cannot reach two other members; check them and its network"),
             (
-                self.disk.is_short(self.me),
+                self.is_overloaded(now),
+                "it is overloaded, and turns orders away; `recent_stages` in `status --local` shows where the time goes",
+            ),
+            (
+                self.disk.is_short(self.me) && !space.lacks_inodes,
                 "its disk is short of space; add some, or set history_archive",
+            ),
+            (space.lacks_inodes, "its disk is short of inodes; delete other files there"),
+            (
+                space.archive_is_absent,
+                "its history_archive is not mounted, so older history is not served or moved there",
+            ),
+            (
+                space.archive_is_full,
+                "its history_archive is full, so history stays in the data directory",
             ),
             (
                 self.must_save_space(),
@@ -26,8 +41,10 @@ impl Member {
         ];
         let present =
             conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
+        let slow = (sync >= SLOW && !self.disk.is_stuck(now))
+            .then(|| format!("its disk takes {} ms to sync", sync / 1000));
         let history = self.history_problem().filter(|_| self.replica.is_caught_up());
-        phase_problem(cx, replica).into_iter().chain(present).chain(history).collect()
+        phase_problem(cx, replica).into_iter().chain(slow).chain(present).chain(history).collect()
     }
 
     fn history_problem(&self) -> Option<String> {

@@ -42,7 +42,7 @@ struct Recent {
 }
 
 impl Recent {
-    fn follow(&mut self, timer: &Timer) -> Micros {
+    fn follow(&mut self, Timer { all: timer, .. }: &Timer) -> Micros {
         let latest = (timer.total_micros - self.total).checked_div(timer.count - self.count);
         (self.count, self.total) = (timer.count, timer.total_micros);
         self.mean = (self.mean * 3 + latest.unwrap_or(self.mean)) / 4;

@@ -118,7 +118,7 @@ fn a_commit_that_is_larger_than_a_page_is_repaired_in_parts() {
 fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
     let mut net = network();
     let set_short = |net: &mut Net, peer, is_short| {
-        let space = Space { free_bytes: 1, reserve_bytes: 2, is_short, seconds_left: None };
+        let space = Space { free_bytes: 1, reserve_bytes: 2, is_short, ..Space::default() };
         net.tell(peer, Event::Disk(DiskReply::Space(space)));
         net.run(100);
     };

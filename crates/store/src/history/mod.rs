@@ -3,6 +3,7 @@
 //! Each file holds consecutive commits. One is open for new commits, and is named by its first
 //! height. The others are named by their first and last, so a listing shows what is missing.
 
+mod archive;
 mod block;
 mod catalog;
 mod lookup;
@@ -11,9 +12,10 @@ mod reader;
 mod salvage;
 mod scrub;
 
+pub use archive::Archive;
 pub use lookup::Lookup;
 pub use reader::HistoryReader;
-pub use scrub::{Archive, IsGenuine, Scrubber};
+pub use scrub::{IsGenuine, Scrubber};
 
 use crate::error::{At, Result};
 use crate::files::{self, Name, unless_gone};

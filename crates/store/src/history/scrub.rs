@@ -4,7 +4,7 @@
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
 use super::salvage::{self, READ_AHEAD};
-use super::{ARCHIVE, DIRECTORY, History};
+use super::{ARCHIVE, Archive, History, archive};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
@@ -27,28 +27,6 @@ const MOST_REST: Duration = Duration::from_secs(24 * 3600);
 
 /// Whether an encoded commit is the one that this peer's group certified at that height.
 pub type IsGenuine = Arc<dyn Fn(Height, &[u8]) -> bool + Send + Sync>;
-
-/// Other storage, for older history.
-#[derive(Clone)]
-pub struct Archive {
-    /// It must exist. Each peer makes a directory of its own in it.
-    pub directory: PathBuf,
-    /// How much of the newest history stays in the data directory, besides the open file.
-    pub local_bytes: u64,
-}
-
-impl Archive {
-    /// Points the data directory's link at the part of `archive` that is `owner`'s, or removes it.
-    pub(crate) fn link(archive: Option<&Archive>, data: &Path, owner: &str) -> Result<()> {
-        let link = data.join(DIRECTORY).join(ARCHIVE);
-        files::make_directory(&data.join(DIRECTORY))?;
-        fs::remove_file(&link).or_else(files::unless_gone).at(&link)?;
-        let Some(Archive { directory, .. }) = archive else { return Ok(()) };
-        let own = directory.canonicalize().at(directory)?.join(owner);
-        files::make_directory(&own)?;
-        std::os::unix::fs::symlink(own, &link).at(&link)
-    }
-}
 
 /// What reading a file showed.
 struct Findings {
@@ -172,6 +150,13 @@ impl Scrubber {
     fn scrub_closed(&self, file: &ClosedFile) {
         let (problem, pieces) = match self.read(&file.path, true) {
             _ if self.is_stopping() => return,
+            // It will be back, and would not fit here.
+            Err(_)
+                if file.path.parent() != Some(&self.directory)
+                    && archive::is_absent(&self.directory) =>
+            {
+                return;
+            }
             Ok(found) if found.holds_only(&file.heights) => return,
             // It is left for the operator, since it may be somebody's only copy of something.
             Ok(Findings { is_foreign: true, .. }) => {
@@ -237,7 +222,8 @@ impl Scrubber {
 
     /// Moves the files that are past the data directory's share, oldest first.
     fn archive(&self) -> Result<()> {
-        let Some(local_bytes) = self.local_bytes else { return Ok(()) };
+        let local_bytes = self.local_bytes.filter(|_| !archive::is_absent(&self.directory));
+        let Some(local_bytes) = local_bytes else { return Ok(()) };
         let (mut total, mut catalog) = (0, self.catalog.lock());
         if !std::mem::take(&mut catalog.has_grown) {
             return Ok(());

@@ -236,6 +236,11 @@ fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
     write_files(data, &[1..4, 4..7, 7..10]);
     let archive = Archive { directory: elsewhere.path().into(), local_bytes: 4 * SIZE as u64 };
     let options = Options { history_archive: Some(archive), ..options(data) };
+    let Err(StoreError::NoArchive(own)) = open_with(&options) else {
+        panic!("it may be a bare mount point")
+    };
+    assert!(files(elsewhere.path()).is_empty());
+    fs::create_dir(&own).unwrap();
     let mut disk = open_with(&options).unwrap().0;
     while sorted_files(data).len() > 1 {
         assert!(disk.read(1) == commits(1..10), "nothing is out of reach while it moves");
@@ -243,7 +248,18 @@ fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
     disk.store.close();
     assert!(streamed(data).into_iter().eq((1..10).map(Some)));
 
-    flip(&files(elsewhere.path())[0], &item(5, 500));
+    // What is only out of reach is not taken to be lost, and fetched into the data directory.
+    let (mut disk, unmounted) = (open_with(&options).unwrap().0, data.join("unmounted"));
+    fs::rename(&own, &unmounted).unwrap();
+    for _ in 0..20 {
+        assert!(disk.read(1).is_empty() && disk.gaps(10).is_empty());
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    disk.store.close();
+    assert!(matches!(open_with(&options), Err(StoreError::NoArchive(_))) && !own.exists());
+    fs::rename(&unmounted, &own).unwrap();
+
+    flip(&own, &item(5, 500));
     let mut disk = open_with(&options).unwrap().0;
     disk.await_loss();
     assert!(disk.gaps(10) == [(5, 6)] && disk.read(1) == commits(1..5));

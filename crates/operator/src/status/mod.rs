@@ -1,10 +1,15 @@
-//! `harbourline status`: asks every peer, and sums their word up by group.
+//! `harbourline status`: asks every peer, tries each group, and sums it all up by group.
 
+mod findings;
+mod probe;
+mod table;
+
+use crate::remote::Clock;
 use crate::{files, network::Network};
 use anyhow::{Context, Result, ensure};
 use harbourline_node::{Config, admin, seat_name};
 use harbourline_peer::Status;
-use harbourline_types::{GroupId, Member, PeerId, QUORUM, SEATS};
+use harbourline_types::{Genesis, GroupId, Member, PeerId, QUORUM, SEATS};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -12,8 +17,6 @@ use std::time::Duration;
 
 /// Peers that are asked at once.
 const AT_ONCE: usize = 256;
-/// Lines for one peer, which may be lying.
-const MAX_PROBLEMS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +48,11 @@ struct Row {
     member: Member,
     status: Option<Status>,
     error: Option<String>,
+    clock: Option<Clock>,
+    #[serde(skip)]
+    answers: probe::Answers,
+    /// What is wrong with it besides the problems that it states itself.
+    findings: Vec<String>,
 }
 
 /// What a group's members say together. Seats are numbered 0 to 3.
@@ -56,6 +64,10 @@ struct Group {
     ready: usize,
     /// Members that count toward the quorum, ready or not.
     working: usize,
+    /// How long the quickest member took to bring a certified read.
+    answers_in_ms: Option<u64>,
+    /// Why it does not trade, or is slow. Any of these makes the command fail.
+    troubles: Vec<String>,
     height: u64,
     /// The most that a member says it is behind.
     lag: u64,
@@ -87,51 +99,108 @@ pub fn run(args: Args) -> Result<()> {
         let report = network.ask(address, timeout).with_context(|| format!("asking {address}"))?;
         network.learn(&report);
     }
-    let groups = survey(&mut network, timeout);
+    let mut rows = survey(&mut network, timeout);
     network.remember();
-    files::print(&if args.json { serde_json::to_string_pretty(&groups)? } else { table(&groups) })?;
-    let stopped: Vec<_> = groups.iter().filter(|g| g.working < QUORUM).map(|g| &*g.asset).collect();
-    ensure!(
-        stopped.is_empty(),
-        "fewer than {QUORUM} members are working in {}",
-        stopped.join(", ")
-    );
+    try_groups(&network, &mut rows, timeout);
+    let offset = findings::common_offset(rows.iter());
+    if let Some(by) = offset.map(findings::ahead_or_behind) {
+        anstream::eprintln!(
+            "warning: by this machine's clock, most peers are {by}; their time is taken to be right"
+        );
+    }
+    let groups = sum_up(&network, rows, offset.unwrap_or(0));
+    files::print(&if args.json {
+        serde_json::to_string_pretty(&groups)?
+    } else {
+        table::text(&groups)
+    })?;
+    let named = |group: &Group| {
+        Vec::from_iter(group.troubles.iter().map(|it| format!("{}: {it}", group.asset)))
+    };
+    let troubles: Vec<_> = groups.iter().flat_map(named).collect();
+    ensure!(troubles.is_empty(), files::plain_text(&troubles));
     Ok(())
 }
 
+/// `work` for each item, on threads of their own.
+fn at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let some = |items: &[T]| {
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| work(item))).collect();
+            Vec::from_iter(threads.into_iter().map(|it| it.join().expect("asking does not panic")))
+        })
+    };
+    items.chunks(AT_ONCE).flat_map(some).collect()
+}
+
 /// Asks the known members, and then any that a verified handover puts in their place.
-fn survey(network: &mut Network, timeout: Duration) -> Vec<Group> {
+fn survey(network: &mut Network, timeout: Duration) -> Vec<Row> {
     let (genesis, mut rows) = (network.genesis.clone(), BTreeMap::<PeerId, Row>::new());
     loop {
         let is_unasked = |p: &PeerId| rows.get(p).is_none_or(|r| r.member != *network.member(*p));
         let unasked = genesis.peers().filter(is_unasked).take(AT_ONCE);
         let unasked: Vec<_> = unasked.map(|peer| (peer, network.member(peer).clone())).collect();
         if unasked.is_empty() {
-            break;
+            return rows.into_values().collect();
         }
-        let ask = |member: &Member| network.ask(&member.address, timeout);
-        let reports: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> = unasked.iter().map(|(_, m)| scope.spawn(|| ask(m))).collect();
-            threads
-                .into_iter()
-                .map(|thread| thread.join().expect("asking does not panic"))
-                .collect()
-        });
+        let reports = at_once(&unasked, |(_, member)| network.ask(&member.address, timeout));
         for ((peer, member), report) in unasked.into_iter().zip(reports) {
             report.iter().for_each(|report| network.learn(report));
+            let clock = report.as_ref().ok().and_then(|report| report.clock);
             let status = report.and_then(|report| Network::status_of(&member, report));
             let error = status.as_ref().err().map(|error| format!("{error:#}"));
-            let seat = seat_name(&genesis, peer);
-            rows.insert(peer, Row { seat, member, status: status.ok(), error });
+            let (seat, status, clock) =
+                (seat_name(&genesis, peer), status.ok(), clock.filter(|_| error.is_none()));
+            let (answers, findings) = Default::default();
+            rows.insert(peer, Row { seat, member, status, error, clock, answers, findings });
         }
     }
-    let mut rows = rows.into_values();
-    let group = |group| Group::new(network, group, rows.by_ref().take(SEATS).collect());
-    genesis.groups().map(group).collect()
+}
+
+/// The group itself, and those with which it has a market.
+fn partners(genesis: &Genesis, group: GroupId) -> BTreeSet<GroupId> {
+    let pairs = genesis.markets.iter().map(|market| [market.base, market.quote]);
+    pairs.filter(|pair| pair.contains(&group)).flatten().chain([group]).collect()
+}
+
+/// Has each working member read its group and that group's partners, where those have a quorum.
+fn try_groups(network: &Network, rows: &mut [Row], timeout: Duration) {
+    let is_working = |row: &Row| row.status.as_ref().is_some_and(|status| status.working);
+    let has_quorum = |group: &GroupId| {
+        rows[group.index() * SEATS..][..SEATS].iter().filter(|row| is_working(row)).count()
+            >= QUORUM
+    };
+    let peers = network.genesis.peers();
+    let tried: Vec<_> =
+        peers.filter(|it| is_working(&rows[it.index()]) && has_quorum(&it.group())).collect();
+    let results = at_once(&tried, |peer| {
+        let groups = partners(&network.genesis, peer.group()).into_iter().filter(has_quorum);
+        let address = network.dialled(&network.member(*peer).address);
+        probe::run(&network.genesis, address, &Vec::from_iter(groups), timeout)
+    });
+    for (peer, (answers, status)) in tried.into_iter().zip(results) {
+        let row = &mut rows[peer.index()];
+        (row.answers, row.status) = (answers, status.or(row.status.take()));
+    }
+}
+
+fn sum_up(network: &Network, rows: Vec<Row>, reference: i64) -> Vec<Group> {
+    let (genesis, all) = (&network.genesis, Vec::from_iter(rows.chunks(SEATS)));
+    let troubles =
+        genesis.groups().map(|group| findings::troubles(genesis, &all, group, reference));
+    let of_peer =
+        |peer: PeerId| findings::of_peer(genesis, all[peer.group().index()], peer, reference);
+    let (troubles, found) =
+        (Vec::from_iter(troubles), Vec::from_iter(genesis.peers().map(of_peer)));
+    let mut rows = rows.into_iter().zip(found).map(|(row, findings)| Row { findings, ..row });
+    let group = |(group, troubles)| {
+        Group::new(network, group, rows.by_ref().take(SEATS).collect(), troubles)
+    };
+    genesis.groups().zip(troubles).map(group).collect()
 }
 
 impl Group {
-    fn new(network: &Network, group: GroupId, peers: Vec<Row>) -> Group {
+    fn new(network: &Network, group: GroupId, peers: Vec<Row>, troubles: Vec<String>) -> Group {
         let reports = || peers.iter().filter_map(|row| row.status.as_ref());
         let most = |field: fn(&Status) -> u64| reports().map(field).max().unwrap_or(0);
         let unheard = (0..).zip(&peers).filter(|(_, row)| row.status.is_none()).map(|row| row.0);
@@ -140,6 +209,8 @@ impl Group {
             epoch: network.roster.epoch(group),
             ready: reports().filter(|status| status.ready).count(),
             working: reports().filter(|status| status.working).count(),
+            answers_in_ms: findings::quickest(&peers, group).map(|it| it.as_millis() as u64),
+            troubles,
             rules: most(|status| status.versions.rules_in_force.into()),
             missing_commits: most(|status| status.history.missing_commits),
             disk_free_bytes: reports().filter_map(|status| Some(status.disk?.free_bytes)).min(),
@@ -153,88 +224,4 @@ impl Group {
             peers,
         }
     }
-}
-
-const COLUMNS: [&str; 12] = [
-    "asset",
-    "epoch",
-    "rules",
-    "ready",
-    "height",
-    "lag",
-    "silent",
-    "open fills",
-    "in doubt",
-    "liars",
-    "history lacks",
-    "disk left",
-];
-
-impl Group {
-    fn cells(&self) -> [String; COLUMNS.len()] {
-        let seats = |seats: &BTreeSet<u8>| {
-            let names = seats.iter().map(|seat| format!("{}/{seat}", self.asset));
-            if seats.is_empty() { "-".to_owned() } else { Vec::from_iter(names).join(",") }
-        };
-        [
-            self.asset.clone(),
-            self.epoch.to_string(),
-            self.rules.to_string(),
-            format!("{}/{SEATS}", self.ready),
-            self.height.to_string(),
-            self.lag.to_string(),
-            seats(&self.silent),
-            self.open_fills.to_string(),
-            self.in_doubt.to_string(),
-            seats(&self.liars),
-            self.missing_commits.to_string(),
-            disk_left(self.disk_free_bytes, self.disk_seconds_left),
-        ]
-    }
-}
-
-fn disk_left(bytes: Option<u64>, seconds: Option<u64>) -> String {
-    let time = match seconds.map(|seconds| seconds / 60) {
-        None => String::new(),
-        Some(minutes @ ..120) => format!(", {minutes} min"),
-        Some(minutes @ ..2880) => format!(", {} h", minutes / 60),
-        Some(minutes) => format!(", {} days", minutes / 1440),
-    };
-    bytes.map_or("-".into(), |bytes| format!("{:.1} GB{time}", bytes as f64 / 1e9))
-}
-
-/// One line for each kind of program that the peers run.
-fn programs(groups: &[Group]) -> impl Iterator<Item = String> {
-    let mut seats = BTreeMap::<_, Vec<&str>>::new();
-    for row in groups.iter().flat_map(|group| &group.peers) {
-        if let Some(Status { versions, .. }) = &row.status {
-            seats
-                .entry((versions.wire, versions.disk, versions.rules))
-                .or_default()
-                .push(&row.seat);
-        }
-    }
-    let is_mixed = seats.len() > 1;
-    seats.into_iter().map(move |((wire, disk, rules), seats)| {
-        let who = if is_mixed { seats.join(", ") } else { "every peer that answered".to_owned() };
-        format!("wire {wire}, disk {disk}, rules {rules}: {who}")
-    })
-}
-
-fn table(groups: &[Group]) -> String {
-    let rows: Vec<_> =
-        [COLUMNS.map(String::from)].into_iter().chain(groups.iter().map(Group::cells)).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let line = |row: &[String; COLUMNS.len()]| {
-        let rest = (1..row.len()).map(|column| format!("  {:>1$}", row[column], width(column)));
-        format!("{:1$}{2}", row[0], width(0), String::from_iter(rest))
-    };
-    let mut lines: Vec<_> = rows.iter().map(line).collect();
-    lines.extend(programs(groups));
-    for Row { seat, member, status, error } in groups.iter().flat_map(|group| &group.peers) {
-        let problems = error.iter().chain(status.iter().flat_map(|status| &status.problems));
-        let who = format!("{seat} ({}, {})", member.firm, member.address);
-        lines.extend(problems.take(MAX_PROBLEMS).map(|problem| format!("{who}: {problem}")));
-    }
-    files::plain_text(&lines)
 }

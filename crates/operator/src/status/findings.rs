@@ -1,0 +1,100 @@
+//! What no one peer can tell: whose clock is wrong, and what keeps a whole group from trading well.
+
+use super::Row;
+use harbourline_peer::Status;
+use harbourline_types::{Genesis, GroupId, PeerId, QUORUM};
+use std::time::Duration;
+
+/// A clock that is out by this much can use up a fill's deadline.
+const WRONG_CLOCK_MS: u64 = 1_000;
+/// A fill waits for six syncs or more in a row.
+const SLOW_SYNC_MS: u64 = 100;
+/// A group gets on without any one member, but not without this many.
+const TOO_MANY: usize = 2;
+
+/// The median of the peers' offsets, if that is too far from this machine's clock to go by this one.
+pub fn common_offset<'a>(rows: impl Iterator<Item = &'a Row>) -> Option<i64> {
+    let mut offsets: Vec<_> = rows.filter_map(|row| row.clock.map(|it| it.offset_ms)).collect();
+    offsets.push(0);
+    offsets.sort_unstable();
+    Some(offsets[offsets.len() / 2]).filter(|median| median.unsigned_abs() >= WRONG_CLOCK_MS)
+}
+
+pub fn ahead_or_behind(ms: i64) -> String {
+    format!("{:.1} s {}", ms.unsigned_abs() as f64 / 1e3, if ms < 0 { "behind" } else { "ahead" })
+}
+
+impl Row {
+    /// By how much its clock is surely wrong, if true time is `reference` ahead of this machine's.
+    pub fn clock_error(&self, reference: i64) -> Option<i64> {
+        let clock = self.clock?;
+        let error = clock.offset_ms.saturating_sub(reference);
+        (error.unsigned_abs() >= WRONG_CLOCK_MS + clock.within_ms).then_some(error)
+    }
+}
+
+/// The quickest answer that one of `members` got from `group`.
+pub fn quickest(members: &[Row], group: GroupId) -> Option<Duration> {
+    members.iter().filter_map(|row| row.answers.get(&group)?.clone().ok()).min()
+}
+
+/// Why none of `members` got an answer from `group`, if some were asked and none did.
+fn failure(members: &[Row], group: GroupId) -> Option<String> {
+    let why = members.iter().find_map(|row| row.answers.get(&group)?.clone().err());
+    why.filter(|_| quickest(members, group).is_none())
+}
+
+/// What keeps `group` from trading, or makes it slow. `all` has each group's members.
+pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i64) -> Vec<String> {
+    let members = all[group.index()];
+    let those = |holds: &dyn Fn(&Row, &Status) -> bool| {
+        let fits = |row: &&Row| row.status.as_ref().is_some_and(|status| holds(row, status));
+        Vec::from_iter(members.iter().filter(fits).map(|row| row.seat.as_str()))
+    };
+    let enough = |holds: &dyn Fn(&Row, &Status) -> bool| {
+        Some(those(holds)).filter(|seats| seats.len() >= TOO_MANY).map(|seats| seats.join(", "))
+    };
+    let mut found = Vec::new();
+    if those(&|_, status| status.working).len() < QUORUM {
+        found.push(format!("fewer than {QUORUM} members are working"));
+    } else if let Some(why) = failure(members, group) {
+        found.push(format!("it certifies nothing: a read through each member failed ({why})"));
+    }
+    let is_alive = |group: GroupId| quickest(all[group.index()], group).is_some();
+    for other in genesis.groups().filter(|it| *it != group && is_alive(*it) && is_alive(group)) {
+        let symbol = &genesis.assets[other.index()].symbol;
+        if let Some(why) = failure(members, other) {
+            found.push(format!(
+                "it cannot reach {symbol} ({why}), so their fills fail; check the network between them"
+            ));
+        } else if enough(&|_, status| status.out_of_reach.contains(&other.0)).is_some() {
+            found.push(format!(
+                "it refuses fills with {symbol}, which has yet to acknowledge its messages"
+            ));
+        }
+    }
+    let shared = [
+        enough(&|_, status| status.sync_ms >= SLOW_SYNC_MS)
+            .map(|seats| format!("it is slow, since the disks of {seats} are")),
+        enough(&|row, _| row.clock_error(reference).is_some()).map(|seats| {
+            format!("its time cannot be trusted, since the clocks of {seats} are wrong")
+        }),
+        enough(&|_, status| status.saves_space)
+            .map(|_| "it is short of disk space, so it refuses new orders and transfers".into()),
+        enough(&|_, status| status.is_overloaded)
+            .map(|seats| format!("it is overloaded, and {seats} turn orders away")),
+    ];
+    found.into_iter().chain(shared.into_iter().flatten()).collect()
+}
+
+/// What the comparison with the others shows of `peer`, which is one of `members`.
+pub fn of_peer(genesis: &Genesis, members: &[Row], peer: PeerId, reference: i64) -> Vec<String> {
+    let row = &members[peer.seat().index()];
+    let failed =
+        row.answers.iter().filter(|(of, it)| it.is_err() && quickest(members, **of).is_some());
+    let symbols = Vec::from_iter(failed.map(|(group, _)| &*genesis.assets[group.index()].symbol));
+    let ways = (!symbols.is_empty())
+        .then(|| format!("it could not read {}, though other members could", symbols.join(", ")));
+    let clock = row.clock_error(reference).map(ahead_or_behind);
+    clock.map(|by| format!("its clock is {by}; check its NTP")).into_iter().chain(ways).collect()
+}

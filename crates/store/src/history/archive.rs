@@ -1,0 +1,60 @@
+//! Other storage for older history, and telling it from the bare directory that it is mounted on.
+
+use super::{ARCHIVE, DIRECTORY, FILE_BYTES};
+use crate::error::{At, Result, StoreError};
+use crate::files;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Other storage, for older history.
+#[derive(Clone)]
+pub struct Archive {
+    /// It must exist. Each peer has a directory of its own in it.
+    pub directory: PathBuf,
+    /// How much of the newest history stays in the data directory, besides the open file.
+    pub local_bytes: u64,
+}
+
+impl Archive {
+    /// What an archive must have free to take another file.
+    pub const ROOM: u64 = 2 * FILE_BYTES;
+
+    /// The link to the archive in the data directory `data`, if it has one. It leads nowhere while the
+    /// archive is not mounted.
+    pub fn linked_from(data: &Path) -> Option<PathBuf> {
+        Some(data.join(DIRECTORY).join(ARCHIVE)).filter(|link| link.is_symlink())
+    }
+
+    /// Points the data directory's link at the part of `archive` that is `owner`'s, or removes it.
+    pub(crate) fn link(archive: Option<&Archive>, data: &Path, owner: &str) -> Result<()> {
+        let link = data.join(DIRECTORY).join(ARCHIVE);
+        files::make_directory(&data.join(DIRECTORY))?;
+        let own = archive.map(|archive| archive.part(data, &link, owner)).transpose()?;
+        if fs::read_link(&link).ok() == own {
+            return Ok(());
+        }
+        fs::remove_file(&link).or_else(files::unless_gone).at(&link)?;
+        own.map_or(Ok(()), |own| std::os::unix::fs::symlink(own, &link).at(&link))?;
+        files::sync_directory(&data.join(DIRECTORY))
+    }
+
+    /// Makes `owner`'s part only on storage that is plainly other, and where it has never been.
+    fn part(&self, data: &Path, link: &Path, owner: &str) -> Result<PathBuf> {
+        let directory = self.directory.canonicalize().at(&self.directory)?;
+        let own = directory.join(owner);
+        let device = |path: &Path| fs::metadata(path).map(|found| found.dev()).at(path);
+        let is_other = ![device(data)?, device(Path::new("/"))?].contains(&device(&directory)?);
+        let was_there = fs::read_link(link).is_ok_and(|target| target == own);
+        if !own.is_dir() && (was_there || !is_other) {
+            return Err(StoreError::NoArchive(own));
+        }
+        files::make_directory(&own).map(|()| own)
+    }
+}
+
+/// Whether the history in `directory` has an archive that is out of reach.
+pub fn is_absent(directory: &Path) -> bool {
+    let link = directory.join(ARCHIVE);
+    link.is_symlink() && !link.is_dir()
+}
