@@ -1,14 +1,12 @@
 //! The tasks that talk to the network for a session, and tell it what they learn.
 
 use crate::desk::Event;
+use crate::state::Call;
 use crate::trading::News;
 use anyhow::anyhow;
 use harbourline_client::{Answer, Client, Effect, Error, SubmitError};
-use harbourline_types::{
-    Account, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, SignedRequest, Stamp,
-};
+use harbourline_types::{Account, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, Stamp};
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -75,12 +73,13 @@ impl Line {
         News::Prepared(group, prepared)
     }
 
-    /// Sends the same bytes until it is certain of each action, given with its step, whether it ran.
-    pub async fn call(self, request: Arc<SignedRequest>, mut open: HashMap<ActionId, u64>) {
-        let mut probe = JoinSet::new();
-        if let Some(&id) = open.keys().next() {
-            probe.spawn(self.clone().await_admission(id));
-        }
+    /// Sends the same bytes until it is certain of each action whether it ran.
+    pub async fn call(self, call: Call) {
+        let first = call.witnesses().take(1);
+        let _probe: JoinSet<_> = first.map(|id| self.clone().await_admission(id)).collect();
+        let Call { request, steps, .. } = call;
+        let mut open: HashMap<_, _> =
+            request.request.identified().map(|it| it.0).zip(steps).collect();
         loop {
             let mut answers = JoinSet::new();
             match self.client.send_signed(request.clone()).await {

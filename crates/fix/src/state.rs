@@ -4,7 +4,9 @@ use crate::drop_copy::Labels;
 use crate::mass_cancel::MassCancel;
 use crate::message::Message;
 use crate::orders::Order;
-use harbourline_types::{Account, ActionId, Digest, GroupId, MarketId, Millis, SignedRequest};
+use harbourline_types::{
+    Account, Action, ActionId, Digest, GroupId, MarketId, Millis, SignedRequest,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -116,6 +118,16 @@ pub enum Change {
     Name(String, Named, Millis),
 }
 
+impl Call {
+    /// Its actions from its last order on. An order may wait in the ledger for funds or a price, and
+    /// the later ones wait behind it (S1, S3), so an earlier answer does not show that all have run.
+    pub fn witnesses(&self) -> impl Iterator<Item = ActionId> {
+        let request = &self.request.request;
+        let last = request.actions.iter().rposition(|(_, it)| matches!(it, Action::Place(_)));
+        request.actions[last.unwrap_or(0)..].iter().map(|(number, _)| request.action_id(*number))
+    }
+}
+
 impl State {
     pub fn new(network: Digest, account: Account) -> State {
         State {
@@ -154,13 +166,12 @@ impl State {
         self.orders.get(self.by_action.get(&action)?).cloned()
     }
 
-    /// The key of the call that carries `action`, unless that is known to be admitted.
-    pub fn unadmitted_call(&self, action: ActionId) -> Option<u64> {
-        let carries_it = |call: &Call| {
-            let request = &call.request.request;
-            request.group == action.group && request.identified().any(|(id, _)| id == action)
+    /// The key of the call that is shown to be admitted once `action` has run, unless that is known.
+    pub fn call_admitted_by(&self, action: ActionId) -> Option<u64> {
+        let is_shown = |call: &Call| {
+            call.request.request.group == action.group && call.witnesses().any(|id| id == action)
         };
-        self.calls.iter().find(|(_, call)| !call.is_admitted && carries_it(call)).map(|it| *it.0)
+        self.calls.iter().find(|(_, call)| !call.is_admitted && is_shown(call)).map(|it| *it.0)
     }
 
     pub fn open_order(&self, number: u64) -> Option<&Order> {

@@ -223,9 +223,8 @@ impl Trading {
     }
 
     pub fn dispatch(&mut self) -> Result<()> {
-        for Call { request, steps, .. } in std::mem::take(&mut self.unsent) {
-            let open = request.request.identified().map(|(id, _)| id).zip(steps).collect();
-            tokio::spawn(self.line()?.call(request, open));
+        for call in std::mem::take(&mut self.unsent) {
+            tokio::spawn(self.line()?.call(call));
         }
         Ok(())
     }
@@ -238,7 +237,8 @@ impl Trading {
             note_admitted(wire, id);
         }
         let is_lost = kind == Some(FailureKind::Lost) && !matches!(step.task, Task::Place { .. });
-        if is_lost && wire.state.unadmitted_call(id).is_some() {
+        let call = step.sent.and_then(|(key, _)| wire.state.calls.get(&key));
+        if is_lost && call.is_some_and(|call| !call.is_admitted) {
             // A cancel is as good late, so it is signed again, and keeps its turn.
             return wire.change(Change::Step(number, Some(Step { sent: None, ..step })));
         }
@@ -268,7 +268,7 @@ pub fn add_step(wire: &mut Wire, group: GroupId, task: Task) {
 
 pub fn note_admitted(wire: &mut Wire, action: ActionId) {
     wire.state
-        .unadmitted_call(action)
+        .call_admitted_by(action)
         .into_iter()
         .for_each(|key| wire.change(Change::Admitted(key)));
 }

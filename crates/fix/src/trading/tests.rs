@@ -200,6 +200,14 @@ fn a_group_gets_its_next_request_only_once_it_has_admitted_the_last() {
 }
 
 #[test]
+fn an_order_that_waits_in_the_ledger_is_not_overtaken() {
+    let mut rig = Rig::new();
+    let [a, b] = rig.ask(&order("a", 2, "1", 60)).ask(&order("b", 2, "1", 60)).sign(BASE);
+    let [] = rig.ask(&order("c", 2, "1", 60)).receipt(&a, 10).sign(BASE);
+    let [_] = rig.receipt(&b, 10).sign(BASE);
+}
+
+#[test]
 fn an_order_waits_for_another_group_only_if_that_could_change_what_it_does() {
     let sell = order("x", 2, "1", 70);
     for (earlier, later, free, waits) in [
