@@ -105,9 +105,14 @@ fn metrics_and_status_are_only_at_the_operators_address() {
     let admin = api.urls.len();
     api.urls.push(format!("http://{address}"));
     assert_eq!(api.call(admin, "/v1/status", None)["ready"], true);
-    assert!(
-        api.call(admin, "/metrics", None).as_str().unwrap().contains("\nharbourline_ready 1\n")
-    );
+    let has_all = |metrics: Value| {
+        let disk =
+            ["free_bytes", "is_short"].map(|name| format!("harbourline_disk{{name=\"{name}\"}} "));
+        let others = ["harbourline_ready 1\n", "harbourline_recent_stages_p99_us{name=\"sync\"} "];
+        let mut lines = disk.iter().map(String::as_str).chain(others);
+        lines.all(|line| metrics.as_str().unwrap().contains(&format!("\n{line}"))).then_some(())
+    };
+    once(|| has_all(api.call(admin, "/metrics", None)));
     let public = api.command(&["status", "--json", "--genesis", "net/genesis.json"]);
     let public: Value = serde_json::from_slice(&public.stdout).unwrap();
     let own = &public[0]["peers"][0]["status"];

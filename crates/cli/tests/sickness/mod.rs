@@ -192,6 +192,31 @@ fn a_backup_a_stray_log_and_a_snapshot_each_get_their_due() {
 }
 
 #[test]
+fn a_quiet_groups_log_keeps_to_its_bound() {
+    const CHECKPOINT_BYTES: u64 = 96 << 10;
+    let mut network = Network::found(17458);
+    for name in BTC {
+        network.configure(name, |config| {
+            let ordering = &mut config.tuning.ordering;
+            (ordering.checkpoint_bytes, ordering.checkpoint_ratio) = (CHECKPOINT_BYTES, 1);
+        });
+    }
+    network.start_all();
+    let has_levelled_off = |name: &&str| {
+        network.local(name).unwrap()["peer"]["counters"]["checkpoints_saved"].as_u64() > Some(3)
+    };
+    let mut most = 0;
+    while !BTC.iter().any(has_levelled_off) {
+        (0..10).for_each(|_| _ = network.ok("balances --key seller --asset BTC"));
+        for name in BTC {
+            let files = fs::read_dir(network.path(name).join("data/log")).unwrap();
+            most = most.max(files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum());
+        }
+    }
+    assert!(most <= 4 * CHECKPOINT_BYTES + (256 << 10), "{most}");
+}
+
+#[test]
 fn a_group_that_is_short_of_space_says_so_and_takes_only_cancels() {
     let mut network = Network::found(17454);
     network.start_all();

@@ -110,6 +110,8 @@ impl Stored {
             tail: Tail::new(pool.make(Kind::Tail, tail::SIZE)?),
             marker: Marker::start(directory, mark)?,
             started: Instant::now(),
+            segment_bytes: 0,
+            largest: LARGEST,
             full,
             pool,
             next,
@@ -124,6 +126,9 @@ impl Stored {
 pub struct Log {
     current: LogFile,
     started: Instant,
+    segment_bytes: u64,
+    /// Only whole files are pruned, so none should be much larger than the last segment.
+    largest: u64,
     /// It holds batches of the segment being written only, and `index` has all the others.
     tail: Tail,
     full: Vec<Full>,
@@ -140,12 +145,16 @@ impl Log {
     pub fn append(&mut self, entry: Bytes) -> Result<()> {
         self.dirty = true;
         self.unsynced += entry.len();
+        self.segment_bytes += entry.len() as u64;
         self.next.entries.push(entry);
         if self.unsynced > MAX_UNSYNCED { self.sync() } else { Ok(()) }
     }
 
     pub fn start_segment(&mut self, segment: u64) -> Result<()> {
         self.settle()?;
+        if let Some(bits) = std::mem::take(&mut self.segment_bytes).checked_ilog2() {
+            self.largest = (2 << bits).clamp(SMALLEST, LARGEST);
+        }
         (self.next.segment, self.dirty) = (segment, true);
         Ok(())
     }
@@ -203,7 +212,8 @@ impl Log {
         let needed = used + self.tail.bytes();
         if needed > size / 2 {
             let least = self.full.iter().map(|file| file.size).sum::<u64>() / FILES;
-            self.pool.order(next_size(size, needed, self.started.elapsed(), least))?;
+            self.pool
+                .order(next_size(size, needed, self.started.elapsed(), least).min(self.largest))?;
         }
         if needed > size
             && let Some(next) = self.pool.collect()?

@@ -1,6 +1,9 @@
 //! Files of other peers, and of this peer's earlier lives, in a data directory.
 
 use crate::*;
+use harbourline_types::codec;
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
 
 /// Writes `count` segments of one entry each, prunes all but the last two, and saves a checkpoint.
 fn fill(directory: &Path, peer: u16, first: u64, count: u64) {
@@ -87,4 +90,46 @@ fn a_copy_over_the_files_of_a_run_that_was_then_killed_casts_doubt() {
         fs::write(path, bytes).unwrap();
     }
     assert!(try_open(&root.path().join("data"), 0).unwrap().1.damaged);
+}
+
+/// Lays a directory out as disk version 2 did.
+fn make_version_2(data: &Path, peer: u16) {
+    let line = format!("format 2, network {}, peer {}", Digest::ZERO, PeerId(peer));
+    let label = format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()));
+    fs::write(data.join("identity"), label).unwrap();
+    let (log, label) = (data.join("log"), fs::metadata(data.join("identity")).unwrap());
+    with_extension(&log, "mark").iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    for path in with_extension(&log, "log") {
+        let file = fs::metadata(&path).unwrap();
+        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let facts = codec::encode(&(file.ino(), born, label.ctime(), label.ctime_nsec()));
+        let fingerprint = u64::from_be_bytes(*Digest::of(&facts).0.first_chunk().unwrap());
+        let tag = &path.file_name().unwrap().to_str().unwrap()[..20];
+        fs::rename(&path, log.join(format!("{tag}-{fingerprint:020}.log"))).unwrap();
+    }
+}
+
+#[test]
+fn an_upgrade_casts_no_doubt_unless_the_old_log_is_a_copy_or_has_a_stray() {
+    for (change, in_doubt) in [
+        ("true", false),
+        ("cp -a own copy; rm -r own; mv copy own", true),
+        ("cp other/log/*.log own/log", true),
+    ] {
+        let (root, own) = (tempdir().unwrap(), |root: &TempDir| root.path().join("own"));
+        for (name, peer, count) in [("own", 0, 3), ("other", 4, 30)] {
+            fill(&root.path().join(name), peer, 0, count);
+            make_version_2(&root.path().join(name), peer);
+        }
+        shell(root.path(), change);
+        for _ in 0..2 {
+            let (disk, recovered) = try_open(&own(&root), 0).unwrap();
+            disk.store.close();
+            assert_eq!(
+                (recovered.log, recovered.damaged),
+                (vec![(2, 1), (3, 1)], in_doubt),
+                "{change}"
+            );
+        }
+    }
 }
