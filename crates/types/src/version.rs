@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
 /// The versions of the messages between peers, and with clients, that this build speaks.
-pub const WIRE: RangeInclusive<u16> = 2..=2;
+pub const WIRE: RangeInclusive<u16> = 3..=3;
 /// The layouts of a data directory that this build opens. It writes the last.
 pub const DISK: RangeInclusive<u16> = 1..=3;
 

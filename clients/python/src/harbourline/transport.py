@@ -16,7 +16,7 @@ from .errors import BadRequest, Forged
 MOST_BYTES = 32 << 20
 # A JSON value of two bytes can take a hundred in memory.
 _MOST_VALUES = 500_000
-_HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "2"}
+_HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "3"}
 _CLOSE_WITHIN = 0.05
 Query = Mapping[str, str | int]
 
