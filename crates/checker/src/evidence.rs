@@ -27,7 +27,10 @@ pub struct Verifier {
 
 impl Verifier {
     pub fn new(genesis: Genesis) -> Self {
-        Self { network: hash(&encode(&genesis)), genesis, signed: Mutex::default() }
+        let mut encoded = encode(&genesis);
+        // With no delays, even their count is left out.
+        encoded.truncate(encoded.len() - usize::from(genesis.cancel_delays.is_empty()));
+        Self { network: hash(&encoded), genesis, signed: Mutex::default() }
     }
 
     /// An encoded extract and its header's digest, if it is valid.

@@ -100,7 +100,8 @@ fn show(record: &Path) -> Result<()> {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Run { plan, load, severity, wired } => {
+        Command::Run { mut plan, load, severity, wired } => {
+            plan.options = plan.options.or((!load.plain).then_some(load.seed));
             if !severity.calm && !wired {
                 harness::enter_namespaces()?;
             }

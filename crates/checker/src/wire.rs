@@ -61,6 +61,7 @@ formats! {
     pub struct Genesis {
         pub version: u16, pub name: String, pub test_network: bool, pub assets: Vec<Asset>,
         pub markets: Vec<Market>, pub timings: Timings, pub opening: Digest,
+        #[serde(default)] pub cancel_delays: std::collections::BTreeMap<String, u64>,
     }
     pub struct Asset {
         pub symbol: String, pub decimals: u8, pub supply: u64, pub reserve: Option<Key>, pub members: [Member; 4],

@@ -1,5 +1,6 @@
 //! A revoked key does nothing more (O7), and cancel-all and the dead man's switch close what they should (O4).
 
+use super::stops::follows;
 use super::view::View;
 use super::{Tally, require};
 use crate::wire::{Action, Cause, Record};
@@ -50,7 +51,8 @@ pub fn switch_fires(view: &View, tally: &mut Tally) {
     }
 }
 
-/// Each offer that had its receipt before a cancel-all was sent has ended by the commit that acknowledges it (O4).
+/// Each offer that had its receipt before a cancel-all was sent has ended by the commit that acknowledges it, unless
+/// that session signed it later (O4, O8).
 pub fn cancel_all_waits(view: &View, tally: &mut Tally) {
     let mut cancels = HashMap::<_, Vec<_>>::new();
     for (id, act) in &view.acts {
@@ -58,7 +60,7 @@ pub fn cancel_all_waits(view: &View, tally: &mut Tally) {
             && let Some(done) = act.acknowledgement(*id)
         {
             let own = cancels.entry((act.request.owner, id.group)).or_default();
-            own.push((act.sent_us(), done.at));
+            own.push((act, done.at));
         }
     }
     for (id, offer) in &view.acts {
@@ -67,7 +69,9 @@ pub fn cancel_all_waits(view: &View, tally: &mut Tally) {
         let filled = offer.trades.last().filter(|_| offer.filled() >= order.limit.lots);
         let end = offer.close().map(|it| it.at).or(filled.map(|paid| paid.at));
         let own = cancels.get(&(offer.request.owner, id.group)).into_iter().flatten();
-        for (_, done) in own.filter(|(sent_us, _)| *sent_us > placed.back_us) {
+        for (_, done) in
+            own.filter(|(stop, _)| stop.sent_us() > placed.back_us && !follows(offer, stop))
+        {
             let ended = end.is_some_and(|end| end.height <= done.height);
             require!(tally, ended, "{id:?} ended at {end:?}, after the cancel-all at {done:?}");
         }

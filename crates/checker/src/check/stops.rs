@@ -3,8 +3,8 @@
 use super::view::{Act, View};
 use super::{Tally, reads, require};
 use crate::evidence::Certified;
-use crate::wire::{Action, FillId, Id, Key, Query, Reading, Reason, Record};
-use std::collections::HashMap;
+use crate::wire::{Action, Cause, FillId, Id, Key, Query, Reading, Reason, Record};
+use std::collections::{HashMap, HashSet};
 
 /// Each account's actions of one kind in each group, in the order of their signing.
 type ByAccount<'a> = HashMap<(Key, u16), Vec<(Id, &'a Act<'a>)>>;
@@ -31,13 +31,24 @@ pub fn stop_means_stop(view: &View, tally: &mut Tally) {
     let stops = by_account(view, |action| matches!(action, Action::CancelAll { market: None }));
     let switches = by_account(view, |action| matches!(action, Action::CancelAllAfter { .. }));
     let first_heard = first_heard(view);
-    for (id, act) in view.acts.iter().filter(|(_, act)| act.request.stamp.is_some()) {
+    for (id, act) in &view.acts {
+        if act.request.stamp.is_none() {
+            let is_refusal = |record: &Record| {
+                matches!(record, Record::Refused { reason: Reason::Unstamped, .. })
+            };
+            let refused = act.answers(*id).all(|(_, answer)| is_refusal(&answer.record));
+            require!(
+                tally,
+                refused && act.receipt().is_none(),
+                "{id:?} has no stamp, and was taken"
+            );
+            continue;
+        }
         let owner = act.request.owner;
         for group in payers(view, act) {
             let later = stops.get(&(owner, group)).into_iter().flatten();
             let later = later.filter(|(_, stop)| stop.signed > act.signed);
-            let mut done = later.filter_map(|(id, stop)| Some((stop, stop.acknowledgement(*id)?)));
-            let Some((_, done)) = done.find(|(stop, done)| !may_miss(*id, act, stop, done)) else {
+            let Some(done) = later.filter_map(|(id, stop)| stop.acknowledgement(*id)).next() else {
                 continue;
             };
             let paid = act.trades.iter().filter(|paid| paid.at.group == group);
@@ -57,20 +68,16 @@ pub fn stop_means_stop(view: &View, tally: &mut Tally) {
         }
     }
     lists_nothing_stopped(view, &stops, tally);
-}
-
-/// A payer cannot tell a home's fast clock from the time that the Open took to come. So its stop may miss a sweep that
-/// another session signed within that time before it, if the home's time was then past the stop's.
-fn may_miss(id: Id, sweep: &Act, stop: &Act, done: &Certified) -> bool {
-    let took_us = sweep.answers(id).next().map_or(0, |(call, _)| call.back_us - sweep.sent_us());
-    done.at.group != id.group
-        && session(sweep) != session(stop)
-        && sweep.request.stamp.is_some_and(|stamp| stamp.time >= done.time)
-        && stop.request.admit_by.saturating_sub(id.admit_by) * 1000 <= took_us
+    lists_what_finished(view, &stops, tally);
 }
 
 fn session(act: &Act) -> Option<u32> {
     act.request.stamp.map(|stamp| stamp.session)
+}
+
+/// Whether the session of a stop signed this order later.
+pub fn follows(order: &Act, stop: &Act) -> bool {
+    stop.signed < order.signed && session(stop) == session(order)
 }
 
 /// The height at which each group first had each fill's outcome.
@@ -96,32 +103,29 @@ fn outlives_no_switch(id: Id, act: &Act, armings: &[(Id, &Act)], tally: &mut Tal
     }
 }
 
-/// A refusal as stopped needs a cancel-all that had not returned when the order was signed, and did not come first in its session.
+/// An order that a stop refuses or closes needs a cancel-all that had not returned when it was signed, that it does not cite, and that
+/// did not come first in its session.
 fn is_not_stopped_wrongly(view: &View, id: Id, act: &Act, stops: &ByAccount, tally: &mut Tally) {
     let Some((call, answer)) = act.answers(id).next() else { return };
-    if !matches!(answer.record, Record::Refused { reason: Reason::Stopped, .. }) {
+    let is_refused = matches!(answer.record, Record::Refused { reason: Reason::Stopped, .. });
+    let closed = act.find(|it| matches!(it, Record::Closed { cause: Cause::CancelAll, .. }));
+    if !is_refused && closed.is_none() {
         return;
     }
-    // A home that dates its answer before the sweep was sent has a clock that is behind. Another payer goes by the stamp.
-    let is_behind = answer.time < act.sent_us() / 1000;
-    let seems_earlier = |done: &Certified| {
-        is_behind
-            && done.at.group != id.group
-            && act.request.stamp.is_some_and(|it| it.time < done.time)
-    };
     let may_stop = |(name, stop): &(Id, &Act)| {
+        let done = stop.acknowledgement(*name).map(|done| done.at);
         let comes_first = stop.answered.is_some_and(|answered| answered < act.signed)
-            || stop.signed < act.signed && session(stop) == session(act);
-        (!comes_first || stop.acknowledgement(*name).is_some_and(seems_earlier))
-            && stop.sent_us() < call.back_us
+            || done.is_some_and(|done| done.height <= act.request.seen_of(done.group))
+            || follows(act, stop);
+        let is_in_time = match closed {
+            Some(closed) => stop.request.seen_of(id.group) < closed.at.height,
+            None => stop.sent_us() < call.back_us,
+        };
+        !comes_first && is_in_time
     };
     let groups = payers(view, act).into_iter();
     let mut own = groups.filter_map(|group| stops.get(&(act.request.owner, group))).flatten();
-    require!(
-        tally,
-        own.any(may_stop),
-        "{id:?} was signed after every stop, and refused as stopped"
-    );
+    require!(tally, own.any(may_stop), "{id:?} was signed after every stop, and was stopped");
 }
 
 /// A list of open orders that is read after a stop has none that was signed before it.
@@ -138,5 +142,37 @@ fn lists_nothing_stopped(view: &View, stops: &ByAccount, tally: &mut Tally) {
             .iter()
             .find(|it| view.acts.get(&it.id).is_some_and(|act| act.signed < stop.signed));
         require!(tally, left.is_none(), "{:?} lists {left:?} after a stop", found.at);
+    }
+}
+
+/// A cancel-all's answer lists only trades that were made, and every one of an offer that it had begun to close.
+fn lists_what_finished(view: &View, stops: &ByAccount, tally: &mut Tally) {
+    let answered = stops.values().flatten().filter_map(|(id, stop)| stop.acknowledgement(*id));
+    let mut listed = HashSet::new();
+    for done in answered {
+        let Record::StopDone { finished, .. } = &done.record else { continue };
+        for (fill, order, lots) in finished {
+            let Some(act) = view.acts.get(order) else { continue };
+            let traded: u64 =
+                act.trades.iter().filter(|it| it.fill == *fill).map(|it| it.did.lots).sum();
+            require!(
+                tally,
+                traded >= *lots && *lots > 0,
+                "{:?} lists {lots} lots of {order:?}",
+                done.at
+            );
+            listed.insert((*fill, *order));
+        }
+    }
+    for (id, act) in &view.acts {
+        let began = act.find(|it| matches!(it, Record::Closing { cause: Cause::CancelAll, .. }));
+        let mut own = stops.get(&(act.request.owner, id.group)).into_iter().flatten();
+        if began.is_none() || !own.all(|(id, stop)| stop.acknowledgement(*id).is_some()) {
+            continue;
+        }
+        for paid in act.trades.iter().filter(|paid| began.is_some_and(|it| paid.at > it.at)) {
+            let is_listed = listed.contains(&(paid.fill, *id));
+            require!(tally, is_listed, "no cancel-all lists {:?} of {id:?}", paid.fill);
+        }
     }
 }

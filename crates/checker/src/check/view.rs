@@ -80,7 +80,8 @@ impl<'a> Act<'a> {
     /// Its answer, if that is an acknowledgement.
     pub fn acknowledgement(&self, id: Id) -> Option<&'a Certified> {
         let (_, answer) = self.answers(id).next()?;
-        matches!(answer.record, Record::Acknowledged { .. }).then_some(answer)
+        matches!(answer.record, Record::Acknowledged { .. } | Record::StopDone { .. })
+            .then_some(answer)
     }
 
     /// Whether some call came back with proof that it never ran.

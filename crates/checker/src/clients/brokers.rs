@@ -11,8 +11,10 @@ use crate::wire::{
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use std::thread::sleep;
+use std::thread::{scope, sleep};
+use std::time::Duration;
 
+const ECHO_WITHIN_MS: u64 = 60;
 const ADMIT_WITHIN_MS: u64 = 15_000;
 /// How long after its admit-by time a group still knows that an action never ran, and a little more.
 const FATE_KEPT_MS: u64 = 25_000;
@@ -22,6 +24,8 @@ const FATE_KEPT_MS: u64 = 25_000;
 pub struct Signed {
     pub id: Id,
     body: String,
+    /// Whether it may have to wait for a market's delay or for a fill.
+    takes_back: bool,
 }
 
 /// Every broker of a network. Each call goes to a random one, and into the log.
@@ -31,6 +35,8 @@ pub struct Brokers<'a> {
     pub http: Http,
     urls: Vec<String>,
     pen: Pen,
+    /// Whether requests are sent again while they are at work.
+    pub echoes: bool,
 }
 
 impl<'a> Brokers<'a> {
@@ -45,7 +51,14 @@ impl<'a> Brokers<'a> {
             let (host, port) = member.address.rsplit_once(':').context("an address has no port")?;
             urls.push(format!("http://{host}:{}", port.parse::<u16>()?.wrapping_sub(1)));
         }
-        Ok(Self { verifier: Verifier::new(genesis), log, http, urls, pen: Pen::default() })
+        Ok(Self {
+            verifier: Verifier::new(genesis),
+            log,
+            http,
+            urls,
+            pen: Pen::default(),
+            echoes: false,
+        })
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -111,10 +124,17 @@ impl<'a> Brokers<'a> {
         action: Action,
         form: Form,
     ) -> Signed {
-        let (stamp, extras) = match form {
-            Form::Unstamped => (None, Vec::new()),
-            Form::Stamped { session, extras } => (Some(self.pen.stamp(group, session)), extras),
+        let has_stopped = self.pen.has_stopped(owner, &action);
+        let (session, extras, cites) = match form {
+            Form::Unstamped => (None, Vec::new(), false),
+            Form::Older => (Some(rand::random()), Vec::new(), has_stopped),
+            Form::Stamped { session, extras } => (Some(session), extras, true),
         };
+        let legs = if let Action::Sweep { legs, .. } = &action { &legs[..] } else { &[] };
+        let payers = legs.iter().map(|(limit, _)| self.genesis().payer(limit.market, limit.side));
+        let seen = self.pen.seen(payers.chain([group]).filter(|_| cites).collect());
+        let stamp = session.map(|session| self.pen.stamp(group, session));
+        let takes_back = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
         let request = Request {
             owner,
             signer: (signer.key != owner).then_some(signer.key),
@@ -122,14 +142,14 @@ impl<'a> Brokers<'a> {
             admit_by: now_ms() + ADMIT_WITHIN_MS,
             actions: vec![(rand::random(), action)],
             stamp,
-            seen: Vec::new(),
+            seen,
             extras: extras.into_iter().map(|extra| (0, extra)).collect(),
         };
         let signature = signer.sign(&message(Domain::Request, self.verifier.network, &request));
         let body = json!({"request": BASE64_STANDARD.encode(encode(&request)), "signature": hex::encode(signature.0)});
         let id = action_id(&request);
         self.log.write(&Event::Signed(request));
-        Signed { id, body: body.to_string() }
+        Signed { id, body: body.to_string(), takes_back }
     }
 
     /// Posts through one broker after another. Gives the answer, unless the action never ran or nobody can say.
@@ -138,8 +158,24 @@ impl<'a> Brokers<'a> {
         self.post_as(signed, rand::random())
     }
 
-    /// Posts, and allows an early refusal or not.
+    /// Posts, and allows an early refusal or not. Meanwhile copies may go to other brokers.
     pub fn post_as(&self, signed: &Signed, early: bool) -> Option<Record> {
+        let is_echoed =
+            self.echoes && rand::random_bool(if signed.takes_back { 0.5 } else { 0.05 });
+        scope(|threads| {
+            for _ in 0..if is_echoed { 2 } else { 0 } {
+                threads.spawn(|| {
+                    sleep(Duration::from_millis(rand::random_range(0..ECHO_WITHIN_MS)));
+                    let path = "/v1/requests?wait_ms=1&early=false";
+                    let (call, _) = self.call(path, Some(&signed.body), 1);
+                    self.log.write(&Event::Posted { id: signed.id, early: false, call });
+                });
+            }
+            self.post_until_answered(signed, early)
+        })
+    }
+
+    fn post_until_answered(&self, signed: &Signed, early: bool) -> Option<Record> {
         let id = signed.id;
         let path = format!("/v1/requests?wait_ms=2500&early={early}");
         loop {

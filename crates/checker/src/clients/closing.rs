@@ -81,7 +81,7 @@ fn chain(brokers: &Brokers, group: u16) -> Result<Event> {
 fn cancel_all(brokers: &Brokers, one: &Signer, group: u16) -> Result<()> {
     persist(PATIENCE_S, || {
         match brokers.post(&brokers.sign(one.key, one, group, Action::CancelAll { market: None })) {
-            Some(Record::Acknowledged { .. }) => Ok(()),
+            Some(Record::Acknowledged { .. } | Record::StopDone { .. }) => Ok(()),
             other => bail!("the last cancel-all in group {group} got {other:?}"),
         }
     })

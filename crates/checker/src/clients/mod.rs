@@ -52,6 +52,9 @@ pub struct Load {
     /// Join a replay's network, with money from its first demo trader
     #[arg(long)]
     pub beside_replay: bool,
+    /// Send no request again while it is at work, and have `run` found a network with no options
+    #[arg(long)]
+    pub plain: bool,
 }
 
 /// Runs `work` on every item, on `width` threads.
@@ -71,7 +74,9 @@ fn together<T: Sync>(items: &[T], width: usize, work: impl Fn(&T) + Sync) {
 /// Records a whole run against the network of the broker at `url`. `trouble` runs beside the trading, and is
 /// given an account whose balances keep changing.
 pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce(Key) + Send) -> Result<()> {
-    let brokers = &Brokers::discover(url, log)?;
+    let mut brokers = Brokers::discover(url, log)?;
+    brokers.echoes = !load.plain;
+    let brokers = &brokers;
     let funder = if load.beside_replay { demo_trader(brokers, url)? } else { Signer::funder() };
     let cast = &Cast::new(brokers, load)?;
     let (genesis, accounts) =

@@ -1,17 +1,20 @@
-//! What a client puts in a request beside its action: the stamp, and the extras.
+//! What a client puts in a request beside its action: the stamp, the heights that it cites, and the extras.
 
 use crate::evidence::Certified;
 use crate::log::now_ms;
 use crate::request::{Extra, Stamp};
-use std::collections::HashMap;
+use crate::wire::{Action, Key};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// How a request is signed.
 #[derive(Clone)]
 pub enum Form {
-    /// As the first release did.
+    /// As under format 1. It must be refused.
     Unstamped,
+    /// As under format 2, unless its owner has ever been stopped. It cites no height.
+    Older,
     Stamped {
         session: u32,
         extras: Vec<Extra>,
@@ -32,9 +35,9 @@ impl Form {
         Self::Stamped { session: rand::random(), extras: vec![extra] }
     }
 
-    /// Mostly stamped.
+    /// Mostly the newest.
     pub fn any() -> Self {
-        if rand::random_bool(0.25) { Self::Unstamped } else { Self::fresh() }
+        if rand::random_bool(0.25) { Self::Older } else { Self::fresh() }
     }
 }
 
@@ -43,18 +46,38 @@ impl Form {
 pub struct Pen {
     /// Each group's latest time, and when that arrived.
     times: Mutex<HashMap<u16, (u64, u64)>>,
+    heights: Mutex<HashMap<u16, u64>>,
+    /// The accounts for which a stop has been signed.
+    stopped: Mutex<HashSet<Key>>,
     sequence: AtomicU64,
 }
 
 impl Pen {
     pub fn learn(&self, records: &[Certified]) {
         let (mut times, now) = (self.times.lock().unwrap(), now_ms());
+        let mut heights = self.heights.lock().unwrap();
         for found in records {
+            let height = heights.entry(found.at.group).or_default();
+            *height = found.at.height.max(*height);
             let known = times.entry(found.at.group).or_default();
             if found.time > known.0 {
                 *known = (found.time, now);
             }
         }
+    }
+
+    /// Whether `owner` has signed a stop, this action included.
+    pub fn has_stopped(&self, owner: Key, action: &Action) -> bool {
+        let mut stopped = self.stopped.lock().unwrap();
+        if matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. }) {
+            stopped.insert(owner);
+        }
+        stopped.contains(&owner)
+    }
+
+    pub fn seen(&self, groups: BTreeSet<u16>) -> Vec<(u16, u64)> {
+        let heights = self.heights.lock().unwrap();
+        groups.into_iter().map(|group| (group, heights.get(&group).copied().unwrap_or(0))).collect()
     }
 
     pub fn stamp(&self, group: u16, session: u32) -> Stamp {

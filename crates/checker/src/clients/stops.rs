@@ -10,7 +10,6 @@ use rand::Rng;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-/// Calls that two programs make within a few milliseconds may count in either order.
 pub const APART: Duration = Duration::from_millis(20);
 /// Longer than an Open takes to reach another group.
 const LONG_BEFORE: Duration = Duration::from_millis(400);
@@ -35,6 +34,7 @@ impl Scene<'_> {
             orders.iter().map(|action| scene.sign_as(bot, action.clone(), form())).collect()
         };
         let (mut racing, held) = (sign_all(self), sign_all(self));
+        racing.push(self.sign_as(bot, orders[0].clone(), Form::Unstamped));
         racing.push(self.sign(maker, rested.take(1)));
         sleep(if self.rng.random_bool(0.3) { LONG_BEFORE } else { APART });
         let stop = Action::CancelAll { market: None };
@@ -42,11 +42,16 @@ impl Scene<'_> {
         let requote = || Action::Place(order(quote, Tif::Gtc));
         let eager = self.sign_as(bot, requote(), Form::of(session));
         let lag = Duration::from_millis(self.rng.random_range(0..60));
+        // The quote that follows the stop may come well before it.
+        let lead = if self.rng.random_bool(0.3) { 3 * APART } else { Duration::ZERO };
         scope(|threads| {
             threads.spawn(|| self.post_all(&racing));
             sleep(lag);
             threads.spawn(|| self.brokers.post(&eager));
-            if let Some(Record::Acknowledged { .. }) = self.brokers.post(&stop) {
+            sleep(lead);
+            if let Some(Record::Acknowledged { .. } | Record::StopDone { .. }) =
+                self.brokers.post(&stop)
+            {
                 let open = Query::OpenOrders { owner: bot.key, after: None, limit: 100 };
                 threads.spawn(|| drop(self.brokers.read(group, open)));
                 threads.spawn(|| self.post_all(&held));

@@ -1,5 +1,6 @@
 //! Founds a network with the operator's commands. Every host that has the same plan gets the same genesis file.
 
+use super::options::Options;
 use crate::signing::Signer;
 use crate::wire::{Genesis, Member};
 use anyhow::{Context, Result, ensure};
@@ -31,6 +32,9 @@ pub struct Plan {
     /// Have every group route its messages as if it were spread over distant sites
     #[arg(long)]
     pub spread: bool,
+    /// Draw delays for cancels, steps, timers and reserves from this seed [default for `run`: its own]
+    #[arg(long, value_name = "SEED")]
+    pub options: Option<u64>,
 }
 
 /// A plan, laid out over hosts. Peer `p` is on host `p mod hosts`.
@@ -172,8 +176,11 @@ impl Layout {
     fn spec_and_balances(&self) -> (String, String) {
         let mut spec = String::from("name = \"check\"\ntest_network = true\n");
         let mut balances = String::from("account,asset,amount\n");
+        let mut options = Options::new(self.plan.options);
+        spec += &options.timings();
         for asset in 0..self.plan.assets {
             spec += &format!("[[asset]]\nsymbol = \"A{asset}\"\ndecimals = 0\n");
+            spec += &options.asset();
             balances += &format!("{:?},A{asset},{}\n", Signer::funder().key, 10u64.pow(18));
         }
         let markets = (1..self.plan.assets)
@@ -182,7 +189,7 @@ impl Layout {
             .chain([(1, 3), (3, 1)]);
         for (base, quote) in markets {
             spec += &format!("[[market]]\nbase = \"A{base}\"\nquote = \"A{quote}\"\n");
-            spec += "size_step = \"70\"\nprice_step = \"0.1\"\n";
+            spec += &options.market();
         }
         (spec, balances)
     }

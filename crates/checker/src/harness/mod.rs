@@ -4,6 +4,7 @@ mod disputes;
 mod faults;
 mod handovers;
 mod layout;
+mod options;
 mod peers;
 mod wiring;
 

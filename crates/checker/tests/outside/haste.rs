@@ -68,7 +68,9 @@ fn whole_balances_that_show_half_a_fill_are_caught() {
 #[test]
 fn an_order_that_outlives_a_stop_is_caught() {
     let mut forgery = Forgery::new();
-    let stops = forgery.answers().filter(|it| matches!(it.record, Record::Acknowledged { .. }));
+    let stops = forgery
+        .answers()
+        .filter(|it| matches!(it.record, Record::Acknowledged { .. } | Record::StopDone { .. }));
     stops.for_each(|it| it.at.height = 1);
     assert!(forgery.breaches("stop means stop").concat().contains("traded or rested"));
 }
@@ -95,6 +97,19 @@ fn an_order_that_is_stopped_though_signed_later_is_caught() {
     let orders = ids(&mut forgery, |it| matches!(it.actions[0].1, Action::Place(_)));
     refuse_all(&mut forgery, &orders, Reason::Stopped);
     assert!(forgery.breaches("stop means stop").concat().contains("signed after every stop"));
+}
+
+#[test]
+fn a_request_that_is_taken_with_no_stamp_is_caught() {
+    let refusal = |it: &Record| matches!(it, Record::Refused { reason: Reason::Unstamped, .. });
+    let forgery = admit(Forgery::new(), refusal, |id, owner| Record::Escrowed {
+        id,
+        owner,
+        amount: 1,
+        offer: None,
+        claiming: false,
+    });
+    assert!(forgery.breaches("stop means stop").concat().contains("has no stamp"));
 }
 
 #[test]
