@@ -93,6 +93,11 @@ fn a_refusal_as_out_of_reach_is_caught_unless_a_fault_ended_within_10_s() {
 fn a_sweep_that_is_given_up_too_soon_is_caught() {
     let given_up_after = |ms: u64| {
         let mut forgery = Forgery::new();
+        for event in &mut forgery.0 {
+            if let harbourline_checker::log::Event::Start { genesis, .. } = event {
+                genesis.timings.retry_for_ms = 3_000;
+            }
+        }
         let sweeps =
             forgery.requests().filter(|it| matches!(it.actions[0].1, Action::Sweep { .. }));
         let sweeps: Vec<_> = sweeps.map(|it| action_id(it)).collect();

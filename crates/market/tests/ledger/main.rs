@@ -9,6 +9,7 @@ mod client_ids;
 mod closing;
 mod delays;
 mod gone;
+mod guarded;
 mod harness;
 mod matching;
 mod members;

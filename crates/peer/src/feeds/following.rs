@@ -25,6 +25,8 @@ const SECOND_COSTS: i64 = 500;
 /// Following starts at this credit, so a claim now and then starts nothing.
 const TO_START: i64 = 2 * CLAIM_EARNS + 1;
 const MOST_CREDIT: i64 = 20 * SECOND_COSTS;
+/// As long as tombstones are kept.
+const SHOWN_FOR: Micros = 8 * SECOND;
 /// A network of up to this many groups has no relays.
 const FEW_GROUPS: usize = 8;
 
@@ -33,6 +35,8 @@ struct Interest {
     credit: i64,
     charged_at: Micros,
     is_following: bool,
+    /// Until when it may hold proofs that another broker of its group has passed on.
+    shown_until: Micros,
 }
 
 /// The topics that this peer's own work makes worth following.
@@ -111,6 +115,12 @@ impl Feeds {
     /// Whether this peer follows `group`'s gone offers, for itself or for others.
     pub fn hears_of_gone(&self, group: GroupId) -> bool {
         self.is_wanted(&direct(group)) || self.is_wanted(&self.relayed(group))
+    }
+
+    /// Whether it may hold `Gone` records of `group`.
+    pub fn may_know_gone(&self, now: Micros, group: GroupId) -> bool {
+        let is_shown = |interest: &Interest| now < interest.shown_until;
+        self.hears_of_gone(group) || self.interests.0.get(&direct(group)).is_some_and(is_shown)
     }
 
     /// What would spare the claims in `request`. A gateway leaves that to its brokers.
@@ -203,7 +213,8 @@ impl Feeds {
         }
     }
 
-    /// Keeps the `Gone` records of another group that `from` has passed on, if they are wanted.
+    /// Keeps the `Gone` records of another group that `from` has passed on, if they are wanted, or
+    /// if they have refused a claim that came through another broker of this group.
     pub fn heard_of_gone(
         &mut self,
         now: Micros,
@@ -212,7 +223,12 @@ impl Feeds {
         records: &[(RecordRef, Record)],
     ) {
         let group = source.header().group;
-        if group != self.me.group() && self.hears_of_gone(group) {
+        let lists = records.iter().any(|(_, record)| matches!(record, Record::Gone(_)));
+        let is_shown = lists && from.group() == self.me.group() && group.index() < self.groups;
+        if group != self.me.group() && (is_shown || self.hears_of_gone(group)) {
+            if is_shown {
+                self.interests.0.entry(direct(group)).or_default().shown_until = now + SHOWN_FOR;
+            }
             let records = records.iter().map(|(at, record)| (at.index, record));
             let offers = self.tombstones.keep(now, Some(from), source, records);
             for topic in [direct(group), self.relayed(group)] {

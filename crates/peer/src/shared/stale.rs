@@ -2,17 +2,19 @@
 //!
 //! The broker is the first line. The gateway and the paying group's member are the second, for a
 //! broker that sees too few claims to follow the offers' group, or has yet to hear. They cannot read a
-//! sealed claim, so the member refuses that one once it is opened.
+//! sealed claim, so the member refuses that one once it is opened. Its broker then shows the proof to
+//! the other brokers of its group, so that their claims on that offer cost no commit.
 
 use super::Shared;
 use crate::admission::quota::Traffic;
 use crate::context::Context;
 use crate::feeds::tombstones::Proofs;
 use crate::outbox::Asker;
-use crate::outbox::bundle::Bundle;
+use crate::outbox::bundle::{Bundle, Source};
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
 use harbourline_types::{Extract, Input, Reason, Request, Verifier};
+use std::sync::Arc;
 
 /// What each record of a refusal costs against its receiver's rate, in actions.
 const PROOF_COST: u64 = 2;
@@ -78,7 +80,8 @@ impl Shared {
         request: &Request,
     ) -> Option<Proofs> {
         let mut lists = request.actions.iter().flat_map(|(_, action)| action.named_offers());
-        let is_heard = lists.any(|offers| self.feeds.hears_of_gone(offers[0].group));
+        let is_heard =
+            lists.any(|offers| self.feeds.may_know_gone(cx.now.monotonic, offers[0].group));
         // This liar refuses even the claim that filled the offer.
         let admit_by =
             cx.liar.as_ref().map_or(request.admit_by, |liar| liar.admit_by(request.admit_by));
@@ -102,6 +105,20 @@ impl Shared {
         })
     }
 
+    /// Passes on the proofs that this broker has only just had from the second line.
+    fn show_to_mates(&mut self, cx: &mut Context, request: &Request, proofs: &Proofs) {
+        let is_followed =
+            |(source, _): &(Arc<Source>, u32)| self.feeds.hears_of_gone(source.header().group);
+        if proofs.iter().all(is_followed)
+            || self.feeds.tombstones.prove_stale(request, request.admit_by, |_, _| true).is_some()
+        {
+            return;
+        }
+        let mut bundle = Bundle::default();
+        proofs.iter().for_each(|(source, index)| bundle.add(source, *index));
+        cx.tell_group(Priority::Lazy, &PeerMessage::Extracts(bundle.take()));
+    }
+
     pub fn refuse_stale(
         &mut self,
         cx: &mut Context,
@@ -115,6 +132,7 @@ impl Shared {
         let fill = |bundle: &mut Bundle| proofs.iter().for_each(|(s, at)| bundle.add(s, *at));
         match to {
             Asker::Client(session) => {
+                self.show_to_mates(cx, request, proofs);
                 self.feeds.follow_for(cx, &mut self.routing, to, request);
                 cx.outbox.reject(now, to, ids, Reason::OfferGone);
                 cx.outbox.sessions.bundle(session).map(fill);

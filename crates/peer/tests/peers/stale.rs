@@ -209,11 +209,7 @@ fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
     assert!(net.heard[&session].iter().any(refused));
     // The broker does not go on to try another route.
     net.run(3_000);
-    assert_eq!(counter(&net, broker, "resent"), 0);
-    // The seal hides the claim until it is ordered, so it runs, but only once.
-    let commits: Vec<_> = heights(&net).iter().zip(before).map(|(now, then)| now - then).collect();
-    let most = [[2; 4], [4; 4], [0; 4]].concat();
-    assert!(commits.iter().zip(most).all(|(made, most)| *made <= most), "{commits:?}");
+    assert_eq!((heights(&net), counter(&net, broker, "resent")), (before, 0));
 }
 
 #[test]
