@@ -1,8 +1,8 @@
 //! What answers over HTTP tell a trader, and what a retry does.
 
 use crate::calling::{Api, PROGRAM, account, column, items, once, order};
-use harbourline_client::{Client, SavedCertificate, Trader};
-use harbourline_types::{Order, Side, TimeInForce, fixture::trader_key};
+use harbourline_client::{Client, Error, Options, SavedCertificate, Trader};
+use harbourline_types::{Action, Order, Reason, Side, SweepLeg, TimeInForce, fixture::trader_key};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -122,6 +122,29 @@ fn an_answer_tells_what_an_order_replaced_and_cancelled_and_a_stop_holds() {
     api.submit(4, &api.sign(0, draft(json!({ "type": "cancel_all" }))));
     assert_eq!(api.submit(9, &held)[0]["result"]["reason"], "stopped");
     assert_eq!(api.act(0, order("sell", "1", "61000", json!({})))["result"]["status"], "resting");
+    tokio::runtime::Runtime::new().unwrap().block_on(stops_of_another_program(&api));
+}
+
+/// A stop in a payer that is not its home refuses a sweep once, and the client then reads that group.
+async fn stops_of_another_program(api: &Api) {
+    let stop = |asset: &str| {
+        let draft =
+            json!({ "owner": account(2), "asset": asset, "actions": [{ "type": "cancel_all" }] });
+        tokio::task::block_in_place(|| api.submit(9, &api.sign(2, draft)));
+    };
+    let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+    let [trader, maker] = [2, 1].map(|number| Trader::new(trader_key(number)));
+    let limit = |side, price| api.genesis.parse_limit("BTC/EUR", side, "0.1", price).unwrap();
+    client.place(&maker, Order::new(limit(Side::Buy, "50000"), TimeInForce::Gtc)).await.unwrap();
+    let legs = [limit(Side::Buy, "61000"), limit(Side::Sell, "50000")];
+    let legs = legs.map(|limit| SweepLeg { limit, offers: Vec::new() });
+    let sweep = Action::Sweep { legs: legs.into(), fee: None };
+    let [base, home] = ["BTC", "EUR"].map(|asset| api.genesis.find_asset(asset).unwrap().0);
+    client.time(base).await.unwrap();
+    stop("BTC");
+    let once = || client.act(&trader, sweep.clone(), Options::in_group(home));
+    assert!(matches!(once().await, Err(Error::Refused { reason: Reason::Stopped, .. })));
+    assert_eq!(once().await.unwrap().facts.status(), "filled");
 }
 
 #[test]
