@@ -151,6 +151,58 @@ async def test_a_stop_ends_what_was_signed_before_it(dev: Dev, trader: NewTrader
     assert await client.fetch_open_orders() == []
 
 
+async def test_a_quote_that_overtakes_its_own_cancel_all_stays_open(trader: NewTrader) -> None:
+    client = await trader()
+    await client.create_order(MARKET, "limit", "buy", 1, 20)
+    stop = await client.sign(1, [wire.CancelAll(None)])
+    quote = await client.create_order(MARKET, "limit", "buy", 1, 10)
+    await client.submit(stop)
+    assert [order.id for order in await client.fetch_open_orders()] == [quote.id]
+
+
+async def test_one_retry_is_enough_after_another_programs_stop(dev: Dev, trader: NewTrader) -> None:
+    client, maker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await maker.create_order(MARKET, "limit", "buy", 1, 900)
+    legs = [hl.Leg(MARKET, "buy", "0.1", 1000), hl.Leg(MARKET, "sell", "0.1", 900)]
+    quote = partial(client.create_order, MARKET, "limit", "buy", 1, 10)
+    async with twin(dev, client) as other:
+        for group, call in (
+            (1, quote),
+            (0, partial(client.sweep, legs)),
+            (1, partial(client.sweep, legs)),
+        ):
+            await client.fetch_balance()
+            await other.batch([(group, wire.CancelAll(None))])
+            with pytest.raises(hl.Refused, match="stopped"):
+                await call()
+            await call()
+        await other.cancel_all_orders()
+        await client.fetch_balance()
+        assert (await quote()).status == "open"
+
+
+async def test_a_cancel_all_lists_a_fill_that_was_under_way(dev: Dev, trader: NewTrader) -> None:
+    maker, taker = await trader(dev.urls[:4]), await trader(dev.urls[4:8])
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    for peer in range(4):
+        dev.inject(peer, {"delay": {"to": [*range(4, 8)], "ms": 700}})
+    try:
+        buying = asyncio.ensure_future(
+            taker.create_order(MARKET, "limit", "buy", "0.4", 1000, time_in_force="IOC")
+        )
+        await asyncio.sleep(0.3)
+        stop = await maker.cancel_all_orders(MARKET)
+        bought = await buying
+    finally:
+        for peer in range(4):
+            dev.inject(peer, {"delay": {}})
+    assert stop == 1
+    assert [(str(it.order), it.lots) for it in stop.finished] == [(offer.id, 400)] * len(
+        bought.trades
+    )
+
+
 async def test_an_edit_counts_what_has_filled(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     old = await maker.create_order(MARKET, "limit", "sell", 1, 1000)

@@ -38,6 +38,7 @@ from .results import (
 )
 from .sealing import Sealers
 from .sending import Item, Sender
+from .stops import Stop
 from .submitting import Submission
 from .times import placed_at
 from .trades import MOST_FEE_PPM
@@ -201,12 +202,11 @@ class Client(Reader):
             raise CancelFailed(ids, results)
         return results
 
-    async def cancel_all_orders(self, symbol: str | None = None) -> int:
+    async def cancel_all_orders(self, symbol: str | None = None) -> Stop:
         """Closes every order, in one market or all, and says how many."""
-        if symbol is None:
-            return await self._set(self.network.assets, wire.CancelAll(None))
-        market = self.network.market(symbol)
-        return await self._set([market.base, market.quote], wire.CancelAll(market.number))
+        market = None if symbol is None else self.network.market(symbol)
+        assets = [market.base, market.quote] if market else self.network.assets
+        return Stop.of(await self._set(assets, wire.CancelAll(market.number if market else None)))
 
     async def cancel_all_orders_after(
         self, timeout_ms: int, assets: Sequence[str] | None = None
@@ -220,7 +220,8 @@ class Client(Reader):
 
     async def revoke_key(self, public: str, assets: Sequence[str] | None = None) -> bool:
         """Says whether the key had been granted, in any of the assets."""
-        return await self._set(self._assets(assets), wire.RevokeKey(self._trading_key(public))) > 0
+        answers = await self._set(self._assets(assets), wire.RevokeKey(self._trading_key(public)))
+        return any(answer.closed for answer in answers)
 
     def _trading_key(self, public: str) -> bytes:
         key = parse_key(public, "a public key")
@@ -298,12 +299,12 @@ class Client(Reader):
     async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])
 
-    async def _set(self, assets: Sequence[Asset], action: Action) -> int:
+    async def _set(self, assets: Sequence[Asset], action: Action) -> list[r.Acknowledged]:
         """Runs `action` in every group, and then raises the least certain error, if any."""
         results = await self.batch([(asset.group, action) for asset in assets])
         results.sort(key=lambda result: not isinstance(result, OutcomeUnknown))
         records = [_raising(result).record for result in results]
-        return sum(record.closed for record in records if isinstance(record, r.Acknowledged))
+        return [record for record in records if isinstance(record, r.Acknowledged)]
 
     def _payer(self, limit: wire.Limit) -> int:
         return self.network.markets[limit.market].payer(limit.side)

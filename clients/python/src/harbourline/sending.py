@@ -7,12 +7,12 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
 
-from . import records, wire
-from .answers import Answer, Outcome
+from . import wire
+from .answers import Outcome
 from .balances import read_balances
 from .brokers import Brokers
 from .clock import Instant
-from .errors import BadRequest, Forgotten, NeverRan, Unavailable
+from .errors import BadRequest, Forgotten, NeverRan, Refused, Unavailable
 from .keys import Key, is_usable
 from .network import Domain
 from .postcard import encode
@@ -71,7 +71,7 @@ class Sender:
             return [unsent] * len(items)
         signed_at = Instant.now()
         outcomes = await Submission(self._brokers, signed, self.sealers, signed_at).run()
-        if any(map(_is_stopped, outcomes)):
+        if any(isinstance(it, Refused) and it.reason == "stopped" for it in outcomes):
             # The refusal shows the home's height, but the stop may be in another payer.
             for payer in self._other_payers(signed.request.group, items[0][1]):
                 self._brokers.clocks.forget(payer)
@@ -130,11 +130,6 @@ class Sender:
 def _reverses(action: Action) -> bool:
     """Whether it lifts a safeguard, and so must cite the height at which that was set (O5)."""
     return isinstance(action, wire.GrantKey) or action == wire.CancelAllAfter(None)
-
-
-def _is_stopped(outcome: Outcome) -> bool:
-    record = outcome.record if isinstance(outcome, Answer) else None
-    return isinstance(record, records.Refused) and record.reason == wire.Reason.STOPPED
 
 
 def _sorted_extras(item: Item) -> list[Extra]:
