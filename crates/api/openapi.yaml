@@ -12,6 +12,10 @@ info:
 
     A query parameter or a body's field that is not listed here is refused as `malformed`.
     Every call accepts `evidence` and `nonce`.
+
+    An account is `private` to its owner, the keys that it has granted, and auditors. Such a caller
+    sends `Authorization: Harbourline PASS`; see docs/privacy.md.
+security: [{}, {pass: []}]
 paths:
   /v1/network:
     get:
@@ -30,7 +34,9 @@ paths:
   /v1/opening:
     get:
       operationId: opening
-      summary: The opening balances, whose hash is in the genesis file.
+      summary: The opening balances, whose hash is in the genesis file. They are for auditors, unless accounts are public.
+      parameters:
+        - {name: asset, in: query, schema: {type: string}, description: "Only this asset's part. Ask one of its custodians. A network that has no parts gives the whole file, to an auditor of every asset."}
       responses:
         "200": {description: opening.bin., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -691,6 +697,8 @@ paths:
         "200": {description: Metrics., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Error"}
 components:
+  securitySchemes:
+    pass: {type: apiKey, in: header, name: Authorization, description: "`Harbourline`, a space, and what `harbourline pass` prints."}
   parameters:
     Account: {name: account, in: path, required: true, schema: {$ref: "#/components/schemas/Account"}}
     ActionId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ActionId"}}
@@ -723,7 +731,7 @@ components:
       properties:
         code:
           type: string
-          enum: [malformed, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
+          enum: [malformed, private, bad_pass, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
             method_not_allowed, too_large, too_slow, rate_limited, too_many_subscriptions, resume_too_old,
             overloaded, disk_full, catching_up, unavailable, timeout, group_unreachable, in_doubt, conflict, stale_locks, forgotten, upgrade]
         message: {type: string, description: For people. It may change.}
@@ -1125,6 +1133,7 @@ components:
         channel: {type: string, enum: [account, book, trades]}
         account: {$ref: "#/components/schemas/Account", description: For `account`.}
         asset: {type: string, description: For `account`.}
+        pass: {type: string, description: "For `account`, unless that is public."}
         market: {type: string, description: For `book` and `trades`.}
         side: {$ref: "#/components/schemas/Side", description: For `book`.}
         after: {type: integer, minimum: 0, description: The last sequence number that you have. Without it the stream starts with a snapshot.}

@@ -3,7 +3,7 @@
 use crate::error::{Code, Result};
 use crate::{AskStatus, Limits, Setup, chain, gateway::Gateway, limits, render::Render, stream};
 use bytes::Bytes;
-use harbourline_types::{Genesis, Millis, PeerId};
+use harbourline_types::{Genesis, Millis, Pass, PeerId};
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -19,23 +19,25 @@ const SMALL_ANSWER: usize = 32 << 10;
 /// When the peer was last asked for its status, and its answer if it gave one.
 type KeptStatus = (Instant, Option<Value>);
 
+/// A clone shares everything but its caller's pass.
+#[derive(Clone)]
 pub struct App {
     pub genesis: Arc<Genesis>,
-    pub opening_file: std::path::PathBuf,
+    pub opening_file: Arc<std::path::Path>,
     pub peer: PeerId,
     pub limits: Limits,
     pub gateway: Gateway,
     /// Only to see who answers.
     pub every_peer: Gateway,
-    pub render: Render,
-    pub deltas: chain::DeltaCache,
-    pub topics: stream::Topics,
-    pub sockets: stream::Sockets,
-    pub demo_traders: OnceCell<Vec<u64>>,
+    pub render: Arc<Render>,
+    pub deltas: Arc<chain::DeltaCache>,
+    pub topics: Arc<stream::Topics>,
+    pub sockets: Arc<stream::Sockets>,
+    pub demo_traders: Arc<OnceCell<Vec<u64>>>,
     pub subscriptions: Arc<Semaphore>,
     /// The thread for work that would hold other callers up.
     pub slow_lane: Handle,
-    history_calls: Semaphore,
+    history_calls: Arc<Semaphore>,
     unsent_kib: Arc<Semaphore>,
     ask_status: AskStatus,
     status: Arc<Mutex<Option<KeptStatus>>>,
@@ -61,22 +63,30 @@ impl App {
         Arc::new(App {
             gateway: gateway(vec![*peer]),
             every_peer: gateway(genesis.peers().collect()),
-            render: Render::new(genesis.clone()),
+            render: Render::new(genesis.clone()).into(),
             deltas: Default::default(),
             topics: Default::default(),
             sockets: Default::default(),
-            demo_traders: OnceCell::new(),
+            demo_traders: Arc::default(),
             subscriptions: Arc::new(Semaphore::new(limits.subscriptions as usize)),
-            history_calls: Semaphore::new(limits.history_calls_in_flight as usize),
+            history_calls: Semaphore::new(limits.history_calls_in_flight as usize).into(),
             unsent_kib,
             slow_lane,
             ask_status: status.clone(),
             status: Arc::default(),
             genesis: genesis.clone(),
-            opening_file: opening_file.clone(),
+            opening_file: opening_file.as_path().into(),
             peer: *peer,
             limits: *limits,
         })
+    }
+
+    /// The same, for a caller who may have shown a pass (A2).
+    pub fn showing(self: &Arc<Self>, pass: Option<Pass>) -> Arc<App> {
+        match pass.filter(|_| self.genesis.guards_accounts()) {
+            Some(pass) => App { gateway: self.gateway.showing(pass), ..App::clone(self) }.into(),
+            None => self.clone(),
+        }
     }
 
     /// A turn at work that may hold much memory, such as walking through history.

@@ -72,9 +72,11 @@ impl Bundle {
 
     /// Fetches the records at `places`, which must be ascending. It goes on past a failure.
     pub async fn fetch(&mut self, gateway: &Gateway, places: &[RecordRef]) -> Result<()> {
+        let known = &self.citing(places);
         let by_commit = places.chunk_by(|a, b| (a.group, a.height) == (b.group, b.height));
-        let fetches: Vec<_> =
-            by_commit.map(|same| async move { (same, gateway.records(same).await) }).collect();
+        let fetches: Vec<_> = by_commit
+            .map(|same| async move { (same, gateway.records(same, known).await) })
+            .collect();
         let (mut fetches, mut result) =
             (stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE), Ok(()));
         while let Some((same, fetched)) = fetches.next().await {
@@ -84,6 +86,19 @@ impl Bundle {
             }
         }
         result
+    }
+
+    /// The extracts of the fills whose proofs have any of `places`, which must be ascending.
+    fn citing(&self, places: &[RecordRef]) -> Evidence {
+        let mut evidence = Evidence::default();
+        for (at, proven) in self.records.iter().filter(|_| !places.is_empty()) {
+            if let Some(Record::Filled(filled)) = proven.get(*at)
+                && filled.proof.iter().any(|cited| places.binary_search(cited).is_ok())
+            {
+                evidence.add(proven.clone());
+            }
+        }
+        evidence
     }
 
     /// The absent records that `cite` gives for those here.

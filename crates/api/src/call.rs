@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query as QueryString, RawPathParams};
 use axum::http::{header, request::Parts};
 use axum::response::{IntoResponse, Response};
-use harbourline_types::{GroupId, Market, MarketId, Query, Tag, limits::MAX_PAGE};
+use harbourline_types::{GroupId, Market, MarketId, Pass, Query, Tag, limits::MAX_PAGE};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -15,6 +15,9 @@ use std::{fmt::Display, ops::RangeInclusive, str::FromStr, sync::Arc};
 
 /// The query parameters that every call takes.
 pub const COMMON_PARAMETERS: [&str; 2] = ["evidence", "nonce"];
+
+/// The word before a pass in the `Authorization` header.
+const PASS_SCHEME: &str = "Harbourline";
 
 /// The other query parameters of one call.
 #[derive(Clone, Copy)]
@@ -68,6 +71,14 @@ pub async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {
     serde_json::from_slice(json).map_err(|error| malformed(format!("the JSON body: {error}")))
 }
 
+/// The pass that a call bears. A proxy's own scheme of authorisation is left alone.
+fn pass_in(parts: &Parts) -> Result<Option<Pass>> {
+    let value = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let words = value.and_then(|value| value.split_once(' '));
+    let text = words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(PASS_SCHEME));
+    text.map(|(_, text)| parse("Authorization", text.trim())).transpose()
+}
+
 impl FromRequestParts<Arc<App>> for Call {
     type Rejection = Error;
 
@@ -84,7 +95,8 @@ impl FromRequestParts<Arc<App>> for Call {
                 return Err(malformed(format!("{name:.40} is given twice")));
             }
         }
-        let call = Call { app: app.clone(), nonce: None, evidence: true, parameters };
+        let call =
+            Call { app: app.showing(pass_in(parts)?), nonce: None, evidence: true, parameters };
         let evidence = call.optional("evidence")?.unwrap_or(true);
         Ok(Call { nonce: call.optional("nonce")?, evidence, ..call })
     }

@@ -36,6 +36,8 @@ pub enum Code {
     StaleLocks,
     Forgotten,
     Upgrade,
+    Private,
+    BadPass,
 }
 
 /// Why a call failed.
@@ -58,6 +60,7 @@ impl Code {
                 StatusCode::BAD_REQUEST
             }
             NotFound | UnknownAsset | UnknownMarket | Forgotten => StatusCode::NOT_FOUND,
+            Private | BadPass => StatusCode::FORBIDDEN,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             TooSlow => StatusCode::REQUEST_TIMEOUT,
             Conflict | StaleLocks => StatusCode::CONFLICT,
@@ -158,6 +161,8 @@ impl From<Unserved> for Error {
             Reason::GroupUnreachable => Code::GroupUnreachable,
             Reason::RateLimited => Code::RateLimited,
             Reason::CatchingUp => Code::CatchingUp,
+            Reason::Private => Code::Private,
+            Reason::BadPass => Code::BadPass,
             Reason::Malformed => Code::Malformed,
             Reason::WrongGroup => Code::WrongGroup,
             Reason::UnknownMarket => Code::UnknownMarket,

@@ -4,13 +4,13 @@ use crate::error::{Code, Error, Result};
 use harbourline_client::chain::{Delta, End, Link, Width, end_of};
 use harbourline_client::proof::{Question, SavedProof};
 use harbourline_client::{
-    Answer, Client, Config, Error as Failure, Fill, Follower, HistoryPage, Options, Proven, Reply,
-    Sent, Vigilance,
+    Answer, Client, Config, Error as Failure, Evidence, Fill, Follower, HistoryPage, Options,
+    Proven, Reply, Sent, Vigilance,
 };
 use harbourline_types::{
     Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Mention,
-    Millis, PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal,
-    Stamp, Tag, Topic,
+    Millis, Pass, PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest,
+    SignedSeal, Stamp, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -32,12 +32,15 @@ const FETCH_GAP: Duration = Duration::from_micros(250);
 const FETCH_BURST: Duration = Duration::from_millis(500);
 const MOST_PENDING: usize = 65_536;
 
+#[derive(Clone)]
 pub struct Gateway {
     genesis: Arc<Genesis>,
-    config: Config,
-    connection: Mutex<Weak<Connection>>,
+    config: Arc<Config>,
+    /// What its caller has shown. Custodians judge it, for each read and fetch.
+    pub pass: Option<Arc<Pass>>,
+    connection: Arc<Mutex<Weak<Connection>>>,
     /// When the fetches so far would be paid for, at one every [`FETCH_GAP`].
-    fetches_paid: tokio::sync::Mutex<Instant>,
+    fetches_paid: Arc<tokio::sync::Mutex<Instant>>,
 }
 
 struct Connection {
@@ -59,13 +62,15 @@ pub struct Read {
 /// A topic's links, in order.
 pub struct Feed {
     pub follower: Follower,
-    connection: Arc<Connection>,
+    client: Client,
+    /// Keeps it open.
+    _connection: Arc<Connection>,
 }
 
 impl Feed {
     /// Has the follower begin at the present end of `topic`, which it gives.
     pub async fn start(&mut self, topic: Topic) -> Result<End> {
-        let end = end_of(&self.connection.client.head(topic).await?.value)?;
+        let end = end_of(&self.client.head(topic).await?.value)?;
         self.follower.start_after(end.0, end).await?;
         Ok(end)
     }
@@ -134,10 +139,21 @@ impl Gateway {
             Config { brokers, local, roam: false, max_pending: MOST_PENDING, ..Config::default() };
         Gateway {
             genesis,
-            config,
-            connection: Mutex::default(),
-            fetches_paid: Instant::now().into(),
+            config: config.into(),
+            pass: None,
+            connection: Arc::default(),
+            fetches_paid: Arc::new(Instant::now().into()),
         }
+    }
+
+    pub fn showing(&self, pass: Pass) -> Gateway {
+        Gateway { pass: Some(pass.into()), ..self.clone() }
+    }
+
+    /// The connection's client, as this caller.
+    fn client(&self) -> Result<Client> {
+        let client = &self.connection()?.client;
+        Ok(self.pass.clone().map_or_else(|| client.clone(), |pass| client.reading_with(pass)))
     }
 
     fn connection(&self) -> Result<Arc<Connection>> {
@@ -147,7 +163,7 @@ impl Gateway {
             let refusal = || Code::CatchingUp.because("this broker's peer is not serving clients");
             return (!connection.unready.load(Relaxed)).then_some(connection).ok_or_else(refusal);
         }
-        let client = Client::connect(self.genesis.clone(), self.config.clone());
+        let client = Client::connect(self.genesis.clone(), Config::clone(&self.config));
         let client = client.map_err(|e| Code::Unavailable.because(e))?.with_timeout(READ_PATIENCE);
         let (used, unready, opened) = (true.into(), false.into(), Instant::now());
         let connection =
@@ -169,20 +185,20 @@ impl Gateway {
         }
     }
 
-    /// The connection, once it is this caller's turn to fetch.
-    async fn fetcher(&self) -> Result<Arc<Connection>> {
+    /// The client, once it is this caller's turn to fetch.
+    async fn fetcher(&self) -> Result<Client> {
         let mut paid = self.fetches_paid.lock().await;
         let ahead = paid.saturating_duration_since(Instant::now());
         if ahead > FETCH_BURST {
             sleep(ahead - FETCH_BURST).await;
         }
         *paid = Instant::now().max(*paid) + FETCH_GAP;
-        self.connection()
+        self.client()
     }
 
     /// A caller hears of an overload at once, so that it can slow down or turn to another broker.
     fn sender(&self) -> Result<Client> {
-        let client = self.connection()?.client.ending_at_overload();
+        let client = self.client()?.ending_at_overload();
         Ok(client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS)))
     }
 
@@ -196,34 +212,34 @@ impl Gateway {
 
     /// The stamp for a request to `group` that is made now.
     pub async fn stamp(&self, group: GroupId) -> Result<Stamp> {
-        Ok(self.connection()?.client.stamp(group).await?)
+        Ok(self.client()?.stamp(group).await?)
     }
 
     /// The heights that `request` should cite, from a fresh read.
     pub async fn seen(&self, request: &Request) -> Result<Seen> {
-        Ok(self.connection()?.client.seen(request).await?)
+        Ok(self.client()?.seen(request).await?)
     }
 
-    /// How the action that `retry` repeats has ended; `None` if the peer cannot be asked.
+    /// How the action that `retry`, the record of `answer`, repeats has ended; `None` if the peer cannot be asked.
     pub async fn first_answer(
         &self,
+        answer: &Answer,
         retry: &Duplicate,
     ) -> Option<std::result::Result<Answer, Failure>> {
-        let client =
-            self.connection().ok()?.client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        Some(client.first_answer(retry.first, retry.fate.clone()).await)
+        let client = self.client().ok()?.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
+        Some(client.holding_duplicate(answer).first_answer(retry.first, retry.fate.clone()).await)
     }
 
     /// Has `answer` tell what its request asked, if that can be found.
     pub async fn add_request(&self, answer: &mut Answer) -> Result<()> {
-        Ok(self.fetcher().await?.client.add_request(answer).await?)
+        Ok(self.fetcher().await?.add_request(answer).await?)
     }
 
     /// The first page of the records that name `order`.
     pub async fn first_mentions(&self, order: ActionId) -> Result<Vec<Arc<Proven>>> {
         let select = Select::Mentions { mention: Mention::Order(order), seat: None };
         let (fetch, via) = (Fetch { group: order.group, height: 1, select }, self.fetcher().await?);
-        match via.client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
+        match via.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
             Reply::Commits(commits) => Ok(commits),
             _ => Err(Error::senseless()),
         }
@@ -231,7 +247,7 @@ impl Gateway {
 
     /// The certificate of the fill that the record `at` lists all or part of.
     pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>> {
-        Ok(self.fetcher().await?.client.fill(at).await?)
+        Ok(self.fetcher().await?.fill(at).await?)
     }
 
     /// The outer error is this broker's own.
@@ -239,17 +255,17 @@ impl Gateway {
         &self,
         question: Question,
     ) -> Result<std::result::Result<SavedProof, harbourline_client::Error>> {
-        Ok(self.fetcher().await?.client.prove(question).await)
+        Ok(self.fetcher().await?.prove(question).await)
     }
 
     pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {
-        let connection = self.connection()?;
-        Ok(Feed { follower: connection.client.follow(topic, vigilance).await?, connection })
+        let (_connection, client) = (self.connection()?, self.client()?);
+        Ok(Feed { follower: client.follow(topic, vigilance).await?, client, _connection })
     }
 
     /// The links of `topic` after a number and up to an end, oldest first.
     pub async fn missed(&self, topic: Topic, gap: (u64, End), widest: Width) -> Result<Vec<Link>> {
-        Ok(self.fetcher().await?.client.missed(topic, gap, widest).await?)
+        Ok(self.fetcher().await?.missed(topic, gap, widest).await?)
     }
 
     /// One or more of `market`'s deltas from `at` back, out of at most `commits`.
@@ -260,15 +276,15 @@ impl Gateway {
         commits: u32,
     ) -> Result<Vec<Delta>> {
         let (fetch, via) = (Fetch::deltas(market, at, commits), self.fetcher().await?);
-        match via.client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
+        match via.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
             Reply::Deltas(deltas) => Ok(deltas),
             _ => Err(Error::senseless()),
         }
     }
 
     pub async fn read(&self, group: GroupId, query: Query, nonce: Option<Tag>) -> Result<Read> {
-        let ((tag, options), asked, via) = (with_tag(nonce), query.clone(), self.connection()?);
-        let reply = via.client.request(move |core, now| core.read(now, group, asked, options));
+        let ((tag, options), asked, via) = (with_tag(nonce), query.clone(), self.client()?);
+        let reply = via.request(move |core, now| core.read(now, group, asked, options));
         Read::find(reply.await?, |id, answered| id.tag == tag && *answered == query)
     }
 
@@ -278,19 +294,32 @@ impl Gateway {
         offers: (ActionId, ActionId),
         nonce: Option<Tag>,
     ) -> Result<Read> {
-        let ((tag, options), via) = (with_tag(nonce), self.connection()?);
-        let reply =
-            via.client.request(move |core, now| core.match_offers(now, market, offers, options));
+        let ((tag, options), via) = (with_tag(nonce), self.client()?);
+        let reply = via.request(move |core, now| core.match_offers(now, market, offers, options));
         Read::find(reply.await?, |id, _| id.tag == tag)
     }
 
-    /// An extract with the records at `places`, which must be of one commit and ascending.
-    pub async fn records(&self, places: &[RecordRef]) -> Result<Arc<Proven>> {
+    /// An extract with the records at `places`, which must be of one commit and ascending. `known`
+    /// may have those that cite them.
+    pub async fn records(&self, places: &[RecordRef], known: &Evidence) -> Result<Arc<Proven>> {
         let first = places.first().ok_or_else(Error::senseless)?;
         let select = Select::Records(places.iter().map(|at| at.index).collect());
         let fetch = Fetch { group: first.group, height: first.height, select };
-        let via = self.fetcher().await?;
-        match via.client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
+        Gateway::extract(self.fetcher().await?.citing(known.citing(&fetch)), fetch).await
+    }
+
+    /// A commit's header with public records: all its claims on an offer, if it has any.
+    pub async fn public(
+        &self,
+        (group, height): (GroupId, Height),
+        claims_on: Option<ActionId>,
+    ) -> Result<Arc<Proven>> {
+        let fetch = Fetch { group, height, select: Select::Public { claims_on } };
+        Gateway::extract(self.fetcher().await?, fetch).await
+    }
+
+    async fn extract(via: Client, fetch: Fetch) -> Result<Arc<Proven>> {
+        match via.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
             Reply::Records(proven) => Ok(proven),
             _ => Err(Error::senseless()),
         }
@@ -303,7 +332,7 @@ impl Gateway {
         height: Height,
         most: u32,
     ) -> Result<Vec<Arc<Proven>>> {
-        Ok(self.fetcher().await?.client.commits(group, height, most).await?)
+        Ok(self.fetcher().await?.commits(group, height, most).await?)
     }
 
     /// The `count` whole commits from `top` downward, or all that there are.
@@ -329,6 +358,6 @@ impl Gateway {
         height: Height,
         most: u32,
     ) -> Result<HistoryPage> {
-        Ok(self.fetcher().await?.client.history(group, account, Some(height), most).await?)
+        Ok(self.fetcher().await?.history(group, account, Some(height), most).await?)
     }
 }

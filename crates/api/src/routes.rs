@@ -58,7 +58,7 @@ fn read_calls() -> Routes {
 fn history_calls() -> Routes {
     vec![
         ("/v1/genesis", get(network::genesis), &[]),
-        ("/v1/opening", get(network::opening), &[]),
+        ("/v1/opening", get(network::opening), &["asset"]),
         ("/v1/demo-traders", get(network::demo_traders), &[]),
         ("/v1/accounts/{account}/history", get(accounts::history), ACCOUNT_PAGE),
         ("/v1/accounts/{account}/fills", get(accounts::fills), ACCOUNT_PAGE),
@@ -108,7 +108,7 @@ async fn other_method(method: Method) -> Response {
     if method != Method::OPTIONS {
         return Code::MethodNotAllowed.because("this path takes another method").into_response();
     }
-    let allowed = [(header::ACCESS_CONTROL_ALLOW_HEADERS, "content-type")];
+    let allowed = [(header::ACCESS_CONTROL_ALLOW_HEADERS, "content-type, authorization")];
     (StatusCode::NO_CONTENT, allowed).into_response()
 }
 

@@ -19,9 +19,13 @@ struct Server {
 
 impl Server {
     fn start(limits: Limits) -> Server {
+        Server::on(false, limits)
+    }
+
+    fn on(is_test_network: bool, limits: Limits) -> Server {
         let [listener, peer] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let mut file = (**fixture::small_network(2, 1, 1).0).clone();
-        (file.test_network, file.name) = (false, "n".repeat(1 << 16));
+        (file.test_network, file.name) = (is_test_network, "n".repeat(1 << 16));
         let mut member = file.assets[0].members[0].clone();
         member.address = peer.local_addr().unwrap().to_string();
         let opening = tempfile::NamedTempFile::new().unwrap();
@@ -109,7 +113,8 @@ fn oversized_requests_and_answers_are_refused() {
 
 #[test]
 fn slow_callers_lose_their_connections() {
-    let server = Server::start(Limits { connections: 4, ..Limits::default() });
+    // Only there does a broker give out its large file of opening balances with no word from a group.
+    let server = Server::on(true, Limits { connections: 4, ..Limits::default() });
     let mute = server.send("");
     let mid_headers = server.send("GET / HTTP/1.1\r\n");
     let mid_body = server.send("POST /v1/prepare HTTP/1.1\r\ncontent-length: 9\r\n\r\n{");

@@ -222,3 +222,10 @@ pub enum Unserved {
     #[error("the brokers cannot get that part of history; it may be pruned, or not yet made")]
     NoSuchHistory,
 }
+
+impl Unserved {
+    /// Whether asking again, as the same reader, is of no use.
+    pub fn is_final(self) -> bool {
+        matches!(self, Unserved::Rejected(Reason::Private | Reason::BadPass))
+    }
+}

@@ -6,8 +6,8 @@ use harbourline_peer::{Peer, Setup, Tuning};
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskOp, Effect, Event, Now, SessionId};
 use harbourline_types::{
-    Action, ActionId, BrokerMessage, Bytes, ClientMessage, Genesis, Millis, Opening, PeerId, codec,
-    fixture,
+    Action, ActionId, BrokerMessage, Bytes, ClientMessage, Disclosure, Genesis, GenesisFile,
+    Millis, Opening, PeerId, codec, fixture,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,12 +48,34 @@ pub struct Net {
     inboxes: Vec<Vec<Event>>,
     client_sessions: BTreeMap<PeerId, SessionId>,
     sessions: SessionId,
+    disclosures: BTreeMap<PeerId, Disclosure>,
 }
 
 impl Net {
     /// A [`fixture::small_network`] that has started. The client turns to `brokers` first.
     pub fn new(groups: u16, brokers: &[PeerId], tuning: &Tuning) -> Net {
+        let network = fixture::small_network(groups, TRADERS, 1 << 40);
+        Net::start(network, brokers, tuning, BTreeMap::new())
+    }
+
+    /// The same, but not a test network, so accounts are private unless `disclosures` say otherwise.
+    pub fn guarded(
+        groups: u16,
+        brokers: &[PeerId],
+        disclosures: BTreeMap<PeerId, Disclosure>,
+    ) -> Net {
         let (genesis, opening) = fixture::small_network(groups, TRADERS, 1 << 40);
+        let file = GenesisFile { test_network: false, ..GenesisFile::clone(&genesis) };
+        let genesis = Genesis::new(file).expect("the fixture is sound");
+        Net::start((genesis.into(), opening), brokers, &Tuning::default(), disclosures)
+    }
+
+    fn start(
+        (genesis, opening): (Arc<Genesis>, Arc<Opening>),
+        brokers: &[PeerId],
+        tuning: &Tuning,
+        disclosures: BTreeMap<PeerId, Disclosure>,
+    ) -> Net {
         let config = Config { brokers: brokers.to_vec(), ..Config::default() };
         let mut net = Net {
             peers: Vec::new(),
@@ -69,6 +91,7 @@ impl Net {
             inboxes: genesis.peers().map(|_| Vec::new()).collect(),
             client_sessions: BTreeMap::new(),
             sessions: 0,
+            disclosures,
             genesis,
             opening,
         };
@@ -83,7 +106,14 @@ impl Net {
 
     pub fn setup(&self, id: PeerId, tuning: &Tuning) -> Setup {
         let (genesis, opening) = (self.genesis.clone(), self.opening.clone());
-        Setup { genesis, opening, id, key: fixture::peer_key(id), tuning: tuning.clone() }
+        Setup {
+            genesis,
+            opening,
+            id,
+            key: fixture::peer_key(id),
+            tuning: tuning.clone(),
+            disclosure: self.disclosures.get(&id).cloned().unwrap_or_default(),
+        }
     }
 
     pub fn now(&self) -> Now {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use harbourline_peer::Tuning;
+use harbourline_types::{MAX_AUDITORS, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
@@ -28,6 +29,12 @@ pub struct Config {
     /// Other machines whose `X-Forwarded-For` is believed.
     #[serde(default)]
     pub http_proxies: Vec<IpAddr>,
+    /// Whether this member would let anyone read the group's accounts and whole commits.
+    #[serde(default)]
+    pub public_accounts: bool,
+    /// The keys that it would let do so.
+    #[serde(default)]
+    pub auditors: Vec<PublicKey>,
     /// By default all history is kept.
     pub history_retention_mb: Option<u32>,
     /// A directory on other storage, to which older history is moved.
@@ -90,6 +97,8 @@ const NOTES: &[(&str, &str, &str)] = &[
         "\"127.0.0.1:9400\"",
     ),
     ("http_proxies", "The addresses of TLS proxies that run on other machines.", ""),
+    ("public_accounts", "Once three members set this, anyone may read this asset's accounts.", ""),
+    ("auditors", "Keys that may read all of this asset, once three members list them.", ""),
     ("history_retention_mb", "Certified history to keep. Default: all.", "500000"),
     (
         "history_archive",
@@ -131,6 +140,8 @@ impl Config {
             http: None,
             http_admin: None,
             http_proxies: Vec::new(),
+            public_accounts: false,
+            auditors: Vec::new(),
             history_retention_mb: None,
             history_archive: None,
             history_local_mb: default_history_local_mb(),
@@ -159,6 +170,10 @@ impl Config {
         ensure!(
             self.history_retention_mb != Some(0),
             "history_retention_mb = 0 would delete all history; to keep it all, remove the setting"
+        );
+        ensure!(
+            self.auditors.len() <= MAX_AUDITORS,
+            "at most {MAX_AUDITORS} auditors can be named"
         );
         Ok(self)
     }

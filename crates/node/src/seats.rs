@@ -4,7 +4,7 @@ use crate::Config;
 use anyhow::{Context, Result, anyhow, ensure};
 use harbourline_link::keyfile;
 use harbourline_peer::Setup;
-use harbourline_types::{Genesis, OPENING_FILE, Opening, PeerId, PublicKey, Seat};
+use harbourline_types::{Disclosure, Genesis, OPENING_FILE, OpeningFile, PeerId, PublicKey, Seat};
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
@@ -17,10 +17,10 @@ pub fn load_genesis(path: &Path) -> Result<Genesis> {
 }
 
 /// Reads the opening balances that lie beside the genesis file at `genesis_path`.
-pub fn load_opening(genesis_path: &Path, genesis: &Genesis) -> Result<Opening> {
+pub fn load_opening(genesis_path: &Path, genesis: &Genesis) -> Result<OpeningFile> {
     let path = genesis_path.with_file_name(OPENING_FILE);
     let bytes = fs::read(&path).with_context(|| format!("opening balances {}", path.display()))?;
-    Ok(Opening::from_bytes(&bytes, genesis)?)
+    Ok(OpeningFile::read(&bytes, genesis)?)
 }
 
 /// A peer as operators name it, such as `BTC/2`.
@@ -85,6 +85,9 @@ pub(crate) fn setup(config: &Config) -> Result<Setup> {
     let genesis = load_genesis(&config.genesis)?;
     let key = keyfile::load(&config.key)?;
     let id = config.find_seat(&genesis, key.public())?;
-    let opening = Arc::new(load_opening(&config.genesis, &genesis)?);
-    Ok(Setup { genesis: Arc::new(genesis), opening, id, key, tuning: config.tuning.clone() })
+    let opening =
+        Arc::new(load_opening(&config.genesis, &genesis)?.for_ledger(&genesis, id.group())?);
+    let (is_public, auditors) = (config.public_accounts, config.auditors.clone());
+    let (tuning, disclosure) = (config.tuning.clone(), Disclosure { is_public, auditors });
+    Ok(Setup { genesis: Arc::new(genesis), opening, id, key, tuning, disclosure })
 }

@@ -3,7 +3,9 @@
 use crate::{descriptor::host, files};
 use anyhow::{Result, ensure};
 use harbourline_node::{load_genesis, load_opening};
-use harbourline_types::{Asset, Digest, Genesis, Member, OPENING_FILE, Opening, Panel, Timings};
+use harbourline_types::{
+    Asset, Digest, Genesis, Member, OPENING_FILE, Opening, OpeningFile, Panel, Timings,
+};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -27,7 +29,7 @@ pub fn run(Args { genesis: path, expect }: Args) -> Result<String> {
 }
 
 /// The network in people's units, then any warnings, and last its hash.
-pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
+pub fn describe(genesis: &Genesis, opening: Option<&OpeningFile>) -> String {
     let mut lines = vec![format!("network {}", genesis.name)];
     for asset in &genesis.assets {
         lines.push(format!(
@@ -47,7 +49,13 @@ pub fn describe(genesis: &Genesis, opening: Option<&Opening>) -> String {
     lines.push(partitions(genesis));
     lines.extend(unusual_timings(genesis));
     lines.push(match opening {
-        Some(opening) => format!("accounts with opening balances: {}", opening.accounts.len()),
+        Some(OpeningFile::Whole(all) | OpeningFile::Divisible(all)) => {
+            format!("accounts with opening balances: {}", all.accounts.len())
+        }
+        Some(OpeningFile::Part(part)) => {
+            let symbol = &genesis.assets[part.asset.index()].symbol;
+            format!("accounts with opening balances in {symbol}: {}", part.opening.accounts.len())
+        }
         None => format!("{OPENING_FILE} is not here, so the balances were not checked"),
     });
     lines.extend(warnings(genesis, opening).iter().map(|warning| format!("warning: {warning}")));
@@ -83,7 +91,7 @@ fn unusual_timings(genesis: &Genesis) -> Vec<String> {
     differing.map(|(name, ms)| format!("timer {name}: {ms}, in place of {}", usual[name])).collect()
 }
 
-fn warnings(genesis: &Genesis, opening: Option<&Opening>) -> Vec<String> {
+fn warnings(genesis: &Genesis, opening: Option<&OpeningFile>) -> Vec<String> {
     let mut warnings = Vec::new();
     if genesis.test_network {
         warnings.push("this is a test network, whose peers can be told to lie".to_owned());
@@ -97,7 +105,10 @@ fn warnings(genesis: &Genesis, opening: Option<&Opening>) -> Vec<String> {
             genesis.markets.iter().any(|market| [market.base, market.quote].contains(&group));
         if *supply == 0 && is_traded {
             warnings.push(format!("{symbol} has no supply, and can never get any"));
-        } else if reserve.zip(opening).is_some_and(|(reserve, opening)| !funded(reserve, opening)) {
+        } else if reserve
+            .zip(opening.and_then(|file| file.balances(group)))
+            .is_some_and(|(reserve, opening)| !funded(reserve, opening))
+        {
             warnings.push(format!("{symbol}'s reserve opens empty, so it can pay no deposits"));
         }
     }

@@ -5,7 +5,7 @@ use crate::descriptor::Descriptor;
 use crate::spec::Spec;
 use crate::{check, files};
 use anyhow::{Context, Result};
-use harbourline_types::{Genesis, GenesisFile, OPENING_FILE, codec};
+use harbourline_types::{Genesis, GenesisFile, OPENING_FILE, OpeningFile, codec};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub struct Args {
     /// How to read amounts such as 1,250 or 1.250
     #[arg(long, value_name = "MARK")]
     decimal_mark: Option<DecimalMark>,
-    /// Where to put genesis.json and opening.bin
+    /// Where to put genesis.json, opening.bin, and under custodians/ each asset's own opening.bin
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
 }
@@ -35,7 +35,11 @@ pub fn run(args: Args) -> Result<String> {
     let read = |text: &str| balances::read(text, &unfunded, args.decimal_mark);
     let opening = files::parse(&args.balances, read)?;
 
-    let mut file = GenesisFile { opening: opening.digest(), ..(*unfunded).clone() };
+    let (parts, hash) = match unfunded.guards_accounts() {
+        true => opening.split(unfunded.assets.len()),
+        false => (Vec::new(), opening.digest()),
+    };
+    let mut file = GenesisFile { opening: hash, ..(*unfunded).clone() };
     for (group, asset) in unfunded.groups().zip(&mut file.assets) {
         asset.supply = opening.supply(group).with_context(|| {
             let largest = asset.scale().format(u64::MAX);
@@ -43,11 +47,16 @@ pub fn run(args: Args) -> Result<String> {
         })?;
     }
     let genesis = Genesis::new(file)?;
-    let outputs = [
+    let mut outputs = vec![
         (args.out.join(OPENING_FILE), codec::encode(&opening)),
         (args.out.join("genesis.json"), genesis.to_json().into_bytes()),
     ];
+    for (part, asset) in parts.iter().zip(&genesis.assets) {
+        let symbol = asset.symbol.replace(|letter: char| !letter.is_alphanumeric(), "_");
+        let folder = args.out.join("custodians").join(format!("{}-{symbol}", part.asset));
+        outputs.push((folder.join(OPENING_FILE), part.to_bytes()));
+    }
     outputs.iter().try_for_each(|(path, contents)| files::ensure_free(path, contents))?;
     outputs.iter().try_for_each(|(path, contents)| files::create(path, contents))?;
-    Ok(check::describe(&genesis, Some(&opening)))
+    Ok(check::describe(&genesis, Some(&OpeningFile::Whole(opening))))
 }

@@ -5,6 +5,7 @@ use crate::files;
 use anyhow::{Context, Result, ensure};
 use harbourline_link::keyfile;
 use harbourline_node::{Config, load_genesis, seat_name};
+use harbourline_types::PublicKey;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -56,12 +57,25 @@ pub struct ConfigArgs {
     /// Serve the HTTP API, health and metrics here
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
+    /// Let anyone read this asset's accounts and whole commits, once three of its members say so
+    #[arg(long)]
+    public_accounts: bool,
+    /// A key that may read them, once three members name it; may be repeated
+    #[arg(long = "auditor", value_name = "PUBLIC_KEY")]
+    auditors: Vec<PublicKey>,
 }
 
-pub fn config(ConfigArgs { dir, genesis: path, seat, http }: ConfigArgs) -> Result<String> {
+pub fn config(args: ConfigArgs) -> Result<String> {
+    let ConfigArgs { dir, genesis: path, seat, http, public_accounts, auditors } = args;
     let genesis = load_genesis(&path)?;
     let key = keyfile::load(&dir.join(KEY))?.public();
-    let mut config = Config { seat, http, ..Config::new(seen_from(&dir, &path)?, KEY, "data") };
+    let mut config = Config {
+        seat,
+        http,
+        public_accounts,
+        auditors,
+        ..Config::new(seen_from(&dir, &path)?, KEY, "data")
+    };
     let peer = config.find_seat(&genesis, key)?;
     if config.seat.is_some() {
         let address = Descriptor::load(&dir.join(DESCRIPTOR))?.address;

@@ -1,11 +1,12 @@
 //! What a member orders unasked, because its ledger waits for it: handovers of other groups to pin,
 //! its answer to a roll call, its signature on a chosen replacement, and old headers (T1, T4, T5).
+//! It also says to whom it would show the accounts, if the ledger has that otherwise (A4).
 
 use crate::peer::Peer;
 use harbourline_replica::Urgency;
 use harbourline_types::{
-    Approval, Extract, Fetch, Height, Input, Kinship, Membership, Micros, SecretKey, Select,
-    group_of,
+    Approval, Disclosure, Extract, Fetch, Height, Input, Kinship, Membership, Micros, SecretKey,
+    Select, group_of,
 };
 use std::collections::btree_map::{BTreeMap, Entry};
 
@@ -17,6 +18,7 @@ pub const OWN_SEARCH: u64 = 1 << 63;
 
 pub struct Duties {
     key: SecretKey,
+    disclosure: Disclosure,
     /// The ledger's revision and this member's readiness when it last looked, and when that was.
     seen: Option<(u64, bool)>,
     looked_at: Micros,
@@ -26,8 +28,15 @@ pub struct Duties {
 }
 
 impl Duties {
-    pub fn new(key: SecretKey) -> Duties {
-        Duties { key, seen: None, looked_at: 0, again_at: None, searched: BTreeMap::new() }
+    pub fn new(key: SecretKey, disclosure: Disclosure) -> Duties {
+        Duties {
+            key,
+            disclosure,
+            seen: None,
+            looked_at: 0,
+            again_at: None,
+            searched: BTreeMap::new(),
+        }
     }
 
     /// The next turn looks at the ledger, whether or not that has changed.
@@ -53,6 +62,8 @@ impl Peer {
         if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
             return;
         }
+        self.shared.gate.disclosure =
+            self.member.replica.machine().members().disclosures().agreed();
         let pinned = self.member.replica.machine().members().pinned().clone();
         for lineage in pinned.lineages() {
             if self.roster.kinship(lineage) != Kinship::Known {
@@ -73,6 +84,8 @@ impl Peer {
         });
         let words = unpinned.map(|lineage| Membership::Lineage(lineage.to_vec()));
         let words = words.chain(members.calls_roll().then_some(Membership::Present));
+        let own = Some(&self.duties.disclosure).filter(|own| *own != members.disclosures().of(by));
+        let words = words.chain(own.cloned().map(Membership::Disclosure));
         let approval = members.to_approve(by).map(|replacement| {
             let signature = self.duties.key.sign(&replacement.message(self.cx.genesis.id()));
             Input::Approval(Approval { replacement: replacement.clone(), by, signature })
@@ -108,9 +121,9 @@ impl Peer {
                     &mut self.cx,
                     &mut self.shared.admission,
                     &member.cache,
-                    me,
-                    token,
+                    (me, token),
                     fetch,
+                    harbourline_types::Sight::whole(),
                 );
             }
         }

@@ -1,16 +1,17 @@
 //! Hands each input, and each refusal of one, to the role that it concerns.
 
 use crate::admission::intake::{Checked, destination, is_ours_to_order};
+use crate::broker::private::is_private;
 use crate::outbox::Asker;
 use crate::peer::Peer;
 use crate::priority::may_take;
-use crate::wire::PeerMessage;
-use harbourline_types::{ActionId, Extract, Input, Membership, PeerId, Reason, limits};
+use crate::wire::{PeerMessage, PrivateRead};
+use harbourline_types::{ActionId, Extract, Input, Membership, PeerId, Reason, Scope, limits};
 
 impl Peer {
     /// Takes an input, to be checked with the others of this turn.
     pub(crate) fn receive(&mut self, from: Asker, input: Input) {
-        if !self.screen(from, &input) {
+        if !self.screen_plain(from, &input) {
             return;
         }
         // A claim that must be ordered draws no refusal, which would tell its broker to follow.
@@ -23,7 +24,7 @@ impl Peer {
 
     /// The same, if its sender will take proof that it can never fill for an answer (M5).
     pub(crate) fn receive_claim(&mut self, from: Asker, input: Input) {
-        if self.screen(from, &input)
+        if self.screen_plain(from, &input)
             && !self.shared.refuse_if_stale(
                 &mut self.cx,
                 self.member.replica.verifier(),
@@ -35,8 +36,34 @@ impl Peer {
         }
     }
 
+    /// Takes a client's read of accounts, and keeps its pass for the member (A2).
+    pub(crate) fn receive_read(&mut self, from: Asker, asked: PrivateRead) {
+        let PrivateRead { read, mut pass, follows } = asked;
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        let scope = || Scope::of_read(read.id.group, &read.query, follows);
+        if let Some(Err(reason)) =
+            pass.as_mut().map(|it| shared.admission.take_pass(cx, from, it, scope))
+        {
+            return shared.turn_away(cx, from, &Input::Read(read), reason);
+        }
+        shared.shown.keep(cx.now.monotonic, read.id, (pass, follows));
+        self.receive(from, Input::Read(read));
+    }
+
+    /// As [`Peer::screen`], for what has not come by way of the gate.
+    fn screen_plain(&mut self, from: Asker, input: &Input) -> bool {
+        if !self.screen(from, input) {
+            return false;
+        }
+        let dodges = matches!(from, Asker::Peer(_)) && is_private(&self.cx, input);
+        if dodges {
+            self.shared.turn_away(&mut self.cx, from, input, Reason::Private);
+        }
+        !dodges
+    }
+
     /// Whether `input` may go on. If not, its sender is told.
-    fn screen(&mut self, from: Asker, input: &Input) -> bool {
+    pub(crate) fn screen(&mut self, from: Asker, input: &Input) -> bool {
         let is_early = matches!(from, Asker::Client(_)) && !self.is_ready();
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         let screened = shared.admission.screen(cx, &mut shared.routing.health, from, input);

@@ -14,6 +14,7 @@ mod context;
 mod duties;
 mod events;
 mod feeds;
+mod gate;
 mod gateway;
 mod history;
 mod inputs;

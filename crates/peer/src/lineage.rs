@@ -77,7 +77,7 @@ mod tests {
         let ((genesis, opening), id) = (fixture::small_network(2, 1, 1), PeerId(0));
         let mut groups = [0, 1].map(|group| fixture::Succession::new(&genesis, GroupId(group)));
         let (key, tuning, now) = (fixture::peer_key(id), Tuning::default(), Now::default());
-        let setup = Setup { genesis, opening, id, key, tuning };
+        let setup = Setup { genesis, opening, id, key, tuning, disclosure: Default::default() };
         let mut peer = Peer::open(setup, Recovered::default(), now).unwrap();
         let linked_epochs = [(1, 1), (0, 1), (0, 2)].map(|(group, seat)| {
             groups[group].replace(Seat(seat), 1);

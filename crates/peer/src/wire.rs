@@ -2,8 +2,8 @@
 
 use harbourline_types::codec::{DecodeError, Frame};
 use harbourline_types::{
-    ActionId, Bytes, Extract, Fetch, GroupId, Handover, Height, Input, Micros, PeerId, Reason,
-    Topic,
+    ActionId, Bytes, Credentials, Extract, Fetch, GroupId, Handover, Height, Input, Micros, Pass,
+    PeerId, Read, Reason, Topic,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -28,6 +28,7 @@ pub enum PeerMessage {
     Fetch {
         token: u64,
         fetch: Fetch,
+        credentials: Option<Box<Credentials>>,
     },
     Fetched {
         token: u64,
@@ -76,6 +77,21 @@ pub enum PeerMessage {
     Locks(Box<harbourline_types::SignedLocks>),
     /// The sender's group finds that this member of the receiver's does not answer.
     Suspect(harbourline_types::Seat),
+    /// From a broker straight to a member, so that no gateway sees the pass or the answer (A2).
+    ReadAs(Box<PrivateRead>),
+    /// The fetch is of records that its credentials do not open.
+    Denied {
+        token: u64,
+        reason: Reason,
+    },
+}
+
+/// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrivateRead {
+    pub read: Read,
+    pub pass: Option<Pass>,
+    pub follows: bool,
 }
 
 /// Between members, to fill gaps in history.

@@ -95,4 +95,9 @@ pub enum Reason {
         "the first try is too old for the ledger to know whether it ran; see the account's history"
     )]
     RetryTooOld,
+    /// Only peers say this and the next.
+    #[error("that is private to the account's owner, the keys that it has granted, and auditors")]
+    Private,
+    #[error("the pass is forged, out of date, or for another broker or question")]
+    BadPass,
 }

@@ -31,6 +31,19 @@ pub enum ClientMessage {
     Claim(Arc<SignedRequest>),
     /// As `Submit`, for a request that the client has sealed (J8).
     Sealed(Arc<crate::SignedSeal>),
+    /// As `Read`, of accounts that may be private. If it `follows` its one account, that account's
+    /// records then reach this session's subscription for a few seconds (A3).
+    ReadAs {
+        read: Read,
+        pass: Option<Box<crate::Pass>>,
+        follows: bool,
+    },
+    /// As `Fetch`, of records that may be private. The answer may be [`BrokerMessage::Denied`].
+    FetchAs {
+        token: u64,
+        fetch: Fetch,
+        credentials: Box<crate::Credentials>,
+    },
 }
 
 /// A request for certified history.
@@ -59,6 +72,10 @@ pub enum Select {
     Mentions { mention: crate::Mention, seat: Option<crate::Seat> },
     /// The next [part](crate::limits::is_full_part) of the commit, from the record at `first`.
     Part { first: u32 },
+    /// As `Records`, less those that the asker may not see.
+    Among(Vec<u32>),
+    /// The commit's [`crate::Claimed`] records on an offer, or if it has none its last public record.
+    Public { claims_on: Option<ActionId> },
 }
 
 impl Fetch {
@@ -109,4 +126,6 @@ pub enum BrokerMessage {
     /// The fetch was not served: the broker or the members are busy or out of reach. That history
     /// may well exist.
     Busy { token: u64 },
+    /// Two members will not serve the fetch to this asker.
+    Denied { token: u64, reason: Reason },
 }

@@ -72,6 +72,11 @@ impl Ledger {
         either!(self, it => it.balance(account))
     }
 
+    /// Grants count for reads from the first commit under the live rules.
+    pub fn may_read(&self, account: &Account, key: &Account) -> bool {
+        account == key || self.live().is_some_and(|ledger| ledger.has_granted(account, key))
+    }
+
     pub fn would_claim(&self, request: &Request) -> bool {
         either!(self, it => it.would_claim(request))
     }

@@ -116,6 +116,21 @@ impl Evidence {
         self.0.iter().filter_map(cut).collect()
     }
 
+    /// The `Filled` records that a panel decided, and whose proofs have records of the commit that
+    /// `fetch` names. Custodians serve the pledges in such a proof only to those who show it (A2).
+    pub fn citing(&self, fetch: &harbourline_types::Fetch) -> Vec<Extract> {
+        let cites = |Filled { proof, .. }: &Filled| {
+            let groups: BTreeSet<_> = proof.iter().map(|at| at.group).collect();
+            let is_all_readys = groups.len() == proof.len();
+            !is_all_readys
+                && proof.iter().any(|at| (at.group, at.height) == (fetch.group, fetch.height))
+        };
+        let records = self.0.iter().flat_map(|proven| proven.records());
+        let citing =
+            records.filter(|(_, record)| matches!(record, Record::Filled(it) if cites(it)));
+        self.cut(&citing.map(|(at, _)| *at).collect::<Vec<_>>())
+    }
+
     pub fn add(&mut self, proven: Arc<Proven>) {
         if !self.0.iter().any(|held| Arc::ptr_eq(held, &proven)) {
             self.0.push(proven);

@@ -64,6 +64,7 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
             let held = |&index: &u32| proven.get(RecordRef { group, height, index }).is_some();
             indices.iter().all(held).then_some(Reply::Records(proven))
         }
+        Select::Among(_) | Select::Public { .. } => at(fetch.height).map(Reply::Records),
         Select::Commits(most) => {
             let whole = |p: &Arc<Proven>| p.extract().records.len() == p.header().records as usize;
             let run = (fetch.height..=u64::MAX).map_while(|height| at(height).filter(whole));

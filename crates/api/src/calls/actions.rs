@@ -101,8 +101,8 @@ pub async fn fate(call: Call) -> Result<Response> {
     if let Fate::Answered { answer: at, .. } = *fate {
         match sheet.fetch_answer(id, at).await {
             Ok(fields) => answer = fields,
-            // An order may stay open for longer than its answer is kept.
-            Err(error) if error.code == Code::NotFound => {}
+            // An order may stay open for longer than its answer is kept. Only its fate is public.
+            Err(error) if matches!(error.code, Code::NotFound | Code::Private) => {}
             Err(error) => return Err(error),
         }
     }

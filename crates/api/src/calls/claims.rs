@@ -47,9 +47,9 @@ pub async fn claims(call: Call) -> Result<Response> {
         && started.elapsed() < limits::PAGE_TIME
     {
         // Only a caller who asks for the pruned part itself is told that it is not found.
-        let commit = match app.gateway.commits_down(offer.group, height, 1).await {
+        let commit = match app.gateway.public((offer.group, height), Some(offer)).await {
             Err(error) if error.code == Code::NotFound && height != ceiling => break,
-            commits => commits?.pop().ok_or_else(Error::senseless)?,
+            commit => commit?,
         };
         let found = claims_in(&commit, offer);
         next = match found.last() {

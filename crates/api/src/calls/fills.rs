@@ -82,7 +82,7 @@ pub async fn file(call: Call) -> Result<Response> {
 pub async fn certificate(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
     let _turn = app.history_turn().await?;
-    let proven = app.gateway.records(&[at]).await?;
+    let proven = app.gateway.records(&[at], &Default::default()).await?;
     let Some(Record::Filled(filled)) = proven.get(at) else {
         return Err(no_fill(at));
     };

@@ -6,8 +6,10 @@ use crate::error::{Code, Error, Result};
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use harbourline_types::{MarketId, Opening, fixture};
+use futures_util::future::try_join_all;
+use harbourline_types::{GroupId, MarketId, Opening, OpeningFile, fixture};
 use serde_json::{Value, json};
+use std::sync::Arc;
 
 pub const OPENAPI: &str = include_str!("../../openapi.yaml");
 const DEMO_TRADERS: u64 = 10;
@@ -43,9 +45,49 @@ fn no_opening(error: impl std::fmt::Display) -> Error {
     Code::Unavailable.because(format!("cannot read the opening balances: {error}"))
 }
 
+/// A group's opening balances are for those to whom it gives whole commits (A5).
+async fn may_read_all(app: &App, groups: impl Iterator<Item = GroupId>) -> Result<()> {
+    let ask = async |group| match app.gateway.commits(group, 1, 1).await {
+        Err(error) if error.code != Code::NotFound => Err(error),
+        _ => Ok(()),
+    };
+    try_join_all(groups.filter(|_| app.genesis.guards_accounts()).map(ask)).await.map(drop)
+}
+
+/// The file that proves the balances of `asset` alone, if this network has such files.
+async fn part_of(app: &Arc<App>, asset: GroupId) -> Result<Option<Vec<u8>>> {
+    let (_turn, app) = (app.history_turn().await?, app.clone());
+    let cut = move || {
+        let bytes = std::fs::read(&app.opening_file).map_err(no_opening)?;
+        match OpeningFile::read(&bytes, &app.genesis).map_err(no_opening)? {
+            OpeningFile::Whole(_) => Ok(None),
+            OpeningFile::Divisible(all) => {
+                Ok(Some(all.split(app.genesis.assets.len()).0[asset.index()].to_bytes()))
+            }
+            OpeningFile::Part(part) if part.asset == asset => Ok(Some(bytes)),
+            OpeningFile::Part(_) => {
+                Err(Code::NotFound.because("ask one of that asset's custodians"))
+            }
+        }
+    };
+    tokio::task::spawn_blocking(cut).await.map_err(no_opening)?
+}
+
+/// One asset's part, or else the file that this broker has.
 pub async fn opening(call: Call) -> Result<Response> {
-    let file = tokio::fs::File::open(&call.app.opening_file).await.map_err(no_opening)?;
-    let body = Body::from_stream(tokio_util::io::ReaderStream::with_capacity(file, 32 << 10));
+    let (app, mut part) = (&call.app, None);
+    if call.optional::<String>("asset")?.is_some() {
+        may_read_all(app, std::iter::once(call.asset()?)).await?;
+        part = part_of(app, call.asset()?).await?;
+    }
+    let body = match part {
+        Some(part) => app.count(part)?.into(),
+        None => {
+            may_read_all(app, app.genesis.groups()).await?;
+            let file = tokio::fs::File::open(&app.opening_file).await.map_err(no_opening)?;
+            Body::from_stream(tokio_util::io::ReaderStream::with_capacity(file, 32 << 10))
+        }
+    };
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
 

@@ -26,11 +26,13 @@ impl Outcome {
         let id = sent.id;
         let ended = timeout_at(deadline, sent.own_answer()).await;
         let ended = with_refusal(ended.unwrap_or(Err(Failure::Unresolved(id))));
-        let retry = match ended.as_ref().map(|answer| &answer.record) {
-            Ok(Record::Duplicate(retry)) if retry.same => retry,
+        let (answer, retry) = match &ended {
+            Ok(answer @ Answer { record: Record::Duplicate(retry), .. }) if retry.same => {
+                (answer, retry)
+            }
             _ => return Outcome { id, ended, first: None },
         };
-        let first = timeout_at(deadline, app.gateway.first_answer(retry)).await;
+        let first = timeout_at(deadline, app.gateway.first_answer(answer, retry)).await;
         match first.ok().flatten().map(with_refusal) {
             Some(Ok(first)) => Outcome { id, ended, first: Some(first) },
             Some(Err(Failure::Unserved(Unserved::NoSuchHistory))) => {

@@ -4,12 +4,14 @@ use crate::bundle::Bundle;
 use crate::call::{Call, malformed, parse};
 use crate::error::{Code, Result};
 use axum::response::Response;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use harbourline_client::Signed;
-use harbourline_types::{ActionId, Height, RecordRef};
+use harbourline_types::{ActionId, Height};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
 const MOST_HEIGHTS: usize = 100;
+const AT_ONCE: usize = 16;
 
 /// An order that waited has its request in an earlier commit than its receipt.
 pub async fn request(call: Call) -> Result<Response> {
@@ -26,7 +28,7 @@ pub async fn request(call: Call) -> Result<Response> {
     Err(Code::NotFound.because("history shows no request with that order"))
 }
 
-/// Each header comes with its commit's last record, which names the round and no account.
+/// Each header comes with its commit's last public record.
 pub async fn times(call: Call) -> Result<Response> {
     let (group, app, listed) = (call.asset()?, &*call.app, call.required::<String>("heights")?);
     let heights = listed.split(',').map(|text| parse::<Height>("heights", text));
@@ -35,17 +37,14 @@ pub async fn times(call: Call) -> Result<Response> {
         return Err(malformed(format!("give at most {MOST_HEIGHTS} heights")));
     }
     let _turn = app.history_turn().await?;
-    let (mut firsts, mut bundle) = (Bundle::default(), Bundle::default());
-    let mut places: Vec<_> =
-        heights.into_iter().map(|height| RecordRef { group, height, index: 0 }).collect();
-    firsts.fetch(&app.gateway, &places).await?;
-    let mut times = Vec::<Value>::new();
-    for at in &mut places {
-        let header = firsts.get(*at)?.1.header();
-        times.push(json!({ "height": header.height, "time": header.time }));
-        at.index = header.records - 1;
+    let commits = heights.into_iter().map(|height| app.gateway.public((group, height), None));
+    let commits: Vec<_> =
+        stream::iter(Vec::from_iter(commits)).buffered(AT_ONCE).try_collect().await?;
+    let (mut times, mut bundle) = (Vec::<Value>::new(), Bundle::default());
+    for commit in &commits {
+        times.push(json!({ "height": commit.header().height, "time": commit.header().time }));
+        commit.records().iter().for_each(|(at, _)| bundle.add(*at, commit));
     }
-    bundle.fetch(&app.gateway, &places).await?;
     bundle.is_shallow = true;
     call.proven(json!({ "times": times }), bundle).await
 }

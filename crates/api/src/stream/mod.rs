@@ -149,7 +149,8 @@ impl Session {
         })?;
         let place = (place, self.visitor.subscribe()?);
         self.serial += 1;
-        let (app, outbox, serial) = (self.app.clone(), self.outbox.clone(), self.serial);
+        let (app, outbox, serial) =
+            (self.app.showing(request.pass()?), self.outbox.clone(), self.serial);
         let subscription = Subscription { app, outbox, id: id.clone(), serial, wish };
         let task = tokio::spawn(async move {
             subscription.serve().await;

@@ -1,8 +1,8 @@
 //! What a client asks on the WebSocket.
 
-use crate::call::malformed;
+use crate::call::{malformed, parse};
 use crate::error::Result;
-use harbourline_types::{Account, Feed, Genesis, Side, Tag, Topic};
+use harbourline_types::{Account, Feed, Genesis, Pass, Side, Tag, Topic};
 use serde::Deserialize;
 
 const LONGEST_ID: usize = 64;
@@ -30,6 +30,7 @@ pub struct StreamRequest {
     channel: Option<Channel>,
     account: Option<Account>,
     asset: Option<String>,
+    pass: Option<String>,
     market: Option<String>,
     side: Option<Side>,
     after: Option<u64>,
@@ -72,6 +73,7 @@ impl StreamRequest {
         let misplaced = [
             ("account", self.account.is_some() && !is_account),
             ("asset", self.asset.is_some() && !is_account),
+            ("pass", self.pass.is_some() && !is_account),
             ("market", self.market.is_some() && is_account),
             ("side", self.side.is_some() && channel != Channel::Book),
         ];
@@ -79,6 +81,10 @@ impl StreamRequest {
             Some((name, _)) => Err(malformed(format!("this channel takes no `{name}`"))),
             None => Ok(()),
         }
+    }
+
+    pub fn pass(&self) -> Result<Option<Pass>> {
+        self.pass.as_ref().map(|text| parse("pass", text)).transpose()
     }
 
     pub fn wish(&self, genesis: &Genesis) -> Result<Wish> {

@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::{app::App, chain::Head, gateway::Read};
 use harbourline_client::chain::{End, Link, Width, end_query};
 use harbourline_client::{Certified, Progress, Reply, Vigilance};
-use harbourline_types::Topic;
+use harbourline_types::{Feed, Pass, Topic};
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -32,8 +32,15 @@ pub enum Event {
     Failed(Error),
 }
 
+/// Only those who show the same pass share an account's stream (A3).
+type Key = (Topic, Option<Arc<Pass>>);
+
+fn key(app: &App, topic: Topic) -> Key {
+    (topic, app.gateway.pass.clone().filter(|_| matches!(topic.feed, Feed::Account(_))))
+}
+
 pub struct Topics {
-    followed: Mutex<HashMap<Topic, Arc<Followed>>>,
+    followed: Mutex<HashMap<Key, Arc<Followed>>>,
     own_books: Semaphore,
 }
 
@@ -53,7 +60,7 @@ impl Default for Topics {
 }
 
 impl Topics {
-    fn followed(&self) -> MutexGuard<'_, HashMap<Topic, Arc<Followed>>> {
+    fn followed(&self) -> MutexGuard<'_, HashMap<Key, Arc<Followed>>> {
         self.followed.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -61,12 +68,14 @@ impl Topics {
 /// The events of `topic` from now on. It is followed for as long as anyone holds a receiver.
 pub fn join(app: &Arc<App>, topic: Topic) -> (Arc<Followed>, broadcast::Receiver<Event>) {
     let mut all = app.topics.followed();
-    if let Some(followed) = all.get(&topic).filter(|known| known.events.receiver_count() > 0) {
+    if let Some(followed) =
+        all.get(&key(app, topic)).filter(|known| known.events.receiver_count() > 0)
+    {
         return (followed.clone(), followed.events.subscribe());
     }
     let (events, receiver) = broadcast::channel(BACKLOG);
     let followed = Arc::new(Followed { events, snapshots: Default::default() });
-    all.insert(topic, followed.clone());
+    all.insert(key(app, topic), followed.clone());
     tokio::spawn(followed.clone().serve(app.clone(), topic));
     (followed, receiver)
 }
@@ -78,8 +87,8 @@ impl Followed {
             () = self.events.closed() => None,
         };
         let mut all = app.topics.followed();
-        if all.get(&topic).is_some_and(|known| Arc::ptr_eq(known, &self)) {
-            all.remove(&topic);
+        if all.get(&key(&app, topic)).is_some_and(|known| Arc::ptr_eq(known, &self)) {
+            all.remove(&key(&app, topic));
         }
         failure.into_iter().for_each(|error| self.tell(Event::Failed(error)));
     }

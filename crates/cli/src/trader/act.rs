@@ -1,7 +1,7 @@
 //! The commands that place, cancel and transfer.
 
 use super::files::Save;
-use super::options::{Online, Signer, duration};
+use super::options::{Online, duration};
 use super::report::Report;
 use super::show;
 use anstream::eprintln;
@@ -27,8 +27,6 @@ struct Acting {
     seal: bool,
     #[command(flatten)]
     save: Save,
-    #[command(flatten)]
-    signer: Signer,
     #[command(flatten)]
     online: Online,
 }
@@ -70,7 +68,7 @@ impl Acting {
 
     /// The order that would replace `id` and change nothing.
     async fn replacement(&self, client: &Client, id: ActionId) -> Result<Option<Order>> {
-        Ok(match client.order_detail(self.signer.account()?, id).await? {
+        Ok(match client.order_detail(self.online.signer.account()?, id).await? {
             Some(open) => Some(Edit::default().of(&open)),
             None => self.ended_order(client, id).await?.map(|old| Edit::default().to(id, old)),
         })
@@ -79,7 +77,7 @@ impl Acting {
     async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
         let is_once = matches!(action, Action::Transfer { .. }) && self.client_id.is_some();
         ensure!(!(is_once && self.seal), "a transfer with --client-id cannot be sealed");
-        let (trader, file) = (self.signer.trader()?, self.save.prepare()?);
+        let (trader, file) = (self.online.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
         let (client_id, seal) = (self.client_id, self.seal);
         let options = Options { client_id, seal, always_order: true, ..options };
@@ -350,14 +348,12 @@ pub struct CancelAll {
     #[arg(long, conflicts_with = "after")]
     disarm: bool,
     #[command(flatten)]
-    signer: Signer,
-    #[command(flatten)]
     online: Online,
 }
 
 impl CancelAll {
     pub async fn run(self) -> Result<()> {
-        let ((client, genesis), trader) = (self.online.connect()?, self.signer.trader()?);
+        let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
         if self.after.is_none() && !self.disarm {
             let market = self.market.map(|name| genesis.find_market(&name).map(|found| found.0));
             let results = client.cancel_all(&trader, market.transpose()?).await?;
@@ -387,7 +383,7 @@ impl Transfer {
     pub async fn run(self, from_reserve: bool) -> Result<()> {
         let (client, genesis) = self.acting.online.connect()?;
         let (group, asset) = genesis.find_asset(&self.asset)?;
-        let is_issuer = asset.reserve == Some(self.acting.signer.account()?);
+        let is_issuer = asset.reserve == Some(self.acting.online.signer.account()?);
         ensure!(
             is_issuer || !from_reserve,
             "this is not the key of {}'s reserve account",

@@ -1,6 +1,6 @@
 //! The commands that write and check certificates and statements.
 
-use super::options::{Assets, Online, Signer, time};
+use super::options::{Assets, Online, time};
 use super::report::Report;
 use super::show;
 use super::signers::{self, Vouch};
@@ -157,15 +157,13 @@ pub struct Statement {
     #[command(flatten)]
     assets: Assets,
     #[command(flatten)]
-    signer: Signer,
-    #[command(flatten)]
     online: Online,
 }
 
 impl Statement {
     pub async fn run(self) -> Result<()> {
         let ((client, genesis), file) = (self.online.connect()?, NewFile::create(&self.file)?);
-        let (account, assets) = (self.signer.account()?, self.assets.groups(&genesis)?);
+        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&genesis)?);
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
             let (symbol, omitted) = (&genesis.assets[part.asset.index()].symbol, part.omitted());

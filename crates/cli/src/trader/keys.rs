@@ -1,6 +1,6 @@
 //! The commands for key files and trading keys.
 
-use super::options::{Assets, Online, Signer};
+use super::options::{Assets, Online};
 use super::report::Report;
 use super::show;
 use anyhow::{Result, ensure};
@@ -41,8 +41,6 @@ pub struct TradingKey {
     #[command(flatten)]
     assets: Assets,
     #[command(flatten)]
-    signer: Signer,
-    #[command(flatten)]
     online: Online,
 }
 
@@ -62,7 +60,7 @@ impl Key {
 
 impl TradingKey {
     async fn run(self, grant: bool) -> Result<()> {
-        let ((client, genesis), trader) = (self.online.connect()?, self.signer.trader()?);
+        let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
         ensure!(self.trading_key != trader.account(), "an account's own key always signs for it");
         let groups = self.assets.groups(&genesis)?;
         if grant {

@@ -1,7 +1,7 @@
 //! The commands that only read.
 
 use super::files::Save;
-use super::options::{Assets, Offline, Online, Signer};
+use super::options::{Assets, Offline, Online};
 use super::report::Report;
 use super::{prove, show};
 use anyhow::Result;
@@ -45,15 +45,14 @@ pub struct Holdings {
     #[command(flatten)]
     assets: Assets,
     #[command(flatten)]
-    signer: Signer,
-    #[command(flatten)]
     online: Online,
 }
 
 impl Holdings {
     pub async fn balances(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
-        let read = client.balances(&self.assets.groups(&genesis)?, self.signer.account()?).await;
+        let read =
+            client.balances(&self.assets.groups(&genesis)?, self.online.signer.account()?).await;
         if !read.is_whole && read.each.iter().all(|(_, balance)| balance.is_ok()) {
             eprintln!("a fill is still settling, so it may show in one asset and not in another");
         }
@@ -72,8 +71,9 @@ impl Holdings {
 
     pub async fn keys(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
-        let results =
-            client.trading_keys(&self.assets.groups(&genesis)?, self.signer.account()?).await;
+        let results = client
+            .trading_keys(&self.assets.groups(&genesis)?, self.online.signer.account()?)
+            .await;
         self.online.print_each(&genesis, results, |granted| {
             let rows = granted.iter().flat_map(|(group, keys)| {
                 let symbol = &genesis.assets[group.index()].symbol;
@@ -86,7 +86,7 @@ impl Holdings {
     pub async fn orders(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
         let results =
-            client.open_orders(&self.assets.groups(&genesis)?, self.signer.account()?).await;
+            client.open_orders(&self.assets.groups(&genesis)?, self.online.signer.account()?).await;
         self.online.print_each(&genesis, results, |orders| {
             let mut names = show::Names::new(&genesis);
             note_doubt(orders.iter().flat_map(|(_, open)| &open.in_doubt).copied());

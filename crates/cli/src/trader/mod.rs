@@ -5,6 +5,7 @@ mod files;
 mod keys;
 mod look;
 mod options;
+mod pass;
 mod prepare;
 mod prove;
 mod report;
@@ -47,6 +48,8 @@ pub enum Command {
     Withdraw(act::Withdraw),
     /// Build the bytes to sign for the HTTP API, as /v1/prepare does, without trusting a broker
     Prepare(prepare::Prepare),
+    /// Print a pass, with which one broker's HTTP API serves you what your key may read
+    Pass(pass::Pass),
     /// Show an account's certified balances
     Balances(look::Holdings),
     /// Show an account's open orders
@@ -115,6 +118,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Deposit(args) => args.run(true).await,
         Command::Withdraw(args) => args.run().await,
         Command::Prepare(args) => args.run().await,
+        Command::Pass(args) => args.run(),
         Command::Balances(args) => args.balances().await,
         Command::Orders(args) => args.orders().await,
         Command::Trades(args) => args.run().await,

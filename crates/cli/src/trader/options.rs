@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+const USUAL_KEY: &str = "trader.key";
 const HEADING: &str = "Common options";
 /// Longer than any use, and short enough that no sum of times overflows.
 const LONGEST: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -69,6 +70,8 @@ impl Offline {
 pub struct Online {
     #[command(flatten)]
     pub offline: Offline,
+    #[command(flatten)]
+    pub signer: Signer,
     /// The broker to use first, such as BTC/0; others take over if it fails [default: any]
     #[arg(long, value_name = "ASSET/SEAT", env = "HARBOURLINE_BROKER", value_delimiter = ',', help_heading = HEADING)]
     broker: Vec<String>,
@@ -88,6 +91,8 @@ impl Online {
         let (seeds, roster_file) = (self.peer.clone(), Some(self.offline.roster_file()));
         let config = Config { brokers, seeds, roster_file, ..Config::default() };
         let client = Client::connect(genesis.clone(), config)?;
+        let reader = self.signer.reader(&genesis)?;
+        let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));
         let as_json = self.offline.json;
         let client = client.with_observer(move |id| sent::note(id, as_json));
         Ok((self.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout)), genesis))
@@ -127,9 +132,9 @@ impl Online {
 #[derive(Args)]
 pub struct Signer {
     /// The key file; make one with `harbourline key new`
-    #[arg(long, value_name = "FILE", env = "HARBOURLINE_KEY", default_value = "trader.key", help_heading = HEADING)]
+    #[arg(long, value_name = "FILE", env = "HARBOURLINE_KEY", default_value = USUAL_KEY, help_heading = HEADING)]
     pub key: PathBuf,
-    /// The account, if it is not the key's own. Acting for it needs a granted trading key
+    /// The account, if it is not the key's own. Acting for it needs a granted trading key, and reading it a viewing key
     #[arg(long, value_name = "ACCOUNT", env = "HARBOURLINE_ACCOUNT", help_heading = HEADING)]
     account: Option<Account>,
 }
@@ -143,7 +148,13 @@ impl Signer {
         Ok(Trader::delegated(key, owner))
     }
 
-    /// Reading an account needs no key.
+    /// Who signs the command's reads. With no key it is served only what is public.
+    fn reader(&self, genesis: &Genesis) -> Result<Option<Trader>> {
+        let has_key = self.key.exists() || self.key.as_os_str() != USUAL_KEY;
+        (has_key && genesis.guards_accounts()).then(|| self.trader()).transpose()
+    }
+
+    /// A public account can be read with no key.
     pub fn account(&self) -> Result<Account> {
         self.account.map_or_else(|| Ok(self.trader()?.account()), Ok)
     }

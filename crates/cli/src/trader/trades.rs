@@ -1,6 +1,6 @@
 //! `harbourline trades`.
 
-use super::options::{Assets, Online, Signer, time};
+use super::options::{Assets, Online, time};
 use super::report::Report;
 use super::show::Names;
 use anstream::eprintln;
@@ -23,8 +23,6 @@ pub struct Trades {
     limit: usize,
     #[command(flatten)]
     assets: Assets,
-    #[command(flatten)]
-    signer: Signer,
     #[command(flatten)]
     online: Online,
 }
@@ -81,7 +79,7 @@ impl Trades {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
         let start = self.after.map(Start::After).or(self.since.map(Start::Since));
-        let (account, assets) = (self.signer.account()?, self.assets.groups(&genesis)?);
+        let (account, assets) = (self.online.signer.account()?, self.assets.groups(&genesis)?);
         let page =
             client.trades(account, &assets, start.unwrap_or(Start::Latest), self.limit).await?;
         let pruned: Vec<_> =

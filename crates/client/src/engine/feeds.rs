@@ -36,6 +36,10 @@ impl Core {
         }
     }
 
+    pub(super) fn is_subscribed(&self, topic: &Topic) -> bool {
+        self.feeds.topics.contains_key(topic)
+    }
+
     /// The broker that serves the subscriptions.
     pub fn feed_source(&self) -> Option<PeerId> {
         self.feeds.source.map(|(peer, _)| peer)

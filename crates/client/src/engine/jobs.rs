@@ -79,7 +79,11 @@ impl Work {
                 Effort::Plain
             }
             Work::Request { .. } => Effort::Claim,
-            Work::Fetch(fetch, _) if !matches!(fetch.select, Select::Records(_)) => Effort::Search,
+            Work::Fetch(fetch, _)
+                if !matches!(fetch.select, Select::Records(_) | Select::Among(_)) =>
+            {
+                Effort::Search
+            }
             _ => Effort::Plain,
         }
     }
@@ -141,6 +145,7 @@ pub struct Job {
     /// Why brokers have turned the request away, once the caller has been told.
     pub turned_away: Option<Reason>,
     pub wait: Wait,
+    pub access: Option<Box<super::Access>>,
 }
 
 /// Names an answer that a broker owes.
@@ -193,8 +198,9 @@ impl Jobs {
         let number = self.take_number();
         self.questions.extend(work.question().map(|id| (id, number)));
         let (attempts, wait) = (SmallVec::new(), Wait::Broker);
-        let (sends, first_sent, turned_away) = (0, 0, None);
-        let job = Job { group, work, preferred, attempts, sends, first_sent, turned_away, wait };
+        let (sends, first_sent, turned_away, access) = (0, 0, None, None);
+        let job =
+            Job { group, work, preferred, attempts, sends, first_sent, turned_away, wait, access };
         self.table.insert(number, job);
         self.unplaced.push_back(number);
         Ticket(number)

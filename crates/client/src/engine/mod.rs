@@ -1,6 +1,7 @@
 //! The client's protocol, with no I/O. It is told the time, takes input by `handle_*` and by
 //! calls, and gives its output from [`Core::poll`].
 
+mod access;
 mod broker;
 mod clock;
 mod delay;
@@ -22,6 +23,7 @@ mod submit;
 mod survey;
 mod vouching;
 
+pub use access::{Access, Reader};
 pub(crate) use delay::OUT_OF_REACH;
 pub use submit::admitting_group;
 

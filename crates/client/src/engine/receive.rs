@@ -78,7 +78,7 @@ impl Core {
     }
 
     pub(super) fn read_inbox(&mut self) {
-        let (mut parcels, mut rejections, mut busy) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut parcels, mut rejections, mut unserved) = (Vec::new(), Vec::new(), Vec::new());
         for (peer, message) in std::mem::take(&mut self.inbox) {
             match message {
                 BrokerMessage::Extracts(extracts) => parcels.push((peer, None, extracts)),
@@ -86,7 +86,8 @@ impl Core {
                     parcels.push((peer, Some(token), extracts))
                 }
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
-                BrokerMessage::Busy { token } => busy.push((peer, token)),
+                BrokerMessage::Busy { token } => unserved.push((peer, token, Reason::Overloaded)),
+                BrokerMessage::Denied { token, reason } => unserved.push((peer, token, reason)),
                 BrokerMessage::Lineage(lineage) if self.learn_lineage(&lineage) => {}
                 BrokerMessage::Lineage(_) => self.caught_lying(peer),
                 BrokerMessage::Welcome { .. }
@@ -123,9 +124,9 @@ impl Core {
             ids.retain(|id| reason != Reason::OfferGone || !self.learn_gone(peer, *id));
             self.rejected(peer, &ids, reason);
         }
-        for (peer, token) in busy {
+        for (peer, token, reason) in unserved {
             if self.jobs.table.get(&token).is_some_and(|job| matches!(job.work, Work::Fetch(..))) {
-                self.excused(token, peer, Excuse::Rejected(Reason::Overloaded));
+                self.excused(token, peer, Excuse::Rejected(reason));
             }
         }
     }

@@ -1,8 +1,8 @@
 //! From the first certified word on an action to its outcome.
 
-use super::Core;
 use super::jobs::{Purpose, Subject, Work};
 use super::receive::AtHand;
+use super::{Access, Core, Reader};
 use crate::{Answer, Event, Evidence, Options, Outcome, Proven, Signed, fetches};
 use harbourline_types::{
     ActionId, Fate, PeerId, Reason, Record, RecordRef, SignedRequest, countersigned_fill,
@@ -47,6 +47,7 @@ pub struct Pending {
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
+    pub reader: Option<Reader>,
     stage: Stage,
     /// Fills of the order that came before its answer.
     pub early_fills: Vec<(RecordRef, Arc<Proven>)>,
@@ -59,6 +60,7 @@ impl Pending {
             is_new,
             is_in_doubt: false,
             request: None,
+            reader: None,
             stage: Stage::Unsigned,
             early_fills: Vec::new(),
         }
@@ -229,11 +231,27 @@ impl Core {
                 gathering.evidence.gather(gathering.root, &mut self.verifier, |at| at_hand.get(at));
             let via = self.pool.get(peer).filter(|broker| broker.chosen).map(|_| peer);
             for fetch in fetches(&missing) {
-                self.jobs.add(fetch.group, Work::Fetch(fetch, purpose), via);
+                let records = gathering.evidence.citing(&fetch);
+                let ticket = self.jobs.add(fetch.group, Work::Fetch(fetch, purpose), via);
+                self.show(ticket, &Access { records, ..self.access_for(purpose) });
                 gathering.fetching += 1;
             }
         }
         gathering.fetching == 0
+    }
+
+    /// A signed request opens its own answer, so only a seal's needs a reader.
+    fn access_for(&self, purpose: Purpose) -> Access {
+        let Purpose::Answer(id) = purpose else { return Access::default() };
+        let Some(Pending { request, reader, .. }) = self.actions.get(&id) else {
+            return Access::default();
+        };
+        let request = request.as_ref().map(|(signed, _)| signed.clone());
+        Access {
+            reader: reader.clone().filter(|_| request.is_none()),
+            request,
+            records: Vec::new(),
+        }
     }
 
     pub(super) fn back_answer(

@@ -61,6 +61,7 @@ impl Core {
         let Some(peer) = choice else { return false };
         let mut session = 0;
         for message in self.messages(number) {
+            let message = self.dress(&self.jobs.table[&number], peer, message);
             session = self.pool.send(peer, message);
         }
         let Some(job) = self.jobs.table.get_mut(&number) else { return true };
@@ -252,6 +253,9 @@ impl Core {
 
     /// `peer` says that it will not answer a job.
     pub(super) fn excused(&mut self, number: u64, peer: PeerId, excuse: Excuse) {
+        if excuse == Excuse::Rejected(Reason::BadPass) && self.mends_pass(number) {
+            return;
+        }
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
         let is_last = job.attempts.last().is_some_and(|last| last.peer == peer);
         let attempt = job.attempts.iter_mut().find(|a| a.peer == peer && a.excuse.is_none());

@@ -3,7 +3,7 @@
 use super::Core;
 use super::jobs::{Purpose, Work};
 use super::resolve::Pending;
-use crate::{ACCOUNT_PAGE, Outcome, Reply};
+use crate::{ACCOUNT_PAGE, Access, Outcome, Reply, Ticket};
 use harbourline_types::{Account, ActionId, Fetch, GroupId, Height, Query, Reading, Select};
 use hashbrown::HashMap;
 
@@ -31,8 +31,16 @@ impl Core {
         if search.sought.is_empty() {
             self.searches.remove(&key);
         } else {
-            self.ask(key.1, Query::Balances(vec![key.0]), Purpose::Search(key.0), None);
+            let ticket =
+                self.ask(key.1, Query::Balances(vec![key.0]), Purpose::Search(key.0), None);
+            self.show_searcher(key, ticket);
         }
+    }
+
+    fn show_searcher(&mut self, key: (Account, GroupId), ticket: Ticket) {
+        let mut sought = self.searches.get(&key).into_iter().flat_map(|search| &search.sought);
+        let reader = sought.find_map(|id| self.actions.get(id)?.reader.clone());
+        self.show(ticket, &Access { reader, ..Access::default() });
     }
 
     /// Takes a step of a search. The answers in a page have already been seen, like any others.
@@ -55,8 +63,8 @@ impl Core {
         if height > 0 {
             let select = Select::Account { account: key.0, commits: ACCOUNT_PAGE };
             let fetch = Fetch { group: key.1, height, select };
-            self.jobs.add(key.1, Work::Fetch(fetch, Purpose::Search(key.0)), None);
-            return;
+            let ticket = self.jobs.add(key.1, Work::Fetch(fetch, Purpose::Search(key.0)), None);
+            return self.show_searcher(key, ticket);
         }
         let unfound: Vec<_> = search.sought.drain(..).filter(is_sought).collect();
         unfound.into_iter().for_each(|id| self.finish(id, Outcome::Forgotten));

@@ -1,6 +1,7 @@
 //! What is read from an account's history as a whole: its statement, its trades, and whether a
 //! transfer has been made before.
 
+use super::access::unless_private;
 use super::past::unless_pruned;
 use super::{Client, Error};
 use crate::statement::{AssetStatement, Statement};
@@ -134,6 +135,7 @@ impl Client {
         (asset, to, amount): (GroupId, Account, Atoms),
         client_id: ClientId,
     ) -> Result<Answer, Error> {
+        let own = self.reading_as(trader);
         let (number, from) = (client_id.number(), trader.account());
         let tag = Request { signer: trader.signer, ..Request::new(from, asset, 0, Vec::new()) }
             .action_id(number)
@@ -143,12 +145,12 @@ impl Client {
         let (first, at) = loop {
             let mut found = None;
             let started = Instant::now();
-            let (payer, payee) =
-                tokio::try_join!(self.balance(asset, from), self.balance(asset, to))?;
+            let of_payee = async { unless_private(own.balance(asset, to).await) };
+            let (payer, payee) = tokio::try_join!(own.balance(asset, from), of_payee)?;
             let now = payer.proof.header().time;
-            let (account, head) = match payer.value.sequence < payee.value.sequence {
-                true => (from, payer),
-                false => (to, payee),
+            let (account, head) = match payee {
+                Some(payee) if payee.value.sequence <= payer.value.sequence => (to, payee),
+                _ => (from, payer),
             };
             let search = |commit: AccountCommit| {
                 let header = commit.proven.header();
@@ -159,7 +161,7 @@ impl Client {
                 found = earlier.find_map(|(at, record)| Some((record.subject()?, *at)));
                 is_due && found.is_none()
             };
-            self.walk_back((asset, account), head.value.height, search).await?;
+            own.walk_back((asset, account), head.value.height, search).await?;
             searched = head.value.height;
             if let Some(found) = found {
                 break found;
@@ -169,7 +171,7 @@ impl Client {
                 return self.act(trader, Action::Transfer { to, amount }, options).await;
             }
         };
-        let answer = Answer { is_repeat: true, ..self.answer_at(first, at).await? };
+        let answer = Answer { is_repeat: true, ..own.answer_at(first, at).await? };
         match answer.facts.effect == (Effect::Transferred { to, amount }) {
             true => Ok(answer),
             false => Err(Error::ClientIdUsed { first, answer: Box::new(answer) }),

@@ -8,7 +8,7 @@ use super::repair::{GRACE, RETRY_GAP, Schedule};
 use super::{Client, Error};
 use crate::chain::{End, Link, Width, end_of, end_query};
 use crate::{Certified, Core, Options, Proven, Reply};
-use harbourline_types::{Reading, Topic};
+use harbourline_types::{Action, Reading, Record, Topic};
 use std::collections::VecDeque;
 use std::{pin::Pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -61,6 +61,16 @@ pub struct Follower {
     check: Check,
     /// When the head was last asked for. A change just after that is the one seen latest.
     checked_at: Instant,
+    /// The last link revoked a key. Only a new read opens the stream again, and only that stops a
+    /// revoked follower whose client others share (A3).
+    may_be_shut_out: bool,
+}
+
+fn revokes_a_key(link: &Link) -> bool {
+    let Link::Change(commit) = link else { return false };
+    commit.records().any(|(_, record)| {
+        matches!(record, Record::Noted { action, .. } if matches!(**action, Action::RevokeKey { .. }))
+    })
 }
 
 impl Client {
@@ -69,7 +79,17 @@ impl Client {
         let (feed, checked_at) = (self.feed(topic, vigilance.backlog).await?, Instant::now());
         let (check, ready) = (Check::Due(checked_at + vigilance.check_gap), VecDeque::new());
         let client = self.clone();
-        Ok(Follower { client, topic, vigilance, feed, reached: 0, ready, check, checked_at })
+        Ok(Follower {
+            client,
+            topic,
+            vigilance,
+            feed,
+            reached: 0,
+            ready,
+            check,
+            checked_at,
+            may_be_shut_out: false,
+        })
     }
 
     /// A certified read of the end of `topic`'s chain.
@@ -84,7 +104,7 @@ impl Client {
                 match self.request_on_schedule(&mut schedule, start).await {
                     Ok(Reply::Reading(value, proof)) => return Ok(Certified { value, proof }),
                     Ok(_) => return Err(Error::Nonsense),
-                    Err(Error::Unserved(_)) => sleep(RETRY_GAP).await,
+                    Err(Error::Unserved(why)) if !why.is_final() => sleep(RETRY_GAP).await,
                     Err(error) => return Err(error),
                 }
             }
@@ -107,7 +127,13 @@ impl Follower {
     /// After [`Error::Timeout`] it may be called again, and misses nothing.
     pub async fn next(&mut self) -> Result<Progress, Error> {
         loop {
+            if self.may_be_shut_out {
+                self.client.head(self.topic).await?;
+                self.may_be_shut_out = false;
+            }
             if let Some(link) = self.ready.pop_front() {
+                self.may_be_shut_out =
+                    self.client.genesis.guards_accounts() && revokes_a_key(&link);
                 if let Check::Due(due) = &mut self.check {
                     let Vigilance { check_gap, pause, .. } = self.vigilance;
                     *due = (self.checked_at + check_gap).min(Instant::now() + pause);

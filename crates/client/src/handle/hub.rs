@@ -1,7 +1,7 @@
 //! The task behind a client. It runs the handles' commands and routes the core's events to them.
 
 use super::{Error, LateFill, Sent};
-use crate::{Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
+use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
 use harbourline_types::{ActionId, SignedRequest, Topic};
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -71,6 +71,7 @@ impl Hub {
         timeout: Duration,
         client: super::Client,
     ) -> Sent {
+        self.driver.core().show_for(&id, client.access.reader.as_ref());
         let (sender, outcome) = oneshot::channel();
         let deadline = Instant::now() + timeout;
         let awaited =
@@ -86,7 +87,12 @@ impl Hub {
         self.actions.get(id).is_some_and(|awaited| awaited.request.as_deref() == Some(signed))
     }
 
-    pub fn await_reply(&mut self, ticket: Ticket) -> oneshot::Receiver<ReplyResult> {
+    pub fn await_reply(
+        &mut self,
+        ticket: Ticket,
+        access: &Access,
+    ) -> oneshot::Receiver<ReplyResult> {
+        self.driver.core().show(ticket, access);
         let (sender, receiver) = oneshot::channel();
         self.replies.insert(ticket, sender);
         receiver

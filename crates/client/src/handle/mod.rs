@@ -1,5 +1,6 @@
 //! The async client: a cheap handle to a task that drives a [`crate::Core`].
 
+mod access;
 mod account;
 mod delay;
 mod follower;
@@ -148,6 +149,7 @@ pub struct Client {
     /// From when on a wait for an action ends with what holds it up.
     explain_after: Duration,
     ends_at_overload: bool,
+    access: crate::Access,
     observer: Option<Arc<dyn Fn(ActionId) + Send + Sync>>,
 }
 
@@ -170,6 +172,7 @@ impl Client {
             action_timeout,
             explain_after: EXPLAIN_AFTER,
             ends_at_overload: false,
+            access: Default::default(),
             observer: None,
         })
     }
@@ -204,7 +207,8 @@ impl Client {
         self.late_fills.subscribe()
     }
 
-    /// A topic's records as they come, with repeats and gaps. Those past `backlog` are dropped.
+    /// A topic's records as they come, with repeats and gaps. Those past `backlog` are dropped. A
+    /// private account's come only for a few seconds after each read of its balance.
     pub async fn feed(
         &self,
         topic: Topic,

@@ -1,5 +1,6 @@
 //! Certified history: records, commits, fills' certificates, and the chains of accounts and claims.
 
+use super::access::unless_private;
 use super::hub::ReplyResult;
 use super::{Client, Error};
 use crate::{ACCOUNT_PAGE, Certified, Facts, Proved, Signed, fetches, request_in};
@@ -40,14 +41,20 @@ impl Client {
 
     /// One record of history.
     pub async fn record(&self, at: RecordRef) -> Result<Certified<Record>, Error> {
-        let proof = self.records(&[at]).await?.pop().ok_or(Error::Nonsense)?;
+        let proof =
+            self.records(&[at], &Evidence::default()).await?.pop().ok_or(Error::Nonsense)?;
         Ok(Certified { value: proof.get(at).ok_or(Error::Nonsense)?.clone(), proof })
     }
 
-    async fn records(&self, places: &[RecordRef]) -> Result<Vec<Arc<Proven>>, Error> {
+    /// `known` may have the records that cite them.
+    async fn records(
+        &self,
+        places: &[RecordRef],
+        known: &Evidence,
+    ) -> Result<Vec<Arc<Proven>>, Error> {
         let (mut asked, mut found) = (Vec::new(), Vec::new());
         for fetch in fetches(places).collect::<Vec<_>>() {
-            asked.push(self.start_fetch(fetch).await?);
+            asked.push(self.citing(known.citing(&fetch)).start_fetch(fetch).await?);
         }
         for receiver in asked {
             let Reply::Records(proven) = self.reply(receiver).await? else {
@@ -67,7 +74,10 @@ impl Client {
             if missing.is_empty() {
                 return Ok(evidence);
             }
-            self.records(&missing).await?.into_iter().for_each(|proven| evidence.add(proven));
+            self.records(&missing, &evidence)
+                .await?
+                .into_iter()
+                .for_each(|proven| evidence.add(proven));
         }
     }
 
@@ -145,12 +155,20 @@ impl Client {
         while answer.admitted.is_none() && end > 0 {
             let start = end.saturating_sub(span);
             let places: Vec<_> = (start..end).map(|index| RecordRef { index, ..first }).collect();
-            let proven = self.records(&places).await?.pop().ok_or(Error::Nonsense)?;
-            answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
-            let admits = |at: &RecordRef| {
-                proven.get(*at).and_then(request_in).is_some_and(|r| r.request.group == at.group)
-            };
-            end = if places.iter().any(admits) { 0 } else { start };
+            let select = Select::Among((start..end).collect());
+            let asked =
+                self.start_fetch(Fetch { group: first.group, height: first.height, select });
+            end = start;
+            if let Some(Reply::Records(proven)) = unless_private(self.reply(asked.await?).await)? {
+                answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
+                let admits = |at: &RecordRef| {
+                    proven
+                        .get(*at)
+                        .and_then(request_in)
+                        .is_some_and(|r| r.request.group == at.group)
+                };
+                end = if places.iter().any(admits) { 0 } else { start };
+            }
             span = (span * LOOK_BACK).min(MAX_PAGE);
         }
         Ok(())
@@ -183,7 +201,8 @@ impl Client {
     }
 
     /// Where the group certified the fill that a pair settled at `at` (F7). Both records are in
-    /// the history of every party, and the claimant's is the shorter between them.
+    /// the history of every party, and the claimant's is the shorter between them. A maker may
+    /// read only its own.
     async fn certified_before(
         &self,
         at: RecordRef,
@@ -200,7 +219,10 @@ impl Client {
             found = commit.records().find(|(_, record)| is_whole(record)).map(|(at, _)| *at);
             found.is_none() && time >= *opened.get_or_insert(time.saturating_sub(settled.held_ms))
         };
-        self.walk_back((at.group, trade.claimant.owner), at.height, search).await?;
+        let mut parties = settled.terms.trades.iter().map(|trade| trade.offer.owner);
+        let maker = self.account().filter(|own| parties.any(|party| party == *own));
+        self.walk_back((at.group, maker.unwrap_or(trade.claimant.owner)), at.height, search)
+            .await?;
         Ok(found)
     }
 

@@ -1,5 +1,6 @@
 //! Certified reads of a group's present state (R3).
 
+use super::access::unless_private;
 use super::hub::{Hub, ReplyResult};
 use super::past::unless_pruned;
 use super::{Client, Error, PerGroup};
@@ -90,9 +91,10 @@ impl Client {
         &self,
         start: impl FnOnce(&mut Core, Now) -> Result<Ticket, SubmitError> + Send + 'static,
     ) -> Result<oneshot::Receiver<ReplyResult>, Error> {
-        let start = |hub: &mut Hub| {
+        let access = self.access.clone();
+        let start = move |hub: &mut Hub| {
             let now = hub.driver.now();
-            start(hub.driver.core(), now).map(|ticket| hub.await_reply(ticket))
+            start(hub.driver.core(), now).map(|ticket| hub.await_reply(ticket, &access))
         };
         Ok(self.call(start).await??)
     }
@@ -216,11 +218,13 @@ impl Client {
         .await
     }
 
-    /// What has become of an action.
+    /// What has become of an action. Anyone may ask, but the answer itself is its owner's.
     pub async fn fate(&self, id: ActionId) -> Result<Standing, Error> {
         let fate = self.fate_alone(id).await?;
         let answer = match fate.value {
-            Fate::Answered { answer, .. } => unless_pruned(self.answer_at(id, answer).await)?,
+            Fate::Answered { answer, .. } => {
+                unless_private(unless_pruned(self.answer_at(id, answer).await))?.flatten()
+            }
             _ => None,
         };
         Ok(Standing { fate, answer })

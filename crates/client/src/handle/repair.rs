@@ -37,9 +37,10 @@ impl Client {
         schedule: &mut Schedule,
         start: impl FnOnce(&mut Core, Now) -> Result<Ticket, SubmitError> + Send + 'static,
     ) -> Result<Reply, Error> {
-        let asked = self.call(|hub| {
+        let access = self.access.clone();
+        let asked = self.call(move |hub| {
             let now = hub.driver.now();
-            start(hub.driver.core(), now).map(|ticket| (ticket, hub.await_reply(ticket)))
+            start(hub.driver.core(), now).map(|ticket| (ticket, hub.await_reply(ticket, &access)))
         });
         let (ticket, mut reply) = asked.await??;
         loop {
@@ -77,7 +78,7 @@ impl Client {
                         deadline += 2 * EARNED_BY_A_LINK;
                     }
                 }
-                Err(Error::Unserved(why)) => {
+                Err(Error::Unserved(why)) if !why.is_final() => {
                     denials += u32::from(why == Unserved::NoSuchHistory);
                     if denials == DENIALS {
                         return Err(Error::TooFarBehind);

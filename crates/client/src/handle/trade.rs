@@ -36,7 +36,11 @@ impl Sent {
         let answer = self.own_answer().await?;
         match (&answer.record, &answer.facts.effect) {
             (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
-                match client.first_answer(duplicate.first, duplicate.fate.clone()).await {
+                match client
+                    .holding_duplicate(&answer)
+                    .first_answer(duplicate.first, duplicate.fate.clone())
+                    .await
+                {
                     Err(Error::Unserved(Unserved::NoSuchHistory)) => Ok(answer),
                     first => first,
                 }
@@ -124,7 +128,7 @@ impl Client {
         order: ActionId,
         edit: Edit,
     ) -> Result<Answer, Error> {
-        let open = self.order_detail(trader.account(), order).await?;
+        let open = self.reading_as(trader).order_detail(trader.account(), order).await?;
         self.place(trader, edit.of(&open.ok_or(Error::NotOpen(order))?)).await
     }
 

@@ -245,7 +245,7 @@ impl Ledger {
 
     pub fn fetch(&self, Fetch { group, height, select }: Fetch) -> Vec<RecordRef> {
         match select {
-            Select::Records(indices) => {
+            Select::Records(indices) | Select::Among(indices) => {
                 indices.into_iter().map(|index| RecordRef { group, height, index }).collect()
             }
             Select::Commits(most) => (height..height + u64::from(most))
@@ -260,7 +260,7 @@ impl Ledger {
                 let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
                 found.take(commits.min(3) as usize).flatten().collect()
             }
-            Select::Mentions { .. } => Vec::new(),
+            Select::Mentions { .. } | Select::Public { .. } => Vec::new(),
             Select::Deltas { commits, .. } => {
                 let commit =
                     |height| self.select((group, height), |r| matches!(r, Record::Depth(_)));

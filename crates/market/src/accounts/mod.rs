@@ -2,6 +2,7 @@
 
 pub mod directory;
 mod opening;
+mod readers;
 pub mod settings;
 pub mod usable;
 

@@ -1,9 +1,11 @@
 //! Who speaks for this group and for the others.
 
+mod disclosure;
 mod election;
 mod inquiries;
 mod succession;
 
+pub use disclosure::Disclosures;
 use election::Election;
 use harbourline_types::{
     Approval, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship, Membership, Millis,
@@ -27,6 +29,7 @@ pub struct Members {
     pinned: Roster,
     pub(crate) inquiries: Inquiries,
     revision: u64,
+    disclosures: Disclosures,
     #[serde(skip)]
     checks: [u8; SEATS],
 }
@@ -39,6 +42,10 @@ impl Members {
 
     pub fn pinned(&self) -> &Roster {
         &self.pinned
+    }
+
+    pub fn disclosures(&self) -> &Disclosures {
+        &self.disclosures
     }
 
     pub fn candidates(&self) -> Candidates {
@@ -111,6 +118,9 @@ impl Members {
                     self.revision += 1;
                 }
             }
+            Membership::Disclosure(word) => {
+                self.revision += u64::from(self.disclosures.set(author, word));
+            }
             Membership::Vouch { height, header } => {
                 self.inquiries.vouch(*height, (author, *header), out)
             }
@@ -133,6 +143,7 @@ impl Members {
         self.checks = Default::default();
         self.inquiries.expire(out);
         if let Some(replacement) = self.succession.conclude(out) {
+            self.disclosures.set(replacement.seat, &Default::default());
             self.election.begin_epoch(replacement);
             self.revision += 1;
         }

@@ -2,6 +2,7 @@
 
 mod backpressure;
 pub mod intake;
+mod passes;
 mod peer_score;
 pub mod quota;
 pub mod spot_checks;
@@ -27,6 +28,7 @@ pub struct Admission {
     pub repeats: Repeats,
     /// By sender too, since anyone can send a trader's requests again.
     pub trader_use: Usage<(Asker, PublicKey)>,
+    passes: passes::Passes,
     peer_rates: Vec<Rates>,
     scores: Vec<PeerScore>,
 }
@@ -43,6 +45,7 @@ impl Admission {
             backpressure: Backpressure::new(cx.tuning.limits.peer_rate),
             repeats: Repeats::default(),
             trader_use: Usage::default(),
+            passes: Default::default(),
             peer_rates: vec![Rates::default(); peers],
             scores: vec![PeerScore::default(); peers],
         }

@@ -1,5 +1,6 @@
 //! A broker's side of a client's request for history: it asks one member after another.
 
+use super::private::REFUSALS;
 use crate::admission::quota::Traffic;
 use crate::context::Context;
 use crate::history::{WAIT, bytes_of, fetch_cost};
@@ -10,7 +11,8 @@ use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
 use harbourline_types::io::SessionId;
 use harbourline_types::{
-    BrokerMessage, Extract, Fetch, GroupId, Micros, PeerId, SEATS, Seat, Select, Verifier,
+    BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Scope,
+    Seat, Select, Verifier,
 };
 use std::collections::BTreeMap;
 
@@ -19,17 +21,20 @@ const LARGE_AT_ONCE: usize = 64;
 
 /// Whether a fetch waits its turn. Single records do not, since they back the answers to orders.
 fn is_large(fetch: &Fetch) -> bool {
-    !matches!(fetch.select, Select::Records(_))
+    !matches!(fetch.select, Select::Records(_) | Select::Among(_))
 }
 
 struct Asked {
     session: SessionId,
     client_token: u64,
     fetch: Fetch,
+    credentials: Option<Box<Credentials>>,
     member: PeerId,
     tries: usize,
     /// The members that have said that they lack it.
     denials: usize,
+    /// The members that have refused it to this asker.
+    refusals: u8,
     deadline: Micros,
 }
 
@@ -59,7 +64,7 @@ impl Fetches {
         shared: &mut Shared,
         session: SessionId,
         client_token: u64,
-        fetch: Fetch,
+        (fetch, mut credentials): (Fetch, Option<Box<Credentials>>),
     ) {
         let (now, group) = (cx.now.monotonic, fetch.group);
         if !shared.admission.charge(
@@ -73,13 +78,31 @@ impl Fetches {
         if cx.genesis.asset(group).is_none() {
             return Self::answer(cx, session, client_token, Some(Vec::new()));
         }
+        if let Some(pass) = credentials.as_mut().and_then(|shown| shown.pass.as_mut()) {
+            let scope = || Scope::of_fetch(&fetch);
+            match shared.admission.take_pass(cx, Asker::Client(session), pass, scope) {
+                Ok(()) => {}
+                Err(Reason::RateLimited) => return Self::answer(cx, session, client_token, None),
+                Err(reason) => return Self::deny(cx, session, client_token, reason),
+            }
+        }
         let seat = match fetch.select {
             Select::Mentions { seat: Some(seat), .. } => Seat::wrapping(seat.index()),
             _ => shared.routing.seat(now, group),
         };
         let member = PeerId::new(group, seat);
-        let asked =
-            Asked { session, client_token, fetch, member, tries: 0, denials: 0, deadline: 0 };
+        let (tries, denials, refusals, deadline) = Default::default();
+        let asked = Asked {
+            session,
+            client_token,
+            fetch,
+            credentials,
+            member,
+            tries,
+            denials,
+            refusals,
+            deadline,
+        };
         if !is_large(&asked.fetch) {
             self.ask(cx, asked);
         } else if !self.large.push((session, group), asked) {
@@ -93,6 +116,10 @@ impl Fetches {
         cx.outbox.sessions.send(session, found.map_or(BrokerMessage::Busy { token }, fetched));
     }
 
+    fn deny(cx: &mut Context, session: SessionId, token: u64, reason: Reason) {
+        cx.outbox.sessions.send(session, BrokerMessage::Denied { token, reason });
+    }
+
     fn ask(&mut self, cx: &mut Context, mut asked: Asked) {
         if !cx.outbox.sessions.is_open(asked.session) {
             return self.end_fetch(cx, asked, None);
@@ -100,7 +127,8 @@ impl Fetches {
         let now = cx.now.monotonic;
         self.tokens += 1;
         let token = self.tokens;
-        let message = PeerMessage::Fetch { token, fetch: asked.fetch.clone() };
+        let (fetch, credentials) = (asked.fetch.clone(), asked.credentials.clone());
+        let message = PeerMessage::Fetch { token, fetch, credentials };
         cx.send(asked.member, Priority::Now, &message);
         (asked.tries, asked.deadline) = (asked.tries + 1, now + WAIT);
         self.asked.insert(token, asked);
@@ -118,12 +146,30 @@ impl Fetches {
     }
 
     fn end_fetch(&mut self, cx: &mut Context, asked: Asked, found: Option<Vec<Extract>>) {
-        if is_large(&asked.fetch) {
-            let (line, bytes) =
-                ((asked.session, asked.fetch.group), found.as_deref().map(bytes_of));
-            self.large.finish(cx.now.monotonic, line, bytes.unwrap_or(0));
-        }
+        self.leave_line(cx, &asked, found.as_deref().map_or(0, bytes_of));
         Self::answer(cx, asked.session, asked.client_token, found);
+    }
+
+    fn leave_line(&mut self, cx: &Context, asked: &Asked, bytes: usize) {
+        if is_large(&asked.fetch) {
+            self.large.finish(cx.now.monotonic, (asked.session, asked.fetch.group), bytes);
+        }
+    }
+
+    fn answered_by(&mut self, from: PeerId, token: u64) -> Option<Asked> {
+        self.asked.get(&token).filter(|asked| asked.member == from)?;
+        self.asked.remove(&token)
+    }
+
+    /// Handles a member's word that the asker may not see what it asked for.
+    pub fn refused(&mut self, cx: &mut Context, from: PeerId, token: u64, reason: Reason) {
+        let Some(mut asked) = self.answered_by(from, token) else { return };
+        asked.refusals += 1;
+        if asked.refusals < REFUSALS {
+            return self.ask_next(cx, asked);
+        }
+        self.leave_line(cx, &asked, 0);
+        Self::deny(cx, asked.session, asked.client_token, reason);
     }
 
     /// Handles a member's answer: `None` if it is busy, and empty if it lacks that history.
@@ -135,10 +181,7 @@ impl Fetches {
         token: u64,
         found: Option<Vec<Extract>>,
     ) {
-        if self.asked.get(&token).is_none_or(|asked| asked.member != from) {
-            return;
-        }
-        let Some(mut asked) = self.asked.remove(&token) else { return };
+        let Some(mut asked) = self.answered_by(from, token) else { return };
         let Some(extracts) = found else { return self.ask_next(cx, asked) };
         let start = extracts.first().map(|first| first.place(0));
         let Fetch { group, height, ref select } = asked.fetch;

@@ -2,6 +2,7 @@
 //! another route when one fails. It has no part in any order, and needs no ledger.
 
 pub mod fetches;
+pub mod private;
 mod refusals;
 mod requests;
 mod sealing;
@@ -43,7 +44,11 @@ fn send_by(
     outgoing: Outgoing,
 ) {
     let (next, (input, urgent)) = (next_hop(cx.id, group, seat), outgoing);
-    if next == cx.id {
+    if let Input::Read(read) = &input
+        && private::is_private(cx, &input)
+    {
+        private::send_read(cx, shared, PeerId::new(group, seat), read);
+    } else if next == cx.id {
         shared.admission.push(Asker::Peer(cx.id), input);
     } else {
         shared.forward(cx, next, input, urgent);

@@ -1,6 +1,7 @@
 //! What a broker does when the next hop turns a client's input away.
 
 use super::Broker;
+use super::private::is_private;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
 use crate::outbox::Asker;
@@ -10,7 +11,7 @@ use crate::shared::Shared;
 use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, Verifier};
 
 fn clients_of(shared: &Shared, id: &ActionId) -> Vec<Asker> {
-    let askers = shared.routing.watches.askers(id).into_iter().flatten().copied();
+    let askers = shared.routing.watches.of_either(id);
     askers.filter(|asker| matches!(asker, Asker::Client(_))).collect()
 }
 
@@ -32,6 +33,11 @@ impl Broker {
             Reason::Overloaded => 2,
             _ => ROUTES as u8,
         };
+        let is_denial = matches!(reason, Reason::Private | Reason::BadPass)
+            && self.requests.awaited(first).is_some_and(|input| is_private(cx, input));
+        if is_denial && self.try_another_gate(cx, shared, by, first) {
+            return;
+        }
         let again = self.requests.turned_away(now, first, tries);
         if let Some(again) = again.filter(|(input, _)| verifier.all_valid([input])) {
             if shared.routing.seat(now, first.group) == by.seat() {

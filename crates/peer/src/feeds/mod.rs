@@ -4,6 +4,7 @@ mod following;
 mod subscriptions;
 pub mod tombstones;
 mod topics;
+mod viewers;
 
 use following::Interests;
 use harbourline_types::{GroupId, Micros, PeerId, Seat};
@@ -16,6 +17,7 @@ pub struct Feeds {
     groups: usize,
     pub topics: Topics,
     pub tombstones: Tombstones,
+    pub viewers: viewers::Viewers,
     interests: Interests,
     next_renewal: Option<Micros>,
     /// The groups that have not confirmed the last renewal, and the route that it took.
@@ -25,7 +27,8 @@ pub struct Feeds {
 impl Feeds {
     pub fn new(me: PeerId, groups: usize) -> Feeds {
         let (topics, tombstones, interests, next_renewal, unconfirmed) = Default::default();
-        Feeds { me, groups, topics, tombstones, interests, next_renewal, unconfirmed }
+        let viewers = Default::default();
+        Feeds { me, groups, topics, tombstones, viewers, interests, next_renewal, unconfirmed }
     }
 
     pub fn next_wake(&self) -> Option<Micros> {

@@ -12,6 +12,11 @@ use harbourline_types::io::SessionId;
 use harbourline_types::{Feed, GroupId, PeerId, Reason, Seat, Topic};
 use std::collections::BTreeSet;
 
+/// Whether a topic comes only to [`super::viewers::Viewers`], and by no gateway.
+fn is_guarded(cx: &Context, topic: &Topic) -> bool {
+    matches!(topic.feed, Feed::Account(_)) && cx.genesis.guards_accounts()
+}
+
 impl Feeds {
     /// Adds or renews `asker`'s subscriptions. A client with too many loses its session. A peer
     /// keeps those that fit, and is told that they flow, so that its route is not given up.
@@ -76,6 +81,7 @@ impl Feeds {
 
     fn exists(&self, cx: &Context, topic @ Topic { group, feed }: &Topic, asker: Asker) -> bool {
         match feed {
+            Feed::Account(_) if matches!(asker, Asker::Peer(_)) && is_guarded(cx, topic) => false,
             Feed::Account(_) | Feed::Gone => cx.exists(*group),
             Feed::GoneInRun => matches!(asker, Asker::Peer(_)) && self.relayed(*group) == *topic,
             Feed::Market(market) => {
@@ -90,10 +96,11 @@ impl Feeds {
         cx: &mut Context,
         routing: &mut Routing,
         group: GroupId,
-        topics: Vec<Topic>,
+        mut topics: Vec<Topic>,
         priority: Priority,
     ) -> Option<Seat> {
-        if group == cx.group() {
+        topics.retain(|topic| !is_guarded(cx, topic));
+        if group == cx.group() || topics.is_empty() {
             return None;
         }
         let now = cx.now.monotonic;

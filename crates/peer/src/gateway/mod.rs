@@ -80,8 +80,8 @@ impl Gateway {
         first: &ActionId,
         refusal: &PeerMessage,
     ) {
-        for asker in routing.watches.askers(first).into_iter().flatten() {
-            if let Asker::Peer(broker) = *asker
+        for asker in routing.watches.of_either(first) {
+            if let Asker::Peer(broker) = asker
                 && cx.is_mate(broker)
                 && !cx.is_mate(by)
             {

@@ -12,7 +12,7 @@ pub const WAIT: Micros = 1_000_000;
 /// What a fetch costs against a rate, in actions.
 pub fn fetch_cost(fetch: &Fetch) -> u64 {
     match &fetch.select {
-        Select::Records(indices) => 40 + indices.len() as u64,
+        Select::Records(indices) | Select::Among(indices) => 40 + indices.len() as u64,
         _ => 40,
     }
 }

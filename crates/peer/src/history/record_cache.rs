@@ -5,7 +5,9 @@
 
 use crate::Map;
 use crate::outbox::bundle::{Bundle, Source};
-use harbourline_types::{CertifiedCommit, GroupId, Height, Millis, Record, RecordRef, codec};
+use harbourline_types::{
+    CertifiedCommit, Extract, GroupId, Height, Millis, Record, RecordRef, codec,
+};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -97,6 +99,16 @@ impl RecordCache {
     pub fn gather(&self, source: &Arc<Source>, index: u32, record: &Record, bundle: &mut Bundle) {
         bundle.add(source, index);
         self.follow(record.references(), MAX_DEPTH, &mut MAX_REFERENCES.clone(), bundle);
+    }
+
+    /// The records of `extract`, which are here, and then what they refer to as far as that is.
+    pub fn with_references(&self, extract: &Extract) -> Vec<Extract> {
+        let places: Vec<_> =
+            extract.records.iter().map(|(index, _)| extract.place(*index)).collect();
+        let mut bundle = Bundle::default();
+        self.follow(&places, 1, &mut places.len(), &mut bundle);
+        self.follow(&places, MAX_DEPTH, &mut MAX_REFERENCES.clone(), &mut bundle);
+        bundle.take()
     }
 
     fn follow(&self, places: &[RecordRef], depth: u8, budget: &mut usize, bundle: &mut Bundle) {

@@ -13,8 +13,8 @@ use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
-    Account, Bytes, CertifiedCommit, Depth, Extract, Fetch, Height, MarketId, Mention, Micros,
-    PeerId, Record, Select, StoredCommit, codec, limits,
+    Account, ActionId, Bytes, CertifiedCommit, Depth, Extract, Fetch, Header, Height, MarketId,
+    Mention, Micros, PeerId, Reason, Record, RecordRef, Select, Sight, StoredCommit, codec, limits,
 };
 
 /// An answer is closed once it passes this size.
@@ -33,6 +33,9 @@ struct Search {
     asker: PeerId,
     token: u64,
     select: Select,
+    sight: Sight,
+    /// Whether it names a record that the asker may not see.
+    is_denied: bool,
     deadline: Micros,
     found: Vec<Extract>,
     /// The height to look at next, if any.
@@ -74,35 +77,37 @@ impl Searches {
         cx: &mut Context,
         admission: &mut Admission,
         cache: &RecordCache,
-        asker: PeerId,
-        token: u64,
+        (asker, token): (PeerId, u64),
         fetch: Fetch,
+        sight: Sight,
     ) {
         if fetch.group != cx.group()
             || !admission.charge(cx, Asker::Peer(asker), Traffic::Fetches, fetch_cost(&fetch))
         {
             return self.answer_broker(cx, asker, token, None);
         }
-        if let Select::Records(indices) = &fetch.select
-            && let Some(commit) = cache.commit(fetch.group, fetch.height)
-        {
-            return self.answer_broker(
-                cx,
-                asker,
-                token,
-                Some(Vec::from_iter(pick(&commit, indices))),
-            );
-        }
-        let search = Search {
+        let mut search = Search {
             asker,
             token,
             select: fetch.select,
+            sight,
+            is_denied: false,
             deadline: cx.now.monotonic + TIME_ALLOWED,
             found: Vec::new(),
             next: Some(fetch.height),
             span: 1,
             bytes_read: 0,
         };
+        if let Select::Records(_) | Select::Among(_) = search.select
+            && let Some(commit) = cache.commit(fetch.group, fetch.height)
+        {
+            search.pick_from(&commit);
+            // There a repeat is answered by a bare pointer, and this spares its client two more trips.
+            if let Some(found) = search.found.pop_if(|_| cx.genesis.guards_accounts()) {
+                search.found = cache.with_references(&found);
+            }
+            return self.conclude(cx, search);
+        }
         if !self.queue.push(asker, search) {
             self.answer_broker(cx, asker, token, None);
         }
@@ -162,6 +167,14 @@ impl Searches {
         // Reading and hashing a byte costs far less than sending it.
         let bytes = bytes_of(&search.found).max(search.bytes_read / 8);
         self.queue.finish(now, search.asker, bytes);
+        self.conclude(cx, search);
+    }
+
+    fn conclude(&mut self, cx: &mut Context, search: Search) {
+        if search.is_denied {
+            let denial = PeerMessage::Denied { token: search.token, reason: Reason::Private };
+            return cx.send(search.asker, Priority::Urgent, &denial);
+        }
         let has_looked = search.next.is_none() || !search.found.is_empty();
         self.answer_broker(cx, search.asker, search.token, has_looked.then_some(search.found));
     }
@@ -172,8 +185,12 @@ impl Search {
         self.bytes_read += commits.iter().map(Bytes::len).sum::<usize>();
         let mut decoded = commits.iter().map_while(|c| codec::decode::<StoredCommit>(c).ok());
         match self.select {
-            Select::Records(ref indices) => {
-                self.found.extend(decoded.next().and_then(|commit| pick(&commit.into(), indices)));
+            Select::Records(_) | Select::Among(_) => {
+                decoded.next().into_iter().for_each(|commit| self.pick_from(&commit.into()));
+                self.next = None;
+            }
+            Select::Public { claims_on } => {
+                self.found.extend(decoded.next().and_then(|commit| public(commit, claims_on)));
                 self.next = None;
             }
             Select::Commits(_) => (self.found, self.next) = (whole_or_begun(decoded), None),
@@ -185,7 +202,7 @@ impl Search {
                 let mut last = 0;
                 for commit in decoded {
                     last = commit.header.header.height;
-                    self.found.extend(mentioning(commit, mention));
+                    self.found.extend(mentioning(commit, mention, &self.sight));
                 }
                 let was_cut = commits.iter().map(Bytes::len).sum::<usize>() > ANSWER_BYTES as usize;
                 let has_room = bytes_of(&self.found) < ANSWER_BYTES as usize;
@@ -201,6 +218,23 @@ impl Search {
             }
         }
         Searched(self)
+    }
+
+    /// Takes the records that were asked for by their indices.
+    fn pick_from(&mut self, commit: &CertifiedCommit) {
+        let (Select::Records(indices) | Select::Among(indices)) = &self.select else { return };
+        self.next = None;
+        let Some(all) = pick(commit, indices) else { return };
+        if self.sight.is_whole {
+            return self.found.push(all);
+        }
+        let shown = all.decoded().filter(|(at, record)| self.sight.shows(*at, record));
+        let shown: Vec<_> = shown.map(|(at, _)| at.index).collect();
+        self.is_denied = match self.select {
+            Select::Among(_) => shown.is_empty(),
+            _ => shown.len() < indices.len(),
+        };
+        self.found.extend(pick(commit, &shown).filter(|_| !self.is_denied));
     }
 
     /// Follows a chain through `commits`, which should end at the next height. `link` gives a
@@ -294,11 +328,31 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
     previous.map(|previous| (CertifiedCommit::from(commit).extract(&indices), previous))
 }
 
-fn mentioning(commit: StoredCommit, mention: Mention) -> Option<Extract> {
-    let group = commit.header.header.group;
-    let has_it =
-        |bytes: &Bytes| codec::decode(bytes).is_ok_and(|r: Record| r.mentions(group, mention));
-    let found = (0..).zip(&commit.records).filter(|(_, bytes)| has_it(bytes));
+fn public(commit: StoredCommit, claims_on: Option<ActionId>) -> Option<Extract> {
+    let decode = |(index, bytes): (usize, &Bytes)| {
+        Some((index as u32, codec::decode::<Record>(bytes).ok()?))
+    };
+    let records = || commit.records.iter().enumerate().filter_map(decode);
+    let claims = |offer| {
+        records()
+            .filter(move |(_, it)| matches!(it, Record::Claimed(claim) if claim.offer == offer))
+    };
+    let mut indices: Vec<_> =
+        claims_on.into_iter().flat_map(claims).map(|(index, _)| index).collect();
+    if indices.is_empty() {
+        indices.push(records().rfind(|(_, record)| record.is_public())?.0);
+    }
+    pick(&commit.into(), &indices)
+}
+
+fn mentioning(commit: StoredCommit, mention: Mention, sight: &Sight) -> Option<Extract> {
+    let Header { group, height, .. } = commit.header.header;
+    let is_wanted = |index, record: Record| {
+        record.mentions(group, mention) && sight.shows(RecordRef { group, height, index }, &record)
+    };
+    let found = (0..).zip(&commit.records);
+    let found =
+        found.filter(|(index, bytes)| codec::decode(bytes).is_ok_and(|it| is_wanted(*index, it)));
     let indices: Vec<_> = found.map(|(index, _)| index).collect();
     (!indices.is_empty()).then(|| CertifiedCommit::from(commit).extract(&indices))
 }

@@ -4,7 +4,7 @@
 use crate::Map;
 use crate::outbox::Asker;
 use harbourline_flow::Generations;
-use harbourline_types::{ActionId, Micros, Millis};
+use harbourline_types::{ActionId, GroupId, Micros, Millis};
 use smallvec::SmallVec;
 
 /// A watch lasts between one and two of these. That outlasts a fill that goes to its panel, and a
@@ -38,6 +38,12 @@ fn shard(id: &ActionId) -> usize {
     (id.admit_by / SPAN) as usize % SHARDS
 }
 
+/// The name under which a read is watched. Its asker picks its id, and must not get the answers of
+/// an action that has the same. No group has so high a number.
+pub fn of_read(id: &ActionId) -> ActionId {
+    ActionId { group: GroupId(id.group.0 | 1 << 15), ..*id }
+}
+
 #[derive(Default)]
 pub struct Watches(Generations<Generation>);
 
@@ -59,6 +65,11 @@ impl Watches {
 
     pub fn askers(&self, id: &ActionId) -> Option<&Askers> {
         self.0.iter().find_map(|generation| generation.shards[shard(id)].get(id))
+    }
+
+    /// Those who wait for an action or a read with this id, which a refusal does not tell apart.
+    pub fn of_either(&self, id: &ActionId) -> impl Iterator<Item = Asker> {
+        [*id, of_read(id)].into_iter().filter_map(|id| self.askers(&id)).flatten().copied()
     }
 
     pub fn remove(&mut self, id: &ActionId) -> Option<Askers> {

@@ -6,12 +6,12 @@ use crate::history::record_cache::RecordCache;
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
-use crate::routing::watches::Askers;
-use harbourline_types::{Feed, GroupId, PeerId, Record, Topic};
+use crate::routing::watches::{Askers, of_read};
+use harbourline_types::{Account, Action, Feed, GroupId, Header, PeerId, Query, Record, Topic};
 use std::sync::Arc;
 
-/// Whether a watch must outlast `answer`: a resting order may yet prove to be a taker, and anyone
-/// can give a read the id of an action.
+/// Whether a watch must outlast `answer`: a resting order may yet prove to be a taker, and two
+/// askers can give different reads one id.
 fn more_may_follow(answer: &Record) -> bool {
     match answer {
         Record::Escrowed(receipt) => receipt.offer.is_some(),
@@ -48,13 +48,19 @@ impl Shared {
             }
             _ => Priority::Pressing,
         };
-        let following = self.following(group, record);
+        let following = self.following(cx, source, record, (from, &waiting));
+        // Anyone can put an id on a seal, and so wait for it. A repeat's own sender has the signed
+        // request, with which it can fetch the first answer.
+        let goes_alone = matches!(record, Record::Skipped { .. }) && cx.genesis.guards_accounts();
         let waiting = waiting.into_iter().map(|asker| (asker, priority));
         for (asker, priority) in waiting.chain(following.into_iter().map(|a| (a, Priority::Lazy))) {
             if (onward || matches!(asker, Asker::Client(_)))
                 && let Some(bundle) = cx.outbox.bundle(cx.now.monotonic, asker, priority)
             {
-                cache.gather(source, index, record, bundle);
+                match goes_alone {
+                    true => bundle.add(source, index),
+                    false => cache.gather(source, index, record, bundle),
+                }
             }
         }
     }
@@ -79,6 +85,7 @@ impl Shared {
         let Some(id) = record.subject().filter(|id| id.group == group && record.is_answer()) else {
             return Askers::new();
         };
+        let id = if record.reading().is_some() { of_read(&id) } else { id };
         let askers = if more_may_follow(record) || !may_be_last || from.seat() != cx.id.seat() {
             self.routing.watches.askers(&id).cloned()
         } else {
@@ -87,14 +94,62 @@ impl Shared {
         askers.unwrap_or_default()
     }
 
-    /// Those who subscribe to a topic that `record` belongs to.
-    fn following(&self, group: GroupId, record: &Record) -> Askers {
-        let mut askers = Askers::new();
+    /// Those who subscribe to a topic that `record` belongs to. It came from `from`, and
+    /// answers those `waiting`.
+    fn following(
+        &mut self,
+        cx: &Context,
+        source: &Source,
+        record: &Record,
+        (from, waiting): (PeerId, &Askers),
+    ) -> Askers {
+        let (mut askers, group) = (Askers::new(), source.header().group);
         let mut add = |feed| askers.extend(self.feeds.topics.subscribers(&Topic { group, feed }));
         if let Record::Depth(depth) = record {
             add(Feed::Market(depth.market));
+        } else if cx.genesis.guards_accounts() {
+            // A gateway gets only spot checks, so it could make up a reading.
+            if from.group() == group {
+                return self.viewing(cx, source.header(), record, waiting);
+            }
         } else if self.feeds.topics.has_accounts() {
             record.for_each_account(|account| add(Feed::Account(*account)));
+        }
+        askers
+    }
+
+    /// The same for accounts that may be private. A client's stream opens when its group answers its
+    /// read of that account (A3).
+    fn viewing(
+        &mut self,
+        cx: &Context,
+        &Header { group, height, .. }: &Header,
+        record: &Record,
+        waiting: &Askers,
+    ) -> Askers {
+        let (now, topics, viewers) =
+            (cx.now.monotonic, &self.feeds.topics, &mut self.feeds.viewers);
+        let subscribers = |account: &Account| {
+            Vec::from_iter(topics.subscribers(&Topic { group, feed: Feed::Account(*account) }))
+        };
+        let mut askers = Askers::new();
+        if let Some(Query::Balances(accounts)) = record.reading().map(|it| it.query)
+            && let [account] = &accounts[..]
+        {
+            for client in subscribers(account).into_iter().filter(|it| waiting.contains(it)) {
+                viewers.open(now, (group, *account), client);
+            }
+        } else if viewers.are_any(now) {
+            if let Record::Noted { owner, action, .. } = record
+                && matches!(**action, Action::RevokeKey { .. })
+            {
+                viewers.close(&(group, *owner), height);
+            }
+            record.for_each_account(|account| {
+                let wants =
+                    |it: &Asker| matches!(it, Asker::Peer(_)) || subscribers(account).contains(it);
+                askers.extend(viewers.of(now, &(group, *account), height).filter(wants));
+            });
         }
         askers
     }

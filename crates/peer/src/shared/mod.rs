@@ -10,12 +10,15 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::outbox::Asker;
 use crate::routing::Routing;
+use crate::routing::watches::of_read;
 use harbourline_types::{ActionId, Digest, Input, Micros, PeerId, Reason};
 
 pub struct Shared {
     pub routing: Routing,
     pub admission: Admission,
     pub feeds: Feeds,
+    pub gate: crate::gate::Gate,
+    pub shown: crate::broker::private::Shown,
     /// The first actions of the seals whose senders will take an early refusal, with those senders.
     sealed_claims: harbourline_flow::Generations<std::collections::BTreeMap<ActionId, Asker>>,
     /// Inputs that were not sent to the next hop, since it would have refused them for its rate.
@@ -30,6 +33,8 @@ impl Shared {
             routing: Routing::new(cx.id, groups, cx.tuning.links.least_patience_us),
             admission: Admission::new(cx, secret),
             feeds: Feeds::new(cx.id, groups),
+            gate: Default::default(),
+            shown: Default::default(),
             sealed_claims: Default::default(),
             withheld: Vec::new(),
         }
@@ -42,7 +47,10 @@ impl Shared {
     /// Notes that `from` waits for the answers to `input`, and gives their ids.
     pub fn watch(&mut self, now: Micros, from: Asker, input: &Input) -> Vec<ActionId> {
         let ids = ids(input);
-        ids.iter().for_each(|id| self.routing.watches.add(now, *id, from));
+        let is_read = matches!(input, Input::Read(_) | Input::Match(_));
+        for id in &ids {
+            self.routing.watches.add(now, if is_read { of_read(id) } else { *id }, from);
+        }
         ids
     }
 

@@ -5,6 +5,7 @@ mod disks;
 mod history;
 mod losses;
 mod matchers;
+mod privacy;
 mod stale;
 mod stalls;
 mod strangers;

@@ -19,6 +19,8 @@ pub enum Membership {
         height: Height,
         header: Option<Digest>,
     },
+    /// To whom this member would show all of the group's accounts. It replaces its last word (A4).
+    Disclosure(crate::Disclosure),
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.

@@ -57,7 +57,7 @@ fn named_grants(old: &Exchange) -> impl Serialize {
 }
 
 pub fn members(old: &Members) -> impl Serialize {
-    old
+    fields![old, harbourline_market::Disclosures::default()]
 }
 
 fn hold(old: &Hold) -> impl Serialize {

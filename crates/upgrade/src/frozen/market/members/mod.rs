@@ -92,6 +92,7 @@ impl Members {
                     self.revision += 1;
                 }
             }
+            Membership::Disclosure(_) => {}
             Membership::Vouch { height, header } => {
                 self.inquiries.vouch(*height, (author, *header), out)
             }

@@ -1,0 +1,128 @@
+//! What a read or a fetch shows, so that custodians serve it (A2).
+
+use super::Core;
+use super::jobs::Job;
+use crate::{Ticket, Trader};
+use harbourline_types::{
+    ActionId, ClientMessage, Credentials, Extract, Feed, GroupId, Leave, Millis, Pass, PeerId,
+    Read, Scope, Select, SignedRequest, Tag, Topic,
+};
+use std::sync::Arc;
+
+/// A pass for one question lasts between one and two of these. The same question gets the same
+/// pass meanwhile, whose signature peers check only once.
+const PASS_SPAN_MS: Millis = 30_000;
+
+/// Who asks about accounts.
+#[derive(Clone, Debug)]
+pub enum Reader {
+    /// An owner, a key that it has granted, or an auditor. It signs each question for the one
+    /// broker that carries it.
+    Key(Trader),
+    /// A pass that was signed elsewhere, for this client's one broker.
+    Pass(Arc<Pass>),
+}
+
+/// All that a caller can show. With none of it, only what is public is served.
+#[derive(Clone, Debug, Default)]
+pub struct Access {
+    pub reader: Option<Reader>,
+    /// As in [`Credentials`].
+    pub request: Option<Arc<SignedRequest>>,
+    pub records: Vec<Extract>,
+}
+
+impl Trader {
+    /// Lets `broker` read, until then, all that this key may. Whoever has the pass can use it there.
+    /// `secret` must be random. A delegated key's pass is for its one account.
+    pub fn pass(
+        &self,
+        network: &harbourline_types::NetworkId,
+        (broker, until): (PeerId, Millis),
+        secret: Tag,
+    ) -> Pass {
+        let (key, account) = (self.key.public(), self.signer.map(|_| self.owner));
+        let leave = Leave { key, account, broker, until, scope: Scope::of_secret(&secret) };
+        leave.sign(network, &self.key, Some(secret))
+    }
+}
+
+impl Core {
+    /// Has a read or a fetch that was just asked for show `access`.
+    pub fn show(&mut self, ticket: Ticket, access: &Access) {
+        if let Some(job) = self.jobs.table.get_mut(&ticket.0) {
+            job.access = self.genesis.guards_accounts().then(|| access.clone().into());
+        }
+    }
+
+    /// Has `reader` ask for whatever else the outcome of an action needs, such as its owner's history.
+    pub fn show_for(&mut self, id: &ActionId, reader: Option<&Reader>) {
+        if let Some(pending) = self.actions.get_mut(id).filter(|_| self.genesis.guards_accounts()) {
+            pending.reader = reader.cloned().or(pending.reader.take());
+        }
+    }
+
+    /// `message`, which is a copy of `job`, with what it must show on its way through `broker`.
+    pub(super) fn dress(&self, job: &Job, broker: PeerId, message: ClientMessage) -> ClientMessage {
+        let reader = job.access.as_ref().and_then(|access| access.reader.as_ref());
+        match (message, &job.access) {
+            (ClientMessage::Read(read), _)
+                if self.genesis.guards_accounts() && !read.query.accounts().is_empty() =>
+            {
+                let follows = self.follows(&read);
+                let scope = Scope::of_read(job.group, &read.query, follows);
+                let pass = reader.map(|it| self.pass(it, (job.group, broker), scope, false).into());
+                ClientMessage::ReadAs { read, pass, follows }
+            }
+            (ClientMessage::Fetch { token, fetch }, Some(access))
+                if !matches!(fetch.select, Select::Deltas { .. } | Select::Public { .. }) =>
+            {
+                let names_owner = !matches!(fetch.select, Select::Account { .. });
+                let to = (job.group, broker);
+                let credentials = Credentials {
+                    pass: reader.map(|it| self.pass(it, to, Scope::of_fetch(&fetch), names_owner)),
+                    request: access.request.clone(),
+                    records: access.records.clone(),
+                };
+                ClientMessage::FetchAs { token, fetch, credentials: credentials.into() }
+            }
+            (message, _) => message,
+        }
+    }
+
+    fn follows(&self, read: &Read) -> bool {
+        let topic = |account| Topic { group: read.id.group, feed: Feed::Account(account) };
+        matches!(read.query.accounts(), [account] if self.is_subscribed(&topic(*account)))
+    }
+
+    /// The pass `names_owner` if the question itself does not say whose records are wanted.
+    fn pass(
+        &self,
+        reader: &Reader,
+        (group, broker): (GroupId, PeerId),
+        scope: Scope,
+        names_owner: bool,
+    ) -> Pass {
+        let Trader { owner, signer, key } = match reader {
+            Reader::Key(trader) => trader,
+            Reader::Pass(pass) => return Pass::clone(pass),
+        };
+        let until =
+            (self.group_time(self.now, group) / PASS_SPAN_MS + 2).saturating_mul(PASS_SPAN_MS);
+        let account = signer.and(names_owner.then_some(*owner));
+        let leave = Leave { key: signer.unwrap_or(*owner), account, broker, until, scope };
+        leave.sign(self.genesis.id(), key, None)
+    }
+
+    /// Whether a refusal of the job's pass may be down to a clock that this client has yet to set.
+    /// If so it asks the time, and the job's next copy has a new pass.
+    pub(super) fn mends_pass(&mut self, number: u64) -> bool {
+        let Some(job) = self.jobs.table.get(&number) else { return false };
+        let signs = |access: &Access| matches!(access.reader, Some(Reader::Key(_)));
+        let (group, signs) = (job.group, job.access.as_deref().is_some_and(signs));
+        if signs {
+            self.sync_clock(group);
+        }
+        signs
+    }
+}

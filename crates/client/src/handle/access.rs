@@ -1,0 +1,57 @@
+//! Who a handle reads as (A2).
+
+use super::{Client, Error};
+use crate::{Access, Answer, Reader, Trader, Unserved};
+use harbourline_types::{Extract, Pass, Reason};
+use std::sync::Arc;
+
+/// `None` if what was asked for is another's.
+pub(super) fn unless_private<T>(fetched: Result<T, Error>) -> Result<Option<T>, Error> {
+    match fetched {
+        Err(error) if error.is_private() => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+impl Error {
+    /// Whether custodians keep what was asked for from this handle's reader.
+    pub fn is_private(&self) -> bool {
+        matches!(self, Error::Unserved(Unserved::Rejected(Reason::Private)))
+    }
+}
+
+impl Client {
+    /// A handle whose reads `trader` signs. An account's balances, orders, history and stream are
+    /// served only to its owner and the keys that it has granted, and whole commits to auditors.
+    pub fn reading_as(&self, trader: &Trader) -> Client {
+        self.showing(Access { reader: Some(Reader::Key(trader.clone())), ..Access::default() })
+    }
+
+    /// The same for someone who has given this client's one broker a [`Trader::pass`].
+    pub fn reading_with(&self, pass: Arc<Pass>) -> Client {
+        self.showing(Access { reader: Some(Reader::Pass(pass)), ..Access::default() })
+    }
+
+    /// A handle that may also fetch the first try that the `duplicate` points to.
+    pub fn holding_duplicate(&self, duplicate: &Answer) -> Client {
+        self.citing(duplicate.evidence.cut(&[duplicate.at]))
+    }
+
+    /// A handle that also shows these records.
+    pub fn citing(&self, records: Vec<Extract>) -> Client {
+        let records = [self.access.records.clone(), records].concat();
+        self.showing(Access { records, ..self.access.clone() })
+    }
+
+    /// The account that this handle reads as.
+    pub(super) fn account(&self) -> Option<harbourline_types::Account> {
+        Some(match self.access.reader.as_ref()? {
+            Reader::Key(trader) => trader.account(),
+            Reader::Pass(pass) => pass.leave.account.unwrap_or(pass.leave.key),
+        })
+    }
+
+    fn showing(&self, access: Access) -> Client {
+        Client { access, ..self.clone() }
+    }
+}

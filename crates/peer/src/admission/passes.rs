@@ -1,0 +1,71 @@
+//! Checks passes, each once (A2).
+
+use super::Admission;
+use super::quota::Traffic;
+use crate::context::Context;
+use crate::history::bytes_of;
+use crate::outbox::Asker;
+use harbourline_flow::Generations;
+use harbourline_types::{Credentials, Pass, PeerId, Reason, Scope};
+
+/// What checking a signature alone costs against a rate, in actions.
+const CHECK_COST: u64 = 50;
+/// Passes remembered in each of two generations.
+const REMEMBERED: usize = 32_768;
+
+/// The passes whose signatures hold.
+pub type Passes = Generations<hashbrown::HashSet<Pass, foldhash::fast::RandomState>>;
+
+impl Admission {
+    /// Whether `pass` lets `broker` ask the question whose scope is `asked`. `from` has shown it.
+    pub fn check_pass(
+        &mut self,
+        cx: &mut Context,
+        (from, broker): (Asker, PeerId),
+        pass: &Pass,
+        asked: impl FnOnce() -> Scope,
+    ) -> Result<(), Reason> {
+        if pass.leave.broker != broker || !pass.leave.covers(asked) {
+            return Err(Reason::BadPass);
+        }
+        if !self.passes.iter().any(|known| known.contains(pass)) {
+            if !self.charge(cx, from, Traffic::Fetches, CHECK_COST) {
+                return Err(Reason::RateLimited);
+            }
+            if !pass.is_signed(cx.genesis.id()) {
+                return Err(Reason::BadPass);
+            }
+            self.passes.with_room(|newer| newer.len() >= REMEMBERED).insert(pass.clone());
+        }
+        Ok(())
+    }
+
+    /// Charges `broker` for checking a fetch's request and records.
+    pub fn pay_for_checks(
+        &mut self,
+        cx: &mut Context,
+        broker: PeerId,
+        Credentials { request, records, .. }: &Credentials,
+    ) -> Result<(), Reason> {
+        let actions = request.as_ref().map(|signed| signed.request.actions.len());
+        let cost = actions.map_or(0, |actions| CHECK_COST + actions as u64)
+            + 3 * CHECK_COST * records.len() as u64
+            + bytes_of(records) as u64 / 256;
+        let is_paid = self.charge(cx, Asker::Peer(broker), Traffic::Fetches, cost);
+        is_paid.then_some(()).ok_or(Reason::RateLimited)
+    }
+
+    /// A broker's check of a client's pass. It takes off the secret.
+    pub fn take_pass(
+        &mut self,
+        cx: &mut Context,
+        client: Asker,
+        pass: &mut Pass,
+        asked: impl FnOnce() -> Scope,
+    ) -> Result<(), Reason> {
+        let is_whole = pass.is_whole();
+        pass.secret = None;
+        is_whole.then_some(()).ok_or(Reason::BadPass)?;
+        self.check_pass(cx, (client, cx.id), pass, asked)
+    }
+}

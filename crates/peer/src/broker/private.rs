@@ -1,0 +1,68 @@
+//! A broker's side of a read of accounts (A2). It goes straight to the member on its route.
+
+use super::{Broker, send_by};
+use crate::Map;
+use crate::context::Context;
+use crate::outbox::links::Priority;
+use crate::routing::pairing::{ROUTES, route_after};
+use crate::shared::Shared;
+use crate::wire::{PeerMessage, PrivateRead};
+use harbourline_flow::Generations;
+use harbourline_types::{ActionId, Input, Micros, Pass, PeerId, Read};
+
+/// A pass is kept for between one and two of these, which outlasts a read's three tries.
+const KEPT_FOR: Micros = 10_000_000;
+/// A generation ends early at this size.
+const MAX_KEPT: usize = 100_000;
+/// One member's refusal is not enough, since it may be behind or lying.
+pub const REFUSALS: u8 = 2;
+
+/// What came with each read that is under way: its pass, and whether it follows its account.
+#[derive(Default)]
+pub struct Shown(Generations<Map<ActionId, (Option<Pass>, bool)>>);
+
+impl Shown {
+    pub fn keep(&mut self, now: Micros, id: ActionId, shown: (Option<Pass>, bool)) {
+        self.0.at(now, KEPT_FOR, |newer| newer.len() >= MAX_KEPT).insert(id, shown);
+    }
+}
+
+/// Whether `input` must pass a member's gate.
+pub fn is_private(cx: &Context, input: &Input) -> bool {
+    matches!(input, Input::Read(read) if !read.query.accounts().is_empty())
+        && cx.genesis.guards_accounts()
+}
+
+pub(super) fn send_read(cx: &mut Context, shared: &mut Shared, member: PeerId, read: &Read) {
+    if member != cx.id && !shared.admission.may_send(cx, member, &Input::Read(read.clone())) {
+        cx.counters.rejected += 1;
+        return shared.withheld.push((member, vec![read.id]));
+    }
+    let shown = shared.shown.0.iter().find_map(|kept| kept.get(&read.id));
+    let (pass, follows) = shown.cloned().unwrap_or_default();
+    let asked = PrivateRead { read: read.clone(), pass, follows };
+    cx.send(member, Priority::Urgent, &PeerMessage::ReadAs(asked.into()));
+    cx.outbox.links.expect_answer(member);
+}
+
+impl Broker {
+    /// Takes a read that the gate of `by` has refused to another member; false if enough have. The
+    /// route stays, or any stranger could move it.
+    pub(super) fn try_another_gate(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        by: PeerId,
+        id: &ActionId,
+    ) -> bool {
+        let now = cx.now.monotonic;
+        let Some(again) = self.requests.turned_away(now, id, REFUSALS) else { return false };
+        let closed = shared.routing.health.closed(now, id.group);
+        let mut others =
+            (1..ROUTES).map(|step| route_after((cx.group(), id.group), by.seat(), step));
+        let seat = others.find(|seat| !closed[seat.index()]).unwrap_or(by.seat());
+        self.requests.went_by(id, seat);
+        send_by(cx, shared, (id.group, seat), again);
+        true
+    }
+}

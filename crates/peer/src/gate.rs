@@ -1,0 +1,239 @@
+//! The custodian's gate: who is served which account, and which records of history (A).
+//!
+//! Orders never come this way. An owner's read is judged by its pass alone. That of a granted key
+//! needs the ledger, and waits for a moment at which the ledger is not at work.
+
+use crate::outbox::Asker;
+use crate::outbox::links::Priority;
+use crate::peer::Peer;
+use crate::wire::{PeerMessage, PrivateRead};
+use harbourline_types::{
+    Account, Credentials, Disclosure, Extract, Fetch, Input, Micros, Pass, PeerId, Query, Reason,
+    Record, Scope, Seat, Select, Sight,
+};
+
+/// Questions that may wait for the ledger. More are turned away as an overload.
+const MAX_WAITING: usize = 4096;
+/// After this long they hold up the peer until the ledger's commit is done.
+const LONGEST_WAIT: Micros = 250_000;
+
+enum Question {
+    Read(PrivateRead),
+    Fetch { token: u64, fetch: Fetch, sight: Sight },
+}
+
+/// A question that stands if `key` may read all of `accounts`.
+struct Waiting {
+    from: PeerId,
+    key: Account,
+    accounts: Vec<Account>,
+    question: Question,
+}
+
+#[derive(Default)]
+pub struct Gate {
+    /// What three members have said, as of the ledger's last revision.
+    pub disclosure: Disclosure,
+    waiting: Vec<Waiting>,
+    waiting_since: Micros,
+}
+
+impl Peer {
+    /// Whether the holder of `pass`, or anyone, may see all that this group has.
+    fn sees_all(&self, pass: Option<&Pass>) -> bool {
+        let (Disclosure { is_public, auditors }, committee) =
+            (&self.shared.gate.disclosure, self.member.replica.committee());
+        let is_custodian = |key| Seat::ALL.into_iter().any(|seat| committee.key(seat) == Some(key));
+        let key = pass.filter(|pass| pass.leave.account.is_none()).map(|pass| pass.leave.key);
+        let is_named = key.is_some_and(|key| auditors.contains(&key) || is_custodian(key));
+        !self.cx.genesis.guards_accounts()
+            || (*is_public || is_named) && self.member.replica.is_caught_up()
+    }
+
+    fn check_pass(
+        &mut self,
+        from: PeerId,
+        pass: Option<&Pass>,
+        asked: impl FnOnce() -> Scope,
+    ) -> Result<(), Reason> {
+        let Some(pass) = pass.filter(|_| !self.sees_all(None)) else { return Ok(()) };
+        if !pass.leave.is_current(self.member.replica.wall_time(self.cx.now.monotonic)) {
+            return Err(Reason::BadPass);
+        }
+        self.shared.admission.check_pass(&mut self.cx, (Asker::Peer(from), from), pass, asked)
+    }
+
+    /// Handles a broker's read of accounts.
+    pub(crate) fn read_asked(&mut self, from: PeerId, asked: PrivateRead) {
+        let PrivateRead { read, pass, follows } = &asked;
+        if read.id.group != self.cx.group()
+            || !self.screen(Asker::Peer(from), &Input::Read(read.clone()))
+        {
+            return;
+        }
+        let (pass, accounts) = (pass.clone(), read.query.accounts().to_vec());
+        let scope = || Scope::of_read(read.id.group, &read.query, *follows);
+        match self.check_pass(from, pass.as_ref(), scope) {
+            Ok(()) if self.sees_all(pass.as_ref()) => self.let_in(from, Question::Read(asked)),
+            Ok(()) => self.judge(from, pass, accounts, Question::Read(asked)),
+            Err(reason) => self.keep_out(from, Question::Read(asked), reason),
+        }
+    }
+
+    /// Handles a broker's request for history.
+    pub(crate) fn fetch_asked(
+        &mut self,
+        from: PeerId,
+        (token, fetch): (u64, Fetch),
+        credentials: Credentials,
+    ) {
+        let pass = credentials.pass.as_ref();
+        let checked = self.check_pass(from, pass, || Scope::of_fetch(&fetch));
+        let sight = checked.and_then(|()| match self.sees_all(pass) {
+            true => Ok(Sight::whole()),
+            false => self.sight_of(from, &credentials),
+        });
+        let question = |sight| Question::Fetch { token, fetch: fetch.clone(), sight };
+        let sight = match sight {
+            Ok(sight) if sight.is_whole => return self.let_in(from, question(sight)),
+            Ok(sight) => sight,
+            Err(reason) => return self.keep_out(from, question(Sight::default()), reason),
+        };
+        let account = match (&fetch.select, pass) {
+            (Select::Commits(_) | Select::Part { .. }, _) => {
+                return self.keep_out(from, question(sight), Reason::Private);
+            }
+            (Select::Account { account, .. }, _) => *account,
+            (Select::Deltas { .. } | Select::Public { .. }, _) | (_, None) => {
+                return self.let_in(from, question(sight));
+            }
+            (_, Some(pass)) => pass.leave.account.unwrap_or(pass.leave.key),
+        };
+        let question = question(Sight { account: Some(account), ..sight });
+        self.judge(from, credentials.pass, vec![account], question);
+    }
+
+    /// What a signed request and certified records open.
+    fn sight_of(&mut self, from: PeerId, credentials: &Credentials) -> Result<Sight, Reason> {
+        let Credentials { request, records, .. } = credentials;
+        let (mut sight, ours) = (Sight::default(), self.cx.group());
+        self.shared.admission.pay_for_checks(&mut self.cx, from, credentials)?;
+        let verifier = self.member.replica.verifier();
+        if !verifier.all_valid(request.as_deref()) || !verifier.all_valid(records) {
+            return Err(Reason::BadPass);
+        }
+        sight.actions.extend(request.iter().flat_map(|it| it.request.identified()).map(|it| it.0));
+        for shown in records.iter().flat_map(Extract::decoded) {
+            match shown {
+                (_, Record::Filled(filled)) => sight.places.extend(filled.proof),
+                (at, Record::Duplicate(retry)) if at.group == ours => {
+                    _ = sight.actions.insert(retry.first)
+                }
+                _ => {}
+            }
+        }
+        Ok(sight)
+    }
+
+    fn judge(
+        &mut self,
+        from: PeerId,
+        pass: Option<Pass>,
+        accounts: Vec<Account>,
+        question: Question,
+    ) {
+        let reaches = |pass: &Pass| {
+            pass.leave.account.is_none_or(|only| accounts.iter().all(|account| *account == only))
+        };
+        let Some(key) = pass.filter(reaches).map(|pass| pass.leave.key) else {
+            return self.not_granted(from, question);
+        };
+        let gate = &mut self.shared.gate;
+        if accounts.iter().all(|account| *account == key) {
+            self.let_in(from, question);
+        } else if gate.waiting.len() >= MAX_WAITING {
+            self.keep_out(from, question, Reason::Overloaded);
+        } else {
+            if gate.waiting.is_empty() {
+                gate.waiting_since = self.cx.now.monotonic;
+            }
+            gate.waiting.push(Waiting { from, key, accounts, question });
+        }
+    }
+
+    /// Judges the questions of granted keys. The end of a commit always brings a turn.
+    pub(crate) fn tend_gate(&mut self) {
+        let (gate, replica) = (&mut self.shared.gate, &self.member.replica);
+        let can_wait = self.cx.now.monotonic < gate.waiting_since + LONGEST_WAIT;
+        if gate.waiting.is_empty() || replica.is_executing() && can_wait {
+            return;
+        }
+        let (waiting, ledger) = (std::mem::take(&mut gate.waiting), replica.machine());
+        let (granted, others): (Vec<_>, Vec<_>) = waiting.into_iter().partition(|it| {
+            replica.is_caught_up()
+                && it.accounts.iter().all(|account| ledger.may_read(account, &it.key))
+        });
+        drop(ledger);
+        granted.into_iter().for_each(|it| self.let_in(it.from, it.question));
+        others.into_iter().for_each(|it| self.not_granted(it.from, it.question));
+    }
+
+    /// A fetch of single records still gets what its other credentials open.
+    fn not_granted(&mut self, from: PeerId, question: Question) {
+        match question {
+            Question::Fetch { token, fetch, sight }
+                if !matches!(fetch.select, Select::Account { .. })
+                    && self.member.replica.is_caught_up() =>
+            {
+                let sight = Sight { account: None, ..sight };
+                self.let_in(from, Question::Fetch { token, fetch, sight });
+            }
+            _ => self.keep_out(from, question, Reason::Private),
+        }
+    }
+
+    fn let_in(&mut self, from: PeerId, question: Question) {
+        let (cx, shared, asker) = (&mut self.cx, &mut self.shared, Asker::Peer(from));
+        match question {
+            Question::Read(PrivateRead { read, follows, .. }) => {
+                // A broker of this group has its commits already.
+                if let Query::Balances(accounts) = &read.query
+                    && let [account] = accounts[..]
+                    && follows
+                    && !cx.is_mate(from)
+                {
+                    shared.feeds.viewers.open(cx.now.monotonic, (cx.group(), account), asker);
+                }
+                shared.admission.push(asker, Input::Read(read));
+            }
+            Question::Fetch { token, fetch, sight } => {
+                let member = &mut self.member;
+                member.searches.serve(
+                    cx,
+                    &mut shared.admission,
+                    &member.cache,
+                    (from, token),
+                    fetch,
+                    sight,
+                );
+            }
+        }
+    }
+
+    /// A member that is behind may lack a grant as well as a revocation, so it says neither yes nor no.
+    fn keep_out(&mut self, from: PeerId, question: Question, reason: Reason) {
+        let reason = if self.member.replica.is_caught_up() { reason } else { Reason::CatchingUp };
+        match question {
+            Question::Read(PrivateRead { read, .. }) => {
+                self.shared.turn_away(&mut self.cx, Asker::Peer(from), &Input::Read(read), reason);
+            }
+            Question::Fetch { token, .. } => {
+                let message = match reason {
+                    Reason::Private | Reason::BadPass => PeerMessage::Denied { token, reason },
+                    _ => PeerMessage::Busy { token },
+                };
+                self.cx.send(from, Priority::Urgent, &message);
+            }
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! What strangers and rival brokers can learn of an account (A), when they ask in any way at all.
+
+use crate::*;
+use harbourline_client::{Access, Event, Reader, Trader, Unserved};
+use harbourline_fuzz::Wire;
+use harbourline_peer::wire::{PeerMessage, PrivateRead, decode_frame};
+use harbourline_types::fixture::{peer_key, trader_key};
+use harbourline_types::{
+    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Feed, Fetch, Input,
+    Mention, Pass, Reason, Request, Select, Stamp, Topic, Which, codec,
+};
+use std::collections::BTreeMap;
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+/// A broker that no route passes through.
+const RIVAL: PeerId = PeerId(11);
+const PRIVATE: Unserved = Unserved::Rejected(Reason::Private);
+
+fn guarded() -> Net {
+    Net::guarded(3, &[BROKER], BTreeMap::new())
+}
+
+fn account(trader: u64) -> Account {
+    trader_key(trader).public()
+}
+
+fn names_a_trader(bytes: &[u8]) -> bool {
+    bytes.windows(32).any(|some| some == account(0).0 || some == account(1).0)
+}
+
+fn reader(key: u64, owner: u64) -> Access {
+    let trader = Trader::delegated(trader_key(key), account(owner));
+    Access { reader: Some(Reader::Key(trader)), ..Access::default() }
+}
+
+fn pass(net: &Net, trader: u64, broker: PeerId) -> Pass {
+    Trader::new(trader_key(trader)).pass(
+        net.genesis.id(),
+        (broker, net.now().wall + 60_000),
+        Tag([1; 16]),
+    )
+}
+
+fn read_as(net: &mut Net, access: &Access, query: Query) -> Result<Reply, Unserved> {
+    let ticket = net.client.read(net.now(), BASE, query, Options::default()).unwrap();
+    net.client.show(ticket, access);
+    net.reply(ticket).expect("a read is answered or refused")
+}
+
+fn balance_as(net: &mut Net, access: &Access) -> Result<Reply, Unserved> {
+    read_as(net, access, Query::Balances(vec![account(0)]))
+}
+
+fn fetch_as(net: &mut Net, access: &Access, fetch: Fetch) -> Result<Reply, Unserved> {
+    let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+    net.client.show(ticket, access);
+    net.reply(ticket).expect("a fetch is answered or refused")
+}
+
+/// Trader 0 sells to trader 1, and keeps some on offer. Gives the offer.
+fn trade(net: &mut Net) -> ActionId {
+    let offer = rest(net, 0, Side::Sell, 10, 9);
+    let (bought, _) = act(net, 1, order(limit(0, Side::Buy, 10, 2), TimeInForce::Ioc));
+    assert_eq!(bought.fills.len(), 1);
+    net.run(300);
+    offer
+}
+
+/// Keeps every frame that `to` gets from another peer.
+fn overhear(net: &mut Net, to: PeerId) -> Rc<RefCell<Vec<Bytes>>> {
+    let frames = Rc::new(RefCell::new(Vec::new()));
+    let kept = frames.clone();
+    net.tap = Box::new(move |wire, frame| {
+        if matches!(wire, Wire::Peers { to: receiver, .. } if receiver == to) {
+            kept.borrow_mut().push(frame.clone());
+        }
+        vec![frame]
+    });
+    frames
+}
+
+fn account_queries() -> [Query; 5] {
+    let owner = account(0);
+    [
+        Query::Balances(vec![account(2), owner]),
+        Query::Holdings(vec![owner]),
+        Query::OpenOrders { owner, after: None, limit: 9 },
+        Query::Orders { owner, which: Which::Page { after: None, limit: 9 } },
+        Query::Keys(owner),
+    ]
+}
+
+/// Every way to ask for each of the first commits of the two groups that trade.
+fn all_fetches(offer: ActionId) -> Vec<Fetch> {
+    let selects = [
+        Select::Commits(9),
+        Select::Part { first: 0 },
+        Select::Account { account: account(0), commits: 9 },
+        Select::Mentions { mention: Mention::Order(offer), seat: None },
+        Select::Public { claims_on: Some(offer) },
+    ];
+    let by_index =
+        (0..8).flat_map(|n| [Select::Records(vec![n]), Select::Among((0..=n).collect())]);
+    let selects: Vec<_> = selects.into_iter().chain(by_index).collect();
+    let commits = [BASE, GroupId(1)].into_iter().flat_map(|group| (1..14).map(move |h| (group, h)));
+    let each = |(group, height)| {
+        selects.iter().cloned().map(move |select| Fetch { group, height, select })
+    };
+    commits.flat_map(each).collect()
+}
+
+/// The owner subscribes, and reads as every follower does.
+fn follow(net: &mut Net, access: &Access) {
+    net.client.subscribe(Topic { group: BASE, feed: Feed::Account(account(0)) });
+    balance_as(net, access).unwrap();
+}
+
+/// How many updates of its stream the client gets from one payment to trader 0.
+fn updates_from_a_payment(net: &mut Net) -> usize {
+    net.events.clear();
+    act(net, 2, Action::Transfer { to: account(0), amount: 1 });
+    net.run(300);
+    net.events.iter().filter(|(_, event)| matches!(event, Event::Feed { .. })).count()
+}
+
+#[test]
+fn a_rival_broker_gets_nothing_from_the_custodians() {
+    let mut net = guarded();
+    let offer = trade(&mut net);
+    let heard = overhear(&mut net, RIVAL);
+    let say = |net: &mut Net, group: GroupId, message: PeerMessage| {
+        let to = PeerId::new(group, MEMBER.seat());
+        net.inject(Wire::Peers { from: RIVAL, to }, codec::encode(&message).into());
+        net.run(3);
+    };
+    let mut forged = pass(&net, 2, RIVAL);
+    forged.leave.key = account(0);
+    let as_custodian = Trader::new(peer_key(RIVAL));
+    let as_custodian =
+        as_custodian.pass(net.genesis.id(), (RIVAL, net.now().wall + 60_000), Tag([1; 16]));
+    let passes = [
+        None,
+        Some(pass(&net, 2, RIVAL)),
+        Some(pass(&net, 0, BROKER)),
+        Some(forged),
+        Some(as_custodian),
+    ];
+    for pass in passes {
+        for (number, query) in (0..).zip(account_queries()) {
+            let read = free_read(number, query);
+            let asked = PrivateRead { read: read.clone(), pass: pass.clone(), follows: true };
+            say(&mut net, BASE, PeerMessage::ReadAs(asked.into()));
+            say(&mut net, BASE, PeerMessage::Input(Input::Read(read.clone())));
+            say(&mut net, BASE, PeerMessage::Claim(Input::Read(read)));
+        }
+        for fetch in all_fetches(offer) {
+            let credentials = Some(Credentials { pass: pass.clone(), ..Default::default() }.into());
+            say(&mut net, fetch.group, PeerMessage::Fetch { token: 1, fetch, credentials });
+        }
+    }
+    let topic = Topic { group: BASE, feed: Feed::Account(account(0)) };
+    say(&mut net, BASE, PeerMessage::Subscribe(vec![topic]));
+    trade(&mut net);
+
+    assert!(!heard.borrow().iter().any(|frame| names_a_trader(frame)));
+    let messages = heard.take().into_iter().flat_map(|frame| decode_frame(&frame).unwrap());
+    let is_served = |it: &PeerMessage| matches!(it, PeerMessage::Fetched { extracts, .. } if !extracts.is_empty());
+    assert!(messages.filter(is_served).count() > 10, "public records are served");
+}
+
+#[test]
+fn a_stranger_at_the_owners_broker_gets_nothing_and_moves_no_route() {
+    let mut net = guarded();
+    let offer = trade(&mut net);
+    follow(&mut net, &reader(0, 0));
+    let (stranger, moves) = (net.connect(BROKER), counter(&net, BROKER, "route_moves"));
+    let topic = Topic { group: BASE, feed: Feed::Account(account(0)) };
+    net.say(BROKER, stranger, &[ClientMessage::Subscribe(topic)]);
+    // A custodian has seen the owner's pass, but not its secret.
+    let overheard = Pass { secret: None, ..pass(&net, 0, BROKER) };
+    for (n, pass) in (0..).zip([None, Some(pass(&net, 2, BROKER)), Some(overheard)]) {
+        for (m, query) in
+            (0..).zip(account_queries().into_iter().chain([Query::Balances(vec![account(0)])]))
+        {
+            let (read, pass) = (free_read(10 * n + m, query), pass.clone().map(Box::new));
+            net.say(BROKER, stranger, &[ClientMessage::ReadAs { read, pass, follows: true }]);
+        }
+        for fetch in all_fetches(offer) {
+            let credentials = Credentials { pass: pass.clone(), ..Default::default() }.into();
+            net.say(BROKER, stranger, &[ClientMessage::FetchAs { token: 1, fetch, credentials }]);
+            net.run(3);
+        }
+    }
+    // It learns an action's id, and waits for that as for a read of its own.
+    let id = net.submit(0, Action::Cancel { order: offer }, Options::default());
+    net.say(BROKER, stranger, &[ClientMessage::Read(Read { id, query: Query::Health })]);
+    net.outcome(id).unwrap();
+
+    assert_eq!(updates_from_a_payment(&mut net), 1, "the owner's stream flows");
+    assert!(!names_a_trader(&codec::encode(&net.heard[&stranger])));
+    let refused =
+        net.heard[&stranger].iter().filter(|it| matches!(it, BrokerMessage::Rejected { .. }));
+    assert_eq!((refused.count(), counter(&net, BROKER, "route_moves")), (18, moves));
+}
+
+#[test]
+fn a_gateway_sees_nothing_of_what_an_owner_reads() {
+    let mut net = guarded();
+    trade(&mut net);
+    let heard = overhear(&mut net, GATEWAY);
+    follow(&mut net, &reader(0, 0));
+    let Ok(Reply::Reading(Reading::Balances(own), _)) = balance_as(&mut net, &reader(0, 0)) else {
+        panic!()
+    };
+    let select = Select::Account { account: account(0), commits: 9 };
+    fetch_as(&mut net, &reader(0, 0), Fetch { group: BASE, height: own[0].height, select })
+        .unwrap();
+    assert!(!heard.borrow().iter().any(|frame| names_a_trader(frame)));
+}
+
+#[test]
+fn a_granted_key_reads_and_follows_until_it_is_revoked() {
+    let (mut net, key) = (guarded(), account(3));
+    assert_eq!(balance_as(&mut net, &reader(3, 0)).unwrap_err(), PRIVATE);
+    act(&mut net, 0, Action::GrantKey { key });
+    follow(&mut net, &reader(3, 0));
+    assert_eq!(updates_from_a_payment(&mut net), 1);
+    assert_eq!(read_as(&mut net, &reader(3, 0), Query::Keys(account(1))).unwrap_err(), PRIVATE);
+
+    act(&mut net, 0, Action::RevokeKey { key });
+    net.run(300);
+    assert_eq!(updates_from_a_payment(&mut net), 0);
+    assert_eq!(balance_as(&mut net, &reader(3, 0)).unwrap_err(), PRIVATE);
+}
+
+#[test]
+fn one_member_that_refuses_or_is_silent_keeps_no_owner_out() {
+    let mut net = guarded();
+    net.tap = Box::new(|wire, frame| {
+        let mut messages = decode_frame(&frame).into_iter().flatten();
+        match (wire, messages.find(|it| matches!(it, PeerMessage::Extracts(_)))) {
+            (Wire::Peers { from: MEMBER, to: BROKER }, Some(PeerMessage::Extracts(extracts))) => {
+                let ids = extracts[0].decoded().filter_map(|(_, it)| it.subject()).collect();
+                vec![codec::encode(&PeerMessage::Rejected { ids, reason: Reason::Private }).into()]
+            }
+            _ => vec![frame],
+        }
+    });
+    balance_as(&mut net, &reader(0, 0)).unwrap();
+    assert_eq!(net.client.resent(), 0);
+    net.silent.insert(MEMBER);
+    follow(&mut net, &reader(0, 0));
+    // Another broker brought that answer. A follower reads again every 2 s.
+    net.run(2_000);
+    balance_as(&mut net, &reader(0, 0)).unwrap();
+    assert_eq!(updates_from_a_payment(&mut net), 1);
+    assert_eq!(balance_as(&mut net, &reader(2, 0)).unwrap_err(), PRIVATE);
+}
+
+#[test]
+fn a_signed_request_alone_gets_its_first_answer_again() {
+    let mut net = guarded();
+    rest(&mut net, 0, Side::Sell, 10, 9);
+    let buy = vec![(7, order(limit(0, Side::Buy, 10, 2), TimeInForce::Ioc))];
+    let stamp = Some(Stamp { time: net.now().wall, session: 1, sequence: 1 });
+    let request =
+        Request { stamp, ..Request::new(account(1), GroupId(1), net.now().wall + 9_000, buy) };
+    let signed = Arc::new(request.sign(net.genesis.id(), &trader_key(1)));
+    // The second try finds its answer in memory, the third on disk, and the fourth is too late.
+    for pause in [0, 10, 4_000, 6_000] {
+        net.run(pause);
+        act(&mut net, 2, order(limit(0, Side::Buy, 1, 1), TimeInForce::Gtc));
+        net.events.clear();
+        let ids = net.client.submit_signed(net.now(), signed.clone(), Options::default()).unwrap();
+        let Some((_, Outcome::Answered(answer))) = net.outcome(ids[0]) else {
+            panic!("after {pause}")
+        };
+        assert_eq!(answer.fills.len(), 1);
+    }
+}
+
+#[test]
+fn it_takes_three_members_to_open_a_group_to_everyone_or_to_an_auditor() {
+    let word = |is_public, auditors: &[u64]| Disclosure {
+        is_public,
+        auditors: auditors.iter().copied().map(account).collect(),
+    };
+    let open = |words: [Disclosure; 3]| {
+        // The spare is one of the three.
+        let mut net = Net::guarded(3, &[BROKER], (1..).map(PeerId).zip(words).collect());
+        trade(&mut net);
+        [Access::default(), reader(2, 2), reader(3, 3)].map(|access| {
+            let whole = Fetch { group: BASE, height: 1, select: Select::Commits(1) };
+            let elsewhere = Fetch { group: GroupId(1), ..whole.clone() };
+            assert_eq!(fetch_as(&mut net, &access, elsewhere).unwrap_err(), PRIVATE);
+            let is_served = fetch_as(&mut net, &access, whole).is_ok();
+            assert_eq!(balance_as(&mut net, &access).is_ok(), is_served);
+            is_served
+        })
+    };
+    assert_eq!(open([word(true, &[]), word(true, &[]), word(false, &[])]), [false; 3]);
+    assert_eq!(open([word(true, &[]), word(true, &[]), word(true, &[])]), [true; 3]);
+    assert_eq!(
+        open([word(false, &[2, 3]), word(false, &[2, 3]), word(false, &[2])]),
+        [false, true, false]
+    );
+}

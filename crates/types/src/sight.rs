@@ -1,0 +1,130 @@
+//! Which questions and records are public, and whose the others are (A1).
+
+use crate::{
+    Account, ActionId, Envelope, Genesis, Mention, Message, PanelStep, PublicKey, Query, Record,
+    RecordRef, Step,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Auditors that one member may name.
+pub const MAX_AUDITORS: usize = 64;
+
+/// Who may read all of a group's accounts and commits: one member's word, or that of three (A4).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disclosure {
+    pub is_public: bool,
+    pub auditors: Vec<PublicKey>,
+}
+
+impl Genesis {
+    /// Whether reading an account may take a pass.
+    pub fn guards_accounts(&self) -> bool {
+        !self.test_network
+    }
+}
+
+impl Query {
+    /// The accounts that its answer would show.
+    pub fn accounts(&self) -> &[Account] {
+        match self {
+            Query::Balances(accounts) | Query::Holdings(accounts) => accounts,
+            Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } | Query::Keys(owner) => {
+                std::slice::from_ref(owner)
+            }
+            Query::Health
+            | Query::Fate(_)
+            | Query::Book { .. }
+            | Query::Handovers(_)
+            | Query::Header(_)
+            | Query::Locks => &[],
+        }
+    }
+}
+
+impl Record {
+    /// Whether anyone may fetch it. None of these names an account.
+    pub fn is_public(&self) -> bool {
+        match self {
+            Record::Sent(Envelope { message, .. }) => match message {
+                Message::Fill(_, step) => matches!(step, Step::Ready(_) | Step::Refused(_)),
+                other => matches!(other.panel_step(), Some(PanelStep::Accepted(..))),
+            },
+            Record::Claimed(_)
+            | Record::Depth(_)
+            | Record::Gone(_)
+            | Record::Aborted { .. }
+            | Record::PairAborted { .. }
+            | Record::Handover(_)
+            | Record::Rules(_)
+            | Record::Round(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it is in `account`'s history, or tells of something that the account asked for.
+    fn belongs_to(&self, account: &Account) -> bool {
+        match self {
+            Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } => {
+                signed.request.owner == *account
+            }
+            Record::Refused { owner, .. }
+            | Record::NothingToCancel { owner, .. }
+            | Record::Acknowledged { owner, .. }
+            | Record::StopDone { owner, .. }
+            | Record::Stopped { owner, .. } => owner == account,
+            Record::Duplicate(duplicate) => duplicate.owner == *account,
+            Record::Effects(effects) => effects.owner == *account,
+            Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) => {
+                open.legs.iter().any(|leg| leg.claimant.owner == *account)
+            }
+            Record::Sent(Envelope { message: Message::Fill(_, Step::Granted(trades)), .. }) => {
+                trades.iter().any(|trade| trade.claimant.owner == *account)
+            }
+            other => other.concerns(account),
+        }
+    }
+}
+
+/// What one asker may see of a group's history, beyond the public records.
+#[derive(Clone, Debug, Default)]
+pub struct Sight {
+    pub is_whole: bool,
+    pub account: Option<Account>,
+    pub actions: BTreeSet<ActionId>,
+    pub places: BTreeSet<RecordRef>,
+}
+
+impl Sight {
+    pub fn whole() -> Sight {
+        Sight { is_whole: true, ..Sight::default() }
+    }
+
+    pub fn shows(&self, at: RecordRef, record: &Record) -> bool {
+        self.is_whole
+            || record.is_public()
+            || self.account.is_some_and(|account| record.belongs_to(&account))
+            || self.places.contains(&at)
+            || self.shows_action_in(at, record)
+    }
+
+    fn shows_action_in(&self, at: RecordRef, record: &Record) -> bool {
+        let is_ours = |id: ActionId| self.actions.contains(&id);
+        match record {
+            _ if self.actions.is_empty() || record.reading().is_some() => false,
+            Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } => {
+                signed.request.identified().any(|(id, _)| is_ours(id))
+            }
+            Record::Effects(effects) => is_ours(effects.id),
+            // Anyone can send a cancel that names the order.
+            Record::NothingToCancel { id, .. } => is_ours(*id),
+            _ => {
+                let mut is_shown = record.subject().is_some_and(is_ours);
+                record.for_each_mention(at.group, |mention| {
+                    is_shown |= matches!(mention, Mention::Order(id) if is_ours(id));
+                });
+                is_shown
+            }
+        }
+    }
+}
