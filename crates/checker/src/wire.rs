@@ -140,7 +140,12 @@ formats! {
         Passing,
         Trickled { id: Id, from: Key, to: Key, amount: u64 },
         Pooled { owner: Key, transfers: u64, amount: u64 },
+        Tape(Vec<TapeEntry>),
     }
+    #[derive(Copy)] pub struct TapeEntry {
+        pub order: Id, pub limit: Limit, pub rests: bool, pub filled: u64, pub trade: Option<TapeTrade>,
+    }
+    #[derive(Copy)] pub struct TapeTrade { pub fill: FillId, pub price: u64, pub lots: u64, pub is_claimant: bool }
     #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
     #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }

@@ -247,6 +247,10 @@ fn records() -> Vec<Record> {
         })),
         Record::Trickled { id, from: owner, to: party(1, 0).owner, amount: 1 },
         Record::Pooled { owner, transfers: 300, amount: 301 },
+        Record::Tape(Vec::from(
+            [Some(TapeTrade { fill, price: 6000, lots: 1, is_claimant: true }), None]
+                .map(|trade| TapeEntry { order: id, limit: LIMIT, rests: true, filled: 2, trade }),
+        )),
     ]
 }
 

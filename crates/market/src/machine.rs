@@ -138,6 +138,7 @@ impl Machine for Exchange {
         self.resume_actions(out);
         self.tend_markets(out);
         self.publish_gone(out);
+        self.scratch.tape.publish(out);
         self.engine.end_commit(out);
         self.show_pools(out);
         self.accounts.chain(out);

@@ -53,11 +53,14 @@ impl Exchange {
         self.credit_own_offers(fill);
         self.note_finished(&filled.terms);
         if let Some(order) = self.taker_in(fill) {
-            let taker = self.taker_mut(&order);
+            let taker = self.core.takers.get_mut(&order).expect("its fill is open");
             if filled.stage == FillStage::Certified {
                 (taker.fills, taker.filled) = (Vec::new(), 0);
             }
             if !taker.answered {
+                if order.group == self.group && filled.stage != FillStage::PairSettled {
+                    self.scratch.tape.taker_traded(taker, &filled.terms);
+                }
                 taker.fills.push(at);
                 taker.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
             }
@@ -92,7 +95,7 @@ impl Exchange {
         hold.brimming = filled.terms.trades.len() >= MAX_TRADES || hold.noted.more;
         let mut fees = BTreeMap::new();
         for trade in &filled.terms.trades {
-            if let Some((payer, fee, amount)) = self.pay_for(trade) {
+            if let Some((payer, fee, amount)) = self.pay_for(fill, trade) {
                 fees.entry(payer.order).or_insert((payer.owner, fee.to, 0)).2 += amount;
             }
             self.print(fill, at, trade);
@@ -112,12 +115,12 @@ impl Exchange {
     }
 
     /// Moves this group's asset for one trade. Returns the fee that was paid, if any.
-    fn pay_for(&mut self, trade: &Trade) -> Option<(Party, Fee, Atoms)> {
+    fn pay_for(&mut self, fill: FillId, trade: &Trade) -> Option<(Party, Fee, Atoms)> {
         let (payer, payee, side) = match self.half(trade.market).0 {
             side if side == trade.side => (trade.claimant, trade.offer, side),
             side => (trade.offer, trade.claimant, side),
         };
-        let (owner, before, fee) = self.use_up(&payer.order, trade);
+        let (owner, before, fee) = self.use_up(&payer.order, (fill, trade));
         let escrow = |lots| money::escrow(&self.genesis, &Limit { lots, ..before }, fee.as_ref());
         self.accounts.unlock(owner, escrow(before.lots) - escrow(before.lots - trade.lots));
         let paid = self.market(trade.market).cost(side, trade.price, trade.lots);
@@ -132,8 +135,13 @@ impl Exchange {
     }
 
     /// Takes a trade's lots off the order that pays. Returns what its escrow stood for before.
-    fn use_up(&mut self, order: &ActionId, trade: &Trade) -> (AccountNo, Limit, Option<Fee>) {
+    fn use_up(
+        &mut self,
+        order: &ActionId,
+        (fill, trade): (FillId, &Trade),
+    ) -> (AccountNo, Limit, Option<Fee>) {
         if let Some(slot) = self.slot_of(order) {
+            self.scratch.tape.offer_traded(*order, &self.offers[slot], fill, trade);
             return self.offers.update(slot, |offer| {
                 assert!(trade.lots <= offer.unreserved(), "fills never exceed an offer's size");
                 let before = offer.limit(offer.remaining());

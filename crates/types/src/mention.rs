@@ -30,6 +30,7 @@ impl Record {
             Record::Escrowed(receipt) => order(receipt.id),
             Record::Completed(completed) => order(completed.id),
             Record::Closed(closed) => order(closed.order),
+            Record::Tape(entries) => entries.iter().for_each(|entry| order(entry.order)),
             Record::Claimed(claimed) => order(claimed.offer),
             Record::Refused { id, .. }
             | Record::Closing { order: id, .. }

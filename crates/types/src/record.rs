@@ -160,6 +160,8 @@ pub enum Record {
         transfers: u64,
         amount: Atoms,
     },
+    /// What this commit did to orders that have been claimed or have traded, for anyone to see (A6).
+    Tape(Vec<crate::TapeEntry>),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).

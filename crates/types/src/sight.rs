@@ -52,6 +52,7 @@ impl Record {
             },
             Record::Claimed(_)
             | Record::Depth(_)
+            | Record::Tape(_)
             | Record::Gone(_)
             | Record::Aborted { .. }
             | Record::PairAborted { .. }

@@ -24,7 +24,7 @@ pub enum Form {
 /// The fields that each kind of JSON file is known by.
 const FIELDS: [(Form, &[&str]); 4] = [
     (Form::Certificate, &["network", "records", "fills"]),
-    (Form::Proof, &["network", "records", "proof", "order", "claimant"]),
+    (Form::Proof, &["network", "records", "proof", "order", "claimant", "public"]),
     (Form::ServedFill, &["at", "evidence", "fill", "trades"]),
     (Form::Accusation, &["evidence", "lineage", "inputs"]),
 ];

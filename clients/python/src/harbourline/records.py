@@ -631,6 +631,28 @@ class Pooled:
     amount: int
 
 
+@struct
+class TapeTrade:
+    fill: FillId
+    price: int
+    lots: int
+    is_claimant: bool
+
+
+@struct
+class TapeEntry:
+    order: Id
+    limit: Limit
+    rests: bool
+    filled: int
+    trade: TapeTrade | None
+
+
+@struct
+class Tape:
+    entries: tuple[TapeEntry, ...]
+
+
 Record = (
     SignedRequest
     | Escrowed
@@ -667,6 +689,7 @@ Record = (
     | Passing
     | Trickled
     | Pooled
+    | Tape
 )
 
 

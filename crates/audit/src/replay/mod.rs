@@ -12,6 +12,7 @@ mod replacing;
 mod settling;
 mod stops;
 mod streams;
+mod tape;
 
 use crate::{
     GroupReport, GroupSummary, Network, Violation,
@@ -43,6 +44,7 @@ pub(crate) struct Replay {
     fills: fills::Fills,
     awaited: answers::Awaited,
     streams: streams::Streams,
+    tape: tape::Tape,
     evidence: Evidence,
     report: GroupReport,
 }
@@ -66,6 +68,7 @@ impl Replay {
             fills: Default::default(),
             awaited: Default::default(),
             streams: Default::default(),
+            tape: Default::default(),
             evidence: Evidence::default(),
             report: GroupReport {
                 group,
@@ -94,7 +97,11 @@ impl Replay {
         }
         self.actions.client_ids.forget_old(self.time);
         self.actions.forget_old(self.time.saturating_sub(self.grace()));
-        self.accounts.end_commit().map_err(|fault| fault.in_commit(header.group, header.height))
+        let taped = self.tape.end_commit(self.rules >= tape::SINCE);
+        self.accounts
+            .end_commit()
+            .and(taped)
+            .map_err(|fault| fault.in_commit(header.group, header.height))
     }
 
     fn begin(&mut self, header: &Header) -> Check {
@@ -165,6 +172,7 @@ impl Replay {
                 self.rules = rules;
                 Ok(())
             }
+            Record::Tape(entries) => entries.iter().try_for_each(|entry| self.tape.lists(entry)),
             Record::Gone(offers) => offers.iter().try_for_each(|gone| self.gone(gone)),
             Record::Released { order, .. } => self.release_escrow(order),
             Record::Bonded { id, owner, amount, until } => self.bonded(id, owner, amount, until),

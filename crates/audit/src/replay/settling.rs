@@ -13,6 +13,7 @@ use harbourline_types::{
 impl Replay {
     pub(super) fn filled(&mut self, filled: Filled) -> Check {
         let id = filled.terms.fill;
+        self.expect_tape(&filled);
         let fill = self.fills.take(id);
         let mut fill = fill.ok_or_else(|| fault!(NoOverfill, "fill {id} holds no size here"))?;
         let result = match filled.stage {
@@ -21,6 +22,29 @@ impl Replay {
         };
         self.keep_or_end(id, fill);
         result
+    }
+
+    /// A wide sweep's trades are on its home's tape when they are certified, and offers' when they settle.
+    fn expect_tape(&mut self, Filled { terms, stage, .. }: &Filled) {
+        for trade in &terms.trades {
+            for party in
+                [trade.claimant, trade.offer].iter().filter(|it| it.order.group == self.group)
+            {
+                let Some(order) = self.orders.get(&party.order) else { continue };
+                let (leg, other_stage) = match order.is_sweep {
+                    true => (trade.leg.into(), FillStage::PairSettled),
+                    false => (0, FillStage::Certified),
+                };
+                if let Some(part) = order.parts.get(leg).filter(|_| *stage != other_stage) {
+                    self.tape.traded(
+                        party.order,
+                        terms.fill,
+                        (trade.price, trade.lots),
+                        &part.limit,
+                    );
+                }
+            }
+        }
     }
 
     fn certified(&mut self, fill: &mut Fill, filled: Filled) -> Check {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use harbourline_client::proof::{Claim, Dated, Detail, End, Finding, Kind, Question, Served};
 use harbourline_client::{CheckedFile, time_text};
-use harbourline_types::{ActionId, Genesis, Limit, MarketId};
+use harbourline_types::{ActionId, Genesis, Limit, MarketId, TapeEntry, TapeTrade};
 use serde_json::json;
 
 #[derive(Subcommand)]
@@ -31,6 +31,9 @@ pub enum Prove {
 pub struct About {
     /// The order's id
     order: ActionId,
+    /// Name no account, as when the key may not read the order's [limit and claims only]
+    #[arg(long)]
+    public: bool,
     #[command(flatten)]
     save: Save,
     #[command(flatten)]
@@ -39,13 +42,17 @@ pub struct About {
 
 impl Prove {
     pub async fn run(self) -> Result<()> {
-        let (kind, About { order, save, online }, claimant) = match self {
+        let (kind, About { order, public, save, online }, claimant) = match self {
             Prove::Limit(about) => (Kind::Limit, about, None),
             Prove::Claims { about, claimant } => (Kind::Claims, about, claimant),
             Prove::Cancel(about) => (Kind::Cancel, about, None),
         };
         let ((client, genesis), file) = (online.connect()?, save.prepare()?);
-        let proof = client.prove(Question { kind, order, claimant }).await;
+        let question = Question { kind, order, claimant };
+        let proof = match public {
+            true => client.prove_publicly(question).await,
+            false => client.prove(question).await,
+        };
         let proof = proof.with_context(|| format!("cannot make the proof for {order}"))?;
         conclude(CheckedFile::proof(&genesis, proof)?, file, (&online, &client)).await
     }
@@ -111,7 +118,17 @@ fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
         }
         report.with("settled", event(settled, "settled").indented())
     });
-    Report::list(each)
+    let each: Vec<_> = each.collect();
+    Report::list(each.into_iter().chain(finding.tape.iter().filter_map(|it| on_tape(names, it))))
+}
+
+fn on_tape(names: &mut Names, entry: &Dated<TapeEntry>) -> Option<Report> {
+    let (TapeTrade { fill, price, lots, .. }, own) = (entry.value.trade?, entry.value.limit);
+    let traded = limit(names, &format!("trade in fill {fill}:"), &Limit { price, lots, ..own });
+    let [.., worst] = names.limit(&own);
+    let report = traded.with("fill", Report::new("", fill.to_string().into()));
+    let report = report.with("limit", Report::new(format!("  limit {worst}"), worst.into()));
+    Some(report.with("settled", event(entry, "settled").indented()))
 }
 
 fn verdict(finding: &Finding) -> &'static str {
@@ -127,7 +144,10 @@ fn verdict(finding: &Finding) -> &'static str {
 
 pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
     let (mut names, order) = (Names::new(genesis), finding.question.order.to_string());
-    let owner = format!("  of the account {}", finding.owner.checksummed());
+    let owner = match finding.owner {
+        Some(owner) => format!("  of the account {}", owner.checksummed()),
+        None => "  of an account that is not shown; its custodians certify its limit".to_owned(),
+    };
     let mut report = show::verified(genesis)
         .with("proof", Report::new("", json!(finding.question.kind)))
         .with("holds", Report::new(verdict(finding), finding.holds.into()))
@@ -141,7 +161,7 @@ pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
     } else if let Some(offer) = &finding.start.value {
         report = report.with("offer", limit(&mut names, "  for", offer));
     }
-    if finding.end.value != End::Refused {
+    if finding.end.value != End::Refused && finding.owner.is_some() {
         report = report.with("start", event(&finding.start, "escrowed"));
     }
     if let Detail::Claims(all) = &finding.detail {

@@ -12,6 +12,8 @@ struct Inquiry<'a> {
     evidence: Evidence,
     /// The seat to ask first, or whichever the broker likes.
     seat: Option<Seat>,
+    /// Whether only a public proof will do.
+    is_public: bool,
 }
 
 impl Inquiry<'_> {
@@ -37,9 +39,18 @@ impl Inquiry<'_> {
 
     async fn pursue(&mut self, question: Question) -> Result<SavedProof, Error> {
         let (genesis, order) = (self.client.genesis(), question.order);
-        let answer = |question, evidence: &_| Finding::of(genesis, question, evidence);
+        // Custodians leave out what this reader may not see, so it then gets no receipt.
+        let (is_public, may_be_private) = (self.is_public, genesis.guards_accounts());
+        let own = |question, evidence: &_| match is_public {
+            true => Finding::public(question, evidence),
+            false => Finding::of(genesis, question, evidence),
+        };
+        let answer = |question, evidence: &_| match own(question, evidence) {
+            Err(ProofError::NoOrder) if may_be_private => Finding::public(question, evidence),
+            found => found,
+        };
         let alone = Question { claimant: None, ..question };
-        self.gather((order.group, Mention::Order(order)), |found| answer(alone, found).is_ok())
+        self.gather((order.group, Mention::Order(order)), |found| own(alone, found).is_ok())
             .await?;
         let (finding, _) = answer(alone, &self.evidence)?;
         if let Some((claimant, offer)) = question.claimant.zip(finding.start.value) {
@@ -48,26 +59,38 @@ impl Inquiry<'_> {
                 self.gather((order.group, Mention::Fill(attempt.fill)), |_| false).await?;
             }
         }
-        Ok(SavedProof::of(genesis, question, &self.evidence)?)
+        Ok(SavedProof::keeping(genesis, answer(question, &self.evidence)?, &self.evidence))
     }
 }
 
 impl Client {
     /// Makes the proof that answers `question`. A member may leave records out, so each is asked in
-    /// turn until the proof is complete.
+    /// turn until the proof is complete. A reader who may not see the order's account gets a public proof.
     pub async fn prove(&self, question: Question) -> Result<SavedProof, Error> {
+        self.inquire(question, false).await
+    }
+
+    /// A proof that names no account, even for a reader who may see more (A6).
+    pub async fn prove_publicly(&self, question: Question) -> Result<SavedProof, Error> {
+        self.inquire(question, true).await
+    }
+
+    async fn inquire(&self, question: Question, is_public: bool) -> Result<SavedProof, Error> {
         let fate = self.fate_alone(question.order).await?;
         match fate.value {
             Fate::NotYet | Fate::Never => return Err(ProofError::NoOrder.into()),
             Fate::Pending { .. } => return Err(Error::Unresolved(question.order)),
             Fate::Answered { .. } | Fate::Forgotten => {}
         }
-        let mut inquiry = Inquiry { client: self, evidence: Evidence::default(), seat: None };
+        let mut inquiry =
+            Inquiry { client: self, evidence: Evidence::default(), seat: None, is_public };
         inquiry.evidence.add(fate.proof);
         let mut result = inquiry.pursue(question).await;
         // The first round only starts to dial the members, so its answers may all pass one broker.
         for seat in [Seat::ALL; 2].concat() {
-            if let Ok(_) | Err(Error::Unproven(ProofError::NoOffer)) = result {
+            if let Ok(_) | Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel)) =
+                result
+            {
                 break;
             }
             inquiry.seat = Some(seat);

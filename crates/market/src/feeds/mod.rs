@@ -3,3 +3,4 @@
 mod depth;
 mod gone;
 pub mod reads;
+pub mod tape;

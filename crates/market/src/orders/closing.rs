@@ -123,6 +123,7 @@ impl Exchange {
     fn retire(&mut self, slot: Slot, out: &mut Output) {
         let offer = self.offers.remove(slot);
         self.list_gone(&offer);
+        self.scratch.tape.offer_ended(offer.key.id(self.group), &offer);
         self.accounts.unlock(offer.owner, offer.activity().bond);
         self.accounts.get_mut(offer.owner).open_orders -= 1;
         let (key, answer, filled) = (offer.key, offer.answer(), offer.activity().filled);

@@ -136,6 +136,7 @@ impl Exchange {
         let changed_nothing = taker.fills.is_empty() && !self.has_effects(order);
         let refusal = failure.filter(|_| changed_nothing && !found_nothing);
         if refusal.is_none() && !taker.answered {
+            self.scratch.tape.taker_ended(taker);
             self.complete(order, out);
         }
         // A Completed record stands for the release too, except a sweep's.

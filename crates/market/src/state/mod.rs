@@ -131,6 +131,7 @@ pub(crate) struct Scratch {
     pub closes_left: usize,
     /// The offers that this commit has ended.
     pub gone: Vec<GoneOffer>,
+    pub tape: crate::feeds::tape::Tape,
     /// As of when this commit first wanted them.
     pub exposures: Option<Exposures>,
     /// Markets whose other group has asked for our best price, and at which of its heights (S3).

@@ -14,7 +14,7 @@ const CHECK_COST: u64 = 50;
 const REMEMBERED: usize = 32_768;
 
 /// The passes whose signatures hold.
-pub type Passes = Generations<hashbrown::HashSet<Pass, foldhash::fast::RandomState>>;
+pub type Passes = Generations<hashbrown::HashSet<Pass, harbourline_types::TableSeed>>;
 
 impl Admission {
     /// Whether `pass` lets `broker` ask the question whose scope is `asked`. `from` has shown it.

@@ -56,6 +56,9 @@ pub(super) fn of(
         claimants.extend(Some(trade.counterparty.order).filter(|it| !claimants.contains(it)));
         *lots += trade.lots;
     }
+    for trade in life.tape.iter().filter_map(|entry| entry.value.trade) {
+        settled.entry(trade.fill).or_default().1 += trade.lots;
+    }
     let mut claims = Vec::new();
     for record in recorded {
         let mut claim = Claim::from(record.value);

@@ -4,7 +4,7 @@ use super::ProofError::{self, Incomplete};
 use crate::{Evidence, OwnTrade, Signed, Told};
 use harbourline_types::{
     Account, ActionId, Claimed, CloseCause, Envelope, Fate, FillId, Genesis, Limit, Lots, Message,
-    Millis, Open, OpenOrder, Query, Reading, Record, RecordRef, Step,
+    Millis, Open, OpenOrder, Query, Reading, Record, RecordRef, Step, TapeEntry,
 };
 use std::collections::BTreeMap;
 
@@ -48,6 +48,14 @@ pub(super) fn records_of(evidence: &Evidence, group: harbourline_types::GroupId)
     records
 }
 
+/// The records of `order`'s group, up to any read that shows it still open.
+pub(super) fn records_until_read(evidence: &Evidence, order: ActionId) -> Records<'_> {
+    let mut records = records_of(evidence, order.group);
+    let still_open = records.iter().position(|record| open_in(record.value, order).is_some());
+    records.truncate(still_open.map_or(usize::MAX, |at| at + 1));
+    records
+}
+
 /// The fill that `record` opens, if it has `order` as a claimant.
 pub(super) fn opened_for(record: &Record, order: ActionId) -> Option<(FillId, &Open)> {
     let Record::Sent(Envelope { message: Message::Fill(fill, Step::Open(open)), .. }) = record
@@ -58,15 +66,17 @@ pub(super) fn opened_for(record: &Record, order: ActionId) -> Option<(FillId, &O
 }
 
 pub(super) struct Life<'a> {
-    order: ActionId,
+    pub(super) order: ActionId,
     /// Up to the end, if that is a read.
     pub records: Records<'a>,
     /// Its refusal, or else its receipt.
     pub first: Dated<&'a Record>,
-    pub owner: Account,
+    /// `None` if it is known from public records, which give `tape` in place of `trades`.
+    pub owner: Option<Account>,
     /// If it took a place in the book.
     pub offer: Option<Limit>,
     pub trades: Vec<Dated<OwnTrade>>,
+    pub tape: Vec<Dated<TapeEntry>>,
     pub end: Dated<End>,
 }
 
@@ -76,17 +86,16 @@ impl<'a> Life<'a> {
         order: ActionId,
         evidence: &'a Evidence,
     ) -> Result<Life<'a>, ProofError> {
-        let mut records = records_of(evidence, order.group);
-        let first = records.iter().rev().find_map(|record| match *record.value {
-            Record::Escrowed(ref receipt) if receipt.id == order => {
-                Some((*record, receipt.owner, receipt.offer))
-            }
-            Record::Refused { id, owner, .. } if id == order => Some((*record, owner, None)),
-            _ => None,
-        });
+        let first =
+            records_of(evidence, order.group).iter().rev().find_map(|record| match *record.value {
+                Record::Escrowed(ref receipt) if receipt.id == order => {
+                    Some((*record, receipt.owner, receipt.offer))
+                }
+                Record::Refused { id, owner, .. } if id == order => Some((*record, owner, None)),
+                _ => None,
+            });
         let (first, owner, offer) = first.ok_or(ProofError::NoOrder)?;
-        let still_open = records.iter().position(|record| open_in(record.value, order).is_some());
-        records.truncate(still_open.map_or(usize::MAX, |at| at + 1));
+        let records = records_until_read(evidence, order);
         let trades = trades(genesis, (order, owner), &records);
         let traded: u128 = trades.iter().map(|trade| u128::from(trade.value.lots)).sum();
         let stated =
@@ -95,12 +104,17 @@ impl<'a> Life<'a> {
             trades.last().zip(offer).map(|(last, limit)| last.with((limit.lots, End::Done)));
         let end = stated.or(used_up).filter(|end| u128::from(end.value.0) == traded);
         let end = end.ok_or(Incomplete("a fill, or the order's end"))?;
-        Ok(Life { order, records, first, owner, offer, trades, end: end.with(end.value.1.clone()) })
+        let (owner, end) = (Some(owner), end.with(end.value.1.clone()));
+        Ok(Life { order, records, first, owner, offer, trades, tape: Vec::new(), end })
     }
 
     /// The places of the records that make this life.
     pub fn places(&self) -> impl Iterator<Item = RecordRef> {
-        self.trades.iter().map(|trade| trade.at).chain([self.first.at, self.end.at])
+        self.trades
+            .iter()
+            .map(|trade| trade.at)
+            .chain(self.tape.iter().map(|it| it.at))
+            .chain([self.first.at, self.end.at])
     }
 
     /// What the owner signed. Its signature is for the caller to check.
@@ -110,7 +124,7 @@ impl<'a> Life<'a> {
         let admitted = |r: &Dated<&Record>| Some(r.with(Signed::admitted(r.at, r.value, &told)?));
         let signed = self.records.iter().find_map(admitted);
         signed
-            .filter(|signed| signed.value.owner == self.owner)
+            .filter(|signed| Some(signed.value.owner) == self.owner)
             .ok_or(Incomplete("the signed request"))
     }
 
@@ -138,7 +152,10 @@ impl<'a> Life<'a> {
         let grants = claims.iter().filter(is_grant).map(|claim| (claim.value.fill, claim.with(())));
         // A message may be said again, so the earliest counts.
         let by_fill: BTreeMap<_, _> = opens.chain(grants).rev().collect();
-        let found = self.trades.iter().map(|trade| by_fill.get(&trade.value.id.fill).copied());
+        // The record of its own claim is not public.
+        let claimed = self.tape.iter().filter_map(|it| it.value.trade).filter(|it| !it.is_claimant);
+        let fills = self.trades.iter().map(|trade| trade.value.id.fill);
+        let found = fills.chain(claimed.map(|it| it.fill)).map(|fill| by_fill.get(&fill).copied());
         found.collect::<Option<_>>().ok_or(Incomplete("the claim behind a fill"))
     }
 }
@@ -159,7 +176,7 @@ fn trades(
     trades
 }
 
-fn open_in(record: &Record, order: ActionId) -> Option<&OpenOrder> {
+pub(super) fn open_in(record: &Record, order: ActionId) -> Option<&OpenOrder> {
     let read = record.reading().filter(|read| *read.query == Query::Fate(order))?;
     let Reading::Fate(Fate::Answered { open, .. }) = read.reading else { return None };
     open.as_ref()

@@ -4,6 +4,7 @@
 
 mod claims;
 mod life;
+mod tape;
 
 pub use claims::{Attempt, Claim, Served, attempts};
 pub use life::{Dated, End};
@@ -11,7 +12,8 @@ pub use life::{Dated, End};
 use crate::saved::{SavedError, evidence, to_text};
 use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
-    Account, ActionId, CloseCause, Genesis, Limit, NetworkId, Record, RecordRef, Verifier,
+    Account, ActionId, CloseCause, Genesis, Limit, NetworkId, Record, RecordRef, TapeEntry,
+    Verifier,
 };
 use life::Life;
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,12 @@ pub enum ProofError {
         "there is no record that the other order claimed this offer; its side, limit or named offers may rule that out"
     )]
     NoClaim,
+    #[error(
+        "no public record shows that the order traded or was claimed; its owner's key can prove more"
+    )]
+    NotPublic,
+    #[error("only the order's owner, or a key that it has granted, can prove a cancel")]
+    PrivateCancel,
     #[error("the records leave out {0}")]
     Incomplete(&'static str),
 }
@@ -57,11 +65,13 @@ pub enum ProofError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finding {
     pub question: Question,
-    pub owner: Account,
+    /// `None` in a public proof, which has `tape` in place of `trades`, and starts with that.
+    pub owner: Option<Account>,
     /// Its refusal; or else its receipt, with its limit if it took a place in the book.
     pub start: Dated<Option<Limit>>,
     /// All of its trades up to `end`, when they settled. Only a proof of a limit shows fees.
     pub trades: Vec<Dated<OwnTrade>>,
+    pub tape: Vec<Dated<TapeEntry>>,
     pub end: Dated<End>,
     pub detail: Detail,
     /// Whether the group kept the promise in question.
@@ -71,6 +81,8 @@ pub struct Finding {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detail {
     Limit(Box<Signed>),
+    /// The limit is on the word of the order's group, since a signature would name the account.
+    PublicLimit,
     /// In the group's order. Claims that were refused after the last of them may be left out,
     /// unless the offer is still open.
     Claims(Vec<Dated<Claim>>),
@@ -89,16 +101,35 @@ impl Finding {
         question: Question,
         evidence: &Evidence,
     ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
-        let mut life = Life::of(genesis, question.order, evidence)?;
+        Finding::from(Life::of(genesis, question.order, evidence)?, question, evidence)
+    }
+
+    /// The same from records that name no account, but for those of the question's claimant (A6).
+    pub fn public(
+        question: Question,
+        evidence: &Evidence,
+    ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
+        match question.kind {
+            Kind::Cancel => Err(ProofError::PrivateCancel),
+            _ => Finding::from(Life::public(question.order, evidence)?, question, evidence),
+        }
+    }
+
+    fn from(
+        mut life: Life,
+        question: Question,
+        evidence: &Evidence,
+    ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
         let mut places: Vec<_> = life.places().collect();
         let (detail, holds) = match question.kind {
+            Kind::Limit if life.owner.is_none() => (Detail::PublicLimit, life.kept_to_its_tape()),
             Kind::Limit => limit(&mut life, &mut places)?,
             Kind::Claims => claims::of(&life, (question, evidence), &mut places)?,
             Kind::Cancel => cancel(&life, question.order, &mut places)?,
         };
-        let Life { first, offer, owner, trades, end, .. } = life;
+        let Life { first, offer, owner, trades, tape, end, .. } = life;
         Ok((
-            Finding { question, owner, start: first.with(offer), trades, end, detail, holds },
+            Finding { question, owner, start: first.with(offer), trades, tape, end, detail, holds },
             places,
         ))
     }
@@ -134,7 +165,9 @@ fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict 
         Record::Closed(ref closed) if closed.order == order => {
             Some(record.with(Some(closed.cause)))
         }
-        Record::NothingToCancel { order: id, owner, .. } if (id, owner) == (order, life.owner) => {
+        Record::NothingToCancel { order: id, owner, .. }
+            if (id, Some(owner)) == (order, life.owner) =>
+        {
             Some(record.with(None))
         }
         _ => None,
@@ -156,6 +189,9 @@ pub struct SavedProof {
     order: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     claimant: Option<String>,
+    /// Whether it is a [`Finding::public`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    public: bool,
     /// Each an encoded [`harbourline_types::Extract`], in base64.
     records: Vec<String>,
     /// As `records`. See [`crate::Grounds`].
@@ -170,15 +206,25 @@ impl SavedProof {
         question: Question,
         evidence: &Evidence,
     ) -> Result<SavedProof, ProofError> {
-        let (_, places) = Finding::of(genesis, question, evidence)?;
-        Ok(SavedProof {
+        Ok(SavedProof::keeping(genesis, Finding::of(genesis, question, evidence)?, evidence))
+    }
+
+    /// The part of `evidence` that a finding took.
+    pub fn keeping(
+        genesis: &Genesis,
+        (finding, places): (Finding, Vec<RecordRef>),
+        evidence: &Evidence,
+    ) -> SavedProof {
+        let question = finding.question;
+        SavedProof {
+            public: finding.owner.is_none(),
             network: *genesis.id(),
             proof: question.kind,
             order: question.order.to_string(),
             claimant: question.claimant.map(|claimant| claimant.to_string()),
             records: evidence.cut(&places).iter().map(to_text).collect(),
             vouchers: Vec::new(),
-        })
+        }
     }
 
     pub(crate) fn vouched(self, vouchers: Vec<String>) -> SavedProof {
@@ -211,6 +257,11 @@ impl SavedProof {
         if !verifier.all_valid(records.filter_map(|(_, record)| request_in(record))) {
             return Err(harbourline_types::CertificateError::Forged.into());
         }
-        Ok(Finding::of(genesis, Question { kind: self.proof, order, claimant }, &evidence)?.0)
+        let question = Question { kind: self.proof, order, claimant };
+        let found = match self.public {
+            true => Finding::public(question, &evidence),
+            false => Finding::of(genesis, question, &evidence),
+        };
+        Ok(found?.0)
     }
 }

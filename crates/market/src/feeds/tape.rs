@@ -1,0 +1,75 @@
+//! Lists each order's trades beside its limit, with no account, so that anyone can check them (A6).
+//! An order that is neither claimed nor trades costs nothing here.
+
+use crate::book::offer::Offer;
+use crate::state::Taker;
+use harbourline_types::{
+    ActionId, FillId, Limit, Lots, MAX_TAPE, Output, Record, TapeEntry, TapeTrade, Terms, Trade,
+};
+
+/// The entries of the commit under way.
+#[derive(Default)]
+pub(crate) struct Tape(Vec<TapeEntry>);
+
+fn of_offer(order: ActionId, offer: &Offer, trade: Option<TapeTrade>) -> TapeEntry {
+    let (limit, filled) = (offer.limit(offer.lots), offer.activity().filled);
+    TapeEntry { order, limit, rests: true, filled, trade }
+}
+
+fn traded(
+    fill: FillId,
+    &Trade { price, lots, .. }: &Trade,
+    is_claimant: bool,
+) -> Option<TapeTrade> {
+    Some(TapeTrade { fill, price, lots, is_claimant })
+}
+
+impl Tape {
+    /// Notes a trade that `offer` does not count yet.
+    pub fn offer_traded(&mut self, order: ActionId, offer: &Offer, fill: FillId, trade: &Trade) {
+        self.0.push(of_offer(order, offer, traded(fill, trade, trade.claimant.order == order)));
+    }
+
+    pub fn offer_ended(&mut self, order: ActionId, offer: &Offer) {
+        let (places, filled) = (offer.activity().places, offer.activity().filled);
+        if (places > 0 || filled > 0) && filled < offer.lots {
+            self.0.push(of_offer(order, offer, None));
+        }
+    }
+
+    /// Notes a fill that `taker` does not count yet. Its legs have the size that was left for it.
+    pub fn taker_traded(&mut self, taker: &Taker, terms: &Terms) {
+        let (order, legs, mut filled) = (taker.party().order, &taker.open.legs, taker.filled);
+        let lots = legs.iter().fold(filled, |sum: Lots, leg| sum.saturating_add(leg.limit.lots));
+        for trade in &terms.trades {
+            let limit = Limit { lots, ..legs[usize::from(trade.leg)].limit };
+            let trade = traded(terms.fill, trade, true);
+            self.0.push(TapeEntry { order, limit, rests: false, filled, trade });
+            filled = filled.saturating_add(trade.map_or(0, |it| it.lots));
+        }
+    }
+
+    /// Only an order of one leg can end short of its size, and that is then still staked.
+    pub fn taker_ended(&mut self, taker: &Taker) {
+        let ([leg], &[left @ (1..)], filled @ 1..) =
+            (&taker.open.legs[..], &taker.staked[..], taker.filled)
+        else {
+            return;
+        };
+        let limit = Limit { lots: filled + left, ..leg.limit };
+        self.0.push(TapeEntry {
+            order: leg.claimant.order,
+            limit,
+            rests: false,
+            filled,
+            trade: None,
+        });
+    }
+
+    pub fn publish(&mut self, out: &mut Output) {
+        for entries in self.0.chunks(MAX_TAPE) {
+            out.push(Record::Tape(entries.to_vec()));
+        }
+        self.0.clear();
+    }
+}
