@@ -23,7 +23,9 @@ fn claims_in(commit: &Proven, offer: ActionId) -> Vec<(RecordRef, Option<RecordR
 async fn last_below(app: &App, offer: ActionId, height: Height) -> Result<Option<Height>> {
     let question = Question { kind: Kind::Claims, order: offer, claimant: None };
     let finding = match app.gateway.prove(question).await? {
-        Err(Failure::Unproven(ProofError::NoOrder | ProofError::NoOffer)) => return Ok(None),
+        Err(Failure::Unproven(
+            ProofError::NoOrder | ProofError::NoOffer | ProofError::NotPublic,
+        )) => return Ok(None),
         proof => proof?.verify(&app.genesis).map_err(|_| Error::senseless())?,
     };
     let Detail::Claims(claims) = finding.detail else { return Err(Error::senseless()) };

@@ -225,7 +225,8 @@ fn random_parts_of_history_prove_nothing_or_the_truth() {
 /// Whether the promise in question holds, by what the finding itself lists.
 fn looks_kept(Finding { detail, trades, owner, .. }: &Finding) -> bool {
     match detail {
-        Detail::Limit(signed) if signed.owner != *owner => false,
+        Detail::Limit(signed) if Some(signed.owner) != *owner => false,
+        Detail::PublicLimit => false,
         Detail::Limit(signed) => trades.iter().all(|trade| {
             let in_market =
                 || trades.iter().filter(|it| it.value.id.market == trade.value.id.market);
