@@ -78,7 +78,7 @@ pub const OPENED_WORK: usize = 256;
 pub const OPENED_ACTIONS: usize = 8;
 /// Offers that the claims of one commit visit: in all, and past each claim's first few (B2).
 pub const CLAIM_WORK_PER_COMMIT: usize = 16_384;
-pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 2048;
+pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 1792;
 /// Offers that a claim may use when long claims have had their share, and when its trader has.
 pub const LEAST_OFFERS: usize = 16;
 pub const SPENT_OFFERS: usize = 4;
