@@ -89,3 +89,37 @@ fn a_member_that_is_behind_for_one_turn_loses_no_stream_that_it_receives() {
 fn a_member_that_commits_while_it_is_behind_leaves_no_hole_in_the_streams_that_it_sends() {
     assert_stalls_cost_no_more_than_they_last(2);
 }
+
+#[test]
+fn a_member_says_that_it_is_overloaded_only_while_it_is() {
+    let mut tuning = Tuning::default();
+    (tuning.ordering.block_bytes, tuning.limits.overload_after_ms) = (4 << 10, 20);
+    let mut net = Net::new(3, &[BROKER], &tuning);
+    let is_overloaded = |net: &Net| net.peers[MEMBER.index()].status().is_overloaded;
+    rest(&mut net, 0, Side::Sell, 10, 1);
+    assert!(!is_overloaded(&net));
+    // A request for each trader, since one trader's orders would share a few.
+    let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
+    let flooded = (0..500).any(|_| {
+        (0..40).for_each(|trader| _ = net.submit(trader, sell.clone(), Options::default()));
+        net.run(1);
+        is_overloaded(&net)
+    });
+    let problems = net.peers[MEMBER.index()].status().problems;
+    assert!(flooded && problems.iter().any(|it| it.contains("it is overloaded")), "{problems:?}");
+    assert!(net.run_until(30_000, |net| !is_overloaded(net)));
+}
+
+#[test]
+fn a_member_names_the_group_with_which_fills_are_refused() {
+    let mut net = network();
+    let out_of_reach = |net: &Net| net.peers[MEMBER.index()].status().out_of_reach;
+    rest(&mut net, 1, Side::Sell, 20, 1);
+    net.run(3_000);
+    assert!(out_of_reach(&net).is_empty());
+    net.silent.extend((4..8).map(PeerId));
+    net.submit(0, order(limit(0, Side::Sell, 10, 1), TimeInForce::Ioc), Options::default());
+    net.run(3_000);
+    read(&mut net, BASE, Query::Health);
+    assert_eq!(out_of_reach(&net), [1]);
+}
