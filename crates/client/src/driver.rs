@@ -72,7 +72,8 @@ impl Driver {
         let roster_file = config.roster_file.clone().or_else(usual);
         let mut core = Core::new(genesis.clone(), config, keyfile::generate()?.seed());
         if let Some(path) = &roster_file {
-            core.recall(&roster_file::load(path, &genesis)?);
+            let (roster, confirmed_at) = roster_file::load_dated(path, &genesis)?;
+            core.recall(&roster, confirmed_at);
         }
         Ok(Driver {
             core,
@@ -159,8 +160,8 @@ impl Driver {
     /// This comes before the turn's events, so no caller acts on an epoch that a restart forgets.
     fn store_roster(&mut self) {
         let genesis = self.core.genesis().clone();
-        if let (Some(roster), Some(path)) = (self.core.take_roster_news(), &self.roster_file)
-            && let Err(error) = roster_file::save(path, &genesis, roster)
+        if let (Some(news), Some(path)) = (self.core.take_roster_news(), &self.roster_file)
+            && let Err(error) = roster_file::save_dated(path, &genesis, news)
         {
             tracing::warn!(%error, "the handovers could not be stored");
         }

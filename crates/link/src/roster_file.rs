@@ -1,7 +1,7 @@
 //! A roster on disk: the handovers that have been seen since the genesis file. They prove
 //! themselves, so the file can be passed to someone whose genesis file has gone out of date.
 
-use harbourline_types::{Genesis, Handover, Kinship, NetworkId, Roster, Verifier};
+use harbourline_types::{Genesis, Handover, Kinship, Millis, NetworkId, Roster, Verifier};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -13,6 +13,9 @@ use std::sync::Arc;
 struct Contents {
     network: NetworkId,
     lineages: Vec<Vec<Handover>>,
+    /// When two groups last told a client that there was no more to know (T3).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    confirmed_at: Option<Millis>,
 }
 
 /// Where the roster that goes with a genesis file is kept.
@@ -30,16 +33,21 @@ pub fn of_user(network: &NetworkId) -> Option<PathBuf> {
 
 /// Reads and verifies a roster. A file that is missing, or is another network's, is an empty one.
 pub fn load(path: &Path, genesis: &Arc<Genesis>) -> io::Result<Roster> {
+    Ok(load_dated(path, genesis)?.0)
+}
+
+/// As [`load`], with the time at which the roster was last confirmed.
+pub fn load_dated(path: &Path, genesis: &Arc<Genesis>) -> io::Result<(Roster, Option<Millis>)> {
     let read = || {
         let text = match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roster::default()),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
             text => text?,
         };
-        let Contents { network, lineages } = serde_json::from_slice(&text)?;
+        let Contents { network, lineages, confirmed_at } = serde_json::from_slice(&text)?;
         let (mut roster, mut verifier) = (Roster::default(), Verifier::new(genesis.clone()));
         let mut lineages = lineages.iter().filter(|_| network == *genesis.id());
         match lineages.all(|each| roster.learn(&mut verifier, each) == Some(Kinship::Later)) {
-            true => Ok(roster),
+            true => Ok((roster, confirmed_at.filter(|_| network == *genesis.id()))),
             false => Err(io::Error::new(ErrorKind::InvalidData, "a handover does not verify")),
         }
     };
@@ -48,6 +56,15 @@ pub fn load(path: &Path, genesis: &Arc<Genesis>) -> io::Result<Roster> {
 
 /// Durably adds what `roster` knows beyond the file. Many programs may do so at once.
 pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<()> {
+    save_dated(path, genesis, (roster, None))
+}
+
+/// As [`save`], with the time at which the roster was last confirmed.
+pub fn save_dated(
+    path: &Path,
+    genesis: &Arc<Genesis>,
+    (roster, confirmed_at): (&Roster, Option<Millis>),
+) -> io::Result<()> {
     let write = || {
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = directory.unwrap_or(Path::new("."));
@@ -55,21 +72,23 @@ pub fn save(path: &Path, genesis: &Arc<Genesis>, roster: &Roster) -> io::Result<
         // Not the directory's own lock, which `dev` holds for as long as it runs.
         let lock = File::create(path.with_extension("lock"))?;
         lock.lock()?;
-        let stored = load(path, genesis)?;
+        let (stored, stored_at) = load_dated(path, genesis)?;
         let mut merged = stored.clone();
         let news = roster.lineages().filter(|each| stored.kinship(each) == Kinship::Later);
         news.for_each(|lineage| merged.set(lineage));
         let lineages = merged.lineages().map(<[_]>::to_vec).collect();
         let mut draft = tempfile::NamedTempFile::new_in(directory)?;
-        let text = serde_json::to_string_pretty(&Contents { network: *genesis.id(), lineages })?;
+        let (network, confirmed_at) = (*genesis.id(), confirmed_at.or(stored_at));
+        let text = serde_json::to_string_pretty(&Contents { network, lineages, confirmed_at })?;
         writeln!(draft, "{text}")?;
         draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         File::open(directory)?.sync_all()
     };
-    let stored = load(path, genesis)?;
-    match roster.lineages().any(|each| stored.kinship(each) == Kinship::Later) {
+    let (stored, stored_at) = load_dated(path, genesis)?;
+    let has_grown = roster.lineages().any(|each| stored.kinship(each) == Kinship::Later);
+    match has_grown || confirmed_at.is_some_and(|at| Some(at) != stored_at) {
         true => write().map_err(|error| about(path, &error)),
         false => Ok(()),
     }
@@ -98,10 +117,11 @@ mod tests {
         };
         let held = File::open(directory.path()).unwrap();
         held.lock().unwrap();
+        save_dated(&path, &genesis, (&Roster::default(), Some(7))).unwrap();
         for roster in [after(1, &[0]), after(1, &[0, 1]), after(1, &[0]), after(2, &[0, 1, 2])] {
             save(&path, &genesis, &roster).unwrap();
         }
-        assert_eq!(load(&path, &genesis).unwrap(), after(1, &[0, 1]));
+        assert_eq!(load_dated(&path, &genesis).unwrap(), (after(1, &[0, 1]), Some(7)));
 
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("peer", "beer")).unwrap();
         assert!(load(&path, &genesis).unwrap_err().to_string().contains("does not verify"));

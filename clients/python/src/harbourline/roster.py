@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import asdict
@@ -45,7 +46,16 @@ class Roster:
     def __init__(self, verifier: Verifier) -> None:
         self._verifier, self._network = verifier, verifier.network
         self.lineages: dict[int, Lineage] = {}
+        # When two groups last said that there was no more to know, in ms since 1970 (T3).
+        self.confirmed_at: int | None = None
         self._load()
+
+    def confirm(self) -> None:
+        self.confirmed_at = time.time_ns() // 1_000_000
+
+    def is_confirmed_within(self, milliseconds: int) -> bool:
+        at = self.confirmed_at
+        return at is not None and abs(time.time() * 1000 - at) < milliseconds
 
     def is_news(self, lineage: Lineage) -> bool:
         known = self.lineages.get(lineage[0].replacement.group, ()) if lineage else ()
@@ -79,15 +89,17 @@ class Roster:
     def save(self) -> None:
         """Durably adds what it knows beyond the file. Many programs may do so at once."""
         path = self._network.roster_file
-        if path is None or not self.lineages:
+        if path is None or not (self.lineages or self.confirmed_at):
             return
         path.parent.mkdir(parents=True, exist_ok=True)
         with _locked(path):
             stored = Roster(self._verifier)
-            if news := [*filter(stored.is_news, self.lineages.values())]:
+            news = [*filter(stored.is_news, self.lineages.values())]
+            at = self.confirmed_at or stored.confirmed_at
+            if news or at != stored.confirmed_at:
                 for lineage in news:
                     stored.learn(lineage)
-                _replace(path, _to_json(self._network, stored.lineages))
+                _replace(path, _to_json(self._network, stored.lineages, at))
 
     def _load(self) -> None:
         path = self._network.roster_file
@@ -95,8 +107,10 @@ class Roster:
             return
         try:
             contents = json.loads(path.read_bytes())
-            for lineage in contents["lineages"] if contents["network"] == self._network.id else ():
-                self.learn(tuple(map(_handover, lineage)))
+            if contents["network"] == self._network.id:
+                for lineage in contents["lineages"]:
+                    self.learn(tuple(map(_handover, lineage)))
+                self.confirmed_at = int(contents.get("confirmed_at") or 0) or None
         except (ValueError, LookupError, TypeError, Forged) as error:
             raise BadRequest(f"{path} is not a roster that verifies: {error!r}") from error
 
@@ -112,9 +126,10 @@ def _handover(row: Any) -> Handover:
     return Handover(Replacement(**change), (one, two, three))
 
 
-def _to_json(network: Network, lineages: dict[int, Lineage]) -> str:
+def _to_json(network: Network, lineages: dict[int, Lineage], confirmed_at: int | None) -> str:
     rows = [[*map(asdict, lineages[group])] for group in sorted(lineages)]
-    return json.dumps({"network": network.id, "lineages": rows}, indent=2, default=bytes.hex)
+    contents = {"network": network.id, "lineages": rows, "confirmed_at": confirmed_at}
+    return json.dumps(contents, indent=2, default=bytes.hex)
 
 
 @contextmanager

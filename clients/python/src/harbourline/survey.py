@@ -1,6 +1,7 @@
 """Asks other groups who a group's members are, before believing that group (T3).
 
-Keys that were retired while this client was away can still sign, and would not mention it.
+Keys that were retired while this client was away can still sign, and would not mention it. If too
+few groups answer, it goes on only with a roster that two have confirmed within a day.
 """
 
 import asyncio
@@ -26,6 +27,9 @@ _SECONDS = 2.0
 # Retired peers may be the first brokers on the list, so a question soon goes to others as well.
 _BROKERS_ASKED, _BETWEEN_BROKERS = 12, 0.125
 _REFRESH_AFTER_MS, _STALE_AFTER_MS = 60_000, 600_000
+# With two, each group has another's word for its members.
+_CONFIRMING = 2
+_TRUSTED_FOR_MS, _STORE_EVERY_MS = 86_400_000, 3_600_000
 log = logging.getLogger("harbourline")
 Ask = Callable[[str, Query], Awaitable[Read]]
 Testimony = tuple[Extract, tuple[Lineage, ...]]
@@ -37,6 +41,8 @@ class Survey:
     def __init__(self, network: Network, roster: Roster, urls: Sequence[str], ask: Ask) -> None:
         self._network, self._roster, self._urls, self._ask = network, roster, urls, ask
         self._began: Instant | None = None
+        # Those that have answered since the last round that counted.
+        self._heard: set[int] = set()
         self._round: asyncio.Task[None] | None = None
 
     def refresh(self) -> None:
@@ -50,7 +56,7 @@ class Survey:
         if news or not self._is_within(_STALE_AFTER_MS):
             await asyncio.wait([self._start()])
             if not self._is_within(_STALE_AFTER_MS):
-                raise BrokerError("no group has said who the members are")
+                raise BrokerError("no second group has confirmed who the members are")
             self._adopt(news)
 
     async def close(self) -> None:
@@ -68,8 +74,9 @@ class Survey:
 
     async def _run(self) -> None:
         began, groups, heard = Instant.now(), len(self._network.assets), list[Extract]()
-        witnesses = random.sample(range(groups), min(_ASKED, groups))
-        needed = min(_NEEDED, max(2, len(witnesses) - 1))
+        silent = [group for group in range(groups) if group not in self._heard]
+        witnesses = random.sample(silent, min(_ASKED, len(silent)))
+        needed = 1 if self._heard else min(_NEEDED, max(_CONFIRMING, len(witnesses) - 1))
         async with running(map(self._question, witnesses)) as asking:
             with suppress(TimeoutError):
                 for answer in asyncio.as_completed(asking, timeout=_SECONDS):
@@ -77,7 +84,13 @@ class Survey:
                     if sum(map(self._is_present, heard)) >= needed:
                         break
         self._adopt(extract.lineage for extract in heard)
-        self._began = began if heard else self._began
+        self._heard.update(each.header.group for each in heard if self._is_present(each))
+        is_confirmed = len(self._heard) >= min(_CONFIRMING, groups)
+        if is_confirmed and not self._roster.is_confirmed_within(_STORE_EVERY_MS):
+            self._roster.confirm()
+            self._save()
+        if heard and self._roster.is_confirmed_within(_TRUSTED_FOR_MS):
+            self._began, self._heard = began, set()
 
     async def _question(self, group: int) -> list[Extract]:
         """The group's last answer, if any. One with news may be cut short, so it is asked again."""
@@ -123,7 +136,10 @@ class Survey:
             with suppress(Forged):
                 self._roster.learn(lineage)
         if self._roster.lineages != known:
-            try:
-                self._roster.save()
-            except OSError as error:
-                log.warning("the groups' new members could not be saved: %s", error)
+            self._save()
+
+    def _save(self) -> None:
+        try:
+            self._roster.save()
+        except OSError as error:
+            log.warning("the roster could not be saved: %s", error)

@@ -138,11 +138,12 @@ fn every_address_changes_even_while_a_member_is_down() {
 }
 
 #[test]
-fn retired_keys_deceive_nobody_who_has_seen_a_later_epoch_or_can_reach_another_group() {
+fn retired_keys_deceive_no_newcomer_and_nobody_who_has_seen_a_later_epoch() {
     let mut network = Network::found(17413);
     network.start_all();
     network.trade("genuine");
     network.ok("statement early.csv --key seller");
+    let first_roster = fs::read_to_string(network.path("genesis.roster.json")).unwrap();
     let retired: Vec<_> = founders().take(4).collect();
     for name in &retired {
         network.stop(name, "TERM");
@@ -170,12 +171,21 @@ fn retired_keys_deceive_nobody_who_has_seen_a_later_epoch_or_can_reach_another_g
         config.save(&path).unwrap();
         network.start(&format!("old-{name}"), "true");
     }
-    // Only someone with neither a later epoch nor another group can be deceived.
+    // Only someone whose roster was confirmed within a day, and before the handovers, can be deceived.
     let victim = network.newcomer("victim");
+    fs::write(network.path("victim.roster.json"), &first_roster).unwrap();
     eventually("the retired peers to answer", || {
         network.run(&format!("balances --key seller --asset BTC {victim}")).ok()
     });
     network.ok(&format!("{} {victim} --save forged", pay("0.4")));
+    let mut roster: Value = serde_json::from_str(&first_roster).unwrap();
+    roster["confirmed_at"] = (roster["confirmed_at"].as_u64().unwrap() - 86_400_000).into();
+    fs::write(network.path("returning.roster.json"), roster.to_string()).unwrap();
+    for who in ["new", "returning"].map(|name| network.newcomer(name)) {
+        let read = format!("balances --key seller --asset BTC --broker BTC/0 --timeout 5s {who}");
+        let error = network.run(&read).unwrap_err();
+        assert!(error.contains("no second group"), "{error}");
+    }
 
     for command in ["balances --key seller --asset BTC", &pay("0.4")] {
         let error = network.run(&format!("{command} --broker BTC/0 --timeout 4s")).unwrap_err();

@@ -1,7 +1,9 @@
 //! Follows the replacement of members, and decides whose signatures still count (T1, T2).
 
 use super::Core;
-use harbourline_types::{BrokerMessage, Handover, Kinship, Roster, codec, group_of, io::Now};
+use harbourline_types::{
+    BrokerMessage, Handover, Kinship, Millis, Roster, codec, group_of, io::Now,
+};
 
 impl Core {
     /// The handovers that this client knows.
@@ -9,16 +11,17 @@ impl Core {
         &self.roster
     }
 
-    /// The roster, if it has grown since the last call and other groups have had their say. A driver
-    /// should then store it.
-    pub fn take_roster_news(&mut self) -> Option<&Roster> {
-        (!self.is_surveying() && std::mem::take(&mut self.roster_has_news)).then_some(&self.roster)
+    /// The roster, with when other groups last confirmed it, if either has changed since the last
+    /// call. A driver should then store them.
+    pub fn take_roster_news(&mut self) -> Option<(&Roster, Option<Millis>)> {
+        let is_news = !self.is_surveying() && std::mem::take(&mut self.roster_has_news);
+        is_news.then_some((&self.roster, self.survey.confirmed_at))
     }
 
     /// Starts from a roster that was stored, and has been verified.
-    pub fn recall(&mut self, roster: &Roster) {
+    pub fn recall(&mut self, roster: &Roster, confirmed_at: Option<Millis>) {
         roster.lineages().for_each(|lineage| self.adopt(lineage));
-        self.survey.settled = self.roster.clone();
+        (self.survey.settled, self.survey.confirmed_at) = (self.roster.clone(), confirmed_at);
     }
 
     /// Takes the first frame from a peer whose key is not known to hold a seat. Only handovers are

@@ -1,14 +1,15 @@
 //! Asks other groups who a group's members are, before believing that group (T3).
 //!
 //! Keys that were retired while this client was away can still sign, and would not mention it. So
-//! no answer is read until several groups have certified the handovers that they have pinned.
+//! no answer is read until several groups have certified the handovers that they have pinned. If fewer
+//! answer, the client goes on only with a roster that two groups have confirmed within a day.
 
 use super::Core;
 use super::jobs::{Purpose, Work};
 use super::pace::{MS, SECOND};
 use harbourline_types::{
-    ActionId, BrokerMessage, Digest, GroupId, Handover, Kinship, Micros, PeerId, Query, Reading,
-    Reason, Record, Roster, Seat, lineage_digest,
+    ActionId, BrokerMessage, CONFIRMING_GROUPS, Digest, GroupId, Handover, Kinship, Micros, Millis,
+    PeerId, Query, ROSTER_TRUSTED_FOR, Reading, Reason, Record, Roster, Seat, lineage_digest,
 };
 use std::collections::BTreeMap;
 
@@ -22,6 +23,8 @@ const VISIT_GAP: Micros = 200 * MS;
 /// A client at work asks again this often. After the longer time it believes nothing until it has.
 const REFRESH_AFTER: Micros = 60 * SECOND;
 const STALE_AFTER: Micros = 600 * SECOND;
+/// A confirmation is stored again once it has moved on by this much.
+const STORE_EVERY: Millis = 3_600_000;
 /// Messages that may wait for the survey. Others are dropped, and their jobs are sent again.
 const MOST_HELD: usize = 4096;
 
@@ -34,6 +37,8 @@ pub struct Survey {
     heard: Vec<GroupId>,
     /// What no witness can overrule: the roster on disk, or as the last round left it.
     pub settled: Roster,
+    /// When the roster was last confirmed, by the wall clock and to within `STORE_EVERY`.
+    pub confirmed_at: Option<Millis>,
     held: Vec<(PeerId, BrokerMessage)>,
 }
 
@@ -57,6 +62,17 @@ impl Core {
     /// The groups that last vouched for this client's roster; `None` until they have been asked.
     pub fn witnesses(&self) -> Option<&[GroupId]> {
         self.survey.ended.filter(|_| !self.is_surveying()).map(|_| &self.survey.heard[..])
+    }
+
+    /// Whether answers wait because no second group has confirmed who the members are.
+    pub fn lacks_witnesses(&self) -> bool {
+        self.is_surveying()
+            && self.survey.heard.len() == 1
+            && !self.is_confirmed_within(ROSTER_TRUSTED_FOR)
+    }
+
+    fn is_confirmed_within(&self, span: Millis) -> bool {
+        self.survey.confirmed_at.is_some_and(|at| self.now.wall.abs_diff(at) < span)
     }
 
     /// Whether nothing but the survey's own answers may be believed yet.
@@ -86,6 +102,13 @@ impl Core {
         }
         if round.needed == 0 || round.visits == VISITS {
             round.asking.values().for_each(|(job, _)| drop(self.jobs.remove(*job)));
+            if self.survey.heard.len() < CONFIRMING_GROUPS.min(self.genesis.assets.len()) {
+                if !self.is_confirmed_within(ROSTER_TRUSTED_FOR) {
+                    return self.ask_witnesses(true);
+                }
+            } else if !self.is_confirmed_within(STORE_EVERY) {
+                (self.survey.confirmed_at, self.roster_has_news) = (Some(self.now.wall), true);
+            }
             (self.survey.round, self.survey.ended) = (None, Some((now, self.now.wall)));
             self.survey.settled = self.roster.clone();
             self.inbox.append(&mut self.survey.held);
@@ -136,20 +159,25 @@ impl Core {
         if age < REFRESH_AFTER || !is_at_work || self.config.local.is_some() {
             return;
         }
-        let groups = self.genesis.assets.len();
-        let (first, asked) = (self.random.number() as usize % groups, ASKED.min(groups));
-        let witnesses = (first..first + asked).map(|group| GroupId((group % groups) as u16));
-        let asking = witnesses.map(|group| (group, (self.ask_witness(group, &[]), Vec::new())));
-        let (asking, needed) =
-            (asking.collect(), NEEDED.min(asked.saturating_sub(1).max(2)).min(asked));
         self.survey.heard.clear();
-        self.survey.round = Some(Round {
-            asking,
-            needed,
-            visits: 0,
-            visit_at: None,
-            holds_answers: age >= STALE_AFTER,
-        });
+        self.ask_witnesses(age >= STALE_AFTER);
+    }
+
+    /// Starts a round with groups that have not been heard. One that follows a round in vain needs
+    /// only as many as confirm the roster.
+    fn ask_witnesses(&mut self, holds_answers: bool) {
+        let (groups, heard) = (self.genesis.assets.len(), self.survey.heard.clone());
+        let (first, asked) = (self.random.number() as usize % groups, ASKED.min(groups));
+        let needed = match self.survey.round {
+            None => NEEDED.min(asked.saturating_sub(1).max(CONFIRMING_GROUPS)).min(asked),
+            Some(_) => CONFIRMING_GROUPS.min(groups) - heard.len(),
+        };
+        let all = (first..first + groups).map(|group| GroupId((group % groups) as u16));
+        let witnesses = all.filter(|group| !heard.contains(group)).take(asked);
+        let asking = witnesses.map(|group| (group, (self.ask_witness(group, &[]), Vec::new())));
+        let asking = asking.collect();
+        let visit_at = self.survey.round.as_ref().and_then(|round| round.visit_at);
+        self.survey.round = Some(Round { asking, needed, visits: 0, visit_at, holds_answers });
     }
 
     fn ask_witness(&mut self, group: GroupId, shown: &[Digest]) -> u64 {
