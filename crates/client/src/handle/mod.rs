@@ -87,6 +87,12 @@ pub enum Error {
          moved, name a running peer (--peer) or get a newer roster file"
     )]
     Timeout,
+    /// As `Timeout`, when the answers that came may be from retired keys (T3).
+    #[error(
+        "only one group answers, and no second group has confirmed who its members are within a \
+         day; name a peer of another group (--peer), or get a newer roster file"
+    )]
+    Unconfirmed,
     /// As `Timeout`, when the peers that were reached cannot be talked to.
     #[error("no broker can be used. Of one that answered: {0}")]
     Incompatible(harbourline_link::wire::Mismatch),

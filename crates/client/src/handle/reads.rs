@@ -105,8 +105,12 @@ impl Client {
     ) -> Result<Reply, Error> {
         let reply = tokio::time::timeout(self.read_timeout, receiver).await;
         let Ok(reply) = reply else {
-            let mismatch = self.call(|hub| hub.driver.mismatch()).await?;
-            return Err(mismatch.map_or(Error::Timeout, Error::Incompatible));
+            let cause = |hub: &mut super::Hub| match hub.driver.mismatch() {
+                Some(mismatch) => Error::Incompatible(mismatch),
+                None if hub.driver.core().lacks_witnesses() => Error::Unconfirmed,
+                None => Error::Timeout,
+            };
+            return Err(self.call(cause).await?);
         };
         Ok(reply.map_err(|_| Error::Closed)??)
     }
