@@ -58,9 +58,13 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
     let read = |path| std::fs::read(path).with_context(|| format!("cannot read {path:?}"));
     let ca = args.ca.as_ref().map(read).transpose()?;
     let (genesis, roster_path) = (Arc::new(genesis), roster_file::beside(&args.genesis));
-    let mut roster = roster_file::load(&roster_path, &genesis)?;
+    let (mut roster, confirmed_at) = roster_file::load_dated(&roster_path, &genesis)?;
+    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let is_confirmed =
+        confirmed_at.is_some_and(|at| now.abs_diff(at) < harbourline_types::ROSTER_TRUSTED_FOR);
     let scope = scope(&genesis, &args.assets)?;
-    let (network, report) = audit_url(url, ca.as_deref(), genesis, &mut roster, scope)?;
+    let (network, report) =
+        audit_url(url, ca.as_deref(), genesis, (&mut roster, is_confirmed), scope)?;
     if let Err(error) = roster_file::save(&roster_path, &network.genesis, &roster) {
         eprintln!("warning: {error}");
     }

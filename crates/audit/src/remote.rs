@@ -6,8 +6,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::*;
 use harbourline_link::tls;
 use harbourline_types::{
-    Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship, Opening, Query, Reading,
-    Record, Roster, StoredCommit, Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
+    CONFIRMING_GROUPS, Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship,
+    Opening, Query, Reading, Record, Roster, StoredCommit, Tag, Verifier, Warrant, codec,
+    limits::MAX_PAGE, lineage_digest,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -92,8 +93,9 @@ impl Broker {
     }
 
     /// Adds the handovers that each group has pinned, since retired keys would not mention theirs.
-    fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster, scope: &Scope) -> Result<()> {
-        let mut verifier = Verifier::new(genesis.clone());
+    /// Returns how many groups answered.
+    fn survey(&self, genesis: &Arc<Genesis>, roster: &mut Roster, scope: &Scope) -> Result<usize> {
+        let (mut verifier, mut answered) = (Verifier::new(genesis.clone()), 0);
         let answering = if scope.distrusted.is_empty() {
             Vec::new()
         } else {
@@ -122,8 +124,9 @@ impl Broker {
                     break;
                 }
             }
+            answered += 1;
         }
-        Ok(())
+        Ok(answered)
     }
 
     fn pinned(
@@ -222,19 +225,23 @@ impl History for RemoteHistory<'_> {
 }
 
 /// Audits the network of `genesis`, from its founding to now, through the broker at `url`. The
-/// handovers that it learns are added to `roster`.
+/// handovers that it learns are added to `roster`. One that `is_confirmed` needs no second group.
 pub fn audit_url(
     url: &str,
     ca: Option<&[u8]>,
     genesis: Arc<Genesis>,
-    roster: &mut Roster,
+    (roster, is_confirmed): (&mut Roster, bool),
     scope: Scope,
 ) -> Result<(Network, Report)> {
     let broker = Broker::new(url, ca)?;
     let served = Genesis::from_json(&String::from_utf8(broker.get("/v1/genesis", &[])?)?)?;
     ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
     let opening = Arc::new(Opening::from_bytes(&broker.get("/v1/opening", &[])?, &genesis)?);
-    broker.survey(&genesis, roster, &scope)?;
+    let answered = broker.survey(&genesis, roster, &scope)?;
+    ensure!(
+        is_confirmed || answered >= CONFIRMING_GROUPS.min(genesis.assets.len()),
+        "no second group has confirmed who the members are"
+    );
     let heads = broker.heads(&genesis, roster, &scope)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
     let network = Network { genesis: genesis.clone(), opening };

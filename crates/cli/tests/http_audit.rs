@@ -123,4 +123,9 @@ fn one_asset_is_audited_with_its_totals_while_another_group_is_down() {
         said.contains("BTC: 299.25000000 free + 0.75000000 in escrow = 300.00000000 in 3 accounts"),
         "{said}"
     );
+
+    (4..8).for_each(|peer| api.signal(peer, rustix::process::Signal::STOP));
+    let alone = api.command(&line.split(' ').collect::<Vec<_>>());
+    let said = String::from_utf8(alone.stderr).unwrap();
+    assert!(!alone.status.success() && said.contains("no second group"), "{said}");
 }
