@@ -156,7 +156,7 @@ async def test_a_sweep_is_an_order_in_each_of_its_markets(dev: Dev, trader: NewT
         assert (await venue.fetch_order(swept.id))["info"]["sweep"] == [MARKET, "GOLD/EUR"]
 
 
-async def test_a_watch_starts_when_it_is_called(exchange: Any, liar: Liar) -> None:
+async def test_a_watch_starts_when_it_is_called(liar: Liar, exchange: Any) -> None:
     maker, taker, filled = await exchange(brokers=[liar.url]), await exchange(), asyncio.Event()
     offer = await maker.create_order(MARKET, "limit", "sell", 0.1, 1000)
 

@@ -1,6 +1,7 @@
 """Each of CCXT's settings is honoured whenever it is set, or refused."""
 
 import asyncio
+import gc
 import json
 import subprocess
 import sys
@@ -58,7 +59,7 @@ async def test_a_watch_does_not_outlive_its_account(exchange: Any, trader: NewTr
     venue.secret = secret(other)
     assert (await venue.watch_balance())["BTC"]["used"] == 1
     with pytest.raises(ccxt.ExchangeClosedByUser, match="secret"):
-        await old
+        await asyncio.wait_for(old, 60)
 
 
 async def test_other_settings_count_from_when_they_are_set(exchange: Any, liar: Liar) -> None:
@@ -112,6 +113,16 @@ async def test_what_cannot_be_honoured_is_refused(exchange: Any) -> None:
     assert await venue.fetch_open_orders() == []
 
 
+async def test_an_exchange_that_is_dropped_stops_its_thread(dev: Dev, trader: NewTrader) -> None:
+    venue = harbourline.ccxt.harbourline(ccxt_config(dev, await trader()))
+    await asyncio.to_thread(venue.fetch_balance)
+    thread = venue._running[0]._thread
+    del venue
+    async with asyncio.timeout(60):
+        while thread.is_alive():
+            await asyncio.to_thread(gc.collect)
+
+
 FORKS = """
 import asyncio, json, os, sys
 import harbourline as hl, harbourline.ccxt, harbourline.ccxt.pro
@@ -119,6 +130,7 @@ import harbourline as hl, harbourline.ccxt, harbourline.ccxt.pro
 config = json.loads(sys.argv[1])
 venue, streaming = harbourline.ccxt.harbourline(config), harbourline.ccxt.pro.harbourline(config)
 native = hl.Reader(hl.Network.load(config["options"]["genesis"]), config["options"]["brokers"])
+unused = harbourline.ccxt.harbourline(config)
 loop = asyncio.new_event_loop()
 venue.create_order("BTC/EUR", "limit", "sell", 0.1, 5000)
 loop.run_until_complete(streaming.fetch_balance())
@@ -134,6 +146,7 @@ async def in_the_child():
 
 if os.fork() == 0:
     venue.create_order("BTC/EUR", "limit", "sell", 0.2, 5000)
+    unused.create_order("BTC/EUR", "limit", "sell", 0.4, 5000)
     asyncio.run(in_the_child())
     sys.exit()
 os.wait()
@@ -150,5 +163,5 @@ async def test_a_forked_worker_trades_and_leaves_its_parent_working(
     )
     assert done.stdout.splitlines() == [
         "a client serves one process and one event loop, so make another",
-        "[0.1, 0.2, 0.3]",
+        "[0.1, 0.2, 0.3, 0.4]",
     ]

@@ -1,16 +1,18 @@
-"""A network with a delay for cancels, a vast supply, and disks that run short."""
+"""A network with private accounts, a delay for cancels, a vast supply, and disks that run short."""
 
 import asyncio
 import json
+import shutil
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, aclosing
 from decimal import Decimal as D
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import ccxt
 import pytest
 from conftest import BINARY, Dev, NewTrader, run, until
 
@@ -96,6 +98,38 @@ async def test_an_edit_that_waited_keeps_its_client_id_and_its_size(exchange: An
     assert [[order[name] for name in facts] for order in seen] == [wanted] * 5
 
 
+async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader) -> None:
+    owner, taker, granted = await trader(), await trader(seal=True), hl.Key.generate()
+    offer = await owner.create_order(MARKET, "limit", "sell", 1, 1000)
+    await owner.grant_key(granted.public)
+    async with (
+        hl.Client(dev.network, dev.urls, granted, account=owner.account) as delegate,
+        aclosing(delegate.watch_my_trades(MARKET, 0)) as stream,
+    ):
+        buy = partial(taker.create_order, MARKET, "limit", "buy", "0.1", 1000, client_id="b")
+        bought = await buy()
+        assert await buy() == bought
+        (trade,), sold = bought.trades, await asyncio.wait_for(anext(stream), 60)
+        assert (sold.id, sold.order) == (trade.id, offer.id)
+        assert (await delegate.fetch_fill(sold.place)).terms == trade.certificate.terms
+        assert (await delegate.fetch_balance())["BTC"].total == D("1.9")
+        assert (await taker.fetch_orders(MARKET))[0].trades[0].timestamp == sold.timestamp
+        assert (await taker.prove("limit", bought.id)).file
+        await owner.revoke_key(granted.public)
+        with pytest.raises(hl.Private):
+            await delegate.fetch_balance()
+    for key in (None, hl.Key.generate()):
+        async with hl.Reader(dev.network, dev.urls, account=owner.account, key=key) as stranger:
+            for call in (stranger.fetch_balance(), stranger.fetch_my_trades(MARKET)):
+                with pytest.raises(hl.Private):
+                    await call
+            assert (await stranger.fetch_trades(MARKET))[-1].timestamp == sold.timestamp
+    settings = {"options": {"genesis": dev.genesis, "brokers": dev.urls, "account": owner.account}}
+    async with harbourline.ccxt.pro.harbourline(settings) as keyless:
+        with pytest.raises(ccxt.PermissionDenied):
+            await keyless.fetch_open_orders()
+
+
 async def test_a_float_of_16_digits_is_paid_to_the_atom(dev: Founded, trader: NewTrader) -> None:
     payee, where = await trader(), {"genesis": dev.genesis, "brokers": dev.urls}
     settings = {"secret": dev.key("carol").read_text(), "options": where}
@@ -112,7 +146,8 @@ async def test_an_order_to_a_group_that_is_short_of_disk_is_told_so(
     for member in dev.members[:2]:
         dev.stop([member])
         config = member / "node.toml"
-        config.write_text(f"disk_reserve_mb = {2**32 - 1}\n{config.read_text()}")
+        nearly_all_mb = (shutil.disk_usage(member).total - 1) >> 20
+        config.write_text(f"disk_reserve_mb = {nearly_all_mb}\n{config.read_text()}")
         await asyncio.to_thread(dev.start, [member])
     async with asyncio.timeout(120):
         with pytest.raises(hl.NeverRan, match="short of disk"):  # noqa: PT012

@@ -10,14 +10,17 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any, Self, TypeVar
 from urllib.parse import urlsplit
 
 from . import records as r
 from .clock import GroupClocks, Instant
-from .errors import BadRequest, Forged, NotKept, Unavailable
+from .errors import BadRequest, Forged, NotKept, Private, Unavailable
 from .evidence import Evidence, Verifier
+from .keys import Key
 from .network import Network
+from .passes import Passes
 from .reading import Read
 from .roster import Roster
 from .survey import Survey
@@ -45,9 +48,17 @@ class Brokers:
         self.network, self.patience, self._last_fault = network, patience, "none answered"
         self.configure(urls, timeout)
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
+        self._passes: Passes | None = None
         self._roster = Roster(self.verifier)
         self._survey = Survey(network, self._roster, self.urls, self._ask_about_members)
         self._vouching = Vouching(network, self._roster, self._true_digest)
+
+    def read_as(self, key: Key, account: bytes | None) -> None:
+        """Shows `key`'s pass with each call about an account. A test network needs none."""
+        if not self.network.genesis.test_network:
+            hear_groups = partial(self._survey.catch_up, ())
+            self._passes = Passes(self.network, self.transport, (key, account), hear_groups)
+            self.transport.passes = self._passes
 
     def configure(self, urls: Sequence[str], timeout: float) -> None:
         given = list(dict.fromkeys(url.rstrip("/") for url in urls))
@@ -136,9 +147,8 @@ class Brokers:
         """As `ask`, but the caller judges who signed."""
         nonce = os.urandom(16)
         answer = await self.transport.call(url, {**query, "nonce": nonce.hex()})
-        return Read(
-            await self._evidence(await self._extracts(answer), None), nonce, Instant.now(), None
-        )
+        evidence = await self._evidence(await self._extracts(answer), None)
+        return Read(evidence, nonce, Instant.now(), self._passes.clocks if self._passes else None)
 
     async def _true_digest(self, header: Header) -> bytes | None:
         group, height = header.group, header.height
@@ -158,6 +168,7 @@ class Brokers:
         """Runs `attempt` at the best broker, and at the next whenever one fails or is slow."""
         running: dict[asyncio.Future[T], str] = {}
         fault, failures, denials = "none answered", 0, Counter[str]()
+        barred: set[str] = set()
         deadline = time.monotonic() + self.timeout
         self.transport.check_home()
         self._survey.refresh()
@@ -172,6 +183,10 @@ class Brokers:
                     if not isinstance(error, BROKER_FAULTS):
                         self.urls.sort(key=lambda other: other != url)
                         return task.result()
+                    if isinstance(error, BrokerError) and error.code == "private":
+                        barred.add(url)
+                        if len(barred) >= min(2, len(self.urls)):
+                            raise Private(f"this key may not read that ({url}: {error})")
                     fault, failures = self.demote(url, error), failures + 1
                     if isinstance(error, BrokerError) and error.code in _NOT_KEPT:
                         denials[url] += 1

@@ -66,8 +66,9 @@ class Client(Reader):
         patience: float = 1.0,
         seal: bool = False,
     ) -> None:
-        account = key.public if account is None else account
-        super().__init__(network, brokers, account=account, timeout=timeout, patience=patience)
+        super().__init__(
+            network, brokers, account=account, key=key, timeout=timeout, patience=patience
+        )
         self.account, self._sender = (
             self._owner.hex(),
             Sender(self._brokers, key, self._owner, seal),

@@ -35,7 +35,8 @@ class _Offset(NamedTuple):
 
 
 class GroupClocks:
-    def __init__(self) -> None:
+    def __init__(self, good_for_ms: int = _GOOD_FOR_MS) -> None:
+        self._good_for_ms = good_for_ms
         self._offsets: dict[int, _Offset] = {}
         self.heights: Counter[int] = Counter()
 
@@ -62,4 +63,4 @@ class GroupClocks:
 
     def _known(self, group: int) -> _Offset | None:
         known = self._offsets.get(group)
-        return known if known and known.asked.is_within(_GOOD_FOR_MS) else None
+        return known if known and known.asked.is_within(self._good_for_ms) else None

@@ -35,6 +35,10 @@ class NotKept(Unavailable):
     kept: Sequence[Any] = ()
 
 
+class Private(Unavailable):
+    """The brokers say that the custodians do not let this key read that."""
+
+
 class Refused(HarbourlineError):
     """A group certified the refusal, or that the offers named are gone. No balance changed."""
 

@@ -28,6 +28,7 @@ class Domain(IntEnum):
     TERMS = 6
     OPEN = 8
     SEAL = 16
+    PASS = 18
 
 
 class Scale:

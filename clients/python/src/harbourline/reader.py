@@ -1,4 +1,4 @@
-"""Reads and streams, which need no key."""
+"""Reads and streams. Those of markets need no key."""
 
 import asyncio
 import re
@@ -17,7 +17,7 @@ from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
 from .errors import BadRequest, Forged, NotKept, OrderNotFound, Unavailable
-from .keys import parse_key
+from .keys import Key, parse_key
 from .my_trades import MyTrades
 from .network import Asset, Market, Network
 from .order_history import OrderHistory
@@ -40,6 +40,7 @@ _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 class Reader:
     """Verified reads of the markets and of one account.
 
+    A private account takes `key`: its owner's, or one that the owner has granted.
     A call waits `patience` seconds for a broker before it also asks the next, and gives up after
     `timeout` seconds. Use it with `async with`, or call `close`.
     """
@@ -50,12 +51,16 @@ class Reader:
         brokers: Sequence[str],
         *,
         account: str | None = None,
+        key: Key | None = None,
         timeout: float = 30.0,
         patience: float = 1.0,
     ) -> None:
         self.network = network
         self._brokers = Brokers(network, brokers, timeout, patience)
+        account = key.public if key and account is None else account
         self._account = None if account is None else parse_key(account)
+        if key:
+            self._brokers.read_as(key, self._account)
 
     async def __aenter__(self) -> Self:
         return self
@@ -78,7 +83,7 @@ class Reader:
     @property
     def _owner(self) -> bytes:
         if self._account is None:
-            raise BadRequest("this call needs a Reader that was given an account")
+            raise BadRequest("this call needs a Reader that was given an account or a key")
         return self._account
 
     def _assets(self, symbols: Sequence[str] | None) -> list[Asset]:

@@ -5,7 +5,7 @@ import itertools
 import secrets
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 from . import wire
 from .answers import Outcome
@@ -35,7 +35,12 @@ class Sender:
         self.sealers = Sealers(brokers) if seals else None
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
-        self._session, self._sequences = secrets.randbits(32), itertools.count(1)
+        self._sequences = itertools.count(1)
+
+    @cached_property
+    def _session(self) -> int:
+        """Drawn at first use, so that workers forked before that each have their own."""
+        return secrets.randbits(32)
 
     async def batch(self, items: Sequence[Item]) -> list[Outcome]:
         by_group: dict[int, list[int]] = {}

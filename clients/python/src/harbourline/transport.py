@@ -4,10 +4,10 @@ import asyncio
 import json
 import os
 import ssl
-from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Protocol
 
 import aiohttp
 
@@ -18,6 +18,8 @@ MOST_BYTES = 32 << 20
 _MOST_VALUES = 500_000
 _HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "3"}
 _CLOSE_WITHIN = 0.05
+# Only these calls bear a pass, so a broker that serves market data learns of no account.
+_ABOUT_ACCOUNTS = ("balances", "accounts", "actions", "records", "fills", "proofs")
 Query = Mapping[str, str | int]
 
 
@@ -57,18 +59,26 @@ def parse_answer(text: bytes | bytearray) -> dict[str, Any]:
     return answer
 
 
+class PassMaker(Protocol):
+    async def for_broker(self, url: str) -> str: ...
+
+    def forget(self, url: str) -> None: ...
+
+
 class Transport:
     """The connections. Nothing that comes from here is verified yet."""
 
     def __init__(self) -> None:
         self._session: aiohttp.ClientSession | None = None
-        self.route, self._process = Route(), os.getpid()
-        self._loop: asyncio.AbstractEventLoop | None = None
+        self.route = Route()
+        self.passes: PassMaker | None = None
+        self._home: tuple[int, asyncio.AbstractEventLoop] | None = None
 
     def check_home(self) -> None:
         """Another loop would wait for ever on our tasks, and a fork would share its stamps."""
-        self._loop = self._loop or asyncio.get_running_loop()
-        if (self._process, self._loop) != (os.getpid(), asyncio.get_running_loop()):
+        here = os.getpid(), asyncio.get_running_loop()
+        self._home = self._home or here
+        if self._home != here:
             raise BadRequest("a client serves one process and one event loop, so make another")
 
     @property
@@ -95,7 +105,10 @@ class Transport:
 
     async def call(self, url: str, query: Query, body: object = None) -> dict[str, Any]:
         method, text = "GET" if body is None else "POST", bytearray()
-        way = self._way(method, url, self.route.proxy)
+        way, (broker, _, path) = self._way(method, url, self.route.proxy), url.rpartition("/v1/")
+        is_sealed = isinstance(body, dict) and "seal" in body
+        if self.passes and (is_sealed or path.startswith(_ABOUT_ACCOUNTS)):
+            way["headers"]["Authorization"] = f"Harbourline {await self.passes.for_broker(broker)}"
         async with self.session.request(
             method, url, params=query, json=body, allow_redirects=False, **way
         ) as response:
@@ -103,15 +116,28 @@ class Transport:
                 text += chunk
                 if max(len(text), response.content_length or 0) > MOST_BYTES:
                     raise BrokerError("the answer is too large")
-        return parse_answer(text)
+        with self._minding_pass(broker):
+            return parse_answer(text)
+
+    @contextmanager
+    def _minding_pass(self, broker: str) -> Iterator[None]:
+        try:
+            yield
+        except BrokerError as error:
+            if self.passes and error.code == "bad_pass":
+                self.passes.forget(broker)
+            raise
 
     @asynccontextmanager
     async def subscribe(self, url: str, topic: Query) -> AsyncIterator["Subscription"]:
-        way = self._way("GET", url := url + "/v1/stream", self.route.socket_proxy)
-        socket = await self.session.ws_connect(url, max_msg_size=MOST_BYTES, **way)
+        if self.passes and "account" in topic:
+            topic = {**topic, "pass": await self.passes.for_broker(url)}
+        way = self._way("GET", stream := url + "/v1/stream", self.route.socket_proxy)
+        socket = await self.session.ws_connect(stream, max_msg_size=MOST_BYTES, **way)
         try:
             await socket.send_json({"op": "subscribe", "id": "0", "records": False, **topic})
-            yield Subscription(socket)
+            with self._minding_pass(url):
+                yield Subscription(socket)
         finally:
             # aiohttp starts its own timeout afresh with each message that comes instead.
             with suppress(TimeoutError):

@@ -10,6 +10,7 @@ from typing import Any
 
 import ccxt
 
+from ..client import Client
 from .calls import Calls
 from .exchange import INHERITED, Base, delegate, unified
 from .structures import Json
@@ -20,8 +21,8 @@ class _Worker:
         self._loop, self._process = asyncio.new_event_loop(), os.getpid()
         self._thread = threading.Thread(target=self._work, name="harbourline", daemon=True)
         self._thread.start()
-        # What the thread closes when it stops.
-        self.calls: Calls | None = None
+        # What the thread closes when it stops. The exchange itself must be free to be collected.
+        self.client: Client | None = None
 
     def run(self, call: Coroutine[Any, Any, Any]) -> Any:
         return asyncio.run_coroutine_threadsafe(call, self._loop).result()
@@ -35,13 +36,13 @@ class _Worker:
     def _work(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.get_loop().run_forever()
-            if self.calls:
-                runner.run(self.calls.retire("it was dropped"))
+            if self.client:
+                runner.run(self.client.close())
 
 
 class harbourline(Base, ccxt.Exchange):  # type: ignore[misc]
     def __init__(self, config: Json | None = None) -> None:
-        self._running: tuple[_Worker, Callable[[], object]] | None = None
+        self._running: tuple[_Worker, weakref.finalize[[], harbourline]] | None = None
         self._lock = threading.Lock()
         super().__init__(config)
         _ALL.add(self)
@@ -51,13 +52,17 @@ class harbourline(Base, ccxt.Exchange):  # type: ignore[misc]
         with self._lock:
             if self._running:
                 (worker, stop), self._running = self._running, None
-                worker.run(self._disconnect())
+                if stop.alive:
+                    worker.run(self._disconnect())
                 stop()
+
+    def __del__(self) -> None:
+        """CCXT's would call `close`, which may wait for the very thread that collects this."""
 
     def _current(self) -> Calls:
         calls = super()._current()
         if running := self._running:
-            running[0].calls = calls
+            running[0].client = calls._client
         return calls
 
     def _worker(self) -> _Worker:

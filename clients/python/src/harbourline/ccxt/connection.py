@@ -83,7 +83,7 @@ class Connection:
 
     @property
     def _reader(self) -> Client:
-        """For reads of the account."""
+        """For reads of the account. With no secret, they work only if accounts are public."""
         return self._client if self.settings.identity.account else self._signer
 
     @property

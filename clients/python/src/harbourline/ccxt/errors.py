@@ -32,6 +32,7 @@ _KINDS = {
     errors.BadRequest: ccxt.BadRequest,
     errors.OrderNotFound: ccxt.OrderNotFound,
     errors.DuplicateId: ccxt.DuplicateOrderId,
+    errors.Private: ccxt.PermissionDenied,
     errors.NotKept: ccxt.ExchangeError,
 }
 
