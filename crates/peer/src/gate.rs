@@ -6,6 +6,7 @@
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
+use crate::routing::pairing::serves_from_commits;
 use crate::wire::{PeerMessage, PrivateRead};
 use harbourline_types::{
     Account, Credentials, Disclosure, Extract, Fetch, Input, Micros, Pass, PeerId, Query, Reason,
@@ -196,11 +197,11 @@ impl Peer {
         let (cx, shared, asker) = (&mut self.cx, &mut self.shared, Asker::Peer(from));
         match question {
             Question::Read(PrivateRead { read, follows, .. }) => {
-                // A broker of this group has its commits already.
+                // A working member of this group has its commits already.
                 if let Query::Balances(accounts) = &read.query
                     && let [account] = accounts[..]
                     && follows
-                    && !cx.is_mate(from)
+                    && !serves_from_commits(from, cx.group())
                 {
                     shared.feeds.viewers.open(cx.now.monotonic, (cx.group(), account), asker);
                 }

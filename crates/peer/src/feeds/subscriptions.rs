@@ -6,7 +6,7 @@ use crate::feeds::topics::{MAX_PER_CLIENT, MAX_PER_GATEWAY, MAX_PER_MATE, RENEW_
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::routing::Routing;
-use crate::routing::pairing::next_hop;
+use crate::routing::pairing::{next_hop, serves_from_commits};
 use crate::wire::PeerMessage;
 use harbourline_types::io::SessionId;
 use harbourline_types::{Feed, GroupId, PeerId, Reason, Seat, Topic};
@@ -90,8 +90,8 @@ impl Feeds {
         }
     }
 
-    /// Subscribes on the clients' behalf, and gives the route taken. A member needs none for its
-    /// own group.
+    /// Subscribes on the clients' behalf, and gives the route taken. A working member needs none
+    /// for its own group.
     fn ask_upstream(
         cx: &mut Context,
         routing: &mut Routing,
@@ -99,8 +99,11 @@ impl Feeds {
         mut topics: Vec<Topic>,
         priority: Priority,
     ) -> Option<Seat> {
-        topics.retain(|topic| !is_guarded(cx, topic));
-        if group == cx.group() || topics.is_empty() {
+        let is_own_list = |topic: &Topic| {
+            group == cx.group() && matches!(topic.feed, Feed::Gone | Feed::GoneInRun)
+        };
+        topics.retain(|topic| !is_guarded(cx, topic) && !is_own_list(topic));
+        if serves_from_commits(cx.id, group) || topics.is_empty() {
             return None;
         }
         let now = cx.now.monotonic;

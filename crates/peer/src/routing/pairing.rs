@@ -12,6 +12,12 @@ pub const PROVEN_FOR: Micros = 2_000_000;
 /// The seats that serve as routes. The last seat of each group rests.
 pub const ROUTES: usize = SEATS - 1;
 
+/// Whether `me` passes on `group`'s books and accounts from its own commits. The spare's are late
+/// (G7), so it takes even its own group's by a route, as it sends its requests.
+pub fn serves_from_commits(me: PeerId, group: GroupId) -> bool {
+    me.group() == group && me.seat().index() < ROUTES
+}
+
 /// The seat that joins two groups while nothing is wrong.
 pub fn usual_seat(a: GroupId, b: GroupId) -> Seat {
     Seat::wrapping((a.index() + b.index()) % ROUTES)

@@ -6,6 +6,7 @@ use crate::history::record_cache::RecordCache;
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
+use crate::routing::pairing::serves_from_commits;
 use crate::routing::watches::{Askers, of_read};
 use harbourline_types::{Account, Action, Feed, GroupId, Header, PeerId, Query, Record, Topic};
 use std::sync::Arc;
@@ -104,6 +105,9 @@ impl Shared {
         (from, waiting): (PeerId, &Askers),
     ) -> Askers {
         let (mut askers, group) = (Askers::new(), source.header().group);
+        if from == cx.id && !serves_from_commits(from, group) {
+            return askers;
+        }
         let mut add = |feed| askers.extend(self.feeds.topics.subscribers(&Topic { group, feed }));
         if let Record::Depth(depth) = record {
             add(Feed::Market(depth.market));

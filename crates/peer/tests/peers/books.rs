@@ -65,3 +65,20 @@ fn a_dead_brokers_offer_stays_fillable() {
     let take = Action::Take { limit: limit(0, Side::Buy, 10, 5), offer, fee: None };
     assert_eq!(act(&mut net, 1, take).0.trades().map(|trade| trade.lots).sum::<Lots>(), 5);
 }
+
+#[test]
+fn a_stream_through_the_resting_spare_is_as_prompt_as_any() {
+    const SPARE: PeerId = PeerId(3);
+    let mut net = network();
+    let sessions = [BROKER, SPARE].map(|broker| follow(&mut net, broker));
+    for (count, price) in (1..).zip(10..20) {
+        net.run(1_237);
+        rest(&mut net, 0, Side::Sell, price, 5);
+        assert!(net.run_until(500, |net| deltas(net, sessions[0]).len() == count));
+        assert!(net.run_until(10, |net| deltas(net, sessions[1]).len() == count), "delta {count}");
+    }
+    net.silent.insert(PeerId(0));
+    net.run(2_100);
+    rest(&mut net, 0, Side::Sell, 20, 5);
+    assert!(net.run_until(500, |net| deltas(net, sessions[1]).len() == 11));
+}

@@ -305,3 +305,16 @@ fn it_takes_three_members_to_open_a_group_to_everyone_or_to_an_auditor() {
         [false, true, false]
     );
 }
+
+#[test]
+fn an_owners_stream_through_the_resting_spare_comes_with_the_answer() {
+    let mut net = Net::guarded(3, &[PeerId(3)], BTreeMap::new());
+    follow(&mut net, &reader(0, 0));
+    for _ in 0..5 {
+        net.run(1_237);
+        net.events.clear();
+        act(&mut net, 2, Action::Transfer { to: account(0), amount: 1 });
+        net.run(10);
+        assert!(net.events.iter().any(|(_, event)| matches!(event, Event::Feed { .. })));
+    }
+}
