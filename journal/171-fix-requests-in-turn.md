@@ -41,7 +41,7 @@ whatever the new order does, until the old one has closed. Only then does it kno
 Nothing was timed, as the machine was shared. An order can now wait up to a round trip for the request before it, and an asset takes at most 256 steps in each.
 
 Three runs of 6,000 random orders, replacements, cancels and mass cancels went through two sessions. Two of them had six kills of the gateway and four outages of a group. No report had a price outside its terms, a wrong
-CumQty or LeavesQty, or came after its order's end, and the fills gave both balances to the atom. Five replacements were restated, one of them in the run with no faults.
+CumQty or LeavesQty, or came after its order's end, and the fills gave both balances to the atom. Six replacements were restated, two of them in the run with no faults.
 
 ## The journal's tail
 

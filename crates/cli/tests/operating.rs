@@ -3,6 +3,7 @@
 mod custodian;
 mod diagnosing;
 mod filling;
+mod gateway;
 mod handing_over;
 mod released;
 mod sickness;

@@ -29,8 +29,15 @@ pub struct Line {
 pub struct Prepared {
     pub stamp: Stamp,
     pub seen: Seen,
-    /// The number of the account's last change and its free balance, if they were asked for.
-    pub balance: Option<(u64, Atoms)>,
+    /// If it was asked for.
+    pub balance: Option<Balance>,
+}
+
+pub enum Balance {
+    /// `after` is the number of the account's last change.
+    Known { after: u64, free: Atoms },
+    /// The session may not read it, for this reason.
+    Private(String),
 }
 
 pub type Outcome = Result<Effect, Failure>;
@@ -54,14 +61,39 @@ impl Line {
         _ = self.events.send(Event::Network(Box::new(news))).await;
     }
 
+    fn denial(&self, asset: GroupId) -> String {
+        let symbol = &self.client.genesis().assets[asset.index()].symbol;
+        format!("the session has no key that {} has granted for {symbol}", self.account)
+    }
+
+    async fn balance(&self, asset: GroupId) -> Result<Balance, Error> {
+        match self.client.with_timeout(READ_TIMEOUT).balance(asset, self.account).await {
+            Err(error) if error.is_private() => Ok(Balance::Private(self.denial(asset))),
+            read => read.map(|it| Balance::Known { after: it.value.sequence, free: it.value.free }),
+        }
+    }
+
+    /// Reads until it knows where a drop copy starts. It drops `trying` after its first try.
+    pub async fn begin_copy(self, asset: GroupId, trying: mpsc::Sender<()>) {
+        let (mut trying, mut was_denied) = (Some(trying), false);
+        loop {
+            match self.balance(asset).await {
+                Ok(Balance::Private(why)) if !was_denied => {
+                    eprintln!("A drop copy waits: {why}");
+                    was_denied = true;
+                }
+                Ok(Balance::Private(_)) | Err(_) => {}
+                Ok(known) => return self.tell(News::Balance(asset, known)).await,
+            }
+            trying.take();
+            sleep(RETRY_GAP).await;
+        }
+    }
+
     pub async fn prepare(self, group: GroupId, reads_balance: bool) -> News {
         let client = self.client.with_timeout(READ_TIMEOUT);
         let read = async {
-            let mut balance = None;
-            if reads_balance {
-                let read = client.balance(group, self.account).await?.value;
-                balance = Some((read.sequence, read.free));
-            }
+            let balance = if reads_balance { Some(self.balance(group).await?) } else { None };
             let stamp = client.stamp(group).await?;
             let seen = client.seen_so_far(Request::new(self.account, group, 0, Vec::new())).await?;
             Ok::<_, Error>(Prepared { stamp, seen, balance })
@@ -117,17 +149,20 @@ impl Line {
 
     /// Passes on each of the account's changes once and in order, or else ends the session.
     pub async fn follow(self, asset: GroupId, mut after: u64) {
-        let mut denials = 0;
+        let (mut denials, mut is_barred) = (0, false);
         while denials < MOST_DENIALS {
             let watching = async {
                 let mut watch = self.client.watch_account(asset, self.account, Some(after)).await?;
                 loop {
                     let commit = watch.next().await?;
-                    (after, denials) = (commit.change.sequence, 0);
+                    (after, denials, is_barred) = (commit.change.sequence, 0, false);
                     self.tell(News::Commit(asset, commit)).await;
                 }
             };
             let Err::<std::convert::Infallible, Error>(error) = watching.await;
+            if error.is_private() && !std::mem::replace(&mut is_barred, true) {
+                eprintln!("Reports wait: {}", self.denial(asset));
+            }
             denials += u32::from(matches!(error, Error::TooFarBehind | Error::PastTheEnd { .. }));
             sleep(RETRY_GAP).await;
         }

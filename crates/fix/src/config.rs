@@ -27,6 +27,8 @@ pub struct SessionConfig {
     pub key: Option<PathBuf>,
     /// The owner, unless that is the key's own account.
     pub account: Option<Account>,
+    /// For a drop copy: a key that `account` has granted, with which it reads.
+    pub viewing_key: Option<PathBuf>,
     pub password: Option<String>,
     pub cancel_on_disconnect: bool,
 }
@@ -40,7 +42,11 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config> {
         let read = || anyhow::Ok(toml::from_str::<Config>(&std::fs::read_to_string(path)?)?);
         let mut config = read().with_context(|| format!("reading {}", path.display()))?;
-        let keys = config.sessions.values_mut().filter_map(|session| session.key.as_mut());
+        let keys = config
+            .sessions
+            .values_mut()
+            .flat_map(|it| [&mut it.key, &mut it.viewing_key])
+            .flatten();
         for each in keys.chain([&mut config.genesis, &mut config.data_dir]) {
             *each = path.parent().unwrap_or(path).join(&*each);
         }
@@ -55,6 +61,8 @@ impl Config {
             ensure!(is_name, "the CompID {name:?} may have only letters, digits, '-', '_' and '.'");
         }
         for (name, session) in &self.sessions {
+            let has_both = session.key.is_some() && session.viewing_key.is_some();
+            ensure!(!has_both, "{name} has a key, so it needs no viewing_key");
             let is_guarded = session.password.is_some() || self.listen.ip().is_loopback();
             ensure!(is_guarded, "{name} needs a password, since other machines can connect");
         }

@@ -69,9 +69,9 @@ impl Gateway {
         for ((name, settings), (key, state, journal)) in config.sessions.iter().zip(loaded) {
             let (sender, events) = mpsc::channel(UNREAD_EVENTS);
             let role =
-                key.map(Box::new).map_or_else(|| Role::DropCopy(labels.clone()), Role::Trader);
+                if settings.key.is_some() { Role::Trader } else { Role::DropCopy(labels.clone()) };
             let network = (genesis.clone(), client.clone());
-            let trading = Trading::new(network, (role, state.account), sender.clone());
+            let trading = Trading::new(network, (role, state.account, key), sender.clone());
             let session = Session::new(Wire::new(state, (&config.comp_id, name)));
             let desk = Desk::new((session, journal), trading, settings.cancel_on_disconnect);
             sessions.push((desk, events));
@@ -108,7 +108,12 @@ fn load(
     name: &str,
     settings: &SessionConfig,
 ) -> Result<(Option<SecretKey>, State, Journal)> {
-    let key = settings.key.as_deref().map(keyfile::load).transpose()?;
+    let key = settings
+        .key
+        .as_deref()
+        .or(settings.viewing_key.as_deref())
+        .map(keyfile::load)
+        .transpose()?;
     let account = settings.account.or(key.as_ref().map(|key| key.public()));
     let account = account.context("it needs a key, or an account to copy")?;
     let path = config.data_dir.join(format!("{name}.journal"));

@@ -1,16 +1,16 @@
 //! A session's side of the network: it signs each step in its turn, and takes what comes of it.
 
-use crate::calls::{FailureKind, Line, Outcome, Prepared};
+use crate::calls::{Balance, FailureKind, Line, Outcome, Prepared};
 use crate::desk::Event;
 use crate::drop_copy::{self, Labels};
 use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
-use crate::terms::Cause;
+use crate::terms::{Cause, Refusal};
 use crate::turns::{self, Funds};
 use crate::wire::Wire;
 use anyhow::Result;
-use harbourline_client::{AccountCommit, Client, Config, Effect};
+use harbourline_client::{AccountCommit, Client, Config, Effect, Trader};
 use harbourline_types::{
     self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Request, SecretKey,
     Seen, Stamp,
@@ -18,7 +18,6 @@ use harbourline_types::{
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 
 #[cfg(test)]
 mod tests;
@@ -27,7 +26,7 @@ mod tests;
 pub const PENDING_AFTER_MS: Millis = 1_000;
 
 pub enum Role {
-    Trader(Box<SecretKey>),
+    Trader,
     /// With the labels of the gateway's other sessions.
     DropCopy(Vec<Labels>),
 }
@@ -35,6 +34,7 @@ pub enum Role {
 pub enum News {
     /// `None` if the group is out of reach.
     Prepared(GroupId, Option<Prepared>),
+    Balance(GroupId, Balance),
     Admitted(ActionId),
     /// About a step and its action.
     Outcome(u64, ActionId, Outcome),
@@ -48,6 +48,8 @@ pub struct Trading {
     /// ClOrdIDs, each with the time at which it is reported as pending if it still is.
     pub to_announce: VecDeque<(Millis, String)>,
     account: Account,
+    /// It signs reads, and a trader's requests.
+    key: Option<SecretKey>,
     events: mpsc::Sender<Event>,
     client_config: Config,
     /// A session that has never been used keeps no connections.
@@ -62,7 +64,7 @@ pub struct Trading {
 impl Trading {
     pub fn new(
         (genesis, client_config): (Arc<Genesis>, Config),
-        (role, account): (Role, Account),
+        (role, account, key): (Role, Account, Option<SecretKey>),
         events: mpsc::Sender<Event>,
     ) -> Trading {
         let (funds, to_announce, line, preparing, fresh, unsent) = Default::default();
@@ -72,6 +74,7 @@ impl Trading {
             funds,
             to_announce,
             account,
+            key,
             events,
             client_config,
             line,
@@ -86,6 +89,8 @@ impl Trading {
             return Ok(line.clone());
         }
         let client = Client::connect(self.genesis.clone(), self.client_config.clone())?;
+        let reader = self.key.clone().map(|key| Trader::delegated(key, self.account));
+        let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));
         let line = Line { client, account: self.account, events: self.events.clone() };
         Ok(self.line.insert(line).clone())
     }
@@ -99,23 +104,27 @@ impl Trading {
         let due = wall_clock() + PENDING_AFTER_MS;
         let names = wire.state.orders.values().flat_map(Order::live_names);
         self.to_announce.extend(names.map(|name| (due, name.clone())));
-        let mut starts = JoinSet::new();
-        for asset in self.uncopied(&wire.state) {
-            starts.spawn(self.line()?.prepare(asset, true));
+        if let Role::DropCopy(_) = self.role {
+            self.begin_copies(&wire.state).await?;
         }
-        starts.join_all().await.into_iter().try_for_each(|news| self.take(wire, news))
+        Ok(())
     }
 
-    /// A drop copy follows every asset, from when it first reaches its group.
-    fn uncopied(&self, state: &State) -> Vec<GroupId> {
-        let assets = self.genesis.groups().filter(|_| matches!(self.role, Role::DropCopy(_)));
-        assets.filter(|asset| !state.cursors.contains_key(asset)).collect()
+    /// A drop copy follows every asset, from when it can first read it. This waits for one try.
+    async fn begin_copies(&mut self, state: &State) -> Result<()> {
+        let (line, (trying, mut tries)) = (self.line()?, mpsc::channel::<()>(1));
+        for asset in self.genesis.groups().filter(|asset| !state.cursors.contains_key(asset)) {
+            tokio::spawn(line.clone().begin_copy(asset, trying.clone()));
+        }
+        drop(trying);
+        tries.recv().await;
+        Ok(())
     }
 
     /// Asks for a stamp from each group whose turn it is. The steps are signed when that comes.
     pub fn advance(&mut self, state: &State) -> Result<()> {
         let ready = turns::ready(&self.genesis, state, &self.funds);
-        for group in ready.into_keys().chain(self.uncopied(state)) {
+        for group in ready.into_keys() {
             if self.preparing.insert(group) {
                 let (line, is_new) = (self.line()?, !self.fresh.contains(&group));
                 tokio::spawn(
@@ -137,23 +146,47 @@ impl Trading {
         }
     }
 
-    fn reject_overdue(&mut self, wire: &mut Wire, now: Millis) {
-        let overdue = wire.state.steps.iter().filter_map(|(number, step)| match step.task {
-            Task::Place { order, replaces, by } if step.sent.is_none() && by < now => {
-                Some((*number, step.group, order, replaces))
+    fn reject_overdue(&self, wire: &mut Wire, now: Millis) {
+        self.reject_waiting(wire, |group, by| {
+            let asset = &self.genesis.assets[group.index()].symbol;
+            let why = "is out of reach, or an earlier request is held up";
+            (by < now)
+                .then(|| Cause::Stale.because(format!("it was not sent in time: {asset} {why}")))
+        });
+    }
+
+    /// Rejects each unsigned order for which `judge`, given its group and deadline, has a reason.
+    fn reject_waiting(&self, wire: &mut Wire, judge: impl Fn(GroupId, Millis) -> Option<Refusal>) {
+        let refused = wire.state.steps.iter().filter_map(|(number, step)| match step.task {
+            Task::Place { order, replaces, by } if step.sent.is_none() => {
+                Some((*number, order, replaces, judge(step.group, by)?))
             }
             _ => None,
         });
-        for (number, group, order, replaces) in overdue.collect::<Vec<_>>() {
+        for (number, order, replaces, refusal) in refused.collect::<Vec<_>>() {
             wire.change(Change::Step(number, None));
-            let refusal = Cause::Stale.because(format_args!(
-                "it could not be sent in time: {} is out of reach, or an earlier request is held up",
-                self.genesis.assets[group.index()].symbol
-            ));
             if let Some(order) = wire.state.open_order(order).cloned() {
                 self.refuse_placing(wire, order, replaces, refusal);
             }
         }
+    }
+
+    fn take_balance(&mut self, wire: &mut Wire, group: GroupId, balance: Balance) -> Result<()> {
+        match balance {
+            Balance::Known { after, free } => {
+                self.fresh.insert(group);
+                self.funds.free.entry(group).or_insert(free);
+                if !wire.state.cursors.contains_key(&group) {
+                    wire.change(Change::Cursor(group, after));
+                    tokio::spawn(self.line()?.follow(group, after));
+                }
+            }
+            // Their fills could not be reported.
+            Balance::Private(why) => {
+                self.reject_waiting(wire, |of, _| (of == group).then(|| Cause::Other.because(&why)))
+            }
+        }
+        Ok(())
     }
 
     pub fn take(&mut self, wire: &mut Wire, news: News) -> Result<()> {
@@ -161,22 +194,16 @@ impl Trading {
             News::Prepared(group, prepared) => {
                 self.preparing.remove(&group);
                 let Some(Prepared { stamp, seen, balance }) = prepared else { return Ok(()) };
-                if let Some((after, free)) = balance {
-                    self.fresh.insert(group);
-                    self.funds.free.entry(group).or_insert(free);
-                    if !wire.state.cursors.contains_key(&group) {
-                        wire.change(Change::Cursor(group, after));
-                        tokio::spawn(self.line()?.follow(group, after));
-                    }
-                }
+                balance.into_iter().try_for_each(|it| self.take_balance(wire, group, it))?;
                 self.sign(wire, group, (stamp, seen));
             }
+            News::Balance(asset, balance) => self.take_balance(wire, asset, balance)?,
             News::Admitted(id) => note_admitted(wire, id),
             News::Outcome(step, id, outcome) => self.take_outcome(wire, (step, id), outcome),
             News::Commit(asset, commit) => {
                 self.funds.free.insert(asset, commit.change.free);
                 match &self.role {
-                    Role::Trader(_) => self.take_commit(wire, &commit),
+                    Role::Trader => self.take_commit(wire, &commit),
                     Role::DropCopy(labels) => {
                         drop_copy::report(wire, &self.genesis, labels, &commit)
                     }
@@ -190,7 +217,7 @@ impl Trading {
     /// Puts the group's ready steps in one request. It goes out once the journal has it.
     fn sign(&mut self, wire: &mut Wire, group: GroupId, (stamp, seen): (Stamp, Seen)) {
         self.reject_overdue(wire, wall_clock());
-        let Role::Trader(key) = &self.role else { return };
+        let Some(key) = &self.key else { return };
         let ready = turns::ready(&self.genesis, &wire.state, &self.funds).remove(&group);
         let admit_by = stamp.time + self.client_config.valid_for_ms;
         let signer = Some(key.public()).filter(|signer| *signer != self.account);

@@ -48,7 +48,7 @@ impl Rig {
         let state = State::new(*genesis.id(), key.public());
         let mut wire = connected(state, "35=A|34=1|98=0|108=30").wire;
         wire.unsent.clear();
-        let trader = (Role::Trader(key.into()), wire.state.account);
+        let trader = (Role::Trader, wire.state.account, Some(key));
         let trading = Trading::new((genesis, Config::default()), trader, mpsc::channel(1).0);
         Rig { trading, wire, sequence: 0 }
     }

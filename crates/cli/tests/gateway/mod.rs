@@ -1,0 +1,51 @@
+//! The FIX gateway on a founded network, whose accounts are private.
+
+#[allow(dead_code)]
+#[path = "../fix/quickfix.rs"]
+mod quickfix;
+
+use super::*;
+use quickfix::QuickFix;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+#[test]
+fn fix_sessions_read_a_private_account_with_their_keys() {
+    let mut network = Network::found(17491);
+    network.start_all();
+    let [bot, risk, _] = ["bot", "risk", "stranger"].map(|name| {
+        network.json(&format!("key new --key {name} --json"))["account"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    });
+    network.ok(&format!("key grant {bot} --key seller"));
+    network.ok(&format!("key grant {risk} --key seller"));
+    let seller = harbourline_link::keyfile::load(&network.path("seller")).unwrap().public();
+    let config = format!(
+        "genesis = 'genesis.json'\ndata_dir = 'fix'\nlisten = '127.0.0.1:0'\n\
+         sessions.bot = {{ key = 'bot', account = '{seller}' }}\n\
+         sessions.stranger = {{ key = 'stranger', account = '{seller}' }}\n\
+         sessions.risk = {{ viewing_key = 'risk', account = '{seller}' }}"
+    );
+    fs::write(network.path("fix.toml"), config).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["fix", "--config", "fix.toml"]).current_dir(&network.root).stdout(Stdio::piped());
+    let mut gateway = command.spawn().unwrap();
+    let output = BufReader::new(gateway.stdout.take().unwrap());
+    network.running.push(("fix".into(), gateway));
+    let line = output.lines().next().unwrap().unwrap();
+    let log_on =
+        |name| QuickFix::log_on(network.root.path(), line.rsplit(' ').next().unwrap(), name);
+    let [mut risk, mut bot, mut stranger] = ["risk", "bot", "stranger"].map(log_on);
+
+    let sell = "35=D|11=a|55=BTC/EUR|54=2|60=20270101-00:00:00|38=0.01|40=2|44=60000";
+    stranger.send(sell);
+    assert!(stranger.until("150=8").get(58).ends_with("has granted for BTC"));
+    bot.send(sell);
+    bot.until("150=0");
+    stranger.send("35=q|11=all|530=7|60=20270101-00:00:00");
+    stranger.until("35=r|531=0");
+    network.ok("buy BTC/EUR 0.01 60000 --tif fok --key buyer");
+    assert_eq!(bot.until("150=F|39=2").get(17), risk.until("35=AE|11=a").get(17));
+}
