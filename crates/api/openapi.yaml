@@ -742,7 +742,7 @@ components:
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
-        unusable_account, bond_needed, unstamped]
+        unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
@@ -813,7 +813,8 @@ components:
       type: object
       required: [type]
       properties:
-        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. While it is open and for a minute after, no other action of this owner, signer and group runs under that name."}
+        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order, for good after a transfer, and otherwise for a minute."}
+        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond."}
       oneOf:
         - title: place
           allOf: [$ref: "#/components/schemas/Limit"]
@@ -872,7 +873,7 @@ components:
       required: [id, status, might_run, record, fills, result]
       properties:
         id: {$ref: "#/components/schemas/ActionId", description: "For a retry under a client id, the id of the action that ran."}
-        might_run: {type: boolean, description: "True if nothing proves whether it has run or will, as after `timeout`, `overloaded` or `conflict`."}
+        might_run: {type: boolean, description: "True if nothing proves whether it has run or will, as after `timeout` or `overloaded`."}
         result: {oneOf: [$ref: "#/components/schemas/Result", type: "null"]}
         duplicate: {$ref: "#/components/schemas/Record", description: "Present if this was a retry under a client id, which did not run. The other fields are then the first action's answer."}
         status:
@@ -1093,7 +1094,9 @@ components:
         | closed | order, owner, cause, cancel (id or null), filled_lots, released_lots | The order left the book; nothing fills after this. It answers a cancel. |
         | closing | order, owner, cause, cancel, released_lots | It left the book, but fills hold some of its size. |
         | nothing_to_cancel | id, owner, order, fate | The cancel found nothing open. |
-        | transferred | id, from, to, amount | |
+        | transferred | id, from, to, amount | Past 256 tiny ones in a day, the payee's history has it only in a `pooled`. |
+        | pooled | owner, transfers, amount | The sum of tiny transfers to the owner since its last change. |
+        | passing | reads, requests (each a list of first index and count) | Records of this commit that history need not keep. |
         | acknowledged | id, owner, closed, finished | Cancel-all, the switch or a key took effect. `finished` is there if a cancel-all waited for fills that then settled: each has fill, order and lots. |
         | skipped | id, fate | A repeat, or outside its time window. |
         | claimed | offer, place, previous, fill, result (queued, reserved or refused), reserved_lots or reason | One claim on one offer. |

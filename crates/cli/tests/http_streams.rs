@@ -236,6 +236,7 @@ fn thousands_of_subscribers_to_one_book_share_its_reads_and_miss_nothing() {
     const SOCKETS: usize = 11;
     let api = Api::start();
     rest_bids(&api, 100);
+    let memory_mb = api.peak_memory_mb(0);
     let mut own = api.socket(0).unwrap();
     let channel = json!({ "channel": "account", "account": account(2), "asset": "EUR" });
     own.send(&subscription("own", channel));
@@ -260,8 +261,11 @@ fn thousands_of_subscribers_to_one_book_share_its_reads_and_miss_nothing() {
 
     let commits = api.get("/v1/commits?asset=EUR&limit=1000")["commits"].take();
     let records = items(&commits).iter().flat_map(|commit| items(&commit["records"]));
-    let reads = records.filter(|record| record["query"] == "book").count();
-    assert!((1..256).contains(&reads), "{reads} reads of the book");
+    let spans = records.filter(|it| it["type"] == "passing").flat_map(|it| items(&it["reads"]));
+    let reads: u64 = spans.map(|span| span[1].as_u64().unwrap()).sum();
+    assert!((1..256).contains(&reads), "{reads} reads of any kind");
+    let grown = api.peak_memory_mb(0) - memory_mb;
+    assert!(grown < 100, "the broker grew by {grown} MB");
     assert_eq!(own.next().unwrap()["type"], "heartbeat");
 }
 
@@ -269,7 +273,19 @@ fn thousands_of_subscribers_to_one_book_share_its_reads_and_miss_nothing() {
 fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     let mut api = Api::start();
     (4..8).for_each(|peer| api.restart(peer, |config| config.history_retention_mb = Some(1)));
-    let open = api.act(2, order("buy", "1", "50000", json!({})));
+    let bid = order("buy", "1", "50000", json!({ "client_id": "bid" }));
+    let open = api.act(2, bid.clone());
+    let run = |api: &Api, line: &str| {
+        let words = line.split(' ').chain(["--genesis", "net/genesis.json"]);
+        let output = api.command(&words.collect::<Vec<_>>());
+        let said = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap()).concat();
+        (output.status.success(), said)
+    };
+    let pay = |amount| {
+        format!("transfer EUR {amount} {} --client-id wire --key net/setup/alice.key", account(7))
+    };
+    let paid = run(&api, &pay(5));
+    assert!(paid.0, "{paid:?}");
     let taken = api.act(2, order("buy", "1", "50010", json!({})));
     let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
     sell();
@@ -292,6 +308,15 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     let claims = || api.get(&format!("/v1/offers/{}/claims", taken["id"].as_str().unwrap()));
     let older = claims();
     assert!(older["claims"] == json!([]) && older["next"].is_u64(), "{older}");
+    let (is_done, said) = run(&api, &format!("claims {}", taken["id"].as_str().unwrap()));
+    assert!(!is_done && said.contains("no longer kept"), "{said}");
+    let retry = api.act(2, bid)["result"].take();
+    assert_eq!([&retry["status"], &retry["first"]], [&json!("duplicate"), &open["id"]]);
+    let (again, other) = (run(&api, &pay(5)), run(&api, &pay(6)));
+    assert!(again.0 && again.1.contains("no longer kept"), "{again:?}");
+    assert!(!other.0 && other.1.contains("has this client id"), "{other:?}");
+    let balances = api.get(&format!("/v1/balances?accounts={}&assets=EUR", account(7)));
+    assert_eq!(balances["balances"][0]["free"], "5.00");
     sell();
     assert_eq!((&claims()["claims"][0]["place"], &claims()["next"]), (&json!(2), &older["next"]));
 

@@ -79,10 +79,13 @@ pub struct Options {
     pub tag: u64,
     /// The asset of an action that names neither a market nor an order.
     pub group: Option<GroupId>,
-    /// The trader's own name for the action. While an action with this name is open, and for a
-    /// minute after, another is not run, and its answer points to the first. So a program that
-    /// restarts can send it again safely.
+    /// The trader's own name for the action. While an action with this name is open, and for a day
+    /// after an order or for good after a transfer, another is not run, and its answer points to the
+    /// first. So a program that restarts can send it again safely.
     pub client_id: Option<ClientId>,
+    /// The group time of the first try under `client_id`, if every try gives it. One that is too
+    /// late to be recognised is then refused, and an order's id never needs a bond (O9).
+    pub first_tried: Option<Millis>,
     /// Gives a replacement all of its size, whatever the old order has filled.
     pub full_size: bool,
     /// With `admit_by`, fixes the action's id. If unset it follows from `client_id` when `admit_by`
@@ -111,6 +114,7 @@ impl Options {
             .map(Extra::ClientId)
             .into_iter()
             .chain(self.full_size.then_some(Extra::FullSize))
+            .chain(self.first_tried.map(Extra::FirstTried))
     }
 
     /// The default choices for an action on one asset.

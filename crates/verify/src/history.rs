@@ -66,7 +66,7 @@ pub fn reply_to(fetch: &Fetch, extracts: &[Arc<Proven>]) -> Option<Reply> {
         }
         Select::Among(_) | Select::Public { .. } => at(fetch.height).map(Reply::Records),
         Select::Commits(most) => {
-            let whole = |p: &Arc<Proven>| p.extract().records.len() == p.header().records as usize;
+            let whole = |p: &Arc<Proven>| p.extract().is_whole();
             let run = (fetch.height..=u64::MAX).map_while(|height| at(height).filter(whole));
             let commits: Vec<_> = run.take(*most as usize).collect();
             match commits.is_empty() {

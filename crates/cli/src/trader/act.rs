@@ -7,7 +7,7 @@ use super::show;
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Answer, Client, Edit, Error, Options, Trader};
+use harbourline_client::{Answer, Client, Edit, Effect, Error, Options, Trader};
 use harbourline_types::{
     Account, Action, ActionId, ClientId, Fee, Genesis, Limit, Order, Side, SweepLeg, TimeInForce,
     limits,
@@ -19,9 +19,13 @@ use std::time::Duration;
 #[derive(Args)]
 struct Acting {
     /// Your own name for this action, which makes it safe to run the command again: it then gives
-    /// the first answer. It holds while an order is open and for a minute after; for a transfer, a week
+    /// the first answer. It holds while an order is open and for a day after; for a transfer, for good
     #[arg(long, value_name = "TEXT")]
     client_id: Option<ClientId>,
+    /// When you first ran this with its --client-id, such as 2027-01-31T09:30:15. A try that is too
+    /// late to be recognised is then refused
+    #[arg(long, value_name = "TIME", value_parser = super::options::time, requires = "client_id")]
+    first_tried: Option<u64>,
     /// Seal the action here, so that not even your broker can read it before its place is fixed
     #[arg(long)]
     seal: bool,
@@ -38,11 +42,6 @@ async fn send(
     action: Action,
     options: Options,
 ) -> Result<Answer, Error> {
-    if let (&Action::Transfer { to, amount }, Some(asset), Some(client_id)) =
-        (&action, options.group, options.client_id)
-    {
-        return client.transfer_once(trader, (asset, to, amount), client_id).await;
-    }
     let result = client.act(trader, action.clone(), options).await;
     // An expiry is typed as a duration, so a repeat must take the first try's to be the same.
     if let (Action::Place(order), Err(Error::ClientIdUsed { first, .. })) = (action, &result)
@@ -75,12 +74,10 @@ impl Acting {
     }
 
     async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
-        let is_once = matches!(action, Action::Transfer { .. }) && self.client_id.is_some();
-        ensure!(!(is_once && self.seal), "a transfer with --client-id cannot be sealed");
         let (trader, file) = (self.online.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let (client_id, seal) = (self.client_id, self.seal);
-        let options = Options { client_id, seal, always_order: true, ..options };
+        let Acting { client_id, first_tried, seal, .. } = *self;
+        let options = Options { client_id, first_tried, seal, always_order: true, ..options };
         let result = send(client, &trader, action.clone(), options).await;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
@@ -98,6 +95,12 @@ impl Acting {
         let mut report = show::answer(client.genesis(), &answer.facts, market);
         if answer.is_repeat {
             let text = "this is the answer to an earlier try with this client id; nothing ran now";
+            report = report.with("repeat", Report::new(text, true.into()));
+        }
+        if let Effect::Duplicate { first, is_retry: true } = answer.facts.effect {
+            let text = format!(
+                "that one ran, and its answer is no longer kept; see `harbourline fate {first}`"
+            );
             report = report.with("repeat", Report::new(text, true.into()));
         }
         self.online.print(report)?;
@@ -316,7 +319,21 @@ impl Match {
         let (client, _) = self.online.connect()?;
         let market = offered(&client, self.buy, None).await?.market;
         let opened = client.match_offers(market, self.buy, self.sell).await?;
-        let text = if opened { "a fill was opened" } else { "the book had no cross to clear" };
+        if !opened {
+            let (buy, sell) =
+                tokio::join!(client.open_order(self.buy), client.open_order(self.sell));
+            let still_cross =
+                buy.ok().flatten().zip(sell.ok().flatten()).is_some_and(|(buy, sell)| {
+                    let (buy, sell) = (buy.limit, sell.limit);
+                    (buy.market, buy.side, sell.side) == (sell.market, Side::Buy, Side::Sell)
+                        && buy.price >= sell.price
+                });
+            ensure!(
+                !still_cross,
+                "these offers cross, but no fill was opened: their groups cannot reach each other, or are matching already"
+            );
+        }
+        let text = if opened { "a fill was opened" } else { "no fill was opened" };
         self.online.print(Report::new(text, json!({ "opened": opened })))
     }
 }

@@ -196,9 +196,13 @@ impl Claims {
         let (client, genesis) = self.online.connect()?;
         let mut names = show::Names::new(&genesis);
         // An open offer's claims are read from the newest back, which its first need not outlast.
+        let mut is_cut = false;
         let (market, claims) = match client.open_order(self.offer).await? {
             Some(open) => {
                 let found = client.claims(self.offer, open.last_claim, self.limit).await?;
+                let before =
+                    found.last().map_or(open.last_claim, |(_, claim)| claim.value.previous);
+                is_cut = found.len() < self.limit && before.is_some();
                 let claims = found.iter().rev().map(|(at, claim)| {
                     let value = Claim::from(&claim.value);
                     Dated { at: *at, time: claim.proof.header().time, value }
@@ -215,6 +219,8 @@ impl Claims {
         };
         let latest = &claims[claims.len().saturating_sub(self.limit)..];
         let rows = latest.iter().map(|claim| prove::claim(&mut names, market, claim));
-        self.online.print(Report::table(["place", "time", "fill", "result"], rows))
+        self.online.print(Report::table(["place", "time", "fill", "result"], rows))?;
+        anyhow::ensure!(!is_cut, "this offer had earlier claims, which are no longer kept");
+        Ok(())
     }
 }

@@ -108,6 +108,17 @@ impl Api {
 
     /// Signals one of this network's peers.
     pub fn signal(&self, peer: usize, signal: Signal) {
+        kill_process(Pid::from_raw(self.pid(peer)).unwrap(), signal).unwrap();
+    }
+
+    /// The most memory that a peer has had so far.
+    pub fn peak_memory_mb(&self, peer: usize) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(peer))).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
+    }
+
+    fn pid(&self, peer: usize) -> i32 {
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.process.id())).unwrap();
         let lists = threads.flat_map(|task| std::fs::read_to_string(task?.path().join("children")));
         let children = lists.collect::<Vec<_>>().join(" ");
@@ -115,8 +126,7 @@ impl Api {
             let line = std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
             line.is_ok_and(|line| line.contains(&format!("/{peer}.toml")))
         };
-        let pid = children.split_whitespace().find(is_it).unwrap().parse().unwrap();
-        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+        children.split_whitespace().find(is_it).unwrap().parse().unwrap()
     }
 
     /// Stops a peer, and starts it with a changed config.

@@ -1,22 +1,11 @@
-//! What is read from an account's history as a whole: its statement, its trades, and whether a
-//! transfer has been made before.
+//! What is read from an account's history as a whole: its statement and its trades.
 
-use super::access::unless_private;
 use super::past::unless_pruned;
 use super::{Client, Error};
 use crate::statement::{AssetStatement, Statement};
-use crate::{AccountCommit, Answer, Bookmark, Effect, Options, SettledTrade, Trader};
-use harbourline_types::{
-    Account, Action, Atoms, ClientId, GroupId, Height, Millis, Record, Request,
-};
+use crate::{AccountCommit, Bookmark, SettledTrade};
+use harbourline_types::{Account, GroupId, Height, Millis};
 use std::collections::VecDeque;
-use tokio::time::{Duration, Instant};
-
-/// How far back [`Client::transfer_once`] looks for an earlier try.
-pub const TRANSFER_MEMORY_MS: Millis = 7 * 86_400_000;
-/// A search that took longer is brought up to date. The ledger holds a client id for a minute, and
-/// that must cover the rest of the search and the time until the transfer is admitted.
-const STALE_SEARCH: Duration = Duration::from_secs(5);
 
 /// Some of an account's trades, oldest first.
 #[derive(Clone, Debug)]
@@ -125,57 +114,6 @@ impl Client {
         let has_more = parts.iter().any(|(_, part)| !part.trades.is_empty());
         let pruned = parts.iter().filter(|(_, part)| part.is_pruned).map(|part| part.0).collect();
         Ok(TradePage { trades, next, has_more, pruned })
-    }
-
-    /// Makes a transfer unless one to the same account has been made under `client_id`, with the
-    /// same key, in the last seven days that history keeps. That one's answer is then given.
-    pub async fn transfer_once(
-        &self,
-        trader: &Trader,
-        (asset, to, amount): (GroupId, Account, Atoms),
-        client_id: ClientId,
-    ) -> Result<Answer, Error> {
-        let own = self.reading_as(trader);
-        let (number, from) = (client_id.number(), trader.account());
-        let tag = Request { signer: trader.signer, ..Request::new(from, asset, 0, Vec::new()) }
-            .action_id(number)
-            .tag;
-        let is_earlier = |record: &Record| matches!(record, Record::Transferred { id, to: paid, .. } if (id.tag, *paid) == (tag, to));
-        let mut searched = 0;
-        let (first, at) = loop {
-            let mut found = None;
-            let started = Instant::now();
-            let of_payee = async { unless_private(own.balance(asset, to).await) };
-            let (payer, payee) = tokio::try_join!(own.balance(asset, from), of_payee)?;
-            let now = payer.proof.header().time;
-            let (account, head) = match payee {
-                Some(payee) if payee.value.sequence <= payer.value.sequence => (to, payee),
-                _ => (from, payer),
-            };
-            let search = |commit: AccountCommit| {
-                let header = commit.proven.header();
-                let is_due = header.height > searched
-                    && header.time >= now.saturating_sub(TRANSFER_MEMORY_MS);
-                let mut earlier =
-                    commit.records().filter(|(_, record)| is_due && is_earlier(record));
-                found = earlier.find_map(|(at, record)| Some((record.subject()?, *at)));
-                is_due && found.is_none()
-            };
-            own.walk_back((asset, account), head.value.height, search).await?;
-            searched = head.value.height;
-            if let Some(found) = found {
-                break found;
-            } else if started.elapsed() < STALE_SEARCH {
-                let (client_id, number) = (Some(client_id), Some(number));
-                let options = Options { client_id, number, ..Options::in_group(asset) };
-                return self.act(trader, Action::Transfer { to, amount }, options).await;
-            }
-        };
-        let answer = Answer { is_repeat: true, ..own.answer_at(first, at).await? };
-        match answer.facts.effect == (Effect::Transferred { to, amount }) {
-            true => Ok(answer),
-            false => Err(Error::ClientIdUsed { first, answer: Box::new(answer) }),
-        }
     }
 
     /// Keeps one trade more than `most`, which shows where the next page starts.

@@ -281,7 +281,7 @@ impl Client {
 
     /// Up to `most` results of claims on an offer, newest first (C1). They go back from the
     /// record `from`, or else from the last claim if the offer is still open, as far as history
-    /// is kept.
+    /// is kept. If that cuts them short, the oldest has a `previous`, or there is none for `from`.
     pub async fn claims(
         &self,
         offer: ActionId,

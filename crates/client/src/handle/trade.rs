@@ -263,6 +263,18 @@ impl Client {
         self.act(trader, Action::Transfer { to, amount }, Options::in_group(asset)).await
     }
 
+    /// The same, unless the trader's key has ever made this transfer under `client_id`. That one's
+    /// answer is then given.
+    pub async fn transfer_once(
+        &self,
+        trader: &Trader,
+        (asset, to, amount): (GroupId, Account, Atoms),
+        client_id: harbourline_types::ClientId,
+    ) -> Result<Answer, Error> {
+        let options = Options { client_id: Some(client_id), ..Options::in_group(asset) };
+        self.act(trader, Action::Transfer { to, amount }, options).await
+    }
+
     /// Cancels the trader's orders in one market, or in all. Gives each group's result.
     pub async fn cancel_all(
         &self,

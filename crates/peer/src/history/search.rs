@@ -101,7 +101,7 @@ impl Searches {
         if let Select::Records(_) | Select::Among(_) = search.select
             && let Some(commit) = cache.commit(fetch.group, fetch.height)
         {
-            search.pick_from(&commit);
+            search.pick_from(|indices| pick(&commit, indices));
             // There a repeat is answered by a bare pointer, and this spares its client two more trips.
             if let Some(found) = search.found.pop_if(|_| cx.genesis.guards_accounts()) {
                 search.found = cache.with_references(&found);
@@ -186,7 +186,15 @@ impl Search {
         let mut decoded = commits.iter().map_while(|c| codec::decode::<StoredCommit>(c).ok());
         match self.select {
             Select::Records(_) | Select::Among(_) => {
-                decoded.next().into_iter().for_each(|commit| self.pick_from(&commit.into()));
+                if let Some(commit) = decoded.next() {
+                    if let Select::Among(indices) = &mut self.select {
+                        let record = |index: &u32| commit.records.get(*index as usize);
+                        indices.retain(|index| {
+                            record(index).is_none_or(|it| !StoredCommit::is_dropped(it))
+                        });
+                    }
+                    self.pick_from(|indices| commit.select(indices));
+                }
                 self.next = None;
             }
             Select::Public { claims_on } => {
@@ -221,10 +229,10 @@ impl Search {
     }
 
     /// Takes the records that were asked for by their indices.
-    fn pick_from(&mut self, commit: &CertifiedCommit) {
+    fn pick_from(&mut self, pick: impl FnOnce(&[u32]) -> Option<Extract>) {
         let (Select::Records(indices) | Select::Among(indices)) = &self.select else { return };
         self.next = None;
-        let Some(all) = pick(commit, indices) else { return };
+        let Some(all) = pick(indices) else { return };
         if self.sight.is_whole {
             return self.found.push(all);
         }
@@ -234,7 +242,9 @@ impl Search {
             Select::Among(_) => shown.is_empty(),
             _ => shown.len() < indices.len(),
         };
-        self.found.extend(pick(commit, &shown).filter(|_| !self.is_denied));
+        if !self.is_denied {
+            self.found.extend(all.tree().and_then(|tree| all.part(&tree, &shown)));
+        }
     }
 
     /// Follows a chain through `commits`, which should end at the next height. `link` gives a
@@ -284,7 +294,8 @@ fn whole_or_begun(commits: impl Iterator<Item = StoredCommit>) -> Vec<Extract> {
         limits::is_served_whole(records.len(), records.iter().map(Bytes::len).sum())
     };
     let mut commits = commits.peekable();
-    let found: Vec<_> = std::iter::from_fn(|| commits.next_if(fits)).map(whole).collect();
+    let found: Vec<_> =
+        std::iter::from_fn(|| commits.next_if(fits)).map(StoredCommit::into_whole).collect();
     match commits.next().filter(|_| found.is_empty()) {
         Some(large) => Vec::from_iter(part(large, 0)),
         None => found,
@@ -300,11 +311,7 @@ fn part(commit: StoredCommit, first: u32) -> Option<Extract> {
         indices.push(index);
         bytes += record.len();
     }
-    pick(&commit.into(), &indices)
-}
-
-fn whole(StoredCommit { header, records }: StoredCommit) -> Extract {
-    Extract { header, records: (0..).zip(records).collect(), proof: Vec::new() }
+    commit.select(&indices)
 }
 
 /// The commit's records that concern `account` or admit its requests, and the height of its change before.
@@ -325,7 +332,7 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
             }
         }
     }
-    previous.map(|previous| (CertifiedCommit::from(commit).extract(&indices), previous))
+    commit.select(&indices).zip(previous)
 }
 
 fn public(commit: StoredCommit, claims_on: Option<ActionId>) -> Option<Extract> {
@@ -342,7 +349,7 @@ fn public(commit: StoredCommit, claims_on: Option<ActionId>) -> Option<Extract> 
     if indices.is_empty() {
         indices.push(records().rfind(|(_, record)| record.is_public())?.0);
     }
-    pick(&commit.into(), &indices)
+    commit.select(&indices)
 }
 
 fn mentioning(commit: StoredCommit, mention: Mention, sight: &Sight) -> Option<Extract> {
@@ -354,7 +361,7 @@ fn mentioning(commit: StoredCommit, mention: Mention, sight: &Sight) -> Option<E
     let found =
         found.filter(|(index, bytes)| codec::decode(bytes).is_ok_and(|it| is_wanted(*index, it)));
     let indices: Vec<_> = found.map(|(index, _)| index).collect();
-    (!indices.is_empty()).then(|| CertifiedCommit::from(commit).extract(&indices))
+    commit.select(&indices)
 }
 
 /// The commit's deltas of `market`, which must include the record `named`, and the height of the
@@ -372,5 +379,5 @@ fn deltas(commit: StoredCommit, market: MarketId, named: Option<u32>) -> Option<
         }
     }
     let previous = previous.filter(|_| named.is_none_or(|index| indices.contains(&index)))?;
-    Some((CertifiedCommit::from(commit).extract(&indices), previous))
+    Some((commit.select(&indices)?, previous))
 }

@@ -7,7 +7,7 @@ use super::open_file::OpenFile;
 use crate::error::Result;
 use crate::files::{Draft, Name};
 use bytes::Bytes;
-use harbourline_types::Height;
+use harbourline_types::{Height, Millis};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
@@ -124,10 +124,18 @@ pub struct Catalog {
     pub suspects: BTreeSet<Height>,
     /// Whether a file has been closed since the scrubber last cleared this.
     pub has_grown: bool,
+    /// The files that hold many passing records: when those can go, and the first height.
+    pub to_thin: BTreeSet<(Millis, Height)>,
+    /// The group time of the last commit.
+    pub time: Millis,
     pub stopping: bool,
 }
 
 impl Catalog {
+    pub fn due_for_thinning(&self) -> Option<(Millis, Height)> {
+        self.to_thin.first().copied().filter(|(due, _)| *due <= self.time)
+    }
+
     pub fn insert(&mut self, file: ClosedFile) {
         let Range { start, end } = file.heights;
         if self.closed_at(start).is_none_or(|held| held.heights.end < end) {
@@ -232,9 +240,11 @@ impl Shared {
         self.0.1.notify_all();
     }
 
-    /// Waits for `time`, unless the scrubber has a suspect or must stop.
+    /// Waits for `time`, unless the scrubber has a suspect or a file to thin, or must stop.
     pub fn rest(&self, time: Duration) {
-        let is_calm = |catalog: &mut Catalog| catalog.suspects.is_empty() && !catalog.stopping;
+        let is_calm = |catalog: &mut Catalog| {
+            catalog.suspects.is_empty() && catalog.due_for_thinning().is_none() && !catalog.stopping
+        };
         drop(self.0.1.wait_timeout_while(self.lock(), time, is_calm));
     }
 }

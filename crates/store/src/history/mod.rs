@@ -11,6 +11,7 @@ mod open_file;
 mod reader;
 mod salvage;
 mod scrub;
+mod thinning;
 
 pub use archive::Archive;
 pub use lookup::Lookup;
@@ -22,7 +23,7 @@ use crate::files::{self, Name, unless_gone};
 use block::{BLOCK, Block};
 use bytes::Bytes;
 use catalog::{Catalog, ClosedFile, Run, Shared};
-use harbourline_types::{Height, io::Holdings};
+use harbourline_types::{Height, Thinned, io::Holdings};
 use open_file::OpenFile;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -42,6 +43,8 @@ pub struct History {
     retention: Option<u64>,
     catalog: Shared,
     open: Option<OpenFile>,
+    /// Of the open file.
+    surplus: thinning::Surplus,
     mended: Run,
     /// What lies below this height was deleted on purpose.
     trimmed_below: Height,
@@ -71,7 +74,8 @@ impl History {
             }
         }
         let (catalog, mended) = (Shared::new(catalog), Run::default());
-        Ok(History { directory, retention, catalog, open: None, mended, trimmed_below: 0 })
+        let (open, surplus) = Default::default();
+        Ok(History { directory, retention, catalog, open, surplus, mended, trimmed_below: 0 })
     }
 
     /// Looks commits up, on any thread.
@@ -91,7 +95,21 @@ impl History {
         if height > end || waiting >= BLOCK {
             self.flush()?;
         }
-        self.catalog.lock().unwritten.push(height, commit);
+        let Thinned { commit, time, later } = Thinned::new(commit, 0);
+        let bytes = self.open.as_ref().map_or(0, OpenFile::bytes);
+        if self.surplus.first_due <= time && self.surplus.is_worth_a_rewrite(bytes) {
+            self.flush()?;
+            self.close_file()?;
+            self.trim();
+        }
+        let mut catalog = self.catalog.lock();
+        catalog.unwritten.push(height, commit);
+        catalog.time = time;
+        self.surplus.add(later);
+        if catalog.due_for_thinning().is_some() {
+            drop(catalog);
+            self.catalog.announce(|_| ());
+        }
         Ok(())
     }
 
@@ -159,7 +177,11 @@ impl History {
     fn close_file(&mut self) -> Result<()> {
         let Some(open) = self.open.take() else { return Ok(()) };
         let closed = open.close()?;
-        self.catalog.lock().closed(closed);
+        let (mut catalog, surplus) = (self.catalog.lock(), std::mem::take(&mut self.surplus));
+        if let Some(file) = closed.as_ref().filter(|file| surplus.is_worth_a_rewrite(file.bytes)) {
+            catalog.to_thin.insert((surplus.all_due, file.heights.start));
+        }
+        catalog.closed(closed);
         Ok(())
     }
 

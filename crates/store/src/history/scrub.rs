@@ -1,5 +1,6 @@
 //! Reads all of history again and again, gently, so that damage is found while other members still
-//! have their copies (K5). It also moves older files to the archive. No failure here stops the peer.
+//! have their copies (K5). It also thins files, and moves older ones to the archive. No failure
+//! here stops the peer.
 
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
@@ -100,6 +101,9 @@ impl Scrubber {
             }
             let checked = closed.map_or(height..height + 1, |file| file.heights);
             self.catalog.lock().suspects.retain(|suspect| !checked.contains(suspect));
+        }
+        if let Err(error) = self.thin() {
+            tracing::warn!(%error, "could not drop passing records from history");
         }
         if let Err(error) = self.archive() {
             tracing::warn!(%error, "could not move history to the archive");
@@ -218,6 +222,27 @@ impl Scrubber {
                 !run.get(block.first).is_some_and(|it| (self.is_genuine)(block.first, it));
         }
         Ok(Findings { reader, whole, is_foreign })
+    }
+
+    /// Writes the files again whose passing records are no longer needed.
+    fn thin(&self) -> Result<()> {
+        loop {
+            let mut catalog = self.catalog.lock();
+            let Some(due) = catalog.due_for_thinning().filter(|_| !catalog.stopping) else {
+                return Ok(());
+            };
+            catalog.to_thin.remove(&due);
+            let (file, now) = (catalog.closed_at(due.1).cloned(), catalog.time);
+            drop(catalog);
+            let Some(file) = file else { continue };
+            let found = self.read(&file.path, false)?;
+            if found.holds_only(&file.heights) {
+                let thinned = super::thinning::rewrite(&file, &found.whole, now)?;
+                let mut catalog = self.catalog.lock();
+                catalog.remove(&file);
+                catalog.insert(thinned);
+            }
+        }
     }
 
     /// Moves the files that are past the data directory's share, oldest first.

@@ -1,0 +1,195 @@
+//! Strangers and greedy customers against real peers, with an honest trader beside them (O13, O15, K9).
+//!
+//! The network has a 4,000th of the usual room, and each attacker that share of 1% of the asset.
+
+mod calling;
+
+use calling::{Api, PATIENCE, items};
+use harbourline_client::{Client, Error, Options, Start, Trader, statement};
+use harbourline_types::{fixture::trader_key, *};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+const BTC: GroupId = GroupId(0);
+const EUR: GroupId = GroupId(1);
+/// One of EUR's members.
+const MEMBER: usize = 4;
+/// Three traders hold EUR 10,000,000 each.
+const BOND: Atoms = limits::bond_for(3_000_000_000);
+const STAKE: Atoms = 3_000_000_000 / 100 / 4_000;
+/// What a member's memory may grow by in all of this.
+const MOST_GROWTH_MB: u64 = 150;
+
+fn trader(number: u64) -> Trader {
+    Trader::new(trader_key(number))
+}
+
+fn limit(side: Side, price: Ticks) -> Limit {
+    Limit { market: MarketId(0), side, price, lots: 1 }
+}
+
+fn pay(to: u64, amount: Atoms) -> Action {
+    Action::Transfer { to: trader_key(to).public(), amount }
+}
+
+/// Sends `actions` to the EUR group, a few requests at a time, and gives each refusal.
+async fn flood(client: &Client, from: u64, actions: Vec<(Action, Options)>) -> Vec<Reason> {
+    let mut refusals = Vec::new();
+    for batch in actions.chunks(2 * limits::MAX_ACTIONS) {
+        let in_eur = |(action, options)| (action, Options { group: Some(EUR), ..options });
+        let sent = client.send(&trader(from), batch.iter().cloned().map(in_eur).collect()).await;
+        for sent in sent.unwrap() {
+            match sent.unwrap().answer().await {
+                Err(Error::Refused { reason, .. }) => refusals.push(reason),
+                other => drop(other.unwrap()),
+            }
+        }
+    }
+    refusals
+}
+
+fn plain(actions: impl Iterator<Item = Action>) -> Vec<(Action, Options)> {
+    actions.map(|action| (action, Options::default())).collect()
+}
+
+/// Quotes, cancels, buys and pays newcomers under client ids until `stop`. Nothing may be refused.
+/// Gives the number of its trades.
+async fn trade_honestly(client: Client, stop: Arc<AtomicBool>) -> usize {
+    let (seller, buyer) = (trader(0), trader(1));
+    for round in 0u64.. {
+        let named = |kind| Options {
+            client_id: format!("{kind} {round}").parse().ok(),
+            ..Options::in_group(EUR)
+        };
+        let order = |side, price, tif| Order::new(limit(side, price), tif);
+        let bid = Action::Place(order(Side::Buy, 5_000, TimeInForce::Gtc));
+        let bid = client.act(&buyer, bid, named("bid")).await.unwrap();
+        client.cancel(&buyer, bid.id).await.unwrap();
+        client.place(&seller, order(Side::Sell, 6_000, TimeInForce::Gtc)).await.unwrap();
+        let bought = client.place(&buyer, order(Side::Buy, 6_000, TimeInForce::Ioc)).await;
+        assert_eq!(bought.unwrap().fills.len(), 1);
+        client.act(&buyer, pay(500_000 + round, 100), named("pay")).await.unwrap();
+        if stop.load(Relaxed) {
+            return round as usize + 1;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    }
+    unreachable!()
+}
+
+fn history_bytes(api: &Api) -> u64 {
+    let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{MEMBER}/history")));
+    files.unwrap().flatten().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
+
+/// The refusals of keys with no funds that a member's history still has.
+async fn refusals_kept(client: &Client) -> usize {
+    let head = client.health(EUR).await.unwrap().proof.header().height;
+    let (mut next, mut kept) = (1, 0);
+    while next < head {
+        for commit in client.commits(EUR, next, 1_000).await.unwrap() {
+            let is_it = |(_, record): &&(_, Record)| {
+                matches!(record, Record::Refused { reason: Reason::InsufficientFunds, owner, .. }
+                    if *owner == trader_key(99).public())
+            };
+            (next, kept) = (next + 1, kept + commit.records().iter().filter(is_it).count());
+        }
+    }
+    kept
+}
+
+async fn keys_with_no_funds(client: &Client) {
+    let admit_by = Some(client.time(EUR).await.unwrap() + 10_000);
+    let transfers = vec![(pay(0, 1), Options { admit_by, ..Options::default() }); 4_096];
+    assert_eq!(flood(client, 99, transfers).await, [Reason::InsufficientFunds; 4_096]);
+    assert_eq!(refusals_kept(client).await, 4_096);
+
+    let key = |number| trader_key(number).public();
+    let grants = (0..16).map(|n| Action::GrantKey { key: key(n) });
+    let changes = plain(grants.chain((16..80).map(|n| Action::RevokeKey { key: key(n) })));
+    let mut refusals = Vec::new();
+    for owner in 100..120 {
+        refusals = flood(client, owner, changes.clone()).await;
+    }
+    assert_eq!(refusals, [Reason::BondNeeded; 80]);
+}
+
+/// Bids of a cent fill the free orders and ids, and transfers of a cent the free accounts.
+async fn dust_orders_and_accounts(client: &Client) {
+    let bid = Action::Place(Order::new(limit(Side::Buy, 1), TimeInForce::Gtc));
+    let named = |n: u64| (bid.clone(), Options { client_id: Some(n.into()), ..Options::default() });
+    let cases =
+        [(10, (0..3_100).map(named).collect()), (11, plain((1_000..5_800).map(|to| pay(to, 1))))];
+    for (attacker, actions) in cases {
+        let funds = STAKE + actions.len() as u64;
+        client.transfer(&trader(0), EUR, trader_key(attacker).public(), funds).await.unwrap();
+        let refusals = flood(client, attacker, actions).await;
+        let lacks_funds =
+            |why: &Reason| matches!(why, Reason::BondNeeded | Reason::InsufficientFunds);
+        assert!(!refusals.is_empty() && refusals.iter().all(lacks_funds), "{refusals:?}");
+    }
+}
+
+async fn reads(api: &Api, client: &Client) {
+    let (before, mut read) = (history_bytes(api), 0);
+    for _ in 0..100 {
+        let page = client.open_orders_page(EUR, trader_key(10).public(), None, 1_000).await;
+        read +=
+            page.unwrap().proof.extract().records.iter().map(|it| it.1.len() as u64).sum::<u64>();
+    }
+    // What is written has reached the file when a later commit is read from there.
+    refusals_kept(client).await;
+    let grown = history_bytes(api).saturating_sub(before);
+    assert!(read > 3_000_000 && grown < read / 6, "{grown} bytes for reads of {read}");
+}
+
+async fn dust_for_the_trader(client: &Client) {
+    client.transfer(&trader(0), EUR, trader_key(12).public(), 8_000 + BOND).await.unwrap();
+    assert_eq!(flood(client, 12, plain((0..8_000).map(|_| pay(1, 1)))).await, []);
+}
+
+/// The honest trader's statement is whole, and dust is a small part of it.
+async fn check_history(client: &Client, trades: usize) {
+    let (account, genesis) = (trader_key(1).public(), client.genesis());
+    let page = client.trades(account, &[EUR], Start::Since(0), 10_000).await.unwrap();
+    assert_eq!(page.trades.len(), trades);
+    let mut csv = Vec::new();
+    client.statement(account, &[BTC, EUR], 0).await.unwrap().write_csv(genesis, &mut csv).unwrap();
+    let statement = statement::verify(genesis, &csv).unwrap();
+    let records = statement.assets[1].commits.iter().flat_map(|commit| commit.records());
+    let credit = |(_, record): &(_, Record)| match *record {
+        Record::Transferred { to, amount, .. } if to == account => Some(amount),
+        Record::Pooled { amount, .. } => Some(amount),
+        _ => None,
+    };
+    let credits: Vec<_> = records.filter_map(credit).collect();
+    assert!(credits.iter().sum::<u64>() == 8_000 && credits.len() < 256 + 64, "{credits:?}");
+}
+
+#[test]
+fn nobody_fills_a_group_or_lengthens_a_history_for_nothing_and_an_honest_trader_goes_on() {
+    let api = Api::start_with(&["--crowded"]);
+    let memory_mb = api.peak_memory_mb(MEMBER);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let story = async {
+        let connect = || Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        let (client, stop) = (connect(), Arc::new(AtomicBool::new(false)));
+        let honest = tokio::spawn(trade_honestly(connect(), stop.clone()));
+        keys_with_no_funds(&client).await;
+        dust_orders_and_accounts(&client).await;
+        reads(&api, &client).await;
+        dust_for_the_trader(&client).await;
+        while refusals_kept(&client).await > 0 && !honest.is_finished() {
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        }
+        stop.store(true, Relaxed);
+        check_history(&client, honest.await.unwrap()).await;
+    };
+    runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, story).await }).unwrap();
+    let grown = api.peak_memory_mb(MEMBER) - memory_mb;
+    assert!(grown < MOST_GROWTH_MB, "a member grew by {grown} MB");
+    let bids = api.get("/v1/depth?market=BTC/EUR")["bids"]["levels"].take();
+    assert_eq!(items(&bids).len(), 1, "no offer is evicted");
+    let audit = api.command(&["audit", "--from", &api.urls[2], "--genesis", "net/genesis.json"]);
+    assert!(audit.status.success(), "{audit:?}");
+}
