@@ -77,6 +77,9 @@ enum DraftAction {
     GrantKey {
         key: PublicKey,
     },
+    GrantViewingKey {
+        key: PublicKey,
+    },
     RevokeKey {
         key: PublicKey,
     },
@@ -167,6 +170,7 @@ impl DraftAction {
             }
             Self::CancelAllAfter { after_ms } => Action::CancelAllAfter { after_ms: *after_ms },
             Self::GrantKey { key } => Action::GrantKey { key: *key },
+            Self::GrantViewingKey { key } => Action::GrantViewingKey { key: *key },
             Self::RevokeKey { key } => Action::RevokeKey { key: *key },
         })
     }

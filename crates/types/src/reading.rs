@@ -42,6 +42,8 @@ pub enum Query {
     Keys(Account),
     /// The keys with which a trader can seal its own requests (J8).
     Locks,
+    /// The keys that may only read an account in this group. The answer is [`Reading::Keys`].
+    ViewingKeys(Account),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -134,7 +134,12 @@ pub enum Action {
     GrantKey {
         key: PublicKey,
     },
+    /// Withdraws either kind of grant.
     RevokeKey {
+        key: PublicKey,
+    },
+    /// Lets `key` read the owner's account in this group, and do nothing else (A2).
+    GrantViewingKey {
         key: PublicKey,
     },
 }
@@ -147,7 +152,17 @@ impl Action {
 
     /// Whether it lifts a safeguard, and so must cite the height at which that was set (O5).
     pub fn reverses(&self) -> bool {
-        matches!(self, Action::GrantKey { .. } | Action::CancelAllAfter { after_ms: None })
+        use Action::{CancelAllAfter, GrantKey, GrantViewingKey};
+        matches!(self, GrantKey { .. } | GrantViewingKey { .. } | CancelAllAfter { after_ms: None })
+    }
+
+    /// The key that it grants or revokes.
+    pub fn changed_key(&self) -> Option<&PublicKey> {
+        use Action::{GrantKey, GrantViewingKey, RevokeKey};
+        match self {
+            GrantKey { key } | GrantViewingKey { key } | RevokeKey { key } => Some(key),
+            _ => None,
+        }
     }
 }
 

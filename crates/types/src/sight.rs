@@ -29,9 +29,10 @@ impl Query {
     pub fn accounts(&self) -> &[Account] {
         match self {
             Query::Balances(accounts) | Query::Holdings(accounts) => accounts,
-            Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } | Query::Keys(owner) => {
-                std::slice::from_ref(owner)
-            }
+            Query::OpenOrders { owner, .. }
+            | Query::Orders { owner, .. }
+            | Query::Keys(owner)
+            | Query::ViewingKeys(owner) => std::slice::from_ref(owner),
             Query::Health
             | Query::Fate(_)
             | Query::Book { .. }

@@ -302,8 +302,8 @@ fn allows(demands: &[Demand], party: Party, trade: &Trade) -> bool {
 }
 
 fn is_setting(action: &Action) -> bool {
-    use Action::{CancelAll, CancelAllAfter, GrantKey, RevokeKey};
-    matches!(action, CancelAll { .. } | CancelAllAfter { .. } | GrantKey { .. } | RevokeKey { .. })
+    matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. })
+        || action.changed_key().is_some()
 }
 
 fn may_rest(action: &Action) -> bool {

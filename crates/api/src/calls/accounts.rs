@@ -91,7 +91,9 @@ pub async fn orders(call: Call) -> Result<Response> {
 }
 
 pub async fn keys(call: Call) -> Result<Response> {
-    let read = call.read(call.asset()?, Query::Keys(call.required("account")?)).await?;
+    let query =
+        if call.optional("viewing")? == Some(true) { Query::ViewingKeys } else { Query::Keys };
+    let read = call.read(call.asset()?, query(call.required("account")?)).await?;
     let Reading::Keys(keys) = &read.reading else { return Err(Error::senseless()) };
     call.proven(certified(&read, json!({ "keys": keys })), Bundle::from(&read)).await
 }

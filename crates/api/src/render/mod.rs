@@ -185,6 +185,7 @@ impl Render {
                 json!({ "type": "cancel_all_after", "after_ms": after_ms })
             }
             Action::GrantKey { key } => json!({ "type": "grant_key", "key": key }),
+            Action::GrantViewingKey { key } => json!({ "type": "grant_viewing_key", "key": key }),
             Action::RevokeKey { key } => json!({ "type": "revoke_key", "key": key }),
         }
     }

@@ -163,10 +163,8 @@ impl Replay {
             }
             let is_used = actions.ended.contains_key(&id) || actions.admitted.contains_key(&id);
             require!(!(is_exact && is_used), AtMostOnce, "{id} is admitted a second time");
-            let owner_only = matches!(
-                action,
-                Action::Transfer { .. } | Action::GrantKey { .. } | Action::RevokeKey { .. }
-            );
+            let owner_only =
+                matches!(action, Action::Transfer { .. }) || action.changed_key().is_some();
             let for_us = request.group == self.group || matches!(action, Action::Sweep { .. });
             if for_us && !(owner_only && delegate.is_some()) && !actions.ended.contains_key(&id) {
                 let before_stop =
@@ -230,6 +228,7 @@ impl Replay {
         let actions = &mut self.actions;
         match actions.run(id, &owner, self.time)?.action {
             Action::GrantKey { key } => _ = actions.keys.insert((owner, key)),
+            Action::GrantViewingKey { .. } => {}
             Action::RevokeKey { key } => _ = actions.keys.remove(&(owner, key)),
             Action::CancelAllAfter { after_ms } => {
                 if actions.switch_is_due(&owner, self.time) {
@@ -249,7 +248,9 @@ impl Replay {
     pub(super) fn noted(&self, id: ActionId, owner: Account, action: &Action) -> Check {
         let is_true = match *action {
             Action::GrantKey { key } => self.actions.keys.contains(&(owner, key)),
-            Action::RevokeKey { key } => !self.actions.keys.contains(&(owner, key)),
+            Action::RevokeKey { key } | Action::GrantViewingKey { key } => {
+                !self.actions.keys.contains(&(owner, key))
+            }
             _ => matches!(action, Action::Cancel { .. }),
         };
         require!(is_true, TrueRecords, "{id} is noted as something that it did not do");

@@ -1,4 +1,4 @@
-//! The commands for key files and trading keys.
+//! The commands for key files, and for trading and viewing keys.
 
 use super::options::{Assets, Online};
 use super::report::Report;
@@ -15,11 +15,17 @@ pub enum Key {
     New(KeyFile),
     /// Print the key's account
     Show(KeyFile),
-    /// Let another key place and cancel for you. It cannot transfer
-    Grant(TradingKey),
+    /// Let another key read your account, and place and cancel for you. It cannot transfer
+    Grant {
+        #[command(flatten)]
+        key: TradingKey,
+        /// Let it only read
+        #[arg(long)]
+        view_only: bool,
+    },
     /// Withdraw a grant
     Revoke(TradingKey),
-    /// List an account's trading keys
+    /// List an account's trading and viewing keys
     List(super::look::Holdings),
 }
 
@@ -35,7 +41,7 @@ pub struct KeyFile {
 
 #[derive(Args)]
 pub struct TradingKey {
-    /// The trading key, as `harbourline key show` prints it
+    /// The other key, as `harbourline key show` prints it
     #[arg(value_name = "PUBLIC_KEY")]
     trading_key: PublicKey,
     #[command(flatten)]
@@ -50,25 +56,34 @@ impl Key {
             Key::New(file) => (keyfile::create(&file.key)?, file.json),
             Key::Show(file) => (keyfile::load(&file.key)?, file.json),
             Key::List(args) => return args.keys().await,
-            Key::Grant(args) => return args.run(true).await,
-            Key::Revoke(args) => return args.run(false).await,
+            Key::Grant { key, view_only: false } => return key.run(Change::Trade).await,
+            Key::Grant { key, view_only: true } => return key.run(Change::View).await,
+            Key::Revoke(key) => return key.run(Change::Revoke).await,
         };
         let shown = key.public().checksummed();
         Report::new(&shown, json!({ "account": key.public(), "checksummed": shown })).print(json)
     }
 }
 
+enum Change {
+    Trade,
+    View,
+    Revoke,
+}
+
 impl TradingKey {
-    async fn run(self, grant: bool) -> Result<()> {
+    async fn run(self, change: Change) -> Result<()> {
         let ((client, genesis), trader) = (self.online.connect()?, self.online.signer.trader()?);
         ensure!(self.trading_key != trader.account(), "an account's own key always signs for it");
         let groups = self.assets.groups(&genesis)?;
-        if grant {
-            let results = client.grant_key(&trader, &groups, self.trading_key).await;
-            let granted = |answers| show::done_in(&genesis, "granted", answers);
-            return self.online.print_each(&genesis, results, granted);
-        }
-        let results = client.revoke_key(&trader, &groups, self.trading_key).await;
-        self.online.print_each(&genesis, results, |answers| show::revoked(&genesis, answers))
+        let results = match change {
+            Change::Trade => client.grant_key(&trader, &groups, self.trading_key).await,
+            Change::View => client.grant_viewing_key(&trader, &groups, self.trading_key).await,
+            Change::Revoke => client.revoke_key(&trader, &groups, self.trading_key).await,
+        };
+        self.online.print_each(&genesis, results, |answers| match change {
+            Change::Revoke => show::revoked(&genesis, answers),
+            Change::Trade | Change::View => show::done_in(&genesis, "granted", answers),
+        })
     }
 }

@@ -197,6 +197,9 @@ impl<'a> Names<'a> {
             Action::CancelAllAfter { after_ms: Some(ms) } => format!("cancel all after {ms} ms"),
             Action::CancelAllAfter { after_ms: None } => "disarm the switch".to_owned(),
             Action::GrantKey { key } => format!("grant the key {}", key.checksummed()),
+            Action::GrantViewingKey { key } => {
+                format!("grant the viewing key {}", key.checksummed())
+            }
             Action::RevokeKey { key } => format!("revoke the key {}", key.checksummed()),
         }
     }

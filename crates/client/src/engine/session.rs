@@ -13,8 +13,8 @@ pub struct Session {
 
 /// Whether a group must know of other requests if they were signed before `action` or after.
 pub fn divides_time(action: &Action) -> bool {
-    use Action::{CancelAll, CancelAllAfter, GrantKey, RevokeKey};
-    matches!(action, CancelAll { .. } | CancelAllAfter { .. } | GrantKey { .. } | RevokeKey { .. })
+    matches!(action, Action::CancelAll { .. } | Action::CancelAllAfter { .. })
+        || action.changed_key().is_some()
 }
 
 impl Core {

@@ -1,8 +1,10 @@
 //! Who a handle reads as (A2).
 
-use super::{Client, Error};
-use crate::{Access, Answer, Reader, Trader, Unserved};
-use harbourline_types::{Extract, Pass, Reason};
+use super::{Client, Error, PerGroup};
+use crate::{Access, Answer, Certified, Options, Reader, Trader, Unserved};
+use harbourline_types::{
+    Account, Action, Extract, GroupId, Pass, PublicKey, Query, Reading, Reason,
+};
 use std::sync::Arc;
 
 /// `None` if what was asked for is another's.
@@ -43,8 +45,37 @@ impl Client {
         self.showing(Access { records, ..self.access.clone() })
     }
 
+    /// Lets `key` read the trader's account in `groups`, until [`Client::revoke_key`].
+    pub async fn grant_viewing_key(
+        &self,
+        trader: &Trader,
+        groups: &[GroupId],
+        key: PublicKey,
+    ) -> PerGroup {
+        self.in_each(groups, |client, group| {
+            let (trader, grant) = (trader.clone(), Action::GrantViewingKey { key });
+            async move { client.act(&trader, grant, Options::in_group(group)).await }
+        })
+        .await
+    }
+
+    /// The keys that may only read `owner`'s account in each of `assets`.
+    pub async fn viewing_keys(
+        &self,
+        assets: &[GroupId],
+        owner: Account,
+    ) -> PerGroup<Certified<Vec<PublicKey>>> {
+        self.in_each(assets, |client, asset| async move {
+            match client.read(asset, Query::ViewingKeys(owner)).await? {
+                Certified { value: Reading::Keys(value), proof } => Ok(Certified { value, proof }),
+                _ => Err(Error::Nonsense),
+            }
+        })
+        .await
+    }
+
     /// The account that this handle reads as.
-    pub(super) fn account(&self) -> Option<harbourline_types::Account> {
+    pub(super) fn account(&self) -> Option<Account> {
         Some(match self.access.reader.as_ref()? {
             Reader::Key(trader) => trader.account(),
             Reader::Pass(pass) => pass.leave.account.unwrap_or(pass.leave.key),

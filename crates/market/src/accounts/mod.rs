@@ -79,7 +79,7 @@ impl Accounts {
     pub fn push(&mut self, saved: Saved) -> AccountNo {
         let Saved { account, balance, open_orders, settings, tally } = saved;
         let name = self.directory.file(&account, AccountNo(self.len()));
-        self.settings_kept += settings.as_ref().map_or(0, |it| 1 + it.keys.len() as u32);
+        self.settings_kept += settings.as_ref().map_or(0, |it| 1 + it.granted() as u32);
         self.settings.push(settings);
         AccountNo(self.table.push(Some(Holder { name, open_orders, balance, tally })))
     }

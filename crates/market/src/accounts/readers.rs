@@ -6,6 +6,6 @@ use harbourline_types::{Account, PublicKey};
 impl Exchange {
     /// Whether `account` has granted `key`, to trade or only to view.
     pub fn has_granted(&self, account: &Account, key: &PublicKey) -> bool {
-        self.settings(account).is_some_and(|settings| settings.keys.contains(key))
+        self.settings(account).is_some_and(|settings| settings.has_granted(key))
     }
 }

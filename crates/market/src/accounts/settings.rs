@@ -17,6 +17,8 @@ pub struct Settings {
     dropped_through: Height,
     /// When the last change ran.
     changed_at: Millis,
+    /// Keys that may only read (A2). None of them is in `keys`.
+    pub viewers: Vec<PublicKey>,
 }
 
 /// The switch's last setting.
@@ -41,6 +43,15 @@ const MAX_REMEMBERED: usize = 64;
 const MAX_REMEMBERED_UNBACKED: usize = 2;
 
 impl Settings {
+    /// How many keys it has granted, of both kinds.
+    pub fn granted(&self) -> usize {
+        self.keys.len() + self.viewers.len()
+    }
+
+    pub fn has_granted(&self, key: &PublicKey) -> bool {
+        self.keys.contains(key) || self.viewers.contains(key)
+    }
+
     /// Notes a setting of the switch, unless it may have been signed before the last. Disarming is
     /// not safe, so it must be later for certain. Anything else need only seem so by its time.
     pub fn order_switch(&mut self, arms: bool, signed: Signing, new: SwitchSet) -> bool {

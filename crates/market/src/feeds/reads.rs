@@ -61,6 +61,9 @@ impl Exchange {
                 let settings = self.accounts.find(owner).and_then(|at| self.accounts.settings(at));
                 Reading::Keys(settings.map(|settings| settings.keys.clone()).unwrap_or_default())
             }
+            Query::ViewingKeys(owner) => {
+                Reading::Keys(self.settings(owner).map(|it| it.viewers.clone()).unwrap_or_default())
+            }
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),

@@ -112,7 +112,8 @@ impl Exchange {
                 self.cancel_all(party, *market, (request, position), out)
             }
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, request, out),
-            Action::GrantKey { key } => self.grant_key(party, key, signing, out),
+            Action::GrantKey { key } => self.grant_key(party, (key, true), signing, out),
+            Action::GrantViewingKey { key } => self.grant_key(party, (key, false), signing, out),
             Action::RevokeKey { key } => self.revoke_key(party, key, signing, out),
         }
     }

@@ -1,4 +1,4 @@
-//! An account's trading keys and its dead man's switch.
+//! An account's trading and viewing keys, and its dead man's switch.
 //!
 //! Requests may overtake each other, and a broker may hold one back. So what lifts a safeguard must
 //! show that it was signed after that was set (O5).
@@ -25,6 +25,7 @@ impl Exchange {
         };
         let may = match action {
             Action::Transfer { .. } | Action::GrantKey { .. } | Action::RevokeKey { .. } => false,
+            Action::GrantViewingKey { .. } => false,
             _ => self.settings(&request.owner).is_some_and(|s| s.keys.contains(&signer)),
         };
         if may { Ok(()) } else { Err(Reason::NotAuthorised) }
@@ -52,10 +53,11 @@ impl Exchange {
         if *key == party.owner { Err(Reason::Malformed) } else { Ok(()) }
     }
 
+    /// A grant to trade promotes a viewing key. A trading key must be revoked before it may only view.
     pub(crate) fn grant_key(
         &mut self,
         party: Party,
-        key: &PublicKey,
+        (key, may_trade): (&PublicKey, bool),
         signed: Signing,
         out: &mut Output,
     ) -> Verdict {
@@ -63,19 +65,31 @@ impl Exchange {
         self.check_usable(Some(key))?;
         let none = Settings::default();
         let known = self.settings(&party.owner).unwrap_or(&none);
-        let is_new = !known.keys.contains(key);
+        let (trades, is_added) = (known.keys.contains(key), !known.has_granted(key));
+        let is_new = is_added || may_trade && !trades;
+        let of_its_kind = if may_trade { &known.keys } else { &known.viewers };
         let is_remembered = !known.has_stale_changes(self.core.now, self.longest_validity());
-        if is_new && is_remembered && known.bars_grant(key, signed) {
+        if trades && !may_trade {
+            return Err(Reason::Malformed);
+        } else if is_new && is_remembered && known.bars_grant(key, signed) {
             return Err(Reason::Superseded);
-        } else if is_new && known.keys.len() >= MAX_KEYS {
+        } else if is_new && of_its_kind.len() >= MAX_KEYS {
             return Err(Reason::TooManyOpen);
         }
-        let account = self.enter_for_setting(party, is_new, out)?;
-        self.accounts.settings_kept += u32::from(is_new);
-        self.accounts.settings_mut(account).keys.extend(is_new.then_some(*key));
+        let account = self.enter_for_setting(party, is_added, out)?;
+        self.accounts.settings_kept += u32::from(is_added);
+        let settings = self.accounts.settings_mut(account);
+        let action = if may_trade {
+            settings.viewers.retain(|viewer| viewer != key);
+            settings.keys.extend(is_new.then_some(*key));
+            Action::GrantKey { key: *key }
+        } else {
+            settings.viewers.extend(is_new.then_some(*key));
+            Action::GrantViewingKey { key: *key }
+        };
         self.note_change(account, Change { key: *key, by: signed.serial, revoked_at: 0 });
         self.acknowledge(party, 0, out);
-        self.note(party, Action::GrantKey { key: *key }, is_new, out);
+        self.note(party, action, is_new, out);
         Ok(())
     }
 
@@ -100,11 +114,12 @@ impl Exchange {
         self.check_trading_key(party, key)?;
         let account = self.enter_for_setting(party, false, out)?;
         let settings = self.accounts.settings_mut(account);
-        let was_granted = settings.keys.contains(key);
+        let was_granted = settings.has_granted(key);
         if was_granted && settings.has_later_change(key, signed.serial) {
             return Err(Reason::Superseded);
         }
         settings.keys.retain(|granted| granted != key);
+        settings.viewers.retain(|granted| granted != key);
         self.accounts.settings_kept -= u32::from(was_granted);
         self.note_change(
             account,

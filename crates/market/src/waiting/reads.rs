@@ -56,9 +56,12 @@ impl Exchange {
 /// What an undecided fill must change, if it is to change the answer to `query`.
 fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
     let (accounts, other): (&[_], _) = match query {
-        Query::Health | Query::Locks | Query::Keys(_) | Query::Handovers(_) | Query::Header(_) => {
-            (&[], None)
-        }
+        Query::Health
+        | Query::Locks
+        | Query::Keys(_)
+        | Query::ViewingKeys(_)
+        | Query::Handovers(_)
+        | Query::Header(_) => (&[], None),
         Query::Balances(accounts) | Query::Holdings(accounts) => {
             (accounts, Some(Subject::AnyBalance))
         }

@@ -44,6 +44,34 @@ fn a_trading_key_trades_until_it_is_revoked_and_never_transfers() {
 }
 
 #[test]
+fn a_viewing_key_signs_nothing_until_it_is_promoted_and_a_withheld_grant_stays_revoked() {
+    let (mut s, key) = (Script::new(2, 3), account(1));
+    let view = Action::GrantViewingKey { key };
+    let listed = |s: &mut Script| {
+        [Query::Keys, Query::ViewingKeys]
+            .map(|query| s.read(BASE, query(account(0))) == Reading::Keys(vec![key]))
+    };
+    assert_eq!(as_owner(&mut s, view.clone()), Ok(0));
+    assert_eq!(listed(&mut s), [false, true]);
+    for forbidden in [quote(), Action::CancelAll { market: None }, Action::GrantKey { key }] {
+        assert_eq!(as_agent(&mut s, forbidden), Err(Reason::NotAuthorised));
+    }
+    assert_eq!(as_owner(&mut s, Action::GrantKey { key }), Ok(0));
+    assert_eq!(as_owner(&mut s, view.clone()), Err(Reason::Malformed));
+    assert_eq!((listed(&mut s), as_agent(&mut s, quote())), ([true, false], Ok(0)));
+    let for_another = Action::GrantViewingKey { key: account(2) };
+    assert_eq!(as_agent(&mut s, for_another), Err(Reason::NotAuthorised));
+
+    assert_eq!(as_owner(&mut s, Action::RevokeKey { key }), Ok(0));
+    assert_eq!(as_owner(&mut s, view.clone()), Ok(0));
+    let withheld = s.request(0, BASE, vec![view]);
+    assert_eq!(as_owner(&mut s, Action::RevokeKey { key }), Ok(0));
+    let id = s.submit(0, &withheld);
+    assert_eq!((s.outcome(id), listed(&mut s)), (Err(Reason::Superseded), [false, false]));
+    s.finish();
+}
+
+#[test]
 fn a_withheld_grant_or_switch_does_not_undo_a_later_request() {
     let mut s = Script::new(2, 2);
     let key = account(1);

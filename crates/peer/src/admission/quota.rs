@@ -58,6 +58,7 @@ pub fn weight(input: &Input) -> u64 {
             Query::Health
             | Query::Locks
             | Query::Keys(_)
+            | Query::ViewingKeys(_)
             | Query::Fate(_)
             | Query::Orders { .. } => 4,
         },

@@ -95,7 +95,15 @@ impl DiskHealth {
 pub fn starts_business(input: &Input) -> bool {
     let starts = |action: &Action| {
         use Action::*;
-        matches!(action, Place(_) | Take { .. } | Sweep { .. } | Transfer { .. } | GrantKey { .. })
+        matches!(
+            action,
+            Place(_)
+                | Take { .. }
+                | Sweep { .. }
+                | Transfer { .. }
+                | GrantKey { .. }
+                | Action::GrantViewingKey { .. }
+        )
     };
     input.is_sealed()
         || matches!(input, Input::Request { request, .. }

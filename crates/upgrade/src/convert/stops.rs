@@ -2,7 +2,7 @@
 
 use crate::frozen::market::accounts::settings::Settings;
 use crate::frozen::market::state::stops::Stopped;
-use harbourline_types::{Height, Millis, Stamp};
+use harbourline_types::{Height, Millis, PublicKey, Stamp};
 use serde::Serialize;
 
 /// A request's place in its session. No session of an escrowed order was kept.
@@ -32,6 +32,7 @@ pub fn settings(old: Settings, (now, height): (Millis, Height)) -> impl Serializ
         (serial(last), height, last.map_or(0, |stamp| stamp.time.min(now))),
         changes,
         if has_dropped { height } else { 0 },
-        now
+        now,
+        Vec::<PublicKey>::new()
     ]
 }

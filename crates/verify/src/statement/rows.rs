@@ -292,6 +292,7 @@ impl Sheet<'_> {
                 };
                 match &**action {
                     Action::GrantKey { key } => vec![of_key("key granted", key)],
+                    Action::GrantViewingKey { key } => vec![of_key("viewing key granted", key)],
                     Action::RevokeKey { key } => vec![of_key("key revoked", key)],
                     Action::Cancel { order } => {
                         vec![about("cancel", order, "found nothing open".into())]

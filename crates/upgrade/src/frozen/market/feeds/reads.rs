@@ -48,6 +48,7 @@ impl Exchange {
                 let settings = self.accounts.find(owner).and_then(|at| self.accounts.settings(at));
                 Reading::Keys(settings.map(|settings| settings.keys.clone()).unwrap_or_default())
             }
+            Query::ViewingKeys(_) => Reading::Keys(Vec::new()),
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),

@@ -116,6 +116,7 @@ impl Exchange {
             Action::CancelAllAfter { after_ms } => self.set_switch(party, *after_ms, stamp, out),
             Action::GrantKey { key } => self.grant_key(party, key, stamp, out),
             Action::RevokeKey { key } => self.revoke_key(party, key, stamp, out),
+            Action::GrantViewingKey { .. } => Err(Reason::Malformed),
         }
     }
 

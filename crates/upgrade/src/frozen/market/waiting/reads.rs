@@ -50,6 +50,7 @@ impl Exchange {
             Query::Health
             | Query::Locks
             | Query::Keys(_)
+            | Query::ViewingKeys(_)
             | Query::Handovers(_)
             | Query::Header(_) => Exposure::default(),
             Query::Balances(accounts) | Query::Holdings(accounts) => {
