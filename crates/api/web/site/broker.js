@@ -15,12 +15,13 @@ export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
  * @param {string} path
  * @param {Record<string, string>} parameters
  * @param {object} [body] Makes it a POST.
+ * @param {string} [pass] Opens the records of its account.
  */
-export async function call(path, parameters = {}, body) {
+export async function call(path, parameters = {}, body, pass) {
   const query = new URLSearchParams({ ...parameters, evidence: "false" });
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const signal = AbortSignal.timeout(PATIENCE_MS + Number(parameters.wait_ms ?? 0));
-  const answer = await fetch(`v1/${path}?${query}`, { ...post, signal })
+  const answer = await fetch(`v1/${path}?${query}`, { ...post, signal, ...(pass && { headers: { authorization: `Harbourline ${pass}` } }) })
     .then((response) => response.json())
     .catch(() => ({ error: { message: NO_ANSWER } }));
   if (answer.error) throw new Error(answer.error.message, { cause: answer.error.code });

@@ -16,6 +16,16 @@ const STEPS = {
   filled: "Holds the certificate",
 };
 
+const PRIVATE = "A fill names its traders, so only they and auditors may see it. Yours open with a pass from `harbourline pass`.";
+
+const pass = () => field("pass").value.trim();
+
+/**
+ * A link cannot carry a pass.
+ * @type {(text: string, path: string) => HTMLElement}
+ */
+const linkIfPublic = (text, path) => (pass() ? el("span", "", text) : link(text, path));
+
 /** @param {Money} money */
 const sum = ({ amount, asset }) => `${amount} ${asset}`;
 
@@ -35,14 +45,14 @@ function describe(fill) {
       `+${step.time - started} ms`,
       step.asset,
       el("span", "", `${step.step} `, el("span", "quiet", STEPS[step.step] ?? "")),
-      link(step.at, `v1/records/${step.at}`),
+      linkIfPublic(step.at, `v1/records/${step.at}`),
       el("span", "", ...signers),
       step.in_certificate ? el("span", "badge good", "In the certificate") : "",
     ]);
   });
   const held = el("span", "quiet", ` held its locks for ${fill.held_ms} ms. `);
   return [
-    el("div", "", el("strong", "", `Fill ${fill.fill}`), held, link("Certificate as JSON", `v1/fills/${fill.at}/certificate`)),
+    el("div", "", el("strong", "", `Fill ${fill.fill}`), held, pass() ? "" : link("Certificate as JSON", `v1/fills/${fill.at}/certificate`)),
     el("h3", "", "Legs"),
     table(["Order", "Trader", "Pays", "Gets", "Price", "Offers"], legs),
     el("h3", "", "Steps"),
@@ -55,8 +65,12 @@ async function load() {
   if (document.activeElement !== byId("place")) field("place").value = at;
   let parts = [empty("Pick a fill from the trades to see its legs, steps and signers.")];
   if (at) {
-    parts = await call(`fills/${encodeURIComponent(at)}`).then(describe, (error) => {
-      const isFinal = ["malformed", "not_found"].includes(error.cause);
+    parts = await call(`fills/${encodeURIComponent(at)}`, {}, undefined, pass()).then(describe, (error) => {
+      if (error.cause === "private") {
+        byId("pass-label").hidden = false;
+        return [empty(PRIVATE)];
+      }
+      const isFinal = ["malformed", "not_found", "bad_pass"].includes(error.cause);
       if (!isFinal) setTimeout(() => at === location.hash.slice(1) && load(), RETRY_MS);
       return [empty(reason(error))];
     });
@@ -66,6 +80,7 @@ async function load() {
 
 export function showFills() {
   addEventListener("hashchange", load);
+  byId("pass").addEventListener("change", load);
   byId("place").addEventListener("change", () => (location.hash = field("place").value.trim()));
   load();
 }

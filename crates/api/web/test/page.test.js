@@ -110,6 +110,21 @@ test("an order whose answer was lost runs once when it is sent again", async (co
   await shows(page, "#orders", "Open orders: 2");
 });
 
+test("a private fill asks for a pass, and opens with it", async (context) => {
+  const page = await open(context);
+  await page.route(/v1\/fills/, (route) =>
+    route.request().headers().authorization === "Harbourline 00ff"
+      ? route.continue({ headers: {} })
+      : route.fulfill({ status: 403, json: { error: { code: "private", message: "private" } } }),
+  );
+  assert.ok(await page.locator("#pass").isHidden());
+  await page.locator("#trades a").first().click();
+  await shows(page, "#fill", "only they and auditors");
+  await page.fill("#pass", "00ff");
+  await page.press("#pass", "Enter");
+  await shows(page, "#fill", "Agrees to the terms");
+});
+
 test("a frozen broker is not shown as live", async (context) => {
   const page = await open(context);
   await shows(page, ".group", "Healthy");

@@ -1,0 +1,252 @@
+//! docs/privacy.md, on real peers: a stranger and a rival broker get nothing of an account.
+
+use crate::*;
+use base64::prelude::*;
+use tungstenite::Message;
+
+const PRIVATE: &str = "private to the account's owner";
+
+impl Network {
+    fn public_key(&self, file: &str) -> String {
+        self.json(&format!("key show --key {file} --json"))["account"].as_str().unwrap().to_owned()
+    }
+
+    /// Gives the peer only its own asset's opening balances, the HTTP API and `flags`.
+    fn set_apart(&self, name: &str, flags: &str) {
+        let part = if name.starts_with("BTC") { "0-BTC" } else { "1-EUR" };
+        let (own, opening) = (self.path(name), format!("custodians/{part}/opening.bin"));
+        fs::copy(self.path(&opening), own.join("opening.bin")).unwrap();
+        fs::copy(self.path("genesis.json"), own.join("genesis.json")).unwrap();
+        fs::remove_file(own.join("node.toml")).unwrap();
+        let http = self.http_address(name);
+        let config = format!("member config {name} --genesis {name}/genesis.json --http {http}");
+        self.ok(format!("{config} {flags}").trim());
+    }
+
+    fn http_address(&self, name: &str) -> String {
+        let [_, _, high, low] = std::process::id().to_be_bytes();
+        let host = 1 + founders().position(|founder| founder == name).unwrap();
+        format!("127.{high}.{low}.{host}:{}", self.port + 1)
+    }
+
+    /// A caller of the API at the peer `name`, with a pass from the key file `key` if there is one.
+    fn caller(&self, name: &str, key: Option<&str>) -> Caller {
+        let mut caller = Caller { address: self.http_address(name), pass: None };
+        let broker = caller.json("network")["broker"].clone();
+        caller.pass = key.map(|key| self.ok(&format!("pass {broker} --key {key}")).trim().into());
+        caller
+    }
+
+    fn assert_private(&self, arguments: &str) {
+        let error = self.run(arguments).expect_err(arguments);
+        assert!(error.contains(PRIVATE), "{arguments}: {error}");
+    }
+}
+
+struct Caller {
+    address: String,
+    pass: Option<String>,
+}
+
+impl Caller {
+    fn get(&self, path: &str) -> (u16, Vec<u8>) {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = ureq::Agent::from(config.build());
+        eventually("the broker to have time", || {
+            let mut request = agent.get(format!("http://{}/v1/{path}", self.address));
+            if let Some(pass) = &self.pass {
+                request = request.header("Authorization", format!("Harbourline {pass}"));
+            }
+            let mut answer = request.call().unwrap();
+            let status = answer.status().as_u16();
+            (status != 429).then(|| (status, answer.body_mut().read_to_vec().unwrap()))
+        })
+    }
+
+    fn json(&self, path: &str) -> Value {
+        let (status, body) = self.get(path);
+        assert_eq!(status, 200, "{path}: {}", String::from_utf8_lossy(&body));
+        serde_json::from_slice(&body).unwrap()
+    }
+
+    /// The messages of a subscription to an account's BTC, but for heartbeats.
+    fn follow(&self, account: &str) -> impl Iterator<Item = Value> + use<> {
+        let stream = std::net::TcpStream::connect(&self.address).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let url = format!("ws://{}/v1/stream", self.address);
+        let mut socket = tungstenite::client(url, stream).unwrap().0;
+        let wish = json!({
+            "op": "subscribe", "id": "it", "channel": "account", "account": account, "asset": "BTC",
+            "pass": self.pass,
+        });
+        socket.send(Message::text(wish.to_string())).unwrap();
+        let messages = std::iter::repeat_with(move || socket.read().unwrap());
+        let texts = messages.filter(Message::is_text).map(Message::into_data);
+        let values = texts.map(|text| serde_json::from_slice::<Value>(&text).unwrap());
+        values.filter(|message| message["type"] != "heartbeat")
+    }
+}
+
+/// Whether `account` is in the JSON, as text or in any base64.
+fn names(json: &Value, account: &str) -> bool {
+    match json {
+        Value::String(text) => {
+            let decoded = BASE64_STANDARD.decode(text).map(hex::encode).unwrap_or_default();
+            text.to_lowercase().contains(account) || decoded.contains(account)
+        }
+        Value::Array(items) => items.iter().any(|item| names(item, account)),
+        Value::Object(fields) => fields.values().any(|field| names(field, account)),
+        _ => false,
+    }
+}
+
+/// A running network, in which the buyer has taken part of the offer that it returns.
+fn traded(port: u16, flags: impl Fn(&Network, &str) -> String) -> (Network, String) {
+    let mut network = Network::found(port);
+    ["stranger", "auditor"].iter().for_each(|key| _ = network.ok(&format!("key new --key {key}")));
+    founders().for_each(|name| network.set_apart(&name, &flags(&network, &name)));
+    network.start_all();
+    let offer = network.json("sell BTC/EUR 0.03 60000 --key seller --json")["id"].clone();
+    let buy = "buy BTC/EUR 0.01 60010 --tif fok --key buyer --save bought.json";
+    network.ok_once_in_reach(buy, Instant::now());
+    network.assert_bought("0.01");
+    (network, offer.as_str().unwrap().to_owned())
+}
+
+#[test]
+fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
+    let (network, offer) = traded(17460, |_, _| String::new());
+    let [seller, buyer] = ["seller", "buyer"].map(|key| network.public_key(key));
+    let is_nameless = |json: &Value| !names(json, &seller) && !names(json, &buyer);
+    let fill = network.caller("EUR-0", None).json("trades?market=BTC/EUR")["trades"][0].clone();
+    let fill = fill["at"].as_str().unwrap();
+    let paths = [
+        format!("balances?accounts={seller}&assets=BTC"),
+        format!("accounts/{seller}/orders?asset=BTC"),
+        format!("accounts/{seller}/keys?asset=BTC&viewing=true"),
+        format!("accounts/{seller}/history?asset=BTC"),
+        format!("accounts/{seller}/fills?asset=BTC"),
+        format!("actions/{offer}/request"),
+        format!("fills/{fill}"),
+        format!("fills/{fill}/certificate"),
+    ];
+    let (owner, whole) = (network.caller("EUR-0", Some("seller")), "commits?asset=BTC&height=1");
+    assert!(paths.iter().all(|path| names(&owner.json(path), &seller)));
+    assert_eq!(owner.follow(&seller).next().unwrap()["type"], "snapshot");
+    assert_eq!((owner.get(whole).0, owner.get("opening?asset=BTC").0), (403, 403));
+    let stolen = Caller { address: network.http_address("EUR-1"), ..owner };
+    assert!(String::from_utf8(stolen.get(&paths[0]).1).unwrap().contains("bad_pass"));
+
+    // The rival is a custodian of EUR, and asks with its peer's key and through its own peer.
+    for key in ["stranger", "EUR-0/peer.key"] {
+        for command in ["balances", "orders", "trades", "key list", "statement theirs.csv"] {
+            network.assert_private(&format!("{command} --asset BTC --key {key} --account {seller}"));
+        }
+    }
+    let askers = [("BTC-0", None), ("BTC-1", Some("stranger")), ("EUR-0", Some("EUR-0/peer.key"))];
+    for caller in askers.map(|(peer, key)| network.caller(peer, key)) {
+        for path in paths.iter().map(String::as_str).chain([whole, "opening?asset=BTC", "opening"]) {
+            let (status, body) = caller.get(path);
+            assert_eq!(status, 403, "{path}: {}", String::from_utf8_lossy(&body));
+        }
+        assert_eq!(caller.follow(&seller).next().unwrap()["error"]["code"], "private");
+        for path in [
+            "groups".into(),
+            "depth?market=BTC/EUR".into(),
+            "trades?market=BTC/EUR".into(),
+            "candles?market=BTC/EUR".into(),
+            format!("actions/{offer}"),
+            format!("offers/{offer}/claims"),
+            format!("proofs/limit/{offer}"),
+            format!("proofs/claims/{offer}"),
+        ] {
+            assert!(is_nameless(&caller.json(&path)), "{path}");
+        }
+    }
+
+    // Every record up to the fill's, one by one.
+    let (stranger, mut statuses) = (network.caller("BTC-0", None), Vec::new());
+    let [group, last] = [0, 1].map(|part| fill.split('-').nth(part).unwrap().parse().unwrap());
+    for height in 1u64..=last {
+        for index in 0..12 {
+            let (status, body) = stranger.get(&format!("records/{group}-{height}-{index}"));
+            assert!(is_nameless(&serde_json::from_slice(&body).unwrap()), "{height}-{index}");
+            statuses.push(status);
+        }
+    }
+    assert!(statuses.contains(&200) && statuses.contains(&403), "{statuses:?}");
+
+    for kind in ["limit", "claims"] {
+        assert_eq!(network.json(&format!("prove {kind} {offer} --json --save {kind}"))["holds"], true);
+        let file = serde_json::from_slice(&fs::read(network.path(kind)).unwrap()).unwrap();
+        assert!(is_nameless(&file) && is_nameless(&network.json(&format!("verify {kind} --json"))));
+    }
+    assert!(network.run(&format!("prove cancel {offer}")).unwrap_err().contains("only the order's"));
+
+    // What an owner hands over verifies whole, with no key.
+    network.ok("statement mine.csv --key seller");
+    network.ok(&format!("prove limit {offer} --key seller --save signed"));
+    assert!(names(&network.json("verify signed --json"), &seller));
+    for file in ["bought.json", "mine.csv"] {
+        assert!(!network.ok(&format!("verify {file}")).contains("not shown"));
+    }
+}
+
+#[test]
+fn a_viewing_key_reads_and_follows_through_a_restart_until_it_is_revoked() {
+    let (mut network, _) = traded(17462, |_, _| String::new());
+    let [seller, viewer] = ["seller", "stranger"].map(|key| network.public_key(key));
+    let (as_viewer, pay) =
+        (format!("--key stranger --account {seller}"), format!("transfer BTC 0.1 {viewer} --key seller"));
+    network.assert_private(&format!("balances {as_viewer}"));
+    network.ok(&format!("key grant {viewer} --view-only --key seller"));
+    let listed = network.ok("key list --asset BTC --key seller").to_lowercase();
+    assert!(listed.contains(&viewer) && listed.contains("view"), "{listed}");
+
+    for name in founders().take(4) {
+        network.stop(&name, "KILL");
+        network.start(&name, "true");
+    }
+    network.await_ready([4, 4]);
+    assert_eq!(network.ok(&format!("orders {as_viewer}")), network.ok("orders --key seller"));
+    network.ok(&format!("statement viewed.csv {as_viewer}"));
+    assert!(fs::read_to_string(network.path("viewed.csv")).unwrap().contains("viewing key granted"));
+    assert!(network.run(&format!("cancel-all {as_viewer}")).is_err());
+    let as_viewer_over_http = format!("stranger --account {seller}");
+    let mut stream = network.caller("EUR-0", Some(&as_viewer_over_http)).follow(&seller);
+    assert_eq!(stream.next().unwrap()["type"], "snapshot");
+    network.ok(&pay);
+    assert_eq!(stream.next().unwrap()["type"], "update");
+
+    network.ok(&format!("key revoke {viewer} --key seller"));
+    network.ok(&pay);
+    let last = stream.find(|message| message["type"] != "update" || names(message, "transferred"));
+    assert_eq!(last.unwrap()["error"]["code"], "private");
+    network.assert_private(&format!("balances {as_viewer}"));
+}
+
+#[test]
+fn three_custodians_open_their_asset_to_an_auditor_or_to_all() {
+    let (mut network, _) = traded(17464, |network, name| match name {
+        "BTC-0" | "BTC-1" => format!("--auditor {}", network.public_key("auditor")),
+        "EUR-0" | "EUR-1" | "EUR-2" => "--public-accounts".into(),
+        _ => String::new(),
+    });
+    let [seller, buyer, auditor] = ["seller", "buyer", "auditor"].map(|key| network.public_key(key));
+    assert!(network.ok(&format!("balances --asset EUR --account {buyer}")).contains("99400.00"));
+    network.caller("EUR-3", None).json("commits?asset=EUR&height=1");
+    network.assert_private(&format!("balances --asset BTC --account {seller}"));
+    let audit = format!("audit --from http://{}", network.http_address("EUR-3"));
+    network.ok(&format!("{audit} --asset EUR"));
+    let whole_audit = format!("{audit} --opening BTC-0/opening.bin --key auditor");
+    assert!(network.run(&whole_audit).unwrap_err().contains("three custodians"));
+
+    network.stop("BTC-2", "TERM");
+    network.set_apart("BTC-2", &format!("--auditor {auditor}"));
+    network.start("BTC-2", "true");
+    let read = format!("balances --asset BTC --account {seller} --key auditor");
+    eventually("the third word", || network.run(&read).ok());
+    assert!(network.ok(&whole_audit).contains(" 1 fills, 0 open fills"));
+    assert!(network.run(&format!("{audit} --key auditor")).unwrap_err().contains("--opening"));
+    assert!(network.run(&whole_audit.replace("auditor", "stranger")).is_err());
+}
