@@ -1,13 +1,14 @@
 //! `harbourline audit`.
 
 use crate::{
-    DiskHistory, GroupReport, Network, Report, Scope, Totals, audit, disk::load_genesis,
-    remote::audit_url,
+    DiskHistory, GroupReport, Network, Report, Scope, Totals, audit,
+    disk::load_genesis,
+    remote::{Broker, audit_url},
 };
 use anstream::{eprintln, println};
 use anyhow::Context;
-use harbourline_link::roster_file;
-use harbourline_types::Genesis;
+use harbourline_link::{keyfile, roster_file};
+use harbourline_types::{Genesis, OPENING_FILE};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,6 +27,12 @@ pub struct Args {
     /// Trust only the certificate authorities in this PEM file [default: the system's].
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
     pub ca: Option<PathBuf>,
+    /// With --from, a key that the custodians have named as an auditor, or a custodian's own.
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    pub key: Option<PathBuf>,
+    /// An asset's opening.bin, from one of its custodians, if the folder or the broker lacks it.
+    #[arg(long = "opening", value_name = "FILE")]
+    pub openings: Vec<PathBuf>,
     /// Read only these assets' groups, and print their totals. No other group need be running.
     #[arg(long = "asset", value_name = "SYMBOL", value_delimiter = ',')]
     pub assets: Vec<String>,
@@ -33,7 +40,7 @@ pub struct Args {
 
 /// Audits the network under `dir`.
 pub fn audit_dir(dir: &Path) -> anyhow::Result<Report> {
-    Ok(audit_assets(dir, &[])?.1)
+    Ok(audit_assets(dir, &[], &[])?.1)
 }
 
 /// Covers the groups of `symbols`, or all if there are none.
@@ -44,9 +51,18 @@ fn scope(genesis: &Genesis, symbols: &[String]) -> anyhow::Result<Scope> {
     Ok(Scope { distrusted: others.collect(), live: false })
 }
 
-fn audit_assets(dir: &Path, symbols: &[String]) -> anyhow::Result<(Network, Report)> {
-    let (network, history) = (Network::load(dir)?, DiskHistory::new(dir));
-    let mut report = audit(&network, &history, &[], &scope(&network.genesis, symbols)?);
+fn audit_assets(
+    dir: &Path,
+    symbols: &[String],
+    openings: &[PathBuf],
+) -> anyhow::Result<(Network, Report)> {
+    let genesis = Arc::new(load_genesis(&dir.join("genesis.json"))?);
+    let (scope, files) =
+        (scope(&genesis, symbols)?, [&[dir.join(OPENING_FILE)], openings].concat());
+    let lacking = |_: &str| anyhow::bail!("{OPENING_FILE} has only another asset's");
+    let (network, history) =
+        (Network::gather(genesis, (&scope, &files), lacking)?, DiskHistory::new(dir));
+    let mut report = audit(&network, &history, &[], &scope);
     history.report_damage(&mut report);
     Ok((network, report))
 }
@@ -63,8 +79,11 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
     let is_confirmed =
         confirmed_at.is_some_and(|at| now.abs_diff(at) < harbourline_types::ROSTER_TRUSTED_FOR);
     let scope = scope(&genesis, &args.assets)?;
-    let (network, report) =
-        audit_url(url, ca.as_deref(), genesis, (&mut roster, is_confirmed), scope)?;
+    let key = args.key.as_deref().map(keyfile::load).transpose()?;
+    let broker = Broker::new(url, ca.as_deref())?.serving(&genesis, key.as_ref(), now)?;
+    let network =
+        Network::gather(genesis, (&scope, &args.openings), |asset| broker.opening(asset))?;
+    let report = audit_url(&broker, &network, (&mut roster, is_confirmed), scope)?;
     if let Err(error) = roster_file::save(&roster_path, &network.genesis, &roster) {
         eprintln!("warning: {error}");
     }
@@ -87,7 +106,11 @@ fn print_totals(genesis: &Genesis, group: &GroupReport) {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (network, report) = match &args.from {
         Some(url) => audit_live(url, &args)?,
-        None => audit_assets(args.dir.as_ref().context("give a folder or --from")?, &args.assets)?,
+        None => audit_assets(
+            args.dir.as_ref().context("give a folder or --from")?,
+            &args.assets,
+            &args.openings,
+        )?,
     };
     let commits: u64 = report.groups.iter().map(|group| group.height).sum();
     let records: u64 = report.groups.iter().map(|group| group.records).sum();

@@ -1,10 +1,10 @@
 //! A network's files on disk.
 
-use crate::{Commits, GroupReport, History, Report, violation::fault};
+use crate::{Commits, GroupReport, History, Report, Scope, violation::fault};
 use anyhow::Context;
 use harbourline_store::HistoryReader;
 use harbourline_types::{
-    Genesis, GroupId, Height, OPENING_FILE, Opening, PeerId, Seat, StoredCommit, codec,
+    Genesis, GroupId, Height, Opening, OpeningFile, PeerId, Seat, StoredCommit, codec,
 };
 use std::{
     collections::BTreeMap,
@@ -29,12 +29,34 @@ pub(crate) fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
 }
 
 impl Network {
-    /// Reads `genesis.json` and the opening balances in `dir`.
-    pub fn load(dir: &Path) -> anyhow::Result<Network> {
-        let (genesis, path) = (load_genesis(&dir.join("genesis.json"))?, dir.join(OPENING_FILE));
-        let bytes = fs::read(&path).with_context(|| cannot_read(&path))?;
-        let opening = Opening::from_bytes(&bytes, &genesis)?;
-        Ok(Network { genesis: Arc::new(genesis), opening: Arc::new(opening) })
+    /// Takes the opening balances that `scope` needs from `files`, and any others from `fetch`, which
+    /// is given an asset's symbol.
+    pub(crate) fn gather(
+        genesis: Arc<Genesis>,
+        (scope, files): (&Scope, &[PathBuf]),
+        fetch: impl Fn(&str) -> anyhow::Result<Vec<u8>>,
+    ) -> anyhow::Result<Network> {
+        let read = |path: &PathBuf| {
+            let bytes = fs::read(path).with_context(|| cannot_read(path))?;
+            anyhow::Ok(OpeningFile::read(&bytes, &genesis)?)
+        };
+        let mut files = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
+        let mut opening = Opening::default();
+        for group in genesis.groups().filter(|group| scope.covers(*group)) {
+            let symbol = &genesis.assets[group.index()].symbol;
+            let missing = || format!("give the opening balances of {symbol} with --opening");
+            if files.iter().all(|file| file.balances(group).is_none()) {
+                files.push(OpeningFile::read(&fetch(symbol).with_context(missing)?, &genesis)?);
+            }
+            let found = files.iter().position(|file| file.balances(group).is_some());
+            match files.swap_remove(found.with_context(missing)?) {
+                OpeningFile::Part(part) => opening.join(&part.opening, group),
+                OpeningFile::Whole(all) | OpeningFile::Divisible(all) => {
+                    return Ok(Network { genesis, opening: Arc::new(all) });
+                }
+            }
+        }
+        Ok(Network { genesis, opening: Arc::new(opening) })
     }
 }
 

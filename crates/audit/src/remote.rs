@@ -7,8 +7,8 @@ use base64::prelude::*;
 use harbourline_link::tls;
 use harbourline_types::{
     CONFIRMING_GROUPS, Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship,
-    Opening, Query, Reading, Record, Roster, StoredCommit, Tag, Verifier, Warrant, codec,
-    limits::MAX_PAGE, lineage_digest,
+    LONGEST_PASS_MS, Leave, Millis, Pass, Query, Reading, Record, Roster, SecretKey, StoredCommit,
+    Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,9 +19,13 @@ const PATIENCE: Duration = Duration::from_secs(300);
 /// Tries for one answer. The pauses between them double, from 100 ms.
 const TRIES: u32 = 7;
 
-struct Broker {
+/// How long the broker may read for an auditor.
+const PASS_MS: Millis = LONGEST_PASS_MS / 2;
+
+pub struct Broker {
     agent: ureq::Agent,
     url: String,
+    pass: Option<Pass>,
 }
 
 /// Each group's history, up to a header that the group certified after the audit began.
@@ -65,17 +69,55 @@ fn authorities(pem: &[u8]) -> Result<RootCerts> {
 
 impl Broker {
     /// It trusts the system's certificate authorities, or else only those in the PEM text `ca`.
-    fn new(url: &str, ca: Option<&[u8]>) -> Result<Broker> {
+    pub fn new(url: &str, ca: Option<&[u8]>) -> Result<Broker> {
         let roots = ca.map_or(Ok(RootCerts::PlatformVerifier), authorities)?;
         let config = ureq::Agent::config_builder().timeout_global(Some(PATIENCE)).max_redirects(0);
         let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(tls::web_provider());
         let config = config.tls_config(tls.root_certs(roots).build());
-        Ok(Broker { agent: config.build().into(), url: url.trim_end_matches('/').to_owned() })
+        Ok(Broker {
+            agent: config.build().into(),
+            url: url.trim_end_matches('/').to_owned(),
+            pass: None,
+        })
+    }
+
+    /// Checks that it serves the network of `genesis`, and lets it read with `key`.
+    pub fn serving(
+        mut self,
+        genesis: &Genesis,
+        key: Option<&SecretKey>,
+        now: Millis,
+    ) -> Result<Broker> {
+        let served = Genesis::from_json(&String::from_utf8(self.get("/v1/genesis", &[])?)?)?;
+        ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
+        let Some(key) = key else { return Ok(self) };
+        let mut about: serde_json::Value = serde_json::from_slice(&self.get("/v1/network", &[])?)?;
+        let (broker, secret) =
+            (serde_json::from_value(about["broker"].take())?, Tag(rand::random()));
+        let scope = harbourline_types::Scope::of_secret(&secret);
+        let leave = Leave { key: key.public(), account: None, broker, until: now + PASS_MS, scope };
+        self.pass = Some(leave.sign(genesis.id(), key, Some(secret)));
+        Ok(self)
+    }
+
+    pub fn opening(&self, symbol: &str) -> Result<Vec<u8>> {
+        self.get("/v1/opening", &[("asset", symbol)])
     }
 
     fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<u8>> {
         let url = format!("{}{path}", self.url);
-        let attempt = || match self.agent.get(&url).query_pairs(query.iter().copied()).call() {
+        let request = || {
+            let request = self.agent.get(&url).query_pairs(query.iter().copied());
+            self.pass
+                .iter()
+                .fold(request, |it, pass| it.header("Authorization", format!("Harbourline {pass}")))
+        };
+        let attempt = || match request().call() {
+            Err(ureq::Error::StatusCode(403)) => {
+                bail!(
+                    "that takes a --key which three custodians of the asset have named as an auditor"
+                )
+            }
             Err(ureq::Error::StatusCode(429 | 503 | 504)) => Ok(None),
             Ok(answer) if answer.status() != 200 => bail!("HTTP status {}", answer.status()),
             answer => {
@@ -224,32 +266,26 @@ impl History for RemoteHistory<'_> {
     }
 }
 
-/// Audits the network of `genesis`, from its founding to now, through the broker at `url`. The
+/// Audits `network`, from its founding to now, through `broker`. The
 /// handovers that it learns are added to `roster`. One that `is_confirmed` needs no second group.
 pub fn audit_url(
-    url: &str,
-    ca: Option<&[u8]>,
-    genesis: Arc<Genesis>,
+    broker: &Broker,
+    network: &Network,
     (roster, is_confirmed): (&mut Roster, bool),
     scope: Scope,
-) -> Result<(Network, Report)> {
-    let broker = Broker::new(url, ca)?;
-    let served = Genesis::from_json(&String::from_utf8(broker.get("/v1/genesis", &[])?)?)?;
-    ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
-    let opening = Arc::new(Opening::from_bytes(&broker.get("/v1/opening", &[])?, &genesis)?);
-    let answered = broker.survey(&genesis, roster, &scope)?;
+) -> Result<Report> {
+    let genesis = &network.genesis;
+    let answered = broker.survey(genesis, roster, &scope)?;
     ensure!(
         is_confirmed || answered >= CONFIRMING_GROUPS.min(genesis.assets.len()),
         "no second group has confirmed who the members are"
     );
-    let heads = broker.heads(&genesis, roster, &scope)?;
+    let heads = broker.heads(genesis, roster, &scope)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
-    let network = Network { genesis: genesis.clone(), opening };
-    let history =
-        RemoteHistory { broker: &broker, genesis: &genesis, heads, failure: OnceLock::new() };
-    let report = audit(&network, &history, &witnesses, &Scope { live: true, ..scope });
+    let history = RemoteHistory { broker, genesis, heads, failure: OnceLock::new() };
+    let report = audit(network, &history, &witnesses, &Scope { live: true, ..scope });
     match history.failure.into_inner() {
         Some(error) => Err(error),
-        None => Ok((network, report)),
+        None => Ok(report),
     }
 }
