@@ -120,6 +120,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 93 [CCXT over the verifying client](93-ccxt-over-the-verifying-client.md)
 - 94 [A FIX gateway that can be killed](94-a-fix-gateway-that-can-be-killed.md)
 - 146 [Telling a trader that its group is cut off](146-telling-a-cut-off-trader.md)
+- 165 [Private accounts that cost an order nothing](165-private-accounts.md)
 
 ## Checking
 
