@@ -83,12 +83,18 @@ pub struct Directory {
     index: Index<32>,
 }
 
+/// A key as whole numbers, which hash far faster than an array.
+fn words(account: &Account) -> (u128, u128) {
+    let (halves, _) = account.0.as_chunks();
+    (u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]))
+}
+
 impl Directory {
     pub fn new(opening: Arc<Opening>, asset: GroupId) -> Directory {
         let funding = Funding::new(&opening, asset);
         let mut index = Index::with_capacity(funding.funded().map(|run| run.len()).sum());
         for at in funding.funded().flatten() {
-            index.insert(&opening.accounts[at], Entry::Unused(Name::at(at)).pack());
+            index.insert(&words(&opening.accounts[at]), Entry::Unused(Name::at(at)).pack());
         }
         Directory { names: Names { opening, others: Paged::default() }, funding, index }
     }
@@ -99,11 +105,11 @@ impl Directory {
 
     /// The account's entries, and rarely another's.
     pub fn candidates(&self, account: &Account) -> impl Iterator<Item = Entry> {
-        self.index.candidates(account).map(Entry::unpack)
+        self.index.candidates(words(account)).map(Entry::unpack)
     }
 
     pub fn warm(&self, account: &Account) {
-        self.index.warm(account);
+        self.index.warm(&words(account));
     }
 
     fn unused(&self, account: &Account) -> impl Iterator<Item = Name> {
@@ -122,10 +128,10 @@ impl Directory {
     pub fn file(&mut self, account: &Account, number: AccountNo) -> Name {
         let mut listed = None;
         while let Some(name) = { self.unused(account).next() } {
-            self.index.remove(account, Entry::Unused(name).pack());
+            self.index.remove(&words(account), Entry::Unused(name).pack());
             listed = Some(name);
         }
-        self.index.insert(account, Entry::Numbered(number).pack());
+        self.index.insert(&words(account), Entry::Numbered(number).pack());
         listed.unwrap_or_else(|| self.names.add(account))
     }
 }

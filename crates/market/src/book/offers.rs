@@ -129,7 +129,7 @@ impl Offers {
 
     /// Nearly always what [`Offers::find`] gives, without reading the table.
     pub fn guess(&self, key: &Key) -> Option<Slot> {
-        self.by_id[period(key)].candidates(key).next().map(Slot)
+        self.by_id[period(key)].candidates(*key).next().map(Slot)
     }
 
     /// Starts to bring in what it takes to add to `owner`'s offers, and to remove the one in `slot`.

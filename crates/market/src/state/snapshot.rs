@@ -138,7 +138,9 @@ fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
     time: Millis,
     into: &mut Expiring<T, SPAN>,
 ) -> Result<(), DecodeError> {
-    read_cells(bytes, |cell| cell.into_iter().for_each(|entry| into.insert(time, entry)))
+    let mut are_new = true;
+    read_cells(bytes, |cell| are_new &= cell.is_none_or(|entry| into.insert_new(time, entry)))?;
+    are_new.then_some(()).ok_or(postcard::Error::DeserializeBadEncoding.into())
 }
 
 impl Parts {

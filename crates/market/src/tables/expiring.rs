@@ -43,12 +43,24 @@ impl<T, const SPAN: Millis> Default for Expiring<T, SPAN> {
 }
 
 impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
-    /// Files an entry whose key is not yet here.
+    /// Files an entry. A second one with its key would leave it to the index's seed which is found,
+    /// so that stops the peer.
     pub fn insert(&mut self, time: Millis, entry: T) {
+        assert!(self.insert_new(time, entry), "a key is filed once");
+    }
+
+    /// Files an entry unless its bucket has its key, and says whether it did.
+    #[must_use]
+    pub fn insert_new(&mut self, time: Millis, entry: T) -> bool {
         let empty = || Box::new(Bucket { entries: Paged::default(), index: Index::default() });
-        let bucket = self.buckets.entry(time - time % SPAN).or_insert_with(empty);
-        bucket.index.insert(entry.key(), bucket.entries.len());
-        bucket.entries.push(Some(entry));
+        let Bucket { entries, index } =
+            &mut **self.buckets.entry(time - time % SPAN).or_insert_with(empty);
+        let holds_key = |at| entries.get(at).is_some_and(|old| old.key() == entry.key());
+        let is_new = index.insert_new(entry.key(), entries.len(), holds_key);
+        if is_new {
+            entries.push(Some(entry));
+        }
+        is_new
     }
 
     /// Files an entry, in place of any with its key in the same bucket.

@@ -4,7 +4,7 @@ use harbourline_types::TableSeed;
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
 
-/// Finds an entry's position by its key. It is never iterated and never saved, so its random seed
+/// Finds an entry's position by its key. It is never iterated and never saved, so its seed
 /// cannot reach a record or a snapshot.
 ///
 /// Each shard grows and shrinks by itself, so one step rehashes only that fraction of the entries.
@@ -32,16 +32,49 @@ struct Cell {
 const EMPTY: Cell = Cell { short: 0, position: u32::MAX };
 const FIRST_CELLS: usize = 8;
 
+impl Cell {
+    fn is_empty(self) -> bool {
+        self.position == EMPTY.position
+    }
+}
+
 impl Shard {
-    /// Every place in turn, from the one where `short` belongs.
-    fn probe(&self, short: u32) -> impl Iterator<Item = usize> + use<> {
-        let length = self.cells.len();
-        (0..length).map(move |step| (short as usize + step) & (length - 1))
+    /// The cell where a search for `short` starts.
+    fn home(&self, short: u32) -> usize {
+        short as usize & self.cells.len().wrapping_sub(1)
+    }
+
+    /// The first cell from `at` on that is empty or has this part of a hash.
+    #[inline]
+    fn seek(&self, mut at: usize, short: u32) -> (usize, Cell) {
+        while let Some(&cell) = self.cells.get(at) {
+            if cell.short == short || cell.is_empty() {
+                return (at, cell);
+            }
+            at = self.after(at);
+        }
+        (0, EMPTY)
+    }
+
+    fn after(&self, at: usize) -> usize {
+        (at + 1) & (self.cells.len() - 1)
+    }
+
+    /// The cell with this part of a hash whose position is `wanted`, or else the empty one that ends the search.
+    #[inline]
+    fn search(&self, short: u32, wanted: impl Fn(u32) -> bool) -> (usize, Cell) {
+        let mut at = self.home(short);
+        loop {
+            match self.seek(at, short) {
+                (place, cell) if cell.is_empty() || wanted(cell.position) => return (place, cell),
+                (place, _) => at = self.after(place),
+            }
+        }
     }
 
     fn put(&mut self, cell: Cell) {
-        let free = self.probe(cell.short).find(|&at| self.cells[at] == EMPTY);
-        self.cells[free.expect("some cell is empty")] = cell;
+        let free = self.search(cell.short, |_| false).0;
+        self.cells[free] = cell;
     }
 
     fn resize(&mut self, length: usize) {
@@ -80,46 +113,67 @@ impl<const SHARDS: usize> Index<SHARDS> {
         index
     }
 
+    #[inline]
     fn locate(&self, key: &impl Hash) -> (usize, u32) {
         let hash = self.hasher.hash_one(key);
         ((hash >> 32) as usize % SHARDS, hash as u32)
     }
 
     /// The positions filed under `key`, and rarely one filed under another.
-    pub fn candidates(&self, key: &impl Hash) -> impl Iterator<Item = u32> {
-        let (shard, short) = self.locate(key);
+    pub fn candidates<K: Hash>(&self, key: K) -> impl Iterator<Item = u32> {
+        let (shard, short) = self.locate(&key);
         let shard = &self.shards[shard];
-        let run = shard.probe(short).map(|at| shard.cells[at]).take_while(|cell| *cell != EMPTY);
-        run.filter(move |cell| cell.short == short).map(|cell| cell.position)
+        let mut at = shard.home(short);
+        std::iter::from_fn(move || {
+            let (place, cell) = Some(shard.seek(at, short)).filter(|(_, cell)| !cell.is_empty())?;
+            at = shard.after(place);
+            Some(cell.position)
+        })
     }
 
     /// The position filed under `key` that `holds_key` confirms.
     pub fn find(&self, key: &impl Hash, holds_key: impl Fn(u32) -> bool) -> Option<u32> {
-        self.candidates(key).find(|position| holds_key(*position))
+        let (shard, short) = self.locate(key);
+        let (_, cell) = self.shards[shard].search(short, holds_key);
+        (!cell.is_empty()).then_some(cell.position)
     }
 
     /// Starts to bring into the cache what a lookup of `key` will read.
     pub fn warm(&self, key: &impl Hash) {
         let (shard, short) = self.locate(key);
         let shard = &self.shards[shard];
-        black_box(shard.probe(short).next().map(|at| shard.cells[at].short));
+        black_box(shard.cells.get(shard.home(short)).map(|cell| cell.short));
     }
 
     pub fn insert(&mut self, key: &impl Hash, position: u32) {
+        _ = self.insert_new(key, position, |_| false);
+    }
+
+    /// Files `position`, unless `holds_key` confirms one that is there already. Says whether it did.
+    #[must_use]
+    pub fn insert_new(
+        &mut self,
+        key: &impl Hash,
+        position: u32,
+        holds_key: impl Fn(u32) -> bool,
+    ) -> bool {
         let (shard, short) = self.locate(key);
         let shard = &mut self.shards[shard];
-        shard.full += 1;
-        if shard.full * 4 > shard.cells.len() * 3 {
+        if (shard.full + 1) * 4 > shard.cells.len() * 3 {
             shard.resize(shard.cells.len() * 2);
         }
-        shard.put(Cell { short, position });
+        let (at, found) = shard.search(short, holds_key);
+        if found.is_empty() {
+            (shard.cells[at], shard.full) = (Cell { short, position }, shard.full + 1);
+        }
+        found.is_empty()
     }
 
     pub fn remove(&mut self, key: &impl Hash, position: u32) {
         let (shard, short) = self.locate(key);
-        let (shard, cell) = (&mut self.shards[shard], Cell { short, position });
-        let last = shard.probe(short).find(|&at| [cell, EMPTY].contains(&shard.cells[at]));
-        if let Some(at) = last.filter(|&at| shard.cells[at] == cell) {
+        let shard = &mut self.shards[shard];
+        let (at, found) = shard.search(short, |it| it == position);
+        if !found.is_empty() {
             shard.vacate(at);
             if shard.full * 4 < shard.cells.len() && shard.cells.len() > FIRST_CELLS {
                 shard.resize(shard.cells.len() / 2);

@@ -1,6 +1,7 @@
 //! A vector whose clones share their pages until one of them writes.
 
-use std::sync::Arc;
+// It has no weak count, so a write to an unshared page takes no atomic exchange.
+use triomphe::Arc;
 
 /// Small, because the first commits after a checkpoint copy every page that they touch. With its
 /// reference counts, a page of 32 would just pass a size that the allocator has, and waste a sixth.
@@ -51,6 +52,7 @@ impl<T: Clone> Paged<T> {
     }
 
     /// The cell at `position`, which must be below the length.
+    #[inline]
     pub fn cell(&mut self, position: u32) -> &mut Option<T> {
         assert!(position < self.len);
         let at = position as usize;

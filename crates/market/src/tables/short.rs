@@ -2,10 +2,11 @@
 
 use harbourline_types::{ActionId, GroupId, Millis, Output, RecordRef, Tag};
 use serde::{Deserialize, Serialize};
+use std::hash::{Hash, Hasher};
 use std::num::NonZeroU64;
 
 /// An [`ActionId`] of this group. The two sort alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
     pub admit_by: Millis,
     tag: [u64; 2],
@@ -18,6 +19,13 @@ impl Key {
     pub fn id(self, group: GroupId) -> ActionId {
         let tag = u128::from(self.tag[0]) << 64 | u128::from(self.tag[1]);
         ActionId { admit_by: self.admit_by, group, tag: Tag(tag.to_be_bytes()) }
+    }
+}
+
+/// As whole numbers, which hash far faster than an array.
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.admit_by, self.tag[0], self.tag[1]).hash(hasher);
     }
 }
 
