@@ -1,5 +1,7 @@
 //! Gathers signatures on executed commits' headers (R1).
 
+mod following;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -177,12 +179,15 @@ impl Certifier {
 
     /// Tries the certificates that others have sent. Those for later heights are kept only if there
     /// is `more_to_execute`. A member that rests checks them together.
-    pub fn try_offered(&mut self, cx: &mut Context, order: &Order, more_to_execute: bool) {
+    pub fn try_offered(&mut self, cx: &mut Context, order: &mut Order, more_to_execute: bool) {
         let keep_above = if more_to_execute { order.position().height } else { Height::MAX };
         let ready: Vec<_> = self.offered.extract_if(.., |(_, at, _)| *at <= keep_above).collect();
         let all = ready.iter().map(|(_, height, signatures)| (*height, signatures));
         let are_valid = order.is_resting(cx) && self.are_valid(all);
         for (from, height, signatures) in ready {
+            if !cx.is_ignored(from) {
+                self.follow(cx, order, height, &signatures);
+            }
             if !cx.is_ignored(from)
                 && self.lacks(height)
                 && !self.adopt(height, &signatures, are_valid)
@@ -296,7 +301,7 @@ impl Certifier {
         let signatures = open.quorum()?;
         self.open_items -= open.items();
         let Executed { header, committee, applied, at, .. } = self.open.pop_front()?.commit;
-        let Applied { commit: Commit { inputs, .. }, records, encoded, tree } = applied;
+        let Applied { commit: Commit { inputs, .. }, records, encoded, tree, .. } = applied;
         self.certified = height;
         if self.recent.len() == RECENT {
             self.recent.pop_front();

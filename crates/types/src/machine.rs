@@ -84,6 +84,9 @@ impl Output {
     }
 }
 
+/// The records, by index, in which one outcome of a commit differs from another.
+pub type Variant = Vec<(usize, Record)>;
+
 /// A group's state. Given the same commits, every member's copy gives the same records and the
 /// same snapshots, whether it began at genesis or from a snapshot.
 pub trait Machine: Sized + Send + 'static {
@@ -97,6 +100,12 @@ pub trait Machine: Sized + Send + 'static {
     /// signatures already checked, and then the timers that are due. Only a commit with an
     /// [`Input::Approval`] may give a [`Record::Handover`].
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, output: &mut Output);
+
+    /// The other records that an earlier release may have made of the commit just applied, which
+    /// gave these `records` at `height`. The state would be the same. Only old rules have any (V2).
+    fn variants(&self, _height: Height, _records: &[Record]) -> Vec<Variant> {
+        Vec::new()
+    }
 
     /// The group time at which an empty commit would next do something.
     fn next_timer(&self) -> Option<Millis>;

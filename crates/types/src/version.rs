@@ -89,12 +89,14 @@ pub enum Rule {
     CitedHeights,
     /// An order keeps its client id for a day, and a transfer for good (O9).
     LastingIds,
+    /// A delayed cancel that is resent is not admitted again (V2).
+    OneAdmission,
 }
 
 impl Rule {
     fn since(self) -> Rules {
         match self {
-            Rule::CitedHeights | Rule::LastingIds => Rules(3),
+            Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             _ => Rules(2),
         }
     }

@@ -4,13 +4,15 @@
 
 mod convert;
 mod frozen;
+mod variants;
 
 use frozen::LAST_RULES;
 use harbourline_market::{Counts, Exchange, Members, Origin};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{
-    Account, Balance, Bytes, FillId, Input, Machine, Millis, Output, Request, Rules, Seat,
+    Account, Balance, Bytes, FillId, Height, Input, Machine, Millis, Output, Record, Request,
+    Rules, Seat, Variant,
 };
 use std::sync::OnceLock;
 
@@ -122,6 +124,13 @@ impl Machine for Ledger {
                 *self = convert::ledger(&old.origin, &old.exchange, out.height()).into();
                 self.apply(inputs, out);
             }
+        }
+    }
+
+    fn variants(&self, height: Height, records: &[Record]) -> Vec<Variant> {
+        match &self.0 {
+            Stage::Old(old) => variants::of(&old.exchange, height, records),
+            Stage::Live(_) => Vec::new(),
         }
     }
 

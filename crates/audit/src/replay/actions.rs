@@ -21,6 +21,7 @@ enum End {
 }
 
 /// An action, with what its request says of it.
+#[derive(Clone)]
 pub(super) struct Signed {
     owner: Account,
     pub action: Action,
@@ -42,6 +43,8 @@ pub(super) struct Actions {
     admitted: Map<ActionId, Signed>,
     /// Kept until the admit-by time, after which nothing with the same id is admitted.
     ended: Map<ActionId, End>,
+    /// How many more times each will end that old rules admitted again (V2).
+    repeats: Map<ActionId, u32>,
     cancelled_first: Set<(ActionId, Account)>,
     keys: Set<(Account, PublicKey)>,
     /// When each armed dead man's switch is due.
@@ -66,11 +69,21 @@ impl Actions {
             matches!(signed.action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
         let barred = is_order && self.cancelled_first.contains(&(id, *owner));
         require!(!barred, CancelIsFinal, "{id} runs after its cancel was acknowledged");
+        if self.take_repeat(id) {
+            self.admitted.insert(id, signed.clone());
+            return Ok(signed);
+        }
         self.ended.insert(id, End::Ran);
         if let Some((name, term)) = signed.name.as_deref().zip(signed.term) {
             self.client_ids.take(*name, id, (time, term))?;
         }
         Ok(signed)
+    }
+
+    /// Counts one end of an action, and says whether another copy of it is still under way.
+    fn take_repeat(&mut self, id: ActionId) -> bool {
+        let left = self.repeats.get_mut(&id).filter(|left| **left > 0);
+        left.map(|left| *left -= 1).is_some()
     }
 
     /// An action of `owner` that is admitted, and has yet to end.
@@ -80,6 +93,9 @@ impl Actions {
 
     /// Ends an action that does not run.
     pub fn pass_over(&mut self, id: ActionId) -> Check {
+        if self.take_repeat(id) {
+            return Ok(());
+        }
         self.admitted.remove(&id);
         let end = self.ended.insert(id, End::Refused);
         require!(end != Some(End::Ran), TrueRecords, "{id} ran, and is now refused");
@@ -162,7 +178,19 @@ impl Replay {
                 continue;
             }
             let is_used = actions.ended.contains_key(&id) || actions.admitted.contains_key(&id);
-            require!(!(is_exact && is_used), AtMostOnce, "{id} is admitted a second time");
+            if is_exact && is_used {
+                let fault = fault!(AtMostOnce, "{id} is admitted a second time");
+                // Rules 2 did that to a delayed cancel, which moves no funds. The rest is still audited.
+                let is_cancel = matches!(action, Action::Cancel { .. } | Action::CancelAll { .. });
+                if !is_cancel
+                    || actions.ended.contains_key(&id)
+                    || self.rules.has(Rule::OneAdmission)
+                {
+                    return Err(fault);
+                }
+                self.evidence.readmitted.get_or_insert(fault.at(self.at));
+                *actions.repeats.entry(id).or_default() += 1;
+            }
             let owner_only =
                 matches!(action, Action::Transfer { .. }) || action.changed_key().is_some();
             let for_us = request.group == self.group || matches!(action, Action::Sweep { .. });

@@ -185,3 +185,19 @@ fn keys_switches_and_client_ids_hold(stored: &Stored) {
     stored.has("customer", json!([btc, eur, ["GOLD", "12", "0"]]));
     stored.assert_whole_statement("dealer");
 }
+
+/// `make-doubled` says what happened.
+#[test]
+fn a_network_in_which_b46d470_admitted_a_cancel_twice_trades_on_and_audits_past_it() {
+    let mut stored = Stored::start("b46d470-doubled", 17408);
+    stored.has("seller", json!([["BTC", "1.00000000", "0.00000000"]]));
+    stored.ok_once_in_reach("sell BTC/EUR 0.1 50000 --tif fok --key seller");
+    stored.has("buyer", json!([["BTC", "0.10000000", "0.00000000"], ["EUR", "95000.00", "0.00"]]));
+    for name in &stored.peers {
+        assert_eq!(stored.network.stop(name, "TERM"), Some(0));
+    }
+    let audit = stored.network.run("audit .").unwrap_err();
+    let findings: Vec<_> = audit.lines().filter(|line| line.contains("is broken")).collect();
+    assert!(matches!(findings[..], [only] if only.contains("admitted a second time")), "{audit}");
+    assert!(audit.contains(" 1 fills, 0 open fills"), "{audit}");
+}

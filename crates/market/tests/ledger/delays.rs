@@ -8,10 +8,14 @@ const DELAY: Millis = 200;
 
 /// Market 0 delays cancels. Market 1, which has the same base, does not.
 fn script() -> Script {
+    script_under(Rules::NEWEST)
+}
+
+fn script_under(rules: Rules) -> Script {
     let (genesis, opening) = fixture::small_network(3, 2, FUNDS);
     let cancel_delays = [("A0/A1".to_owned(), DELAY)].into();
     let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
-    let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
+    let conditions = Conditions { repeats: 1.0, restores: 0.2, rules, ..Conditions::CALM };
     Script::on((genesis.unwrap().into(), opening), conditions, 1)
 }
 
@@ -59,24 +63,63 @@ fn a_cancel_in_another_market_passes_a_full_request_of_delayed_ones() {
     s.finish();
 }
 
+/// Sends a cancel or a cancel-all, which has had its delay and waits for a fill when this returns.
+fn held_cancel(s: &mut Script, way: usize) -> (Request, ActionId) {
+    let offer = s.rest(0, sell(100, 2));
+    let cancel = s.request(0, BASE, vec![ways_back(offer)[way].clone()]);
+    let id = s.submit(0, &cancel);
+    s.place(1, buy(100, 1), Ioc);
+    while !s.records(BASE).any(|record| matches!(record, Record::Claimed(_))) {
+        s.run_for(1);
+    }
+    s.cut.insert(QUOTE);
+    s.run_for(2 * DELAY);
+    (cancel, id)
+}
+
+fn admissions(s: &Script, request: &Request) -> usize {
+    s.records(BASE)
+        .filter(|it| matches!(it, Record::Admitted(it) if it.request == *request))
+        .count()
+}
+
 #[test]
 fn a_cancel_that_is_resent_after_its_delay_while_a_fill_holds_the_offer_runs_once() {
     for way in [0, 2] {
         let mut s = script();
-        let offer = s.rest(0, sell(100, 2));
-        let cancel = s.request(0, BASE, vec![ways_back(offer)[way].clone()]);
-        let id = s.submit(0, &cancel);
-        s.place(1, buy(100, 1), Ioc);
-        while !s.records(BASE).any(|record| matches!(record, Record::Claimed(_))) {
-            s.run_for(1);
-        }
-        s.cut.insert(QUOTE);
-        s.run_for(2 * DELAY);
+        let (cancel, id) = held_cancel(&mut s, way);
         assert!(matches!(s.groups[0].exchange.fate(&id), Fate::Pending { .. }), "{way}");
         s.submit(0, &cancel);
         s.finish();
-        let is_it = |it: &&Record| matches!(it, Record::Admitted(it) if it.request == cancel);
-        assert_eq!(s.records(BASE).filter(is_it).count(), 1, "{way}");
+        assert_eq!(admissions(&s, &cancel), 1, "{way}");
+    }
+}
+
+#[test]
+fn a_ledger_that_rules_2_let_admit_a_cancel_twice_upgrades_and_audits_with_that_one_finding() {
+    for (way, upgrade_after) in
+        [0, 2].into_iter().flat_map(|way| [(way, 20), (way, 300), (way, 5_000)])
+    {
+        let mut s = script_under(Rules(2));
+        s.may_answer_twice = true;
+        let (cancel, _) = held_cancel(&mut s, way);
+        s.submit(0, &cancel);
+        s.run_for(upgrade_after.min(300));
+        s.cut.clear();
+        s.run_for(upgrade_after.saturating_sub(300));
+        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+        s.submit(0, &cancel);
+        s.run_for(5_000);
+        s.rest(0, sell(100, 1));
+        let taker = s.place(1, buy(100, 1), Ioc);
+        assert_eq!(s.outcome(taker), Ok(1));
+        let report = s.end_and_audit();
+        assert!(admissions(&s, &cancel) > 1);
+        assert!(
+            report.violations.len() == 1 && report.verdict().contains("admitted a second time"),
+            "{}",
+            report.verdict()
+        );
     }
 }
 

@@ -1,7 +1,7 @@
 //! Shorthand for scripted tests, and the checks that must hold at the end of each.
 
 use crate::harness::{Conditions, Net};
-use harbourline_audit::{Commits, History, Network, Scope, audit};
+use harbourline_audit::{Commits, History, Network, Report, Scope, audit};
 use harbourline_types::*;
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
@@ -216,6 +216,12 @@ impl Script {
 impl Net {
     /// Heals the network, lets everything end, and checks what must then hold.
     pub fn finish(&mut self) {
+        let report = self.end_and_audit();
+        assert!(report.violations.is_empty(), "{}", report.verdict());
+    }
+
+    /// The same, but for what the audit finds.
+    pub fn end_and_audit(&mut self) -> Report {
         self.cut.clear();
         self.conditions.losses = 0.0;
         self.run_for(12_000);
@@ -232,8 +238,8 @@ impl Net {
         let network = Network { genesis: self.genesis.clone(), opening: self.opening.clone() };
         let history = Histories(self.groups.iter().map(|group| &group.history[..]).collect());
         let report = audit(&network, &history, &[], &Scope::default());
-        assert!(report.violations.is_empty(), "{}", report.verdict());
-        assert_eq!((report.fills, report.open_fills), (self.trades, 0));
+        assert_eq!((report.fills, report.open_fills), (self.trades, 0), "{}", report.verdict());
+        report
     }
 }
 

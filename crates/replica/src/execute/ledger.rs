@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{
-    GroupId, Header, Height, Input, Machine, Micros, Output, Record, Rule, Seat, codec,
+    GroupId, Header, Height, Input, Machine, Micros, Output, Record, Rule, Seat, Variant, codec,
 };
 
 use crate::block::EpochRound;
@@ -56,12 +56,20 @@ pub struct Applied {
     pub records: Vec<Record>,
     pub encoded: Vec<Bytes>,
     pub tree: Tree,
+    pub variants: Vec<Variant>,
 }
 
 impl Applied {
     pub fn new(records: Vec<Record>, commit: Commit) -> Applied {
         let encoded = encode_all(&records);
-        Applied { commit, records, tree: Tree::new(&encoded), encoded }
+        Applied { commit, records, tree: Tree::new(&encoded), encoded, variants: Vec::new() }
+    }
+
+    /// The same commit with other records in some places.
+    pub fn varied(&self, variant: &Variant) -> Applied {
+        let mut records = self.records.clone();
+        variant.iter().for_each(|(index, record)| records[*index] = record.clone());
+        Applied::new(records, self.commit.clone())
     }
 
     /// Its header, if that is the next in `order`.
@@ -84,8 +92,11 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
 }
 
 fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
-    let records = lock(ledger).apply(&commit);
-    Applied::new(records, commit)
+    let mut ledger = lock(ledger);
+    let records = ledger.apply(&commit);
+    let variants = ledger.variants(ledger.height, &records);
+    drop(ledger);
+    Applied { variants, ..Applied::new(records, commit) }
 }
 
 impl<M: Machine> Execution<M> {

@@ -212,6 +212,11 @@ impl Order {
         (self.position.height, self.position.previous) = (self.position.height + 1, digest);
     }
 
+    /// The last header has been made again, and now has this digest (V2).
+    pub fn reheaded(&mut self, digest: Digest) {
+        self.position.previous = digest;
+    }
+
     /// Numbers a new checkpoint if one is due (K3).
     pub fn begin_checkpoint(&mut self) -> bool {
         self.position.begin_checkpoint()

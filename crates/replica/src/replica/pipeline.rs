@@ -108,7 +108,7 @@ impl<M: Machine> Replica<M> {
     /// Signs new headers, and reports the commits that have a quorum.
     pub(super) fn certify(&mut self) {
         let more_to_execute = self.must_pause();
-        self.certifier.try_offered(&mut self.cx, &self.order, more_to_execute);
+        self.certifier.try_offered(&mut self.cx, &mut self.order, more_to_execute);
         if self.order.has_heard_the_group() && !self.order.is_resting(&self.cx) {
             self.certifier.endorse(&self.cx);
         }

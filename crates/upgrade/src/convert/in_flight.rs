@@ -2,7 +2,7 @@
 
 use super::stops::serial;
 use crate::frozen::market::members::Members;
-use crate::frozen::market::state::{Exchange, Hold, Purge, Taker, WaitingRequest, Waits};
+use crate::frozen::market::state::{Core, Exchange, Hold, Purge, Taker, WaitingRequest, Waits};
 use harbourline_types::Millis;
 use serde::Serialize;
 
@@ -14,8 +14,7 @@ pub fn pairs<K, V, T>(
     map.into_iter().map(|(key, old)| (key, value(old))).collect()
 }
 
-pub fn core(exchange: &Exchange) -> impl Serialize {
-    let old = &exchange.core;
+pub fn core(exchange: &Exchange, old: &Core) -> impl Serialize {
     fields![
         old.now,
         pairs(&old.holds, hold),

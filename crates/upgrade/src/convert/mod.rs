@@ -11,6 +11,7 @@ macro_rules! fields {
     ($first:expr, $($rest:expr),+ $(,)?) => { ($first, fields![$($rest),+]) };
 }
 
+mod doubles;
 mod engine;
 mod in_flight;
 mod stops;
@@ -26,12 +27,14 @@ pub fn ledger(origin: &Origin, old: &Old, height: Height) -> Exchange {
     if old.is_unused() {
         return Exchange::new(origin);
     }
+    let core = doubles::untangled(old);
     let head = fields![
-        in_flight::core(old),
+        in_flight::core(old, &core),
         engine::state(old.engine.state(), origin.group),
         old.offers.freeze().1
     ];
-    let chunks = whole(Section::Head, Some(head)).chain(tables::all(old, height.saturating_sub(1)));
+    let chunks =
+        whole(Section::Head, Some(head)).chain(tables::all(old, &core, height.saturating_sub(1)));
     Exchange::restore(origin, &chunks.collect::<Vec<_>>()).expect("the layouts are the live ones")
 }
 

@@ -1,9 +1,11 @@
 //! The ledger's large tables, row by row. A new table that starts empty needs nothing here.
 
+use super::doubles::first_answers;
 use super::stops::{serial, settings, stopped};
 use crate::frozen::market::Exchange;
 use crate::frozen::market::accounts::Saved;
 use crate::frozen::market::book::offer::Offer;
+use crate::frozen::market::state::Core;
 use crate::frozen::market::tables::Paged;
 use harbourline_market::checkpoint::{Section, table};
 use harbourline_types::{Bytes, Height, Millis};
@@ -14,7 +16,7 @@ use std::convert::identity;
 const A_DAY: u32 = 1;
 
 /// `height` is that of the last commit under the old rules.
-pub fn all(old: &Exchange, height: Height) -> impl Iterator<Item = Bytes> {
+pub fn all(old: &Exchange, core: &Core, height: Height) -> impl Iterator<Item = Bytes> {
     let last = (old.core.now, height);
     let (offers, memory) = (old.offers.freeze().0, &old.memory);
     table(
@@ -23,8 +25,8 @@ pub fn all(old: &Exchange, height: Height) -> impl Iterator<Item = Bytes> {
     )
     .chain(rows(Section::Offers, offers.table, offer))
     .chain(rows(Section::Vacant, offers.vacant, identity))
-    .chain(buckets(Section::Prompt, memory.prompt.freeze(), identity))
-    .chain(buckets(Section::Late, memory.late.freeze(), identity))
+    .chain(buckets(Section::Prompt, first_answers(old, core, memory.prompt.freeze()), identity))
+    .chain(buckets(Section::Late, first_answers(old, core, memory.late.freeze()), identity))
     .chain(buckets(Section::Barred, memory.barred.freeze(), identity))
     .chain(rows(Section::Named, memory.names.freeze(), |old| fields![old, A_DAY, None::<u64>]))
     .chain(buckets(Section::Lapsing, memory.names.lapsing.freeze(), identity))

@@ -83,6 +83,8 @@ pub struct Net {
     pub rng: ChaCha8Rng,
     /// The first answer to each action, with its time.
     pub answers: HashMap<ActionId, (Millis, Record)>,
+    /// Set where old rules are known to.
+    pub may_answer_twice: bool,
     /// Trades settled, and messages and tops sent between groups.
     pub trades: u64,
     pub messages: u64,
@@ -121,6 +123,7 @@ impl Net {
             cut: BTreeSet::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             answers: HashMap::default(),
+            may_answer_twice: false,
             trades: 0,
             messages: 0,
             tops: 0,
@@ -243,7 +246,10 @@ impl Net {
                 let is_repeat =
                     matches!(record, Record::Skipped { .. }) || record.reading().is_some();
                 let was_early = matches!(first.1, Record::Skipped { fate: Fate::NotYet, .. });
-                assert!(is_repeat || was_early || first.1 == record, "{first:?}, then {record:?}");
+                assert!(
+                    self.may_answer_twice || is_repeat || was_early || first.1 == record,
+                    "{first:?}, then {record:?}"
+                );
             }
             if self.conditions.history {
                 group.records.push((RecordRef { group: id, height: group.height, index }, record));

@@ -65,6 +65,15 @@ impl<T: Keyed, const SPAN: Millis> Expiring<T, SPAN> {
         self.buckets.get(&(time - time % SPAN))?.get(key)
     }
 
+    /// Every entry under `key` in the buckets that have several.
+    pub fn repeats<'a>(&'a self, key: &'a T::Key) -> impl Iterator<Item = &'a T> {
+        self.buckets.values().flat_map(move |bucket| {
+            let found = bucket.index.candidates(key).filter_map(|at| bucket.entries.get(at));
+            let found: Vec<_> = found.filter(|entry| entry.key() == key).collect();
+            if found.len() > 1 { found } else { Vec::new() }
+        })
+    }
+
     /// Starts to bring into the cache what [`Expiring::get`] or [`Expiring::insert`] will read.
     pub fn warm(&self, time: Millis, key: &T::Key) {
         if let Some(bucket) = self.buckets.get(&(time - time % SPAN)) {

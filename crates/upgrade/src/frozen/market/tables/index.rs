@@ -93,9 +93,10 @@ impl<const SHARDS: usize> Index<SHARDS> {
         run.filter(move |cell| cell.short == short).map(|cell| cell.position)
     }
 
-    /// The position filed under `key` that `holds_key` confirms.
+    /// The position filed under `key` that `holds_key` confirms. Of several, the release gave
+    /// whichever its seed led to, which was most often the first.
     pub fn find(&self, key: &impl Hash, holds_key: impl Fn(u32) -> bool) -> Option<u32> {
-        self.candidates(key).find(|position| holds_key(*position))
+        self.candidates(key).filter(|position| holds_key(*position)).min()
     }
 
     /// Starts to bring into the cache what a lookup of `key` will read.
