@@ -19,7 +19,7 @@ whose load average was mostly 40 to 90 on 32 cores. The last nine, at 9140e97, a
 ## What the later ones found
 
 - **A second path to the wrong retry.** After the first fix one broker still answered two retries as `duplicate`, before its wait was over. The guess is that
-  a member which was catching up said that it had no such history, and that this counted as pruned. It was fixed on that guess, and not reproduced.
+  a member which was catching up said that it had no such history, and that this counted as pruned. It was fixed on that guess, which [was wrong](178-a-forgery-taken-for-pruning.md).
 - **Rival sweeps that all lost, with no fault.** Three sweeps with three homes were each tried five or six times, and the oldest was refused without queueing.
   Any waiter in a sheltered market killed every sweep that would queue. Now only one that could take the offer does. It had shown once in 200 contests, so the two
   clean runs since prove little; the ledger's own reproduction went from 2 in 60 to none.

@@ -162,6 +162,20 @@ async fn a_watch_misses_no_delta_whether_its_broker_gateway_or_member_serves_a_s
     }
 }
 
+/// The HTTP API's client has one broker, so that one's word on what is kept is final.
+#[tokio::test]
+async fn a_forged_record_is_not_taken_for_a_pruned_one() {
+    let (dev, seller) = (Dev::start().await, Trader::new(trader_key(0)));
+    let config = client::Config { brokers: vec![PeerId(8)], roam: false, ..Default::default() };
+    let client = Client::connect(dev.client(8).genesis().clone(), config).unwrap();
+    let at = client.place(&seller, order(Side::Sell, 100, TimeInForce::Gtc)).await.unwrap().at;
+    dev.inject(8, Fault::Lie(Some(Lie::Forge)));
+    let forged = client.with_timeout(Duration::from_secs(1)).record(at).await;
+    assert!(matches!(forged, Err(client::Error::Timeout)), "{forged:?}");
+    dev.inject(8, Fault::Lie(None));
+    assert!(client.with_timeout(PATIENCE).record(at).await.is_ok());
+}
+
 #[tokio::test]
 async fn an_equivocator_leaves_a_file_that_anyone_can_verify() {
     let dev = Dev::start().await;

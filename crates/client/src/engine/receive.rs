@@ -145,10 +145,12 @@ impl Core {
             let valid = verdicts.by_ref().take(count).flatten();
             let extracts: Vec<_> =
                 valid.map(|valid| Proven::new(valid, self.genesis.id())).collect();
-            if extracts.len() < count {
+            let is_true = extracts.len() == count;
+            if !is_true {
                 self.caught_lying(peer);
             }
-            deliveries.push(Delivery { peer, token, extracts });
+            // A forgery answers no fetch. With its token, it would pass for word that nobody keeps that.
+            deliveries.push(Delivery { peer, token: token.filter(|_| is_true), extracts });
         }
         deliveries
     }

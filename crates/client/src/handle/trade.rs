@@ -13,10 +13,6 @@ use tokio::task::JoinSet;
 
 /// The pause between two questions about an earlier try that is still pending.
 const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
-/// A young answer that members do not serve may be on its way to them, so it is asked for this often
-/// more, a second apart.
-const YOUNG_MS: Millis = 120_000;
-const TRIES_WHILE_YOUNG: usize = 3;
 
 /// An action that is under way. Dropping this does not stop it.
 pub struct Sent {
@@ -107,18 +103,8 @@ impl Client {
             fate = self.fate_alone(first).await.map_err(unresolved)?.value;
         }
         let Fate::Answered { answer: at, .. } = fate else { return Err(Error::Unresolved(first)) };
-        for tries_left in (0..=TRIES_WHILE_YOUNG).rev() {
-            let found = unless_pruned(self.answer_at(first, at).await).map_err(unresolved)?;
-            if let Some(answer) = found {
-                return unless_refused(Answer { is_repeat: true, ..answer });
-            }
-            let now = self.time(first.group).await.map_err(unresolved)?;
-            if tries_left == 0 || now > first.admit_by.saturating_add(YOUNG_MS) {
-                break;
-            }
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        }
-        Err(Unserved::NoSuchHistory.into())
+        let found = unless_pruned(self.answer_at(first, at).await).map_err(unresolved)?;
+        unless_refused(Answer { is_repeat: true, ..found.ok_or(Unserved::NoSuchHistory)? })
     }
 
     /// Changes an open order's price or size. It goes to the back of its price, under a new id.
