@@ -440,7 +440,15 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
     eventually(true, || dev.json("bob", "book BTC/EUR")[0]["price"] == "60000");
     let edited = dev.json("bob", &format!("edit {bid} --price 59500"));
     assert_eq!([&edited["resting"], &edited["replaced"]["filled"]], ["0.600", "0.400"]);
-    let bid = edited["id"].as_str().unwrap();
+    let mut bid = edited["id"].as_str().unwrap().to_owned();
+    for price in [59510, 59520] {
+        let read = dev.json("bob", "orders")[0].take();
+        assert_eq!([&read["size"], &read["filled"]], ["1.000", "0.400"]);
+        let size = read["size"].as_str().unwrap();
+        let edited = dev.json("bob", &format!("edit {bid} --price {price} --size {size}"));
+        assert_eq!([&edited["size"], &edited["resting"]], ["1.000", "0.600"]);
+        bid = edited["id"].as_str().unwrap().to_owned();
+    }
     let bid = dev.id("bob", &format!("buy BTC/EUR 1 59600 --replaces {bid} --full-size"));
     let after = dev.json("bob", "orders");
     assert_eq!((&after[0]["expires"], &after[0]["size"]), (&before[0]["expires"], &json!("1.000")));

@@ -128,6 +128,9 @@ impl Book {
         };
         if !self.follow {
             note_doubt(book.in_doubt);
+            if book.bids.first().zip(book.asks.first()).is_some_and(|(b, a)| b.price >= a.price) {
+                eprintln!("the book is crossed, or its halves changed while they were read");
+            }
             let asks = book.asks.into_iter().rev().map(|level| (Side::Sell, level));
             let levels = asks.chain(book.bids.into_iter().map(|level| (Side::Buy, level)));
             let rows = levels.map(|(side, level)| row(side, level));

@@ -12,6 +12,8 @@ use harbourline_types::{
 };
 use tokio::sync::oneshot;
 
+const READS_OF_A_CROSS: usize = 4;
+
 /// One account's balances in several assets.
 #[derive(Debug)]
 pub struct Balances {
@@ -187,7 +189,8 @@ impl Client {
         .await
     }
 
-    /// Up to `limit` of the orders that give `asset`, by ascending id.
+    /// Up to `limit` of the orders that give `asset`, by ascending id. Each has the size that an
+    /// edit takes, so that and `filled` include what the orders that it replaced had filled (O3).
     pub async fn open_orders_page(
         &self,
         asset: GroupId,
@@ -195,9 +198,14 @@ impl Client {
         after: Option<ActionId>,
         limit: u32,
     ) -> Result<Certified<Vec<OpenOrder>>, Error> {
-        let query = Query::OpenOrders { owner, after, limit: limit.min(MAX_PAGE) };
+        let whole = |OrderDetail { mut open, counted, .. }| {
+            open.limit.lots = open.limit.lots.saturating_add(counted);
+            OpenOrder { filled: open.filled.saturating_add(counted), ..open }
+        };
+        let query =
+            Query::Orders { owner, which: Which::Page { after, limit: limit.min(MAX_PAGE) } };
         self.read_as((asset, query), |reading| match reading {
-            Reading::OpenOrders(orders) => Some(orders),
+            Reading::Orders(orders) => Some(orders.into_iter().map(whole).collect()),
             _ => None,
         })
         .await
@@ -328,7 +336,21 @@ impl Client {
     /// The best `depth` levels of each side.
     pub async fn book(&self, market: MarketId, depth: u32) -> Result<Book, Error> {
         let half = |side| self.half_book(market, side, depth);
-        let (bids, asks) = tokio::try_join!(half(Side::Buy), half(Side::Sell))?;
+        let (mut earlier, mut reads) = (None, 1);
+        // Each half is read at its own moment, so a cross is read until it goes or stands still.
+        let (bids, asks) = loop {
+            let (bids, asks) = tokio::try_join!(half(Side::Buy), half(Side::Sell))?;
+            let [bid, ask] = [&bids, &asks].map(|pages| {
+                pages
+                    .first()
+                    .and_then(|it| Some((it.value.levels.first()?.price, it.value.sequence)))
+            });
+            let cross = bid.zip(ask).filter(|(bid, ask)| bid.0 >= ask.0);
+            if cross.is_none() || cross == earlier || reads == READS_OF_A_CROSS {
+                break (bids, asks);
+            }
+            (earlier, reads) = (cross, reads + 1);
+        };
         let in_doubt = distinct(bids.iter().chain(&asks).flat_map(Certified::in_doubt).collect());
         let [bids, asks] = [bids, asks]
             .map(|pages| pages.into_iter().flat_map(|page| page.value.levels).collect());
