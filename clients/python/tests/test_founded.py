@@ -18,6 +18,9 @@ from conftest import BINARY, Dev, NewTrader, run, until
 
 import harbourline as hl
 import harbourline.ccxt.pro
+from harbourline import wire
+from harbourline.lives import PublicLife
+from harbourline.records import Claimed, Tape
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
 SPEC = 'name = "founded"\n' + "".join(
@@ -124,6 +127,21 @@ async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader
                 with pytest.raises(hl.Private):
                     await call
             assert (await stranger.fetch_trades(MARKET))[-1].timestamp == sold.timestamp
+    await owner.cancel_order(offer.id)
+    async with hl.Reader(dev.network, dev.urls) as anyone:
+        for kind, order in (("limit", bought), ("limit", offer), ("claims", offer)):
+            proof = await anyone.prove(kind, order.id)
+            assert (proof.holds, proof.is_public, proof.trades) == (True, True, ())
+            assert [entry.trade.lots for entry in proof.tape] == [100]
+            (dev.folder / "proof.json").write_text(proof.file)
+            await asyncio.to_thread(run, "verify", "proof.json", cwd=dev.folder)
+        assert len(await anyone.fetch_claims(offer.id)) == 1
+        evidence = await anyone._brokers.verify({"evidence": json.loads(proof.file)["records"]})
+    for at in [at for at, record in evidence.records.items() if isinstance(record, Tape | Claimed)]:
+        record = evidence.records.pop(at)
+        with pytest.raises(hl.Forged):
+            PublicLife(evidence, wire.Id.parse(offer.id)).check_grants()
+        evidence.records[at] = record
     settings = {"options": {"genesis": dev.genesis, "brokers": dev.urls, "account": owner.account}}
     async with harbourline.ccxt.pro.harbourline(settings) as keyless:
         with pytest.raises(ccxt.PermissionDenied):

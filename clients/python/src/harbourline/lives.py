@@ -9,7 +9,7 @@ from .keys import is_signed
 from .network import Domain
 from .steps import Fill, FillId, Open
 from .trades import trade_ids
-from .wire import Action, Id, Ref
+from .wire import Action, Id, Limit, Ref
 
 
 def in_order(evidence: Evidence, group: int) -> dict[Ref, object]:
@@ -28,8 +28,10 @@ def opened_for(record: object, order: Id) -> tuple[FillId, Open] | None:
     return None
 
 
-class Life:
-    """Raises `Forged` unless the order's trades add up to what its end says was filled."""
+class Course:
+    """What an order's group has recorded, up to any read that finds the order open."""
+
+    offer: Limit | None
 
     def __init__(self, evidence: Evidence, order: Id) -> None:
         self.order, self._network = order, evidence.verifier.network
@@ -39,6 +41,70 @@ class Life:
             self.records[at], self.still_open = record, self._open_in(record)
             if self.still_open:
                 break
+
+    def claims(self) -> dict[Ref, r.Claimed]:
+        """The results of claims on it, from the first on and with no gap (C1)."""
+        claims = {
+            at: record
+            for at, record in self.records.items()
+            if isinstance(record, r.Claimed) and record.offer == self.order
+        }
+        *before, last = None, *claims
+        is_current = not self.still_open or self.still_open.last_claim == last
+        if before != [claim.previous for claim in claims.values()] or not is_current:
+            raise Forged("the records leave out a claim")
+        return claims
+
+    def _open_in(self, record: object) -> r.OpenOrder | None:
+        if isinstance(record, r.Reading | r.Provisional) and record.query == r.FateQuery(
+            self.order
+        ):
+            match record.reading:
+                case r.FateReading(r.Answered(open=held)):
+                    return held
+        return None
+
+
+class PublicLife(Course):
+    """From records that name no account (A6). Raises `Forged` unless the tape has every trade."""
+
+    def __init__(self, evidence: Evidence, order: Id) -> None:
+        super().__init__(evidence, order)
+        tapes = (record for record in self.records.values() if isinstance(record, r.Tape))
+        entries, filled = [it for tape in tapes for it in tape.entries if it.order == order], 0
+        for entry in entries:
+            if entry.filled != filled:
+                raise Forged("the records leave out a fill")
+            filled += entry.trade.lots if entry.trade else 0
+        if held := self.still_open:
+            is_whole, self.offer = held.filled == filled, held.limit
+        else:
+            is_whole = bool(entries) and (not entries[-1].trade or filled >= entries[-1].limit.lots)
+        if not is_whole:
+            raise Forged("the records leave out a fill, or the order's end")
+        if entries:
+            self.offer = entries[0].limit if entries[0].rests else None
+        self.tape = tuple(entry for entry in entries if entry.trade)
+
+    def kept_limit(self) -> bool:
+        return all(
+            it.limit.accepts(it.trade.price) and it.filled + it.trade.lots <= it.limit.lots
+            for it in self.tape
+            if it.trade
+        )
+
+    def check_grants(self) -> None:
+        granted = {it.fill for it in self.claims().values() if isinstance(it.result, r.Reserved)}
+        trades = (entry.trade for entry in self.tape if entry.trade)
+        if not all(trade.is_claimant or trade.fill in granted for trade in trades):
+            raise Forged("the records leave out the claim behind a fill")
+
+
+class Life(Course):
+    """Raises `Forged` unless the order's trades add up to what its end says was filled."""
+
+    def __init__(self, evidence: Evidence, order: Id) -> None:
+        super().__init__(evidence, order)
         starts = [
             (at, record)
             for at, record in self.records.items()
@@ -69,19 +135,6 @@ class Life:
                         return found[0]
         raise Forged("the records leave out the signed request")
 
-    def claims(self) -> dict[Ref, r.Claimed]:
-        """The results of claims on it, from the first on and with no gap (C1)."""
-        claims = {
-            at: record
-            for at, record in self.records.items()
-            if isinstance(record, r.Claimed) and record.offer == self.order
-        }
-        *before, last = None, *claims
-        is_current = not self.still_open or self.still_open.last_claim == last
-        if before != [claim.previous for claim in claims.values()] or not is_current:
-            raise Forged("the records leave out a claim")
-        return claims
-
     def grants(self) -> list[Ref]:
         """Where each trade's size was set aside: by a claim on this order, or by its own."""
         first: dict[FillId, Ref] = {}
@@ -94,15 +147,6 @@ class Life:
         if any(terms.fill not in first for _, terms, _ in self.trades.values()):
             raise Forged("the records leave out the claim behind a fill")
         return [first[terms.fill] for _, terms, _ in self.trades.values()]
-
-    def _open_in(self, record: object) -> r.OpenOrder | None:
-        if isinstance(record, r.Reading | r.Provisional) and record.query == r.FateQuery(
-            self.order
-        ):
-            match record.reading:
-                case r.FateReading(r.Answered(open=held)):
-                    return held
-        return None
 
     def _trades(self) -> dict[str, tuple[Ref, steps.Terms, steps.Trade]]:
         """A wide sweep's trades are listed when they are certified, and again when they settle."""

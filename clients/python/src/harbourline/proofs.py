@@ -4,16 +4,16 @@ import json
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import field
-from typing import Literal
+from typing import Any, Literal
 
 from . import records as r
 from .brokers import Brokers
 from .errors import Forged
 from .evidence import Evidence
 from .facts import legs_of
-from .lives import Life, in_order, opened_for, rank
+from .lives import Course, Life, PublicLife, in_order, opened_for, rank
 from .results import Trade
-from .steps import Declined, Fill, FillId, Granted, Leg
+from .steps import Declined, Fill, FillId, Granted, Leg, Stage
 from .trades import own_trades
 from .transport import Query
 from .wire import Id, Place, Ref, Sweep, Take, struct
@@ -28,7 +28,8 @@ class Proof:
     Only a proof of a limit has the trades' fees. `claimants_fills` are the fills in which the
     claimant that was asked about asked for this offer. One that is not among `claims` got none of
     it: it was refused, or filled from other offers. If the order had not ended, the proof
-    reaches only to the time `open_at`.
+    reaches only to the time `open_at`. Whoever may not read the order's account gets a proof that
+    `is_public`: it has `tape` in place of `trades`, and the limit is the group's word.
     """
 
     kind: ProofKind
@@ -39,16 +40,19 @@ class Proof:
     claimants_fills: tuple[FillId, ...]
     open_at: int | None
     file: str = field(repr=False)
+    is_public: bool = False
+    tape: tuple[r.TapeEntry, ...] = ()
 
 
 async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id | None) -> Proof:
     query: Query = {"claimant": str(claimant)} if claimant else {}
 
     async def attempt(url: str) -> Proof:
-        records, evidence = await _records(brokers, f"{url}/v1/proofs/{kind}/{order}", query)
+        answer, evidence = await _records(brokers, f"{url}/v1/proofs/{kind}/{order}", query)
         question = {"network": brokers.network.id, "proof": kind, "order": str(order), **query}
-        file = json.dumps({**question, "records": records})
-        return examine(evidence, kind, order, claimant, file)
+        public = {"public": True} if answer.get("public") else {}
+        file = json.dumps({**question, **public, "records": answer["records"]})
+        return (_examine_public if public else examine)(evidence, kind, order, claimant, file)
 
     return await brokers.race(attempt)
 
@@ -65,9 +69,9 @@ async def fetch_life(brokers: Brokers, order: Id) -> Life:
     return await brokers.race(attempt)
 
 
-async def _records(brokers: Brokers, url: str, query: Query) -> tuple[object, Evidence]:
-    records = (await brokers.transport.call(url, query)).get("records")
-    return records, await brokers.verify({"evidence": records})
+async def _records(brokers: Brokers, url: str, query: Query) -> tuple[dict[str, Any], Evidence]:
+    answer = await brokers.transport.call(url, query)
+    return answer, await brokers.verify({"evidence": answer.get("records")})
 
 
 def examine(
@@ -92,13 +96,30 @@ def examine(
     )
 
 
+def _examine_public(
+    evidence: Evidence, kind: ProofKind, order: Id, claimant: Id | None, file: str
+) -> Proof:
+    life = PublicLife(evidence, order)
+    if kind == "cancel" or (kind == "claims" and not life.offer):
+        raise Forged("public records prove only a limit, or the claims on an offer")
+    claims = () if kind == "limit" else tuple(life.claims().values())
+    if kind == "claims":
+        life.check_grants()
+    holds = life.kept_limit() if kind == "limit" else _are_in_turn(claims)
+    attempts = _attempts(evidence, life, claimant) if claimant else ()
+    open_at = evidence.time([*life.records][-1]) if life.still_open else None
+    return Proof(kind, str(order), holds, (), claims, attempts, open_at, file, True, life.tape)
+
+
 def _trades(evidence: Evidence, life: Life, rate: int | None) -> tuple[Trade, ...]:
     network, fills = evidence.verifier.network, {at: terms for at, terms, _ in life.trades.values()}
     rates = {} if rate is None else {(life.order, asset.group): rate for asset in network.assets}
+    settled = (at for at in fills if evidence.get(at, r.Filled).stage is not Stage.CERTIFIED)
+    times = {at: evidence.time(at) for at in settled}
     return tuple(
         trade
         for at, terms in fills.items()
-        for trade in own_trades(network, life.owner, terms, at, evidence.time(at), None, rates)
+        for trade in own_trades(network, life.owner, terms, at, times.get(at), None, rates)
         if trade.order == str(life.order) and life.trades[trade.id][0] == at
     )
 
@@ -147,7 +168,7 @@ def _all_precede(places: Iterable[Ref], later: Ref) -> bool:
     return all(rank(at) < rank(later) for at in places)
 
 
-def _attempts(evidence: Evidence, life: Life, claimant: Id) -> tuple[FillId, ...]:
+def _attempts(evidence: Evidence, life: Course, claimant: Id) -> tuple[FillId, ...]:
     """The claimant's fills that asked for the offer, and got an answer."""
     placed = {claim.fill for claim in life.claims().values()}
     answers = {
@@ -171,7 +192,7 @@ def _attempts(evidence: Evidence, life: Life, claimant: Id) -> tuple[FillId, ...
     return tuple(fills)
 
 
-def _asks_for(leg: Leg, life: Life) -> bool:
+def _asks_for(leg: Leg, life: Course) -> bool:
     """By name, or with a limit that reaches the offer."""
     offer = life.offer
     if not offer or (leg.limit.market, leg.limit.side) != (offer.market, offer.side.opposite):
