@@ -54,7 +54,10 @@ export class OrderList {
       if (line.asset === asset && !open.has(id)) this.#close(line);
     }
     const byPrice = orders.toSorted((a, b) => roughly(b.price) - roughly(a.price));
-    for (const order of byPrice) (this.#lines.get(order.id) ?? this.#add(asset, order)).filled.textContent = order.filled;
+    for (const order of byPrice) {
+      const line = this.#lines.get(order.id) ?? this.#add(asset, order);
+      if (line.closedAt === undefined) line.filled.textContent = order.filled;
+    }
     this.#isWhole.set(asset, isWhole);
     this.#count();
   }
@@ -83,6 +86,8 @@ export class OrderList {
   #close(line) {
     line.closedAt ??= performance.now();
     line.element.classList.add("closed");
+    // It may have filled further since it was last read.
+    line.filled.textContent = "";
     Object.assign(line.button, { disabled: true, textContent: "Closed" });
   }
 

@@ -343,25 +343,26 @@ test("while one asset's group is down, the other's orders can be seen and cancel
 
 test("a press on Cancel outlasts a redraw, and a second one finds no other order under it", async (context) => {
   await clearBooks();
-  for (const price of [1000, 1010, 1020, 1030]) await act(0, [order("sell", price, { size: "0.002" })]);
+  for (const price of [1000, 1010, 1020, 1030]) await act(0, [order("buy", price, { size: "0.002" })]);
   const page = await open(context);
   await shows(page, "#orders", "Open orders: 4");
-  const line = page.locator("#orders tr", { hasText: "1010" });
+  const line = page.locator("#orders tr", { hasText: "1020" });
   await line.getByRole("button").hover();
   const place = await line.boundingBox();
   await page.mouse.down();
-  await act(1, [order("buy", 1010, { size: "0.003", tif: "ioc" })]);
+  await act(1, [order("sell", 1020, { size: "0.003", tif: "ioc" })]);
   await shows(page, "#orders", "Open orders: 3");
   await page.mouse.up();
   await shows(page, "#result", "Cancelled");
   await shows(page, "#orders", "Open orders: 2");
   assert.deepEqual(await line.boundingBox(), place);
+  assert.match(await textOf(page, "#orders"), /1030\s+0.002\s+Closed\s+1020\s+0.002\s+Closed\s+1010/);
   await page.screenshot({ path: "screenshots/cancelled.png", fullPage: true });
   await page.mouse.down();
   await page.mouse.up();
   await page.mouse.move(0, 0);
   await line.waitFor({ state: "detached" });
-  assert.deepEqual((await call("depth?market=BTC/EUR")).asks.levels.map(({ price }) => price), ["1020", "1030"]);
+  assert.deepEqual((await call("depth?market=BTC/EUR")).bids.levels.map(({ price }) => price), ["1010", "1000"]);
 });
 
 test("a page that loads while its broker is paused starts when that is back", async (context) => {
