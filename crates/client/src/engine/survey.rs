@@ -64,6 +64,11 @@ impl Core {
         self.survey.ended.filter(|_| !self.is_surveying()).map(|_| &self.survey.heard[..])
     }
 
+    /// Whether `group` has answered in the last survey, or the one under way.
+    pub fn has_heard(&self, group: GroupId) -> bool {
+        self.survey.heard.contains(&group)
+    }
+
     /// Whether answers wait because no second group has confirmed who the members are.
     pub fn lacks_witnesses(&self) -> bool {
         self.is_surveying()
