@@ -7,6 +7,14 @@ use crate::{
 };
 use harbourline_types::{Account, Action, ActionId, MarketId, Millis, Rule, Stamp};
 
+/// After so many later stops of its market, a ledger may know only a stop's height and not its session.
+const SESSIONS: usize = 4;
+
+/// Whether `order` has a lower sequence number than `stop`. The two highest numbers count as one.
+fn precedes(order: Stamp, stop: Stamp) -> bool {
+    order.sequence.saturating_add(1) < stop.sequence.saturating_add(1)
+}
+
 /// When an order was signed.
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
@@ -29,6 +37,8 @@ struct Stop {
     /// The height that it cites, under rules by which it spares later orders that came first.
     seen: Option<u64>,
     earlier: Box<[ActionId]>,
+    /// The later stops of its market that other sessions, or the switch, have made.
+    successors: usize,
 }
 
 impl Stop {
@@ -40,7 +50,7 @@ impl Stop {
     fn spares(&self, order: Origin) -> bool {
         let both = self.stamp.zip(order.stamp).filter(|(own, its)| own.session == its.session);
         both.zip(self.seen).is_some_and(|((own, its), seen)| {
-            its.sequence >= own.sequence && order.height > seen && !self.earlier.contains(&order.id)
+            !precedes(its, own) && order.height > seen && !self.earlier.contains(&order.id)
         })
     }
 
@@ -96,7 +106,9 @@ impl Replay {
         let validity = self.genesis.timings.admit_window_ms.saturating_mul(2);
         let is_kept = |stop: &Stop| self.time < stop.time.saturating_add(validity);
         self.stops.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
-            Some(own) if own.session == signed.session => signed.sequence < own.sequence,
+            Some(own) if own.session == signed.session => {
+                is_kept(stop) && stop.successors < SESSIONS && precedes(signed, own)
+            }
             _ if !self.rules.has(Rule::CitedHeights) => signed.time < stop.time,
             _ => is_kept(stop) && seen < stop.height,
         })
@@ -122,6 +134,10 @@ impl Replay {
         let earlier = signed.map(|it| it.earlier.clone()).unwrap_or_default();
         let stops = self.stops.0.entry(owner).or_default();
         stops.retain(|stop| by.is_some() || stop.awaited.is_some() || stop.acknowledged);
+        let session = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.session);
+        for stop in stops.iter_mut().filter(|stop| stop.market == market) {
+            stop.successors += usize::from(session(stop.stamp) != session(stamp));
+        }
         stops.push(Stop {
             market,
             time,
@@ -132,6 +148,7 @@ impl Replay {
             height,
             seen,
             earlier,
+            successors: 0,
         });
         Ok(())
     }

@@ -357,3 +357,44 @@ fn a_commit_whose_time_trails_still_orders_two_clients_by_their_stamps() {
     assert_eq!(outcomes, [Ok(0), Ok(0), Err(Reason::Stopped), Err(Reason::Superseded)]);
     s.finish();
 }
+
+/// Sends `action` with any place in any session.
+fn numbered(s: &mut Script, (session, sequence): (u32, u64), action: Action) -> ActionId {
+    let mut request = s.request(0, BASE, vec![action]);
+    request.stamp = Some(Stamp { time: s.now, session, sequence });
+    s.submit(0, &request)
+}
+
+#[test]
+fn a_program_that_numbers_its_session_from_the_start_again_fails_no_audit() {
+    let mut s = Script::new(2, 1);
+    let stop = numbered(&mut s, (7, 50), CANCEL_ALL);
+    s.answer(stop);
+    crate::client_ids::wait(&mut s, 600_000);
+    s.read(BASE, Query::Health);
+    let order = numbered(&mut s, (7, 0), quote(100));
+    assert_eq!(s.outcome(order), Ok(0));
+    s.finish();
+}
+
+#[test]
+fn no_choice_of_sessions_and_sequence_numbers_fails_an_audit() {
+    let mut s = Script::new(2, 1);
+    let stops: Vec<_> = (1..9).map(|session| numbered(&mut s, (session, 50), CANCEL_ALL)).collect();
+    stops.into_iter().for_each(|stop| _ = s.answer(stop));
+    for session in 1..9 {
+        let order = numbered(&mut s, (session, 0), quote(100));
+        s.answer(order);
+    }
+    s.finish();
+}
+
+#[test]
+fn the_last_sequence_numbers_fail_no_audit() {
+    let mut s = Script::new(2, 1);
+    let stop = numbered(&mut s, (7, u64::MAX), CANCEL_ALL);
+    s.answer(stop);
+    let order = numbered(&mut s, (7, u64::MAX - 1), quote(100));
+    s.answer(order);
+    s.finish();
+}
