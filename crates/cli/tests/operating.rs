@@ -5,6 +5,7 @@ mod diagnosing;
 mod filling;
 mod gateway;
 mod handing_over;
+mod privacy;
 mod released;
 mod sickness;
 

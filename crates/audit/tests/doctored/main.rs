@@ -55,6 +55,29 @@ fn a_fill_that_one_group_has_yet_to_settle_is_open() {
 }
 
 #[test]
+fn a_tape_that_flatters_a_limit_or_leaves_a_trade_out() {
+    let listing = |price| {
+        let trade = Some(TapeTrade { fill: FILL, price: 7, lots: 4, is_claimant: true });
+        let (order, limit) = (party(1, 1, 1).order, limit(0, Side::Buy, price, 4));
+        let mut story = Story::trade();
+        story.groups[1][0].push(Record::Rules(Rules::NEWEST));
+        story.groups[1][1].push(Record::Tape(vec![TapeEntry {
+            order,
+            limit,
+            rests: false,
+            filled: 0,
+            trade,
+        }]));
+        story
+    };
+    rejects(&listing(10), TrueRecords, at(1, 2, 6));
+    let mut story = listing(9);
+    assert_eq!(story.audit(&story.sign()).verdict(), "ok");
+    story.groups[1][1].pop();
+    assert!(story.audit(&story.sign()).verdict().contains("the tape lacks a trade"));
+}
+
+#[test]
 fn an_altered_request() {
     let mut signed = Story::trade().request(0, 0, 4, Action::Transfer { to: trader(2), amount: 1 });
     signed.request.actions[0].1 = Action::Transfer { to: trader(2), amount: 5 };

@@ -20,7 +20,7 @@ fn fix_sessions_read_a_private_account_with_their_keys() {
             .to_owned()
     });
     network.ok(&format!("key grant {bot} --key seller"));
-    network.ok(&format!("key grant {risk} --key seller"));
+    network.ok(&format!("key grant {risk} --view-only --key seller"));
     let seller = harbourline_link::keyfile::load(&network.path("seller")).unwrap().public();
     let config = format!(
         "genesis = 'genesis.json'\ndata_dir = 'fix'\nlisten = '127.0.0.1:0'\n\

@@ -115,7 +115,7 @@ fn traded(port: u16, flags: impl Fn(&Network, &str) -> String) -> (Network, Stri
 
 #[test]
 fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
-    let (network, offer) = traded(17460, |_, _| String::new());
+    let (network, offer) = traded(17480, |_, _| String::new());
     let [seller, buyer] = ["seller", "buyer"].map(|key| network.public_key(key));
     let is_nameless = |json: &Value| !names(json, &seller) && !names(json, &buyer);
     let fill = network.caller("EUR-0", None).json("trades?market=BTC/EUR")["trades"][0].clone();
@@ -140,12 +140,14 @@ fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
     // The rival is a custodian of EUR, and asks with its peer's key and through its own peer.
     for key in ["stranger", "EUR-0/peer.key"] {
         for command in ["balances", "orders", "trades", "key list", "statement theirs.csv"] {
-            network.assert_private(&format!("{command} --asset BTC --key {key} --account {seller}"));
+            network
+                .assert_private(&format!("{command} --asset BTC --key {key} --account {seller}"));
         }
     }
     let askers = [("BTC-0", None), ("BTC-1", Some("stranger")), ("EUR-0", Some("EUR-0/peer.key"))];
     for caller in askers.map(|(peer, key)| network.caller(peer, key)) {
-        for path in paths.iter().map(String::as_str).chain([whole, "opening?asset=BTC", "opening"]) {
+        for path in paths.iter().map(String::as_str).chain([whole, "opening?asset=BTC", "opening"])
+        {
             let (status, body) = caller.get(path);
             assert_eq!(status, 403, "{path}: {}", String::from_utf8_lossy(&body));
         }
@@ -177,11 +179,16 @@ fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
     assert!(statuses.contains(&200) && statuses.contains(&403), "{statuses:?}");
 
     for kind in ["limit", "claims"] {
-        assert_eq!(network.json(&format!("prove {kind} {offer} --json --save {kind}"))["holds"], true);
+        assert_eq!(
+            network.json(&format!("prove {kind} {offer} --json --save {kind}"))["holds"],
+            true
+        );
         let file = serde_json::from_slice(&fs::read(network.path(kind)).unwrap()).unwrap();
         assert!(is_nameless(&file) && is_nameless(&network.json(&format!("verify {kind} --json"))));
     }
-    assert!(network.run(&format!("prove cancel {offer}")).unwrap_err().contains("only the order's"));
+    assert!(
+        network.run(&format!("prove cancel {offer}")).unwrap_err().contains("only the order's")
+    );
 
     // What an owner hands over verifies whole, with no key.
     network.ok("statement mine.csv --key seller");
@@ -194,10 +201,12 @@ fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
 
 #[test]
 fn a_viewing_key_reads_and_follows_through_a_restart_until_it_is_revoked() {
-    let (mut network, _) = traded(17462, |_, _| String::new());
+    let (mut network, _) = traded(17482, |_, _| String::new());
     let [seller, viewer] = ["seller", "stranger"].map(|key| network.public_key(key));
-    let (as_viewer, pay) =
-        (format!("--key stranger --account {seller}"), format!("transfer BTC 0.1 {viewer} --key seller"));
+    let (as_viewer, pay) = (
+        format!("--key stranger --account {seller}"),
+        format!("transfer BTC 0.1 {viewer} --key seller"),
+    );
     network.assert_private(&format!("balances {as_viewer}"));
     network.ok(&format!("key grant {viewer} --view-only --key seller"));
     let listed = network.ok("key list --asset BTC --key seller").to_lowercase();
@@ -210,7 +219,9 @@ fn a_viewing_key_reads_and_follows_through_a_restart_until_it_is_revoked() {
     network.await_ready([4, 4]);
     assert_eq!(network.ok(&format!("orders {as_viewer}")), network.ok("orders --key seller"));
     network.ok(&format!("statement viewed.csv {as_viewer}"));
-    assert!(fs::read_to_string(network.path("viewed.csv")).unwrap().contains("viewing key granted"));
+    assert!(
+        fs::read_to_string(network.path("viewed.csv")).unwrap().contains("viewing key granted")
+    );
     assert!(network.run(&format!("cancel-all {as_viewer}")).is_err());
     let as_viewer_over_http = format!("stranger --account {seller}");
     let mut stream = network.caller("EUR-0", Some(&as_viewer_over_http)).follow(&seller);
@@ -227,12 +238,13 @@ fn a_viewing_key_reads_and_follows_through_a_restart_until_it_is_revoked() {
 
 #[test]
 fn three_custodians_open_their_asset_to_an_auditor_or_to_all() {
-    let (mut network, _) = traded(17464, |network, name| match name {
+    let (mut network, _) = traded(17484, |network, name| match name {
         "BTC-0" | "BTC-1" => format!("--auditor {}", network.public_key("auditor")),
         "EUR-0" | "EUR-1" | "EUR-2" => "--public-accounts".into(),
         _ => String::new(),
     });
-    let [seller, buyer, auditor] = ["seller", "buyer", "auditor"].map(|key| network.public_key(key));
+    let [seller, buyer, auditor] =
+        ["seller", "buyer", "auditor"].map(|key| network.public_key(key));
     assert!(network.ok(&format!("balances --asset EUR --account {buyer}")).contains("99400.00"));
     network.caller("EUR-3", None).json("commits?asset=EUR&height=1");
     network.assert_private(&format!("balances --asset BTC --account {seller}"));

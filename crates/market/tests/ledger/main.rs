@@ -23,5 +23,6 @@ mod shelter;
 mod signing;
 mod stops;
 mod sweeps;
+mod tape;
 mod traces;
 mod waiting;

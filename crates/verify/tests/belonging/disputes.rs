@@ -63,6 +63,53 @@ fn no_record_of_a_proof_can_be_left_out() {
     }
 }
 
+/// The public records of history, each in its own extract.
+fn public_records() -> Vec<Arc<Proven>> {
+    let public = HISTORY.records().filter(|(_, record)| record.is_public()).map(|(at, _)| at);
+    public.flat_map(|at| HISTORY.cut(&[at])).map(|extract| CORPUS.proven(&extract)).collect()
+}
+
+fn publicly(question: Question, records: &[Arc<Proven>]) -> Result<Finding, ProofError> {
+    Finding::public(question, &evidence(records.iter().cloned())).map(|found| found.0)
+}
+
+#[test]
+fn random_parts_of_the_public_records_prove_nothing_or_what_the_private_ones_do() {
+    let (all, mut random) = (public_records(), seeded());
+    let limits =
+        ["ioc", "part of an ioc", "take", "sweep", "cheap", "offer"].map(|it| (Kind::Limit, it));
+    for (kind, name) in limits.into_iter().chain([(Kind::Claims, "cheap"), (Kind::Claims, "offer")])
+    {
+        let (private, _) = proof(question(kind, name));
+        let traded =
+            Vec::from_iter(private.trades.iter().map(|it| (it.value.price, it.value.lots)));
+        assert!(publicly(private.question, &all).is_ok(), "{name}");
+        for _ in 0..100 {
+            let part = Vec::from_iter(all.iter().filter(|_| random.random_bool(0.8)).cloned());
+            let Ok(public) = publicly(private.question, &part) else { continue };
+            let listed = public.tape.iter().filter_map(|it| it.value.trade);
+            assert_eq!(Vec::from_iter(listed.map(|it| (it.price, it.lots))), traded, "{name}");
+            assert_eq!((public.holds, public.owner), (true, None));
+        }
+    }
+    assert_eq!(publicly(question(Kind::Limit, "refused"), &all), Err(ProofError::NotPublic));
+}
+
+#[test]
+fn a_tape_that_breaks_a_limit_shows_that() {
+    let ioc = question(Kind::Limit, "ioc");
+    let changes: [fn(&mut TapeTrade); 2] = [|it| it.price += 1, |it| it.lots += 1];
+    for change in changes {
+        let restate = |proven: &Arc<Proven>| {
+            let (at, Record::Tape(mut tape)) = proven.records()[0].clone() else { return None };
+            tape.iter_mut().filter_map(|entry| entry.trade.as_mut()).for_each(change);
+            Some(CORPUS.proven(&CORPUS.said(at, Record::Tape(tape))))
+        };
+        let lies = Vec::from_iter(public_records().iter().filter_map(restate));
+        assert!(!publicly(ioc, &lies).unwrap().holds);
+    }
+}
+
 /// Whether the promise still holds once the group has signed `change`d records.
 fn holds(question: Question, change: impl Fn(RecordRef, &mut Record) -> RecordRef) -> bool {
     let restate = |proven: &Arc<Proven>| {
