@@ -257,6 +257,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/Asset"
+        - {name: viewing, in: query, description: Lists the keys that may only read instead., schema: {type: boolean}}
         - $ref: "#/components/parameters/Nonce"
         - $ref: "#/components/parameters/Evidence"
       responses:
@@ -852,9 +853,9 @@ components:
         - title: cancel_all_after
           description: The dead man's switch. Without `after_ms` it is disarmed.
           properties: {type: {const: cancel_all_after}, after_ms: {type: integer, minimum: 0, maximum: 9007199254740991}}
-        - title: grant_key or revoke_key
+        - title: grant_key, grant_viewing_key or revoke_key
           required: [key]
-          properties: {type: {enum: [grant_key, revoke_key]}, key: {$ref: "#/components/schemas/Account"}}
+          properties: {type: {enum: [grant_key, grant_viewing_key, revoke_key]}, key: {$ref: "#/components/schemas/Account"}}
     Limit:
       type: object
       required: [market, side, price, size]

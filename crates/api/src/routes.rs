@@ -45,7 +45,7 @@ fn read_calls() -> Routes {
             get(accounts::orders),
             &["asset", "after", "limit", "details", "id", "client_id", "signer"],
         ),
-        ("/v1/accounts/{account}/keys", get(accounts::keys), &["asset"]),
+        ("/v1/accounts/{account}/keys", get(accounts::keys), &["asset", "viewing"]),
         ("/v1/depth", get(markets::depth), &["market", "limit", "bids_after", "asks_after"]),
         ("/v1/groups", get(groups::health), &["assets", "roll_call"]),
         ("/v1/handovers", get(members::handovers), &["asset", "known"]),

@@ -83,6 +83,7 @@ formats! {
         CancelAllAfter { after_ms: Option<u64> },
         GrantKey { key: Key },
         RevokeKey { key: Key },
+        GrantViewingKey { key: Key },
     }
     #[derive(Copy)]
     pub struct Order {

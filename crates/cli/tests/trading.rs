@@ -221,7 +221,8 @@ fn keys_transfers_and_mistakes() {
         "not_granted"
     );
     dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
-    let granted = ["EUR", "GOLD"].map(|asset| json!({ "asset": asset, "key": dave }));
+    let granted =
+        ["EUR", "GOLD"].map(|asset| json!({ "asset": asset, "key": dave, "may": "trade" }));
     assert_eq!(dev.json("alice", "key list"), json!(granted));
     dev.text("alice", &format!("cancel 0-1-{}", "0".repeat(32)));
     dev.text("alice", "statement alice.csv --asset BTC");

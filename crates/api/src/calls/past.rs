@@ -25,7 +25,8 @@ pub async fn request(call: Call) -> Result<Response> {
             return call.proven(json!({ "record": app.render.record(*at, &proven) }), bundle).await;
         }
     }
-    Err(Code::NotFound.because("history shows no request with that order"))
+    let unless = if app.genesis.guards_accounts() { ", or it is private to its owner" } else { "" };
+    Err(Code::NotFound.because(format!("history shows no request with that order{unless}")))
 }
 
 /// Each header comes with its commit's last public record.

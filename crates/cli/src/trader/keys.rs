@@ -19,7 +19,7 @@ pub enum Key {
     Grant {
         #[command(flatten)]
         key: TradingKey,
-        /// Let it only read
+        /// Let it only read. A key that may trade must be revoked first
         #[arg(long)]
         view_only: bool,
     },

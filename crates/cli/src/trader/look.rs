@@ -71,15 +71,20 @@ impl Holdings {
 
     pub async fn keys(self) -> Result<()> {
         let (client, genesis) = self.online.connect()?;
-        let results = client
-            .trading_keys(&self.assets.groups(&genesis)?, self.online.signer.account()?)
-            .await;
-        self.online.print_each(&genesis, results, |granted| {
-            let rows = granted.iter().flat_map(|(group, keys)| {
+        let (groups, owner) = (self.assets.groups(&genesis)?, self.online.signer.account()?);
+        let (trading, viewing) =
+            tokio::join!(client.trading_keys(&groups, owner), client.viewing_keys(&groups, owner));
+        let results = trading.into_iter().zip(viewing).map(|((group, trading), (_, viewing))| {
+            (group, trading.and_then(|it| Ok([(it.value, "trade"), (viewing?.value, "view")])))
+        });
+        self.online.print_each(&genesis, results.collect(), |granted| {
+            let rows = granted.iter().flat_map(|(group, kinds)| {
                 let symbol = &genesis.assets[group.index()].symbol;
-                keys.value.iter().map(|key| [symbol.clone(), key.checksummed()])
+                kinds.iter().flat_map(move |(keys, may)| {
+                    keys.iter().map(move |key| [symbol.clone(), key.checksummed(), may.to_string()])
+                })
             });
-            Report::table(["asset", "key"], rows)
+            Report::table(["asset", "key", "may"], rows)
         })
     }
 

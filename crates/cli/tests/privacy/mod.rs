@@ -149,7 +149,12 @@ fn a_stranger_and_a_rival_broker_get_markets_and_proofs_but_no_account() {
         for path in paths.iter().map(String::as_str).chain([whole, "opening?asset=BTC", "opening"])
         {
             let (status, body) = caller.get(path);
-            assert_eq!(status, 403, "{path}: {}", String::from_utf8_lossy(&body));
+            // A search finds only what its asker may see.
+            let (due, body) = (
+                if path.ends_with("request") { 404 } else { 403 },
+                String::from_utf8(body).unwrap(),
+            );
+            assert!(status == due && body.contains("private"), "{path}: {status} {body}");
         }
         assert_eq!(caller.follow(&seller).next().unwrap()["error"]["code"], "private");
         for path in [

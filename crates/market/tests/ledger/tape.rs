@@ -15,7 +15,7 @@ fn check(s: &mut Script, signed: &BTreeMap<ActionId, Limit>) {
             Record::Tape(tape) => {
                 tape.iter().for_each(|it| listed.entry(it.order).or_default().push(*it))
             }
-            Record::Completed(it) => _ = filled.insert(it.id, it.filled),
+            Record::Completed(it) if it.resting == 0 => _ = filled.insert(it.id, it.filled),
             Record::Closed(it) => _ = filled.insert(it.order, it.filled),
             _ => {}
         }

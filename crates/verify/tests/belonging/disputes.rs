@@ -65,7 +65,8 @@ fn no_record_of_a_proof_can_be_left_out() {
 
 /// The public records of history, each in its own extract.
 fn public_records() -> Vec<Arc<Proven>> {
-    let public = HISTORY.records().filter(|(_, record)| record.is_public()).map(|(at, _)| at);
+    let records = CORPUS.history.iter().flat_map(Extract::decoded);
+    let public = records.filter(|(_, record)| record.is_public()).map(|(at, _)| at);
     public.flat_map(|at| HISTORY.cut(&[at])).map(|extract| CORPUS.proven(&extract)).collect()
 }
 
