@@ -85,6 +85,9 @@ impl Stored {
         self.ok("buy BTC/EUR 0.01 50000 --tif fok --key buyer");
         self.ok(&format!("cancel {} --key seller", self.saved("offer-50000")));
         let seller = self.account("seller");
+        let pried =
+            self.network.run(&format!("statement pried.csv --key buyer --account {seller}"));
+        assert!(pried.unwrap_err().contains("private"));
         self.ok(&format!("sell BTC/EUR 0.1 40000 --tif fok --key agent --account {seller}"));
         self.has("seller", json!([btc("0.75000000", "0.00000000"), eur("12500.00", "0.00")]));
         self.has("buyer", json!([btc("0.25000000", "0.00000000"), eur("87398.90", "0.00")]));
