@@ -29,6 +29,7 @@ pub struct Draft {
 #[derive(Deserialize)]
 struct Numbered {
     client_id: Option<ClientId>,
+    first_tried: Option<u64>,
     #[serde(flatten)]
     action: DraftAction,
 }
@@ -212,7 +213,7 @@ impl Draft {
         let empty = Request::new(self.owner, group, admit_by, Vec::new());
         let (mut request, mut named) =
             (Request { signer, stamp: Some(stamp), ..empty }, Vec::new());
-        for Numbered { client_id, action: draft } in &self.actions {
+        for Numbered { client_id, first_tried, action: draft } in &self.actions {
             let action = draft.build(genesis, Some(group))?;
             let admitting = admitting_group(genesis, &action, Some(group))?;
             if admitting != group {
@@ -225,13 +226,16 @@ impl Draft {
             }
             named.extend(*client_id);
             // A caller who fixes both the admit-by time and the client id has fixed the action's id.
-            // A transfer's number is also how other clients find it in history.
-            let is_fixed = self.admit_by.is_some() || matches!(action, Action::Transfer { .. });
+            let is_fixed = self.admit_by.is_some();
             let number = client_id.filter(|_| is_fixed).map_or_else(rand::random, |id| id.number());
             request.push(
                 number,
                 action,
-                client_id.map(Extra::ClientId).into_iter().chain(draft.extra()?),
+                client_id
+                    .map(Extra::ClientId)
+                    .into_iter()
+                    .chain(draft.extra()?)
+                    .chain(first_tried.map(Extra::FirstTried)),
             );
         }
         let fits = request.within_limits();
@@ -261,24 +265,25 @@ mod tests {
     }
 
     #[test]
-    fn a_named_transfer_has_the_number_that_a_repeat_looks_for() {
+    fn two_transfers_under_one_client_id_never_share_an_action_id() {
         let to = fixture::trader_key(1).public();
         let transfer =
             json!([{ "type": "transfer", "to": to, "amount": "1", "client_id": "wire" }]);
         let symbol = fixture::small_network(3, 1, 0).0.assets[0].symbol.clone();
-        let request = build(Some(&symbol), transfer).unwrap();
-        assert_eq!(request.actions[0].0, "wire".parse::<ClientId>().unwrap().number());
+        let [first, second] = [(); 2].map(|()| build(Some(&symbol), transfer.clone()).unwrap());
+        assert_ne!(first.actions[0].0, second.actions[0].0);
     }
 
     #[test]
     fn an_order_goes_to_the_group_that_pays() {
-        let request = build(None, json!([place(json!({ "client_id": "7" }))])).unwrap();
+        let request =
+            build(None, json!([place(json!({ "client_id": "7", "first_tried": 5 }))])).unwrap();
         let limit = Limit { market: MarketId(0), side: Side::Buy, price: 25, lots: 30 };
         let order =
             Order { limit, tif: TimeInForce::Gtc, expires_at: None, replaces: None, fee: None };
         assert_eq!((request.group, request.admit_by), (GroupId(1), 31_000));
         assert_eq!(request.actions[0].1, Action::Place(order));
-        assert_eq!(request.extras, [(0, Extra::ClientId(7.into()))]);
+        assert_eq!(request.extras, [(0, Extra::ClientId(7.into())), (0, Extra::FirstTried(5))]);
     }
 
     #[test]

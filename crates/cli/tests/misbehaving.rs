@@ -196,3 +196,38 @@ async fn an_equivocator_leaves_a_file_that_anyone_can_verify() {
     let refusal = String::from_utf8(verify(dev.path("framed.json")).stderr).unwrap();
     assert!(refusal.contains("not signed by the member that it names"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_cross_between_parted_groups_is_not_denied_and_own_offers_leave_it_together() {
+    let dev = Dev::start().await;
+    let (client, [maker, other]) = (dev.client(8), [0, 1].map(|n| Trader::new(trader_key(n))));
+    let part = |is_parted: bool| {
+        let deaf_to: Vec<_> = (0..4).filter(|_| is_parted).map(PeerId).collect();
+        let filter = admin::Filter { mute_to: deaf_to.clone(), deaf_to, clients: false };
+        (4..8).for_each(|peer| dev.inject(peer, Fault::Filter(filter.clone())));
+    };
+    part(true);
+    let ask = |price| {
+        (
+            harbourline_types::Action::Place(order(Side::Sell, price, TimeInForce::Gtc)),
+            Default::default(),
+        )
+    };
+    for sent in client.send(&maker, (6_001..6_101).map(ask).collect()).await.unwrap() {
+        sent.unwrap().answer().await.unwrap();
+    }
+    let sell = client.place(&other, order(Side::Sell, 6_200, TimeInForce::Gtc)).await.unwrap();
+    let buy = client.place(&maker, order(Side::Buy, 6_300, TimeInForce::Gtc)).await.unwrap();
+    let mut command = harbourline();
+    command.args(["match", &buy.id.to_string(), &sell.id.to_string(), "--broker", "GOLD/0"]);
+    let output = command.arg("--genesis").arg(dev.path("genesis.json")).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("these offers cross"), "{output:?}");
+
+    part(false);
+    let is_clear = async || client.book(MARKET, 1).await.is_ok_and(|book| book.asks.is_empty());
+    eventually("the book to clear", is_clear).await;
+    let history = client.history(GroupId(0), maker.account(), None, 64).await.unwrap().commits;
+    assert!(history.len() < 10, "the maker's asks took {} commits to close", history.len());
+    dev.audit();
+}

@@ -115,7 +115,7 @@ impl Peer {
                 self.order_own(Input::Membership(Membership::Vouch { height, header: None }));
             } else if let Entry::Vacant(unsearched) = self.duties.searched.entry(height) {
                 unsearched.insert(now);
-                let fetch = Fetch { group, height, select: Select::Records(vec![0]) };
+                let fetch = Fetch { group, height, select: Select::Public { claims_on: None } };
                 let (me, token, member) = (self.cx.id, OWN_SEARCH | height, &mut self.member);
                 member.searches.serve(
                     &mut self.cx,

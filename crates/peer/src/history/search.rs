@@ -198,7 +198,9 @@ impl Search {
                 self.next = None;
             }
             Select::Public { claims_on } => {
-                self.found.extend(decoded.next().and_then(|commit| public(commit, claims_on)));
+                self.found.extend(
+                    decoded.next().and_then(|commit| public(commit, claims_on, &self.sight)),
+                );
                 self.next = None;
             }
             Select::Commits(_) => (self.found, self.next) = (whole_or_begun(decoded), None),
@@ -335,7 +337,7 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
     commit.select(&indices).zip(previous)
 }
 
-fn public(commit: StoredCommit, claims_on: Option<ActionId>) -> Option<Extract> {
+fn public(commit: StoredCommit, claims_on: Option<ActionId>, sight: &Sight) -> Option<Extract> {
     let decode = |(index, bytes): (usize, &Bytes)| {
         Some((index as u32, codec::decode::<Record>(bytes).ok()?))
     };
@@ -347,7 +349,7 @@ fn public(commit: StoredCommit, claims_on: Option<ActionId>) -> Option<Extract> 
     let mut indices: Vec<_> =
         claims_on.into_iter().flat_map(claims).map(|(index, _)| index).collect();
     if indices.is_empty() {
-        indices.push(records().rfind(|(_, record)| record.is_public())?.0);
+        indices.push(records().rfind(|(_, record)| record.is_public() || sight.is_whole)?.0);
     }
     commit.select(&indices)
 }
