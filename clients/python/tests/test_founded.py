@@ -148,6 +148,21 @@ async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader
             await keyless.fetch_open_orders()
 
 
+async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTrader) -> None:
+    owner, key = await trader(), hl.Key.generate()
+    await owner.grant_viewing_key(key.public, ["BTC"])
+    assert await owner.fetch_viewing_keys() == {"BTC": [key.public], "EUR": [], "GOLD": []}
+    assert (await owner.fetch_trading_keys())["BTC"] == []
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as viewer:
+        changes = [change async for change in viewer.fetch_history("BTC")]
+        assert [change.balance.total for change in changes] == [2, 2]
+        with pytest.raises(hl.Refused, match="not_authorised"):
+            await viewer.create_order(MARKET, "limit", "sell", 1, 1000)
+        assert await owner.revoke_key(key.public)
+        with pytest.raises(hl.Private):
+            await viewer.fetch_balance(["BTC"])
+
+
 async def test_a_float_of_16_digits_is_paid_to_the_atom(dev: Founded, trader: NewTrader) -> None:
     payee, where = await trader(), {"genesis": dev.genesis, "brokers": dev.urls}
     settings = {"secret": dev.key("carol").read_text(), "options": where}

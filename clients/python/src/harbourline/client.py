@@ -219,6 +219,10 @@ class Client(Reader):
         """Lets another key place and cancel for this account. It cannot transfer."""
         await self._set(self._assets(assets), wire.GrantKey(self._trading_key(public)))
 
+    async def grant_viewing_key(self, public: str, assets: Sequence[str] | None = None) -> None:
+        """Lets another key read this account, and do nothing else."""
+        await self._set(self._assets(assets), wire.GrantViewingKey(self._trading_key(public)))
+
     async def revoke_key(self, public: str, assets: Sequence[str] | None = None) -> bool:
         """Says whether the key had been granted, in any of the assets."""
         answers = await self._set(self._assets(assets), wire.RevokeKey(self._trading_key(public)))

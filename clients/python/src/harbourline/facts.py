@@ -20,7 +20,9 @@ Verdict = (
     | r.Transferred
     | r.Acknowledged
 )
-_SETTINGS = wire.CancelAll | wire.CancelAllAfter | wire.GrantKey | wire.RevokeKey
+_SETTINGS = (
+    wire.CancelAll | wire.CancelAllAfter | wire.GrantKey | wire.RevokeKey | wire.GrantViewingKey
+)
 
 
 @struct

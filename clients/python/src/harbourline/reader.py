@@ -29,7 +29,7 @@ from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Tra
 from .steps import FillCertificate
 from .streams import follow, merged
 from .times import Tape, with_trade_times
-from .transport import Route
+from .transport import Query, Route
 from .wire import Id, Ref
 
 _CLAIMS_PAGE = 100
@@ -190,12 +190,23 @@ class Reader:
         return await with_trade_times(self._brokers, self._owner, orders)
 
     async def fetch_trading_keys(self, assets: Sequence[str] | None = None) -> dict[str, list[str]]:
-        """The keys that the account has granted, by asset."""
-        path, query = f"/v1/accounts/{self._owner.hex()}/keys", r.KeysQuery(self._owner)
+        """The keys that may trade for the account, by asset."""
+        return await self._keys(r.KeysQuery(self._owner), {}, assets)
+
+    async def fetch_viewing_keys(self, assets: Sequence[str] | None = None) -> dict[str, list[str]]:
+        """The keys that may only read it."""
+        return await self._keys(r.ViewingKeysQuery(self._owner), {"viewing": "true"}, assets)
+
+    async def _keys(
+        self, query: r.Query, kind: Query, assets: Sequence[str] | None
+    ) -> dict[str, list[str]]:
+        path = f"/v1/accounts/{self._owner.hex()}/keys"
 
         async def granted(asset: Asset) -> tuple[str, list[str]]:
             found = await self._brokers.read(
-                path, {"asset": asset.symbol}, lambda read: read.reading(asset.group, query, r.Keys)
+                path,
+                {"asset": asset.symbol, **kind},
+                lambda read: read.reading(asset.group, query, r.Keys),
             )
             return asset.symbol, [key.hex() for key in found.keys]
 

@@ -188,6 +188,11 @@ class LocksQuery:
     pass
 
 
+@struct
+class ViewingKeysQuery:
+    owner: PublicKey
+
+
 Query = (
     HealthQuery
     | BalancesQuery
@@ -200,6 +205,7 @@ Query = (
     | HeaderQuery
     | KeysQuery
     | LocksQuery
+    | ViewingKeysQuery
 )
 
 

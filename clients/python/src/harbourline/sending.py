@@ -134,7 +134,9 @@ class Sender:
 
 def _reverses(action: Action) -> bool:
     """Whether it lifts a safeguard, and so must cite the height at which that was set (O5)."""
-    return isinstance(action, wire.GrantKey) or action == wire.CancelAllAfter(None)
+    return isinstance(
+        action, wire.GrantKey | wire.GrantViewingKey
+    ) or action == wire.CancelAllAfter(None)
 
 
 def _sorted_extras(item: Item) -> list[Extra]:

@@ -243,8 +243,22 @@ class RevokeKey:
     key: PublicKey
 
 
+@struct
+class GrantViewingKey:
+    key: PublicKey
+
+
 Action = (
-    Place | Cancel | Take | Sweep | Transfer | CancelAll | CancelAllAfter | GrantKey | RevokeKey
+    Place
+    | Cancel
+    | Take
+    | Sweep
+    | Transfer
+    | CancelAll
+    | CancelAllAfter
+    | GrantKey
+    | RevokeKey
+    | GrantViewingKey
 )
 
 
