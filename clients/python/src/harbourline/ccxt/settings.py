@@ -15,9 +15,10 @@ from ..wire import struct
 _OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "slippage"}
 # CCXT's own entries, and two that hold here whatever their value: no clock or nonce of ours counts.
 _BESIDE = {
-    *("networksById", "withdrawTagRequiredCurrencies", "cachedCurrencies", "limitsLoaded"),
+    *("networksById", "cachedCurrencies", "limitsLoaded"),
     *("lastNonce", "sandbox", "testnet", "adjustForTimeDifference", "recvWindow"),
 }
+_SANDBOX = ("isSandboxModeEnabled", "sandbox", "testnet")
 _ONLY = {"defaultType": "spot", "createMarketBuyOrderRequiresPrice": False}
 _PROXIES = (
     *("proxy", "proxies", "proxyUrl", "proxy_url", "proxyUrlCallback", "proxy_url_callback"),
@@ -75,7 +76,7 @@ def read(exchange: Any, own_session: object) -> Settings:
         fee = BrokerFee(**options["fee"]) if options.get("fee") else None
     except TypeError:
         raise ccxt.BadRequest('harbourline needs a fee like {"to": ACCOUNT, "ppm": 2000}') from None
-    sandbox = exchange.isSandboxModeEnabled or exchange.sandbox or exchange.testnet
+    sandbox = any(getattr(exchange, name, None) or options.get(name) for name in _SANDBOX)
     return Settings(
         Identity(str(options["genesis"]), exchange.secret or None, options.get("account") or None),
         tuple(options["brokers"]),
@@ -88,7 +89,7 @@ def read(exchange: Any, own_session: object) -> Settings:
         exchange.rateLimit / 1000 if exchange.enableRateLimit else 0.0,
         exchange.number,
         tuple(filter(None, (exchange.apiKey, exchange.walletAddress))),
-        bool(sandbox or options.get("sandbox") or options.get("testnet")),
+        sandbox,
     )
 
 
@@ -100,7 +101,9 @@ def _refuse_the_rest(exchange: Any, own_session: object) -> None:
         refused["urls"] = _REFUSED["hostname"]
     if not getattr(exchange, "newUpdates", True):
         refused["newUpdates"] = "a watch gives what is new"
-    for name in exchange.options.keys() - _OPTIONS - _BESIDE:
+    for name in (
+        exchange.options.keys() - _OPTIONS - _BESIDE - exchange.get_default_options().keys()
+    ):
         if exchange.options[name] not in (None, _ONLY.get(name)):
             refused[name] = f"its options are {', '.join(sorted(_OPTIONS))}"
     for name, why in refused.items():
