@@ -124,6 +124,14 @@ impl Directory {
         self.unused(account).map(|name| self.funding.amount(name.position())).sum()
     }
 
+    /// What the accounts that have no number open with.
+    pub fn unused_total(&self) -> Atoms {
+        let is_unused = |at: &usize| {
+            self.unused(&self.names.opening.accounts[*at]).any(|name| name.position() == *at)
+        };
+        self.funding.funded().flatten().filter(is_unused).map(|at| self.funding.amount(at)).sum()
+    }
+
     /// Files an account under its new number.
     pub fn file(&mut self, account: &Account, number: AccountNo) -> Name {
         let mut listed = None;

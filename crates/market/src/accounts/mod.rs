@@ -1,18 +1,29 @@
 //! Balances in the group's asset (G6). Every move here keeps their sum.
 
+mod bonds;
+mod conservation;
 pub mod directory;
+pub mod dust;
+mod keys;
 mod opening;
-mod readers;
-pub mod settings;
-pub mod usable;
+mod saving;
+mod settings;
+pub mod stops;
+mod usable;
 
+use crate::accounts::bonds::Bond;
+use crate::accounts::conservation::Changed;
 use crate::accounts::directory::{Directory, Entry, Name, Names};
+use crate::accounts::dust::Dust;
 use crate::accounts::settings::Settings;
-use crate::tables::Paged;
+use crate::accounts::stops::Stops;
+use crate::accounts::usable::UsableKeys;
+use crate::tables::{Expiring, Paged};
 use harbourline_types::{
     Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::hint::black_box;
 
 /// An account's position in this group's table.
@@ -43,7 +54,17 @@ pub struct Accounts {
     /// By account, for the few that have any.
     settings: Paged<Box<Settings>>,
     /// The accounts that have settings, and their trading keys.
-    pub settings_kept: u32,
+    settings_kept: u32,
+    /// The armed dead man's switches, by when they fire. It follows from the settings.
+    switches: BTreeSet<(Millis, AccountNo)>,
+    /// The last account whose settings were cleared of stale changes.
+    tidied: u32,
+    stops: Stops,
+    /// Filed by when they come back.
+    bonds: Expiring<Bond, 65_536>,
+    dust: Dust,
+    usable: UsableKeys,
+    changed: Changed,
     directory: Directory,
     /// Guesses at the numbers of accounts changed of late, which spare a trip to the large index.
     recent: Vec<u32>,
@@ -61,12 +82,26 @@ fn add(to: &mut Atoms, amount: Atoms) {
 
 impl Accounts {
     pub fn new(directory: Directory) -> Accounts {
-        let (table, settings) = Default::default();
-        Accounts { table, settings, settings_kept: 0, directory, recent: vec![0; RECENT] }
+        let (table, settings, switches, stops, bonds, dust, usable, changed) = Default::default();
+        let recent = vec![0; RECENT];
+        Accounts {
+            table,
+            settings,
+            settings_kept: 0,
+            switches,
+            tidied: 0,
+            stops,
+            bonds,
+            dust,
+            usable,
+            changed,
+            directory,
+            recent,
+        }
     }
 
     /// The accounts as they are now, in order of their numbers.
-    pub fn freeze(&self) -> impl ExactSizeIterator<Item = Option<Saved>> + use<> {
+    fn freeze(&self) -> impl ExactSizeIterator<Item = Option<Saved>> + use<> {
         let names = self.directory.names().clone();
         let save = move |(holder, settings): (Option<Holder>, _)| {
             let Holder { name, open_orders, balance, tally } = holder?;
@@ -76,7 +111,7 @@ impl Accounts {
     }
 
     /// Gives an account the next number.
-    pub fn push(&mut self, saved: Saved) -> AccountNo {
+    fn push(&mut self, saved: Saved) -> AccountNo {
         let Saved { account, balance, open_orders, settings, tally } = saved;
         let name = self.directory.file(&account, AccountNo(self.len()));
         self.settings_kept += settings.as_ref().map_or(0, |it| 1 + it.granted() as u32);
@@ -100,25 +135,35 @@ impl Accounts {
         self.table.get(number.0).expect("accounts are never removed")
     }
 
-    pub fn get_mut(&mut self, number: AccountNo) -> &mut Holder {
+    fn get_mut(&mut self, number: AccountNo) -> &mut Holder {
+        self.table.cell(number.0).as_mut().expect("accounts are never removed")
+    }
+
+    /// The balance of an account whose amounts are about to move.
+    fn amounts(&mut self, number: AccountNo) -> &mut Balance {
         let holder = self.table.cell(number.0).as_mut().expect("accounts are never removed");
         self.recent[recent(&self.directory.names()[holder.name])] = number.0;
-        holder
+        self.changed.note(number, &holder.balance);
+        &mut holder.balance
+    }
+
+    pub fn count_offer(&mut self, number: AccountNo, change: i32) {
+        let open = &mut self.get_mut(number).open_orders;
+        *open = open.checked_add_signed(change).expect("an offer ends once");
+    }
+
+    pub fn settings_kept(&self) -> u32 {
+        self.settings_kept
     }
 
     pub fn settings(&self, number: AccountNo) -> Option<&Settings> {
         self.settings.get(number.0).map(Box::as_ref)
     }
 
-    pub fn settings_mut(&mut self, number: AccountNo) -> &mut Settings {
+    fn settings_mut(&mut self, number: AccountNo) -> &mut Settings {
         let settings = self.settings.cell(number.0);
         self.settings_kept += u32::from(settings.is_none());
         settings.get_or_insert_default()
-    }
-
-    /// The armed dead man's switches, and when each fires.
-    pub fn switches(&self) -> impl Iterator<Item = (Millis, AccountNo)> {
-        self.settings.iter().filter_map(|(at, settings)| Some((settings.switch?, AccountNo(at))))
     }
 
     pub fn find(&self, account: &Account) -> Option<AccountNo> {
@@ -193,23 +238,23 @@ impl Accounts {
 
     /// Moves free atoms into escrow.
     pub fn lock(&mut self, number: AccountNo, amount: Atoms) {
-        let balance = &mut self.get_mut(number).balance;
+        let balance = self.amounts(number);
         balance.free = balance.free.checked_sub(amount).expect("the funds were checked");
         add(&mut balance.escrowed, amount);
     }
 
     /// Moves escrowed atoms back.
     pub fn unlock(&mut self, number: AccountNo, amount: Atoms) {
-        let balance = &mut self.get_mut(number).balance;
+        let balance = self.amounts(number);
         balance.escrowed = balance.escrowed.checked_sub(amount).expect("that much was locked");
         add(&mut balance.free, amount);
     }
 
     /// Moves free atoms between accounts.
     pub fn pay(&mut self, from: AccountNo, to: AccountNo, amount: Atoms) {
-        let free = &mut self.get_mut(from).balance.free;
+        let free = &mut self.amounts(from).free;
         *free = free.checked_sub(amount).expect("the funds were checked");
-        add(&mut self.get_mut(to).balance.free, amount);
+        add(&mut self.amounts(to).free, amount);
     }
 
     /// Ends a commit with one link in the chain of each account that its records concern.

@@ -1,6 +1,6 @@
 //! What an owner has set for its account, and what keeps an earlier request from undoing that (O5).
 
-use crate::state::{Serial, Signing};
+use crate::accounts::stops::{Serial, Signing};
 use harbourline_types::{Height, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
 

@@ -1,11 +1,13 @@
 //! An order that has a place in the book.
 
 use crate::accounts::AccountNo;
-use crate::state::{Placed, Serial};
+use crate::accounts::stops::Serial;
+use crate::money;
+use crate::purges::Placed;
 use crate::tables::{Key, Mark};
 use harbourline_types::{
-    Atoms, CloseCause, Fee, FillId, GroupId, Limit, Lots, MarketId, Millis, OpenOrder, RecordRef,
-    Side, Ticks,
+    Atoms, CloseCause, Fee, FillId, Genesis, GroupId, Limit, Lots, MarketId, Millis, OpenOrder,
+    RecordRef, Side, Ticks,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -149,6 +151,12 @@ impl Offer {
     /// The size that is still in escrow.
     pub fn remaining(&self) -> Lots {
         self.lots - self.activity().filled - self.activity().released
+    }
+
+    /// All that its owner has locked for it.
+    pub fn escrow(&self, genesis: &Genesis) -> Atoms {
+        let Activity { fee, bond, .. } = self.activity();
+        money::escrow(genesis, &self.limit(self.remaining()), fee.as_ref()) + bond
     }
 
     pub fn unreserved(&self) -> Lots {

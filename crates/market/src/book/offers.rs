@@ -1,15 +1,20 @@
 //! The table of open offers, and the indexes that follow from it.
 
-use crate::accounts::AccountNo;
+use crate::accounts::{AccountNo, Accounts};
 use crate::book::half::{Book, Levels, Placed};
 use crate::book::offer::{NEVER, Offer, Slot, Standing};
 use crate::book::owners::Owners;
-use crate::tables::{Index, Links, Paged, merge};
-use crate::tables::{Key, Mark};
-use harbourline_types::{MarketId, Millis};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::checkpoint::{Section, read_table, table};
+use crate::context::Context;
+use crate::money;
+use crate::tables::{Index, Key, Links, Mark, Paged, merge};
+use harbourline_types::codec::DecodeError;
+use harbourline_types::{ActionId, Atoms, Bytes, Genesis, GroupId, MarketId, Millis, Party};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 use std::ops::Bound;
+use std::sync::Arc;
 
 const PERIODS: usize = 512;
 
@@ -23,12 +28,45 @@ pub type Expiry = (Millis, Mark);
 /// The part of [`Offers`] that a snapshot holds.
 #[derive(Clone, Default)]
 pub struct Stored {
-    pub table: Paged<Offer>,
+    table: Paged<Offer>,
     /// The table's empty cells.
-    pub vacant: Paged<Slot>,
+    vacant: Paged<Slot>,
+}
+
+/// The rest that a snapshot holds: what was last published of the levels that have changed since,
+/// and the last expired offer that has been withdrawn.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SavedOffers(Vec<(MarketId, Levels)>, Option<Expiry>);
+
+impl Stored {
+    /// Takes a chunk if it is one of those that [`Offers::save`] gives.
+    pub fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
+        match section {
+            Section::Offers => read_table(bytes, &mut self.table),
+            Section::Vacant => read_table(bytes, &mut self.vacant),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether every offer is in a real market and its sizes add up. A quorum vouches for the rest.
+    pub fn can_be_indexed(&self, genesis: &Genesis, saved: &SavedOffers) -> bool {
+        let exists = |market: MarketId| genesis.market(market).is_some();
+        let mut total = 0;
+        let offers_add_up = self.table.iter().all(|(_, offer)| {
+            let activity = offer.activity();
+            let used = [activity.filled, activity.released, activity.reserved].map(u128::from);
+            total += u128::from(offer.lots).saturating_sub(used[0] + used[1]);
+            exists(offer.market) && used.iter().sum::<u128>() <= offer.lots.into()
+        });
+        offers_add_up
+            && total <= u64::MAX.into()
+            && saved.0.iter().all(|(market, _)| exists(*market))
+    }
 }
 
 pub struct Offers {
+    genesis: Arc<Genesis>,
+    group: GroupId,
     stored: Stored,
     /// Split by admit-by time, so that new orders and quick cancels meet in a few small tables.
     by_id: Vec<Index<1>>,
@@ -39,13 +77,23 @@ pub struct Offers {
     /// What joins the offers at one price.
     queued: Links,
     /// The markets that need a look before the commit ends.
-    pub touched: BTreeSet<MarketId>,
+    touched: BTreeSet<MarketId>,
+    /// Offers whose reservations or queue have just changed.
+    stirred: VecDeque<Slot>,
+    /// The offers that expire up to here are in no book.
+    withdrawn_through: Option<Expiry>,
+    /// What their escrow has gained in this commit (I2).
+    escrow_change: Atoms,
 }
 
 impl Offers {
-    /// Indexes `stored`, whose offers must all be in the first `markets`.
-    pub fn new(markets: usize, stored: Stored, published: Vec<(MarketId, Levels)>) -> Offers {
+    /// Indexes `stored`, whose offers must all be in real markets.
+    pub fn new(cx: &Context, stored: Stored, saved: SavedOffers) -> Offers {
+        let (SavedOffers(published, withdrawn_through), markets) =
+            (saved, cx.genesis.markets.len());
         let mut offers = Offers {
+            genesis: cx.genesis.clone(),
+            group: cx.group,
             stored: stored.clone(),
             by_id: std::iter::repeat_with(Index::default).take(PERIODS).collect(),
             by_owner: Owners::default(),
@@ -53,6 +101,9 @@ impl Offers {
             books: std::iter::repeat_with(Book::default).take(markets).collect(),
             queued: Links::default(),
             touched: BTreeSet::new(),
+            stirred: VecDeque::new(),
+            withdrawn_through,
+            escrow_change: 0,
         };
         let mut by_market = vec![Vec::new(); markets];
         for (position, offer) in stored.table.iter() {
@@ -73,10 +124,51 @@ impl Offers {
     }
 
     /// What [`Offers::new`] needs to make this table again.
-    pub fn freeze(&self) -> (Stored, Vec<(MarketId, Levels)>) {
+    pub fn save(&self) -> (SavedOffers, impl Iterator<Item = Bytes> + use<>) {
         let changed = self.books.iter().zip(0..=u16::MAX).filter(|(b, _)| !b.published.is_empty());
         let published = changed.map(|(book, market)| (MarketId(market), book.published.clone()));
-        (self.stored.clone(), published.collect())
+        let Stored { table: offers, vacant } = self.stored.clone();
+        let tables = table(Section::Offers, offers.into_cells())
+            .chain(table(Section::Vacant, vacant.into_cells()));
+        (SavedOffers(published.collect(), self.withdrawn_through), tables)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Offer)> {
+        self.stored.table.iter().map(|(position, offer)| (Slot(position), offer))
+    }
+
+    /// The slot of an open offer of this group.
+    pub fn slot_of(&self, order: &ActionId) -> Option<Slot> {
+        (order.group == self.group).then(|| self.find(&order.into()))?
+    }
+
+    /// An offer's id and owner.
+    pub fn party(&self, slot: Slot, accounts: &Accounts) -> Party {
+        Party { order: self[slot].key.id(self.group), owner: *accounts.key(self[slot].owner) }
+    }
+
+    pub fn touch(&mut self, market: MarketId) {
+        self.touched.insert(market);
+    }
+
+    pub fn touched(&self) -> &BTreeSet<MarketId> {
+        &self.touched
+    }
+
+    pub fn take_touched(&mut self) -> BTreeSet<MarketId> {
+        std::mem::take(&mut self.touched)
+    }
+
+    pub fn stir(&mut self, slot: Slot) {
+        self.stirred.push_back(slot);
+    }
+
+    pub fn next_stirred(&mut self) -> Option<Slot> {
+        self.stirred.pop_front()
+    }
+
+    pub fn take_escrow_change(&mut self) -> Atoms {
+        std::mem::take(&mut self.escrow_change)
     }
 
     pub fn len(&self) -> u32 {
@@ -149,18 +241,25 @@ impl Offers {
         self.by_expiry.first_key_value().map(|((time, _), slot)| (*time, *slot))
     }
 
-    /// The offers that have expired by `now`, from `after` on, and are not yet closing.
-    pub fn expired(
-        &self,
-        after: Option<Expiry>,
-        now: Millis,
-    ) -> impl Iterator<Item = (Expiry, Slot)> {
-        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+    /// The offers that have expired by `now`, and are neither closing nor withdrawn.
+    pub fn expired(&self, now: Millis) -> impl Iterator<Item = (Expiry, Slot)> {
+        let from = self.withdrawn_through.map_or(Bound::Unbounded, Bound::Excluded);
         let later = self.by_expiry.range((from, Bound::Unbounded));
         later.map(|(expiry, slot)| (*expiry, *slot)).take_while(move |(expiry, _)| expiry.0 <= now)
     }
 
+    /// The next of those, which are to be withdrawn now (O11).
+    pub fn take_expired(&mut self, now: Millis, count: usize) -> Vec<Slot> {
+        if self.next_expiry().is_none_or(|(time, _)| time > now) {
+            self.withdrawn_through = None;
+        }
+        let next: Vec<_> = self.expired(now).take(count).collect();
+        self.withdrawn_through = next.last().map(|(expiry, _)| *expiry).or(self.withdrawn_through);
+        next.into_iter().map(|(_, slot)| slot).collect()
+    }
+
     pub fn insert(&mut self, offer: Offer) -> Slot {
+        self.escrow_change = self.escrow_change.wrapping_add(offer.escrow(&self.genesis));
         let slot = self.stored.vacant.pop().unwrap_or_else(|| Slot(self.stored.table.push(None)));
         self.index(slot, &offer);
         self.touched.insert(offer.market);
@@ -181,8 +280,15 @@ impl Offers {
     /// Changes an offer's activity, and keeps its book in step.
     pub fn update<T>(&mut self, slot: Slot, change: impl FnOnce(&mut Offer) -> T) -> T {
         let offer = self.stored.table.cell(slot.0).as_mut().expect("the offer is open");
-        let before = offer.standing();
+        let (before, had) = (offer.standing(), offer.remaining());
         let result = change(offer);
+        if offer.remaining() != had {
+            let escrow = |lots| {
+                money::escrow(&self.genesis, &offer.limit(lots), offer.activity().fee.as_ref())
+            };
+            self.escrow_change =
+                self.escrow_change.wrapping_sub(escrow(had) - escrow(offer.remaining()));
+        }
         let after = offer.standing();
         if before != after {
             self.touched.insert(offer.market);
@@ -201,6 +307,7 @@ impl Offers {
 
     pub fn remove(&mut self, slot: Slot) -> Offer {
         let offer = self.stored.table.cell(slot.0).take().expect("the offer is open");
+        self.escrow_change = self.escrow_change.wrapping_sub(offer.escrow(&self.genesis));
         self.stored.vacant.push(Some(slot));
         self.by_id[period(&offer.key)].remove(&offer.key, slot.0);
         self.by_owner.remove(offer.owner, offer.key, slot);

@@ -4,8 +4,10 @@
 //! pays for the time in which it stood in another claim's way, in the group where it did.
 
 use crate::book::offer::rank;
+use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Plan};
-use crate::state::Exchange;
+use crate::claims::{Claims, Desk};
+use crate::context::Context;
 use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason};
 
 /// A trader owes this many times what it kept another claim waiting.
@@ -19,20 +21,26 @@ fn is_network_failure(reason: Reason) -> bool {
     matches!(reason, Reason::GroupUnreachable | Reason::FillAborted | Reason::Overloaded)
 }
 
-impl Exchange {
+impl Claims {
     /// Whether the sweeps that `home` opens for `owner` have done too much harm here.
-    pub(crate) fn is_in_debt(&self, home: GroupId, owner: Account) -> bool {
-        let until = self.core.rivals.debts.get(&(home, owner));
-        until.is_some_and(|until| *until > self.core.now + LIMIT_MS)
+    pub fn is_in_debt(&self, cx: &Context, home: GroupId, owner: Account) -> bool {
+        let until = self.rivals.debts.get(&(home, owner));
+        until.is_some_and(|until| *until > cx.now + LIMIT_MS)
     }
 
-    pub(crate) fn charge_harm(&mut self, debtor: (GroupId, Account), kept: Millis, why: Reason) {
+    pub fn charge_harm(
+        &mut self,
+        cx: &Context,
+        debtor: (GroupId, Account),
+        kept: Millis,
+        why: Reason,
+    ) {
         if kept == 0 || is_network_failure(why) {
             return;
         }
         // No claim waits for longer, and the rest is the network's doing.
-        let kept = kept.min(self.genesis.timings.claim_wait_ms);
-        let (now, rivals) = (self.core.now, &mut self.core.rivals);
+        let kept = kept.min(cx.genesis.timings.claim_wait_ms);
+        let (now, rivals) = (cx.now, &mut self.rivals);
         if now >= rivals.debts_pruned_at + PRUNE_EVERY_MS {
             rivals.debts.retain(|_, until| *until > now);
             rivals.debts_pruned_at = now;
@@ -40,13 +48,15 @@ impl Exchange {
         let until = rivals.debts.entry(debtor).or_default();
         *until = (now.max(*until) + COST * kept).min(now + MOST_DEBT_MS);
     }
+}
 
+impl Desk<'_> {
     /// Charges a sweep whose legs here have been released, if it was in anyone's way.
-    pub(crate) fn charge_hold(&mut self, fill: FillId, reason: Reason) {
-        let hold = self.hold_mut(fill);
+    pub fn charge_hold(&mut self, fill: FillId, reason: Reason) {
+        let hold = self.claims.hold_mut(fill);
         if let Some(since) = hold.in_the_way_since.take() {
             let debtor = (fill.home, hold.first_leg().claimant.owner);
-            self.charge_harm(debtor, self.core.now - since, reason);
+            self.claims.charge_harm(self.cx, debtor, self.cx.now - since, reason);
         }
     }
 
@@ -56,25 +66,25 @@ impl Exchange {
         let obstacles = queued_on.flat_map(|(slot, _)| &self.offers[*slot].activity().obstacles);
         let others = obstacles.copied().chain(self.ties_passed_over(fill, plan));
         for other in others.filter(|other| *other != fill).collect::<Vec<_>>() {
-            let is_new = |hold: &&crate::state::Hold| hold.in_the_way_since.is_none();
+            let is_new = |hold: &&Hold| hold.in_the_way_since.is_none();
             if self
-                .core
+                .claims
                 .holds
                 .get(&other)
                 .filter(is_new)
-                .is_some_and(|it| self.is_spanning(&it.open))
+                .is_some_and(|it| self.cx.is_spanning(&it.open))
             {
-                self.hold_mut(other).in_the_way_since = Some(self.core.now);
+                self.claims.hold_mut(other).in_the_way_since = Some(self.cx.now);
             }
         }
     }
 
     /// The fills that tie offers which a book claim would rather have had than what it got.
     fn ties_passed_over(&self, fill: FillId, plan: &Plan) -> impl Iterator<Item = FillId> {
-        let legs = (0..).zip(&self.core.holds[&fill].open.legs);
+        let legs = (0..).zip(&self.claims.holds[&fill].open.legs);
         legs.filter(|(_, leg)| leg.offers.is_empty()).flat_map(move |(position, leg)| {
             let rank = |price| rank(leg.limit.side.opposite(), price);
-            let shelter = self.core.shelters.get(&leg.limit.market);
+            let shelter = self.claims.shelters.get(&leg.limit.market);
             let ties = shelter.map(|shelter| &shelter.ties).filter(|ties| !ties.is_empty());
             let beyond = ties.map_or(0, |_| {
                 let trades = || plan.trades.iter().filter(|trade| trade.leg == position);

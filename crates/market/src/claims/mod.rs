@@ -1,12 +1,110 @@
-//! Claims on this group's offers, and the matches that it opens for them (C, M).
+//! What this group holds for each fill, and the claims on its offers (C, M).
 
-mod fitting;
-pub mod harm;
+mod allowance;
+pub mod fitting;
+mod harm;
+pub mod hold;
+mod line;
 mod matching;
-pub mod plan;
+mod notes;
+mod plan;
 mod queue;
 mod reserving;
+mod rivals;
 mod serving;
 mod sharing;
-mod shelter;
+pub mod shelter;
 mod sizes;
+
+use crate::accounts::Accounts;
+use crate::actions::Actions;
+use crate::book::offer::{Offer, Slot};
+use crate::book::offers::Offers;
+use crate::claims::allowance::ClaimWork;
+use crate::claims::hold::Hold;
+use crate::claims::rivals::Rivals;
+use crate::claims::shelter::Shelter;
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::feeds::tops::Tops;
+use crate::purges::Purges;
+use crate::takers::Takers;
+use harbourline_types::{FillId, Filled, GroupId, MarketId, Open, Party, limits};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims {
+    holds: BTreeMap<FillId, Hold>,
+    shelters: BTreeMap<MarketId, Shelter>,
+    rivals: Rivals,
+    #[serde(skip)]
+    work: ClaimWork,
+    /// Queued claims that may now have an answer.
+    #[serde(skip)]
+    woken: VecDeque<FillId>,
+}
+
+/// The claims at work. They may reserve offers, but can move no funds and end no action.
+pub struct Desk<'a> {
+    pub cx: &'a mut Context,
+    pub claims: &'a mut Claims,
+    pub offers: &'a mut Offers,
+    pub tops: &'a mut Tops,
+    pub feeds: &'a mut Feeds,
+    pub accounts: &'a Accounts,
+    pub actions: &'a Actions,
+    pub takers: &'a Takers,
+    pub purges: &'a Purges,
+}
+
+impl Claims {
+    pub fn holds(&self) -> &BTreeMap<FillId, Hold> {
+        &self.holds
+    }
+
+    pub fn begin_commit(&mut self) {
+        self.work = ClaimWork::default();
+    }
+
+    pub fn wake(&mut self, fill: Option<&FillId>) {
+        self.woken.extend(fill);
+    }
+
+    pub fn next_woken(&mut self) -> Option<FillId> {
+        self.woken.pop_front()
+    }
+
+    /// Notes that this group has locked funds for `fill`.
+    pub fn hold_funds(&mut self, fill: FillId, open: Arc<Open>) {
+        self.hold(fill, open).locked = true;
+    }
+
+    /// Lets go of a fill that is over.
+    pub fn end(&mut self, fill: FillId) -> Option<Hold> {
+        let hold = self.holds.remove(&fill)?;
+        assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
+        Some(hold)
+    }
+}
+
+impl Desk<'_> {
+    fn party(&self, slot: Slot) -> Party {
+        self.offers.party(slot, self.accounts)
+    }
+
+    fn is_live(&self, offer: &Offer) -> bool {
+        self.purges.is_live(self.cx, offer)
+    }
+
+    /// Frees what a fill held for the legs shared `with` one group, which are about to settle.
+    pub fn settle(&mut self, with: GroupId, filled: &Filled) {
+        let fill = filled.terms.fill;
+        self.unreserve(fill, with);
+        self.untie(fill, with, false);
+        self.use_up_sizes(filled);
+        let hold = self.claims.hold_mut(fill);
+        hold.brimming = filled.terms.trades.len() >= limits::MAX_TRADES || hold.noted.more;
+    }
+}

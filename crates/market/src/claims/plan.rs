@@ -1,9 +1,9 @@
 //! Works out what a claim could get from this group's offers, and changes nothing (C2-C4, O6).
 
 use crate::book::offer::{Offer, Slot};
-use crate::state::Exchange;
-use crate::state::Hold;
-use crate::tables::HashMap;
+use crate::claims::Desk;
+use crate::claims::hold::Hold;
+use crate::tables::Lookup;
 use harbourline_types::{
     CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
 };
@@ -46,12 +46,12 @@ pub struct Plan {
 }
 
 pub(super) struct Planner<'a> {
-    pub exchange: &'a Exchange,
+    pub desk: &'a Desk<'a>,
     fill: FillId,
     pub hold: &'a Hold,
     plan: Plan,
     /// Each offer's position in the plan, where several legs could want it; none once evicted.
-    seen: HashMap<Slot, Option<usize>>,
+    seen: Lookup<Slot, Option<usize>>,
     dead: usize,
     pub reach: Reach,
 }
@@ -63,62 +63,10 @@ struct Found {
     at_best: Lots,
 }
 
-impl Exchange {
-    pub(crate) fn plan(&self, fill: FillId, hold: &Hold) -> (Decision, Plan) {
-        let reach = self.reach(hold);
-        let planner = || {
-            let (plan, seen) = Default::default();
-            Planner { exchange: self, fill, hold, plan, seen, dead: 0, reach }
-        };
-        let attempt = |with_held| {
-            let mut planner = planner();
-            let decision = if hold.is_all_or_none() {
-                planner.all_or_none(with_held)
-            } else {
-                planner.what_there_is()
-            };
-            (decision, planner.plan)
-        };
-        if reach.offers == 0 {
-            return (reach.past_it, Plan::default());
-        }
-        // Free size is usually enough, and then the claim need not walk past all that is reserved.
-        let is_queued = hold.wait_until.is_some();
-        let (decision, plan) = match attempt(is_queued) {
-            (Decision::Queue | Decision::Refuse(_), _) if hold.is_all_or_none() && !is_queued => {
-                attempt(true)
-            }
-            answer => answer,
-        };
-        let is_short =
-            matches!(decision, Decision::Queue | Decision::Refuse(Reason::NotEnoughOffered));
-        let may_fit = is_short && hold.is_all_or_none();
-        if !(may_fit && planner().shares_a_market()) {
-            return (decision, plan);
-        }
-        match planner().share_out() {
-            (Some(shared), searched) => (Decision::Grant, Plan { searched, ..shared }),
-            (None, searched) => (decision, Plan { searched, ..plan }),
-        }
-    }
-
-    /// The live offers that a leg names and could trade with, in order of priority.
-    pub(crate) fn named(&self, leg: &Leg) -> Vec<Slot> {
-        let mut slots: Vec<_> = leg.offers.iter().filter_map(|id| self.slot_of(id)).collect();
-        slots.retain(|slot| {
-            let offer = &self.offers[*slot];
-            offer.market == leg.limit.market && self.is_live(offer)
-        });
-        slots.sort_unstable_by_key(|slot| self.offers[*slot].priority());
-        slots.dedup();
-        slots
-    }
-}
-
 impl<'a> Planner<'a> {
     pub(super) fn legs(&self) -> impl Iterator<Item = (u16, &'a Leg)> + use<'a> {
-        let exchange = self.exchange;
-        (0..).zip(&self.hold.open.legs).filter(move |(_, l)| exchange.maker_of(l) == exchange.group)
+        let desk = self.desk;
+        (0..).zip(&self.hold.open.legs).filter(move |(_, l)| desk.cx.maker_of(l) == desk.cx.group)
     }
 
     fn what_there_is(&mut self) -> Decision {
@@ -126,7 +74,7 @@ impl<'a> Planner<'a> {
         let is_match = self.hold.open.kind == FillKind::Match;
         for (position, leg) in self.legs() {
             let is_named = !leg.offers.is_empty();
-            let free = self.exchange.offers.free(leg.limit.market);
+            let free = self.desk.offers.free(leg.limit.market);
             let found =
                 if is_named { self.named(position, leg) } else { self.walk(position, leg, free) };
             match found {
@@ -155,7 +103,7 @@ impl<'a> Planner<'a> {
     fn all_or_none(&mut self, with_held: bool) -> Decision {
         let mut decision = Decision::Grant;
         for (position, leg) in self.legs() {
-            let (offers, market) = (&self.exchange.offers, leg.limit.market);
+            let (offers, market) = (&self.desk.offers, leg.limit.market);
             let found = match (leg.offers.is_empty(), with_held) {
                 (true, true) => self.walk(position, leg, offers.all(market)),
                 (true, false) => self.walk(position, leg, offers.free(market)),
@@ -172,12 +120,12 @@ impl<'a> Planner<'a> {
     }
 
     fn named(&mut self, position: u16, leg: &Leg) -> Result<Found, Decision> {
-        let slots = self.exchange.named(leg);
+        let slots = self.desk.named(leg);
         if slots.is_empty() {
-            let open = leg.offers.iter().filter_map(|id| self.exchange.slot_of(id));
-            let mut markets = open.map(|slot| self.exchange.offers[slot].market);
+            let open = leg.offers.iter().filter_map(|id| self.desk.offers.slot_of(id));
+            let mut markets = open.map(|slot| self.desk.offers[slot].market);
             let is_astray = markets.any(|market| market != leg.limit.market)
-                || leg.offers.iter().any(|id| id.group != self.exchange.group);
+                || leg.offers.iter().any(|id| id.group != self.desk.cx.group);
             return Err(Decision::Refuse(if is_astray {
                 Reason::WrongOffer
             } else {
@@ -196,7 +144,7 @@ impl<'a> Planner<'a> {
     ) -> Result<Found, Decision> {
         let mut found = Found::default();
         for slot in offers {
-            let offer = &self.exchange.offers[slot];
+            let offer = &self.desk.offers[slot];
             if found.now == leg.limit.lots || !leg.limit.side.accepts(leg.limit.price, offer.price)
             {
                 break;
@@ -229,9 +177,9 @@ impl<'a> Planner<'a> {
 
     /// Whether the offer is dead or must be cancelled. In a match it may be the leg that must (O6).
     fn gives_way(&mut self, leg: &Leg, slot: Slot, offer: &Offer) -> Result<bool, Decision> {
-        let is_own = *self.exchange.accounts.key(offer.owner) == leg.claimant.owner;
+        let is_own = *self.desk.accounts.key(offer.owner) == leg.claimant.owner;
         let cause = match (self.is_newer(leg, offer), is_own) {
-            _ if !self.exchange.is_live(offer) => None,
+            _ if !self.desk.is_live(offer) => None,
             _ if self.seen.get(&slot) == Some(&None) => return Ok(true),
             // No leg gives way to an offer that those before it have used up.
             _ if self.hold.open.kind == FillKind::Match && self.is_used_up(slot, offer) => {
@@ -247,7 +195,7 @@ impl<'a> Planner<'a> {
             (_, false) => return Ok(false),
         };
         // An earlier leg of a match may be trading with it. The next match will find it again.
-        if self.seen.contains_key(&slot) {
+        if self.seen.get(&slot).is_some() {
             return Err(Decision::Refuse(Reason::NotEnoughOffered));
         }
         if let Some(cause) = cause {
@@ -295,7 +243,7 @@ impl<'a> Planner<'a> {
     }
 
     pub(super) fn trade(&self, position: u16, leg: &Leg, slot: Slot, lots: Lots) -> Trade {
-        let offer = &self.exchange.offers[slot];
+        let offer = &self.desk.offers[slot];
         let offer_is_taker = self.is_newer(leg, offer);
         Trade {
             leg: position,
@@ -304,8 +252,61 @@ impl<'a> Planner<'a> {
             price: if offer_is_taker { leg.limit.price } else { offer.price },
             lots,
             claimant: leg.claimant,
-            offer: self.exchange.party(slot),
+            offer: self.desk.party(slot),
             offer_is_taker,
         }
+    }
+}
+
+impl Desk<'_> {
+    pub(super) fn plan(&self, fill: FillId, hold: &Hold) -> (Decision, Plan) {
+        let reach = self.reach(hold);
+        let planner = || {
+            let (plan, seen) = Default::default();
+            Planner { desk: self, fill, hold, plan, seen, dead: 0, reach }
+        };
+        let attempt = |with_held| {
+            let mut planner = planner();
+            let decision = if hold.is_all_or_none() {
+                planner.all_or_none(with_held)
+            } else {
+                planner.what_there_is()
+            };
+            (decision, planner.plan)
+        };
+        if reach.offers == 0 {
+            return (reach.past_it, Plan::default());
+        }
+        // Free size is usually enough, and then the claim need not walk past all that is reserved.
+        let is_queued = hold.wait_until.is_some();
+        let (decision, plan) = match attempt(is_queued) {
+            (Decision::Queue | Decision::Refuse(_), _) if hold.is_all_or_none() && !is_queued => {
+                attempt(true)
+            }
+            answer => answer,
+        };
+        let is_short =
+            matches!(decision, Decision::Queue | Decision::Refuse(Reason::NotEnoughOffered));
+        let may_fit = is_short && hold.is_all_or_none();
+        if !(may_fit && planner().shares_a_market()) {
+            return (decision, plan);
+        }
+        match planner().share_out() {
+            (Some(shared), searched) => (Decision::Grant, Plan { searched, ..shared }),
+            (None, searched) => (decision, Plan { searched, ..plan }),
+        }
+    }
+
+    /// The live offers that a leg names and could trade with, in order of priority.
+    pub(super) fn named(&self, leg: &Leg) -> Vec<Slot> {
+        let mut slots: Vec<_> =
+            leg.offers.iter().filter_map(|id| self.offers.slot_of(id)).collect();
+        slots.retain(|slot| {
+            let offer = &self.offers[*slot];
+            offer.market == leg.limit.market && self.is_live(offer)
+        });
+        slots.sort_unstable_by_key(|slot| self.offers[*slot].priority());
+        slots.dedup();
+        slots
     }
 }

@@ -2,14 +2,14 @@
 
 use crate::book::offer::Slot;
 use crate::bounds::{MAX_PLACES, MAX_QUEUE};
+use crate::claims::Desk;
 use crate::claims::plan::{Decision, Plan};
-use crate::state::Exchange;
-use crate::state::Timer;
+use crate::waits::Timer;
 use harbourline_types::{ClaimResult, FillId, Output, Reason};
 
-impl Exchange {
+impl Desk<'_> {
     /// Puts a claim in the queue of every offer in its plan, unless it must die.
-    pub(crate) fn queue(&mut self, fill: FillId, plan: &Plan, out: &mut Output) {
+    pub(super) fn queue(&mut self, fill: FillId, plan: &Plan, out: &mut Output) {
         let has_room =
             |(slot, _): &(Slot, _)| self.offers[*slot].activity().queue.len() < MAX_QUEUE;
         let fits = plan.offers.len() <= MAX_PLACES && plan.offers.iter().all(has_room);
@@ -27,9 +27,9 @@ impl Exchange {
             });
         }
         places.sort_unstable();
-        let until = self.core.now.saturating_add(self.genesis.timings.claim_wait_ms);
-        self.core.timers.insert((until, Timer::WaitOver(fill)));
-        let hold = self.hold_mut(fill);
+        let until = self.cx.now.saturating_add(self.cx.genesis.timings.claim_wait_ms);
+        self.cx.waits.set_timer(until, Timer::WaitOver(fill));
+        let hold = self.claims.hold_mut(fill);
         (hold.places, hold.wait_until) = (places, Some(until));
         if let [(slot, _)] = plan.offers[..] {
             self.tell_if_spoken_for(fill, slot, out);
@@ -42,16 +42,16 @@ impl Exchange {
     /// The obstacles are such sweeps, and the claims that tie several offers behind one. A claim
     /// waits only on obstacles younger than itself, and all else ends without its help.
     fn may_wait(&self, fill: FillId, plan: &Plan) -> Option<bool> {
-        let hold = &self.core.holds[&fill];
-        let mut is_obstacle = self.is_spanning(&hold.open);
+        let hold = &self.claims.holds[&fill];
+        let mut is_obstacle = self.cx.is_spanning(&hold.open);
         // Whoever queues behind a claim on one offer sees for itself all that this claim waits on.
         if !is_obstacle && plan.offers.len() == 1 {
             return Some(false);
         }
         let ahead =
             plan.offers.iter().flat_map(|(slot, _)| &self.offers[*slot].activity().obstacles);
-        for obstacle in ahead.filter(|obstacle| !self.engine.has_all_grants(**obstacle)) {
-            if self.core.holds[obstacle].age() < hold.age() {
+        for obstacle in ahead.filter(|obstacle| !self.cx.engine.has_all_grants(**obstacle)) {
+            if self.claims.holds[obstacle].age() < hold.age() {
                 return None;
             }
             is_obstacle = true;
@@ -60,12 +60,12 @@ impl Exchange {
     }
 
     /// Takes a claim that is being answered out of its queues, and returns its places.
-    pub(crate) fn stop_waiting(&mut self, fill: FillId) -> Vec<(Slot, u32)> {
-        let hold = self.hold_mut(fill);
+    pub(super) fn stop_waiting(&mut self, fill: FillId) -> Vec<(Slot, u32)> {
+        let hold = self.claims.hold_mut(fill);
         hold.owes_grant = false;
         let (open, places) = (hold.open.clone(), std::mem::take(&mut hold.places));
         if let Some(until) = hold.wait_until {
-            self.core.timers.remove(&(until, Timer::WaitOver(fill)));
+            self.cx.waits.clear_timer(until, Timer::WaitOver(fill));
         }
         for &(slot, _) in &places {
             self.offers.update(slot, |offer| {
@@ -75,12 +75,12 @@ impl Exchange {
                 }
                 activity.obstacles.retain(|obstacle| *obstacle != fill);
             });
-            self.scratch.stirred.push_back(slot);
+            self.offers.stir(slot);
         }
         for leg in &open.legs {
-            if self.maker_of(leg) == self.group {
-                self.scratch.claimed.insert(leg.limit.market);
-                self.offers.touched.insert(leg.limit.market);
+            if self.cx.maker_of(leg) == self.cx.group {
+                self.tops.note_claim(leg.limit.market);
+                self.offers.touch(leg.limit.market);
             }
         }
         places
@@ -88,12 +88,12 @@ impl Exchange {
 
     /// Refuses together all the claims that queue on an offer that is gone. Each then looks
     /// again, since its other offers may be enough.
-    pub(crate) fn dismiss_queue(&mut self, slot: Slot, out: &mut Output) {
+    pub fn dismiss_queue(&mut self, slot: Slot, out: &mut Output) {
         if self.offers[slot].activity().queue.is_empty() {
             return;
         }
         for fill in self.offers.update(slot, |o| std::mem::take(&mut o.activity_mut().queue)) {
-            let places = &mut self.hold_mut(fill).places;
+            let places = &mut self.claims.hold_mut(fill).places;
             let at = places.binary_search_by_key(&slot, |place| place.0);
             let (_, place) = places.remove(at.expect("a queued claim knows its place"));
             self.record_claim(
@@ -103,7 +103,7 @@ impl Exchange {
                 ClaimResult::Refused(Reason::OfferGone),
                 out,
             );
-            self.scratch.woken.push_back(fill);
+            self.claims.woken.push_back(fill);
         }
         self.offers.update(slot, |offer| offer.activity_mut().obstacles.clear());
     }

@@ -1,15 +1,15 @@
 //! Reserves offers for a fill, and frees them again.
 
 use crate::book::offer::Slot;
-use crate::state::Exchange;
-use crate::state::Hold;
-use harbourline_types::{FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason};
+use crate::claims::hold::Hold;
+use crate::claims::{Claims, Desk};
+use harbourline_types::{FillId, FillKind, GroupId, Leg, Lots, Open, Output, Reason};
 use std::sync::Arc;
 
-impl Exchange {
+impl Claims {
     /// The hold for `fill`, which is made now if there is none.
-    pub(crate) fn hold(&mut self, fill: FillId, open: Arc<Open>) -> &mut Hold {
-        self.core.holds.entry(fill).or_insert(Hold {
+    pub(super) fn hold(&mut self, fill: FillId, open: Arc<Open>) -> &mut Hold {
+        self.holds.entry(fill).or_insert(Hold {
             open,
             reserved: Vec::new(),
             locked: false,
@@ -23,33 +23,14 @@ impl Exchange {
         })
     }
 
-    pub(crate) fn hold_mut(&mut self, fill: FillId) -> &mut Hold {
-        self.core.holds.get_mut(&fill).expect("a fill is held until it has ended")
+    pub(super) fn hold_mut(&mut self, fill: FillId) -> &mut Hold {
+        self.holds.get_mut(&fill).expect("a fill is held until it has ended")
     }
+}
 
-    /// The group that holds the escrow for a limit.
-    pub(crate) fn payer_of(&self, limit: &Limit) -> GroupId {
-        self.market(limit.market).paying_group(limit.side)
-    }
-
-    /// The group whose offers a leg claims.
-    pub(crate) fn maker_of(&self, leg: &Leg) -> GroupId {
-        self.market(leg.limit.market).paying_group(leg.limit.side.opposite())
-    }
-
-    /// The legs that claim this group's offers.
-    pub(crate) fn made_here<'a>(&'a self, open: &'a Open) -> impl Iterator<Item = &'a Leg> {
-        open.legs.iter().filter(|leg| self.maker_of(leg) == self.group)
-    }
-
-    /// Whether more than one group grants, so that the fill may wait in one while it holds offers
-    /// in another.
-    pub(crate) fn is_spanning(&self, open: &Open) -> bool {
-        open.legs.windows(2).any(|pair| self.maker_of(&pair[0]) != self.maker_of(&pair[1]))
-    }
-
+impl Desk<'_> {
     /// Opens a fill in which this group's own offers claim, with all their unreserved size.
-    pub(crate) fn claim_for(
+    pub fn claim_for(
         &mut self,
         kind: FillKind,
         slots: &[Slot],
@@ -66,29 +47,29 @@ impl Exchange {
             }
         };
         let open = Arc::new(Open::new(kind, slots.iter().map(leg).collect()));
-        let fill = self.engine.open(Open::clone(&open), out)?;
-        self.hold(fill, open);
+        let fill = self.cx.engine.open(Open::clone(&open), out)?;
+        self.claims.hold(fill, open);
         slots.iter().for_each(|slot| self.reserve(fill, *slot, self.offers[*slot].unreserved()));
         Ok(fill)
     }
 
-    pub(crate) fn reserve(&mut self, fill: FillId, slot: Slot, lots: Lots) {
+    pub fn reserve(&mut self, fill: FillId, slot: Slot, lots: Lots) {
         self.offers.update(slot, |offer| {
             assert!(lots <= offer.unreserved(), "fills never exceed an offer's size");
             let activity = offer.activity_mut();
             activity.reserved += lots;
             activity.holders.insert(fill);
         });
-        let hold = self.hold_mut(fill);
+        let hold = self.claims.hold_mut(fill);
         hold.reserved.push((slot, lots));
         hold.locked = true;
     }
 
     /// Ends the fill's reservations in the markets shared with one other group.
-    pub(crate) fn unreserve(&mut self, fill: FillId, with: GroupId) {
-        let mut reserved = std::mem::take(&mut self.hold_mut(fill).reserved);
+    pub fn unreserve(&mut self, fill: FillId, with: GroupId) {
+        let mut reserved = std::mem::take(&mut self.claims.hold_mut(fill).reserved);
         reserved.retain(|&(slot, lots)| {
-            if self.half(self.offers[slot].market).1 != with {
+            if self.cx.half(self.offers[slot].market).1 != with {
                 return true;
             }
             self.offers.update(slot, |offer| {
@@ -97,9 +78,9 @@ impl Exchange {
                 activity.holders.remove(&fill);
                 activity.obstacles.retain(|obstacle| *obstacle != fill);
             });
-            self.scratch.stirred.push_back(slot);
+            self.offers.stir(slot);
             false
         });
-        self.hold_mut(fill).reserved = reserved;
+        self.claims.hold_mut(fill).reserved = reserved;
     }
 }

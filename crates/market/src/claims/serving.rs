@@ -2,64 +2,34 @@
 
 use crate::book::offer::Slot;
 use crate::claims::plan::{Decision, Plan};
-use crate::state::Exchange;
+use crate::claims::{Claims, Desk};
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, FillKind, GiveWay, MarketId, Note, Open, Output, Reason, Record,
+    ClaimResult, Claimed, FillId, GiveWay, MarketId, Note, Open, Output, Reason, Record,
 };
 use std::sync::Arc;
 
-impl Exchange {
-    /// A claim has arrived, with its funds locked.
-    pub(crate) fn take_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
-        let is_blocked = |market: &MarketId| self.core.deferred.contains_key(market);
-        let blocked = self.made_here(&open).map(|leg| leg.limit.market).find(is_blocked);
+impl Claims {
+    /// Notes that `fill` claims this group's offers, and has no answer yet.
+    pub fn await_grant(&mut self, fill: FillId, open: Arc<Open>) {
         self.hold(fill, open).owes_grant = true;
-        match blocked {
-            Some(market) => self.core.deferred.entry(market).or_default().push_back(fill),
-            None => self.serve(fill, out),
-        }
     }
+}
 
-    /// Gives a claim its answer, if it has none and there is one to give.
-    pub(crate) fn serve(&mut self, fill: FillId, out: &mut Output) {
-        self.serve_or_defer(fill, true, out);
-    }
-
-    /// The same for a claim that has had its wait in a sheltered market (C7).
-    pub(crate) fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
-        self.serve_or_defer(fill, false, out);
-    }
-
-    fn serve_or_defer(&mut self, fill: FillId, may_wait: bool, out: &mut Output) {
-        if let Some(market) = self.try_serve(fill, may_wait, out) {
-            self.core.deferred.entry(market).or_default().push_back(fill);
-        }
-    }
-
-    /// Serves the claims that were held up, until one is held up again. Markets take turns to be first.
-    pub(crate) fn serve_deferred(&mut self, out: &mut Output) {
-        let mut markets: Vec<_> = std::mem::take(&mut self.core.deferred).into_iter().collect();
-        if !markets.is_empty() {
-            let first = out.height() as usize % markets.len();
-            markets.rotate_left(first);
-        }
-        for (market, mut claims) in markets {
-            while claims.front().is_some_and(|fill| self.try_serve(*fill, true, out).is_none()) {
-                claims.pop_front();
-                self.follow_through(out);
-            }
-            if !claims.is_empty() {
-                claims.extend(self.core.deferred.remove(&market).unwrap_or_default());
-                self.core.deferred.insert(market, claims);
-            }
-        }
-    }
-
-    /// Returns the market in which the claim must wait for a later commit, if it must.
-    fn try_serve(&mut self, fill: FillId, may_wait: bool, out: &mut Output) -> Option<MarketId> {
-        let hold = self.core.holds.get(&fill).filter(|hold| hold.owes_grant)?;
+impl Desk<'_> {
+    /// Decides on a claim, unless it has its answer or now waits for ties. The offers that the plan
+    /// evicts must be closed before it is carried out.
+    pub fn judge(
+        &mut self,
+        fill: FillId,
+        may_wait: bool,
+        out: &mut Output,
+    ) -> Option<(Decision, Plan)> {
+        let hold = self.claims.holds.get(&fill).filter(|hold| hold.owes_grant)?;
         let (is_queued, owner) = (hold.wait_until.is_some(), hold.first_leg().claimant.owner);
-        if !is_queued && self.is_spanning(&hold.open) && self.is_in_debt(fill.home, owner) {
+        if !is_queued
+            && self.cx.is_spanning(&hold.open)
+            && self.claims.is_in_debt(self.cx, fill.home, owner)
+        {
             self.turn_down(fill, Reason::AbortBudget, out);
             return None;
         }
@@ -71,14 +41,29 @@ impl Exchange {
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
             decision = Decision::Refuse(Reason::Contended);
         }
-        let hold = &self.core.holds[&fill];
+        let hold = &self.claims.holds[&fill];
         // An all-or-none claim that fails leaves its owner's offers alone.
         let evicts = decision == Decision::Grant || !hold.is_all_or_none();
         if evicts {
             self.evict(fill, &mut plan, out);
         }
+        if self.claims.holds[&fill].is_all_or_none() {
+            plan.evicted.clear();
+        }
+        Some((decision, plan))
+    }
+
+    /// Returns the market in which the claim must wait for a later commit, if it must.
+    pub fn carry_out(
+        &mut self,
+        fill: FillId,
+        decision: Decision,
+        mut plan: Plan,
+        out: &mut Output,
+    ) -> Option<MarketId> {
+        let is_queued = self.claims.holds[&fill].wait_until.is_some();
         if plan.give_way != GiveWay::default() {
-            self.engine.send_give_way(fill, std::mem::take(&mut plan.give_way), out);
+            self.cx.engine.send_give_way(fill, std::mem::take(&mut plan.give_way), out);
         }
         match decision {
             Decision::Grant => self.grant(fill, plan, out),
@@ -90,17 +75,16 @@ impl Exchange {
         None
     }
 
-    /// O6: makes the offers that may not trade with a claim give way, and tells its home of them.
+    /// O6: tells a claim's home of the offers that may not trade with it.
     fn evict(&mut self, fill: FillId, plan: &mut Plan, out: &mut Output) {
         let own_offers = plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
         self.send_note(fill, Note { own_offers, ..Note::default() }, out);
-        let leg = self.core.holds[&fill].first_leg();
+        let leg = self.claims.holds[&fill].first_leg();
         if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..]) {
-            self.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
+            self.feeds.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
         }
-        match self.core.holds[&fill].open.kind {
-            FillKind::Sweep(_) | FillKind::Star(_) | FillKind::Whole => self.set_aside(fill, plan),
-            _ => plan.evicted.iter().for_each(|(slot, cause)| self.close(*slot, *cause, out)),
+        if self.claims.holds[&fill].is_all_or_none() {
+            self.set_aside(fill, plan);
         }
     }
 
@@ -110,14 +94,14 @@ impl Exchange {
         let free = evicted().filter(|(_, offer)| offer.standing().free);
         plan.offers.extend(free.map(|(slot, offer)| (slot, offer.unreserved())));
         plan.offers.sort_by_key(|(slot, _)| self.offers[*slot].priority());
-        self.hold_mut(fill).own = evicted().map(|(_, offer)| offer.key).collect();
+        self.claims.hold_mut(fill).own = evicted().map(|(_, offer)| offer.key).collect();
     }
 
     fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {
         self.note_tie(fill, Decision::Grant, &plan);
-        let open = self.core.holds[&fill].open.clone();
-        let is_spanning = self.is_spanning(&open);
-        self.note_named(&open, &plan.trades);
+        let open = self.claims.holds[&fill].open.clone();
+        let is_spanning = self.cx.is_spanning(&open);
+        self.feeds.note_named(self.cx, &open, &plan.trades);
         let mut places = self.stop_waiting(fill);
         for (slot, lots) in plan.offers.into_iter().filter(|(_, lots)| *lots > 0) {
             let queued = places.binary_search_by_key(&slot, |place| place.0).ok();
@@ -130,12 +114,12 @@ impl Exchange {
         }
         self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
         self.send_note(fill, Note { more: plan.is_cut, ..self.sizes_named(fill) }, out);
-        self.engine.grant(fill, plan.trades, out);
+        self.cx.engine.grant(fill, plan.trades, out);
     }
 
     /// Refuses a claim for good (F3), with a record on each offer that it named or queued on.
-    pub(crate) fn turn_down(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
-        let hold = &self.core.holds[&fill];
+    pub fn turn_down(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
+        let hold = &self.claims.holds[&fill];
         if hold.wait_until.is_none() {
             let mut named: Vec<_> = hold.open.legs.iter().flat_map(|leg| self.named(leg)).collect();
             named.sort_unstable();
@@ -146,11 +130,11 @@ impl Exchange {
         }
         self.withdraw(fill, reason, out);
         self.send_note(fill, self.sizes_named(fill), out);
-        self.engine.refuse(fill, reason, out);
+        self.cx.engine.refuse(fill, reason, out);
     }
 
     /// Drops a claim that will get no grant.
-    pub(crate) fn withdraw(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
+    pub fn withdraw(&mut self, fill: FillId, reason: Reason, out: &mut Output) {
         let places = self.stop_waiting(fill);
         self.give_up_places(fill, places, reason, out);
     }
@@ -168,7 +152,7 @@ impl Exchange {
     }
 
     /// Adds to an offer's chain of results, at a claim's old place or else the next. Returns it.
-    pub(crate) fn record_claim(
+    pub(super) fn record_claim(
         &mut self,
         fill: FillId,
         slot: Slot,
@@ -176,7 +160,7 @@ impl Exchange {
         result: ClaimResult,
         out: &mut Output,
     ) -> u32 {
-        let group = self.group;
+        let group = self.cx.group;
         self.offers.update(slot, |offer| {
             let (id, activity) = (offer.key.id(group), offer.activity_mut());
             activity.places = activity.places.wrapping_add(place.is_none().into());

@@ -15,31 +15,31 @@ impl Planner<'_> {
 
     /// The offers within a leg's limit, best first, as far as all the legs in its market could need.
     fn candidates(&self, leg: &Leg) -> Vec<Slot> {
-        let (exchange, limit) = (self.exchange, leg.limit);
+        let (desk, limit) = (self.desk, leg.limit);
         let rivals = self.legs().filter(|(_, other)| other.limit.market == limit.market);
         let mut wanted = rivals.map(|(_, other)| other.limit.lots).fold(0, Lots::saturating_add);
         let all: Box<dyn Iterator<Item = Slot>> =
             match (leg.offers.is_empty(), self.hold.wait_until) {
-                (false, _) => Box::new(exchange.named(leg).into_iter()),
+                (false, _) => Box::new(desk.named(leg).into_iter()),
                 // The offers that it queues on count as held, and may be its own to take.
-                (true, Some(_)) => Box::new(exchange.offers.all(limit.market)),
-                (true, None) => Box::new(exchange.offers.free(limit.market)),
+                (true, Some(_)) => Box::new(desk.offers.all(limit.market)),
+                (true, None) => Box::new(desk.offers.free(limit.market)),
             };
         let is_wanted = |slot: &Slot| {
             let was_wanted = wanted > 0;
             wanted = wanted.saturating_sub(self.usable(*slot));
-            was_wanted && limit.side.accepts(limit.price, exchange.offers[*slot].price)
+            was_wanted && limit.side.accepts(limit.price, desk.offers[*slot].price)
         };
         all.take(self.reach.offers).take_while(is_wanted).collect()
     }
 
     fn is_own(&self, slot: Slot) -> bool {
-        self.exchange.party(slot).owner == self.hold.first_leg().claimant.owner
+        self.desk.party(slot).owner == self.hold.first_leg().claimant.owner
     }
 
     fn usable(&self, slot: Slot) -> Lots {
-        let offer = &self.exchange.offers[slot];
-        let may_trade = self.exchange.is_live(offer) && !self.is_own(slot);
+        let offer = &self.desk.offers[slot];
+        let may_trade = self.desk.is_live(offer) && !self.is_own(slot);
         if may_trade { self.available(slot, offer).0 } else { 0 }
     }
 
@@ -50,7 +50,7 @@ impl Planner<'_> {
     }
 
     fn share(&self, candidates: &[Vec<Slot>]) -> Option<Plan> {
-        let offers = &self.exchange.offers;
+        let offers = &self.desk.offers;
         let by_priority = candidates.iter().flatten().map(|slot| (offers[*slot].priority(), *slot));
         let slots: Vec<_> = BTreeSet::from_iter(by_priority).into_iter().map(|it| it.1).collect();
         let number: BTreeMap<_, _> = slots.iter().copied().zip(0..).collect();
@@ -68,7 +68,7 @@ impl Planner<'_> {
                 if let Some(lots) = share(slot) {
                     *taken.entry(number[slot]).or_default() += lots;
                     plan.trades.push(self.trade(position, leg, *slot, lots));
-                } else if self.is_own(*slot) && self.exchange.is_live(&offers[*slot]) {
+                } else if self.is_own(*slot) && self.desk.is_live(&offers[*slot]) {
                     own.insert(*slot);
                 }
             }

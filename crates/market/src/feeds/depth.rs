@@ -1,52 +1,83 @@
 //! Publishes each half of a book as conflated deltas (M4).
 
 use crate::book::offer::rank;
-use crate::state::Exchange;
-use crate::state::Feed;
-use crate::state::Timer;
+use crate::book::offers::Offers;
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::waits::Timer;
+use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
-    Depth, FillId, Level, MarketId, Output, Print, Reading, Record, RecordRef, Side, Ticks, Trade,
-    limits::MAX_PAGE,
+    Depth, FillId, Level, MarketId, Millis, Output, Print, Reading, Record, RecordRef, Side, Ticks,
+    Trade,
 };
+use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 
 /// Levels and trades past which a delta goes out early, so that no record grows without bound.
 const FULL_DELTA: usize = 2048;
 
-impl Exchange {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Feed {
+    pub sequence: u64,
+    pub last: Option<RecordRef>,
+    /// No delta goes out before this.
+    pub quiet_until: Millis,
+    pub prints: Vec<Print>,
+}
+
+impl Feeds {
     /// Notes a settled trade for the next delta, if this is the market's base group.
-    pub(crate) fn print(&mut self, fill: FillId, record: RecordRef, trade: &Trade) {
+    pub fn print(
+        &mut self,
+        cx: &Context,
+        offers: &mut Offers,
+        fill: FillId,
+        record: RecordRef,
+        trade: &Trade,
+    ) {
         let Trade { market, side, price, lots, offer_is_taker, .. } = *trade;
-        if self.half(market).0 == Side::Sell {
+        if cx.half(market).0 == Side::Sell {
             let taker_side = if offer_is_taker { side.opposite() } else { side };
-            let prints = &mut self.core.feeds.entry(market).or_default().prints;
+            let prints = &mut self.markets.entry(market).or_default().prints;
             prints.push(Print { fill, record, taker_side, price, lots });
-            self.offers.touched.insert(market);
+            offers.touch(market);
         }
     }
 
-    pub(crate) fn publish_if_due(&mut self, market: MarketId, out: &mut Output) {
-        let feed = self.core.feeds.entry(market).or_default();
-        match self.offers.book(market).published.len() + feed.prints.len() {
+    pub fn publish_if_due(
+        &mut self,
+        cx: &mut Context,
+        offers: &mut Offers,
+        market: MarketId,
+        out: &mut Output,
+    ) {
+        let feed = self.markets.entry(market).or_default();
+        match offers.book(market).published.len() + feed.prints.len() {
             0 => {}
             size if size >= FULL_DELTA || feed.quiet_until <= out.time() => {
-                self.publish(market, out)
+                self.publish(cx, offers, market, out)
             }
-            _ => _ = self.core.timers.insert((feed.quiet_until, Timer::Market(market))),
+            _ => cx.waits.set_timer(feed.quiet_until, Timer::Market(market)),
         }
     }
 
-    fn publish(&mut self, market: MarketId, out: &mut Output) {
-        let side = self.half(market).0;
-        let changes = self.offers.book_mut(market).take_changes();
+    pub fn publish(
+        &mut self,
+        cx: &Context,
+        offers: &mut Offers,
+        market: MarketId,
+        out: &mut Output,
+    ) {
+        let side = cx.half(market).0;
+        let changes = offers.book_mut(market).take_changes();
         let levels: Vec<_> =
             changes.map(|(at, lots)| Level { price: rank(side, at), lots }).collect();
-        let feed = self.core.feeds.entry(market).or_default();
+        let feed = self.markets.entry(market).or_default();
         if levels.is_empty() && feed.prints.is_empty() {
             return;
         }
         feed.sequence += 1;
-        feed.quiet_until = out.time().saturating_add(self.genesis.timings.depth_interval_ms);
+        feed.quiet_until = out.time().saturating_add(cx.genesis.timings.depth_interval_ms);
         let (sequence, previous, trades) =
             (feed.sequence, feed.last, std::mem::take(&mut feed.prints));
         let depth = Depth { market, sequence, previous, levels, trades };
@@ -54,23 +85,25 @@ impl Exchange {
     }
 
     /// A page of the book as it stands. Changes go out first, so that later deltas start from it.
-    pub(crate) fn read_book(
+    pub fn read_book(
         &mut self,
+        cx: &Context,
+        offers: &mut Offers,
         market: MarketId,
         after: Option<Ticks>,
         count: u32,
         out: &mut Output,
     ) -> Reading {
-        if !self.serves(market) {
+        if !cx.serves(market) {
             return Reading::Book { sequence: 0, last: None, levels: Vec::new() };
         }
-        self.publish(market, out);
-        let side = self.half(market).0;
+        self.publish(cx, offers, market, out);
+        let side = cx.half(market).0;
         let from = after.map_or(Bound::Unbounded, |price| Bound::Excluded(rank(side, price)));
-        let page = self.offers.book(market).levels.range((from, Bound::Unbounded));
+        let page = offers.book(market).levels.range((from, Bound::Unbounded));
         let level = |(at, lots): (&u64, &u64)| Level { price: rank(side, *at), lots: *lots };
         let levels = page.take(count.min(MAX_PAGE) as usize).map(level).collect();
-        let Feed { sequence, last, .. } = self.core.feeds[&market];
+        let Feed { sequence, last, .. } = self.markets[&market];
         Reading::Book { sequence, last, levels }
     }
 }

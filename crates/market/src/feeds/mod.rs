@@ -1,6 +1,25 @@
-//! What the ledger tells readers: book deltas, offers that are gone, and certified reads.
+//! What the ledger tells of its books: deltas, the tape and gone offers to readers, and best prices
+//! to the other half of each market.
 
 mod depth;
 mod gone;
-pub mod reads;
 pub mod tape;
+pub mod tops;
+
+use crate::feeds::depth::Feed;
+use crate::feeds::gone::NamedGrants;
+use crate::feeds::tape::Tape;
+use harbourline_types::{GoneOffer, MarketId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Feeds {
+    markets: BTreeMap<MarketId, Feed>,
+    named: NamedGrants,
+    /// The offers that this commit has ended.
+    #[serde(skip)]
+    gone: Vec<GoneOffer>,
+    #[serde(skip)]
+    pub tape: Tape,
+}

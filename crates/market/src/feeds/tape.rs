@@ -2,13 +2,13 @@
 //! An order that is neither claimed nor trades costs nothing here.
 
 use crate::book::offer::Offer;
-use crate::state::Taker;
+use crate::takers::Taker;
 use harbourline_types::{
     ActionId, FillId, Limit, Lots, MAX_TAPE, Output, Record, TapeEntry, TapeTrade, Terms, Trade,
 };
 
 /// The entries of the commit under way.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Tape(Vec<TapeEntry>);
 
 fn of_offer(order: ActionId, offer: &Offer, trade: Option<TapeTrade>) -> TapeEntry {

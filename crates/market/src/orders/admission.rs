@@ -1,19 +1,17 @@
 //! Runs each action of a request at most once, and says what became of it (O1).
 
+use crate::actions::{Ended, Stage, Verdict};
+use crate::exchange::Exchange;
 use crate::orders::placing::Manner;
 use crate::orders::prefetch::Ahead;
-use crate::state::Ended;
-use crate::state::Exchange;
-use crate::tables::Key;
-use foldhash::{HashSet, HashSetExt};
+use crate::tables::{Key, Lookup};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Lots, Millis, Output, Party, Reason, Record,
-    SignedRequest,
+    Action, ActionId, Fate, Millis, Output, Party, Reason, Record, Request, SignedRequest,
 };
 use std::sync::Arc;
 
-/// An action either answers for itself, now or later, or is refused before it changes anything.
-pub(crate) type Verdict = Result<(), Reason>;
+/// How long after the ledger has forgotten an action its answer may still be on its way.
+const FETCHED_WITHIN_MS: Millis = 10_000;
 
 impl Exchange {
     pub(crate) fn admit(
@@ -24,10 +22,10 @@ impl Exchange {
     ) {
         let request = &signed.request;
         // Only an action's own group may speak of it, so a stray request gets no record.
-        if request.group != self.group {
+        if request.group != self.cx.group {
             return;
         }
-        let timely = self.is_in_window(request.admit_by);
+        let timely = self.cx.is_in_window(request.admit_by);
         let (mut admitted, first_record) = (false, out.records().len());
         for position in 0..request.actions.len() {
             let id = ahead.next(self);
@@ -44,6 +42,7 @@ impl Exchange {
                 ));
             }
             let party = Party { order: id, owner: request.owner };
+            self.actions.admit(&id);
             if self.take_client_id(party, (request, position), out) {
                 self.run_or_wait(party, (signed, position), out);
             }
@@ -63,9 +62,10 @@ impl Exchange {
         if request.request.actions.len() == 1 {
             return Record::Admitted(request);
         }
-        let mut new = HashSet::with_capacity(request.request.actions.len());
-        let is_used =
-            |(_, id): &(usize, ActionId)| !new.insert(*id) || self.fate(id) != Fate::NotYet;
+        let mut new = Lookup::default();
+        let is_used = |(_, id): &(usize, ActionId)| {
+            new.insert(*id, ()).is_some() || self.fate(id) != Fate::NotYet
+        };
         let used = (first..).zip(ids).filter(is_used).map(|(position, _)| position);
         let skipped: Vec<_> = (0..first).chain(used).map(|position| position as u8).collect();
         if skipped.is_empty() {
@@ -73,11 +73,6 @@ impl Exchange {
         } else {
             Record::PartlyAdmitted { request, skipped }
         }
-    }
-
-    fn is_in_window(&self, admit_by: u64) -> bool {
-        let ahead = admit_by.checked_sub(self.core.now);
-        ahead.is_some_and(|ahead| ahead <= self.genesis.timings.admit_window_ms)
     }
 
     /// It may be called again for an action that it has refused, if that waits (S1).
@@ -88,13 +83,13 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
-        let signing = self.signing(request, out)?;
-        self.authorise(request, action)?;
+        let signing = self.cx.signing(request, out)?;
+        self.accounts.authorise(request, action)?;
         if matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. }) {
-            if self.memory.is_barred(request.admit_by, &party) {
+            if self.actions.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
             }
-            self.check_stops(&party.owner, action, signing)?;
+            self.accounts.check_stops(&party.owner, action, signing)?;
         }
         let serial = signing.serial;
         match action {
@@ -118,66 +113,27 @@ impl Exchange {
         }
     }
 
-    /// Refuses an account or a key that nobody can sign for.
-    pub(crate) fn check_usable(&mut self, key: Option<&Account>) -> Verdict {
-        match key {
-            Some(key) if !self.usable.contains(key) => Err(Reason::UnusableAccount),
-            _ => Ok(()),
-        }
-    }
-
-    fn transfer(&mut self, party: Party, to: &Account, amount: Atoms, out: &mut Output) -> Verdict {
-        if amount == 0 {
-            return Err(Reason::ZeroAmount);
-        }
-        self.check_usable(Some(to))?;
-        let payer = self.funded(&party.owner, amount)?;
-        let bond = self.room_for_payee(&party.owner, to, amount)?;
-        let bond = bond + self.room_for_transfer_id(party, amount.saturating_add(bond))?;
-        self.post_bond(party, bond, out);
-        let payee = self.accounts.enter(to);
-        self.accounts.pay(payer, payee, amount);
-        let (Party { order: id, owner: from }, to) = (party, *to);
-        let record = match payer != payee && self.pool_if_dust(payee, amount) {
-            true => Record::Trickled { id, from, to, amount },
-            false => Record::Transferred { id, from, to, amount },
-        };
-        self.answer(&id, record, 0, out);
-        Ok(())
-    }
-
-    /// Ends an action with `record`, to which every repeat will be pointed.
-    pub(crate) fn answer(&mut self, id: &ActionId, record: Record, filled: Lots, out: &mut Output) {
-        let answer = out.push(record).into();
-        self.memory.remember(self.core.now, Ended { key: id.into(), answer, filled });
-    }
-
     pub(crate) fn refuse(&mut self, party: Party, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
-        let named = self.memory.names.remove(&(&id).into());
-        self.answer(&id, Record::Refused { id, owner, reason }, 0, out);
+        let named = self.actions.names.remove(&(&id).into());
+        self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);
         if let Some(until) = named.and_then(|named| named.bonded_until) {
-            self.return_bond_early(&id, until, out);
+            self.accounts.return_bond_early(&self.cx, &id, until, out);
         }
     }
 
-    pub(crate) fn acknowledge(&mut self, party: Party, closed: u32, out: &mut Output) {
+    pub(super) fn acknowledge(&mut self, party: Party, closed: u32, out: &mut Output) {
         let Party { order: id, owner } = party;
-        self.answer(&id, Record::Acknowledged { id, owner, closed }, 0, out);
-    }
-
-    /// An action that was to be admitted by this time or later is remembered if it ran.
-    pub(crate) fn remembers_from(&self) -> Millis {
-        self.core.horizon.earliest(self.core.now, self.genesis.timings.fate_retention_ms)
+        self.actions.answer(&id, Record::Acknowledged { id, owner, closed }, 0, out);
     }
 
     /// What has become of an action, as of the last commit.
     pub fn fate(&self, id: &ActionId) -> Fate {
-        let (key, now, group) = (Key::from(id), self.core.now, self.group);
+        let (key, now, group) = (Key::from(id), self.cx.now, self.cx.group);
         if id.group != group {
             return Fate::Forgotten;
         }
-        if let Some(&Ended { answer, filled, .. }) = self.memory.recall(now, &key) {
+        if let Some(&Ended { answer, filled, .. }) = self.actions.recall(now, &key) {
             return Fate::Answered { answer: answer.record(group), filled, open: None };
         }
         let pending = match self.offers.find(&key).map(|slot| &self.offers[slot]) {
@@ -185,24 +141,55 @@ impl Exchange {
                 let (answer, open) = (offer.answer().record(group), offer.view(group));
                 return Fate::Answered { answer, filled: open.filled, open: Some(open) };
             }
-            None if !self.core.takers.contains_key(id) => self.core.waiting.get(id).copied(),
-            _ => Some(Some(*id)),
+            Some(_) => Some(Some(*id)),
+            None => self.actions.stage(&key).map(|stage| match stage {
+                Stage::Claiming => Some(*id),
+                Stage::Cancelling(order) => Some(order),
+                Stage::Waiting | Stage::Stopping => None,
+            }),
         };
         match (pending, now.saturating_sub(id.admit_by)) {
             (Some(order), _) => {
                 Fate::Pending { in_doubt: order.is_some_and(|o| self.in_doubt(&o)) }
             }
             (None, 0) => Fate::NotYet,
-            (None, _) if id.admit_by >= self.remembers_from() => Fate::Never,
+            (None, _) if id.admit_by >= self.actions.remembers_from(&self.cx) => Fate::Never,
             (None, _) => Fate::Forgotten,
         }
     }
 
     /// Whether a fill whose outcome this group cannot learn holds some of `order`.
-    fn in_doubt(&self, order: &ActionId) -> bool {
-        let offer = self.slot_of(order).map(|slot| &self.offers[slot]);
+    pub(crate) fn in_doubt(&self, order: &ActionId) -> bool {
+        let offer = self.offers.slot_of(order).map(|slot| &self.offers[slot]);
         let holders = offer.into_iter().flat_map(|offer| &offer.activity().holders);
-        let own = self.core.takers.get(order).and_then(|taker| taker.fill.as_ref());
-        holders.chain(own).any(|fill| self.engine.is_in_doubt(*fill))
+        let own = self.takers.get(order).and_then(|taker| taker.fill.as_ref());
+        holders.chain(own).any(|fill| self.cx.engine.is_in_doubt(*fill))
+    }
+
+    /// Lets history drop the records of `request`, which start at `first`, if they answer all of
+    /// it and no audit needs them. One needs the setting of a switch that later closes an order.
+    fn pass_if_idle(&self, request: &Request, first: usize, out: &mut Output) {
+        let records = &out.records()[first..];
+        let changes_nothing = |record: &Record| match record {
+            Record::Admitted(_)
+            | Record::PartlyAdmitted { .. }
+            | Record::Refused { .. }
+            | Record::NothingToCancel { .. }
+            | Record::Duplicate(_)
+            | Record::Skipped { .. }
+            | Record::Stopped { .. } => true,
+            Record::Acknowledged { .. } => {
+                !request.actions.iter().any(|(_, it)| matches!(it, Action::CancelAllAfter { .. }))
+            }
+            _ => false,
+        };
+        if records.iter().all(changes_nothing)
+            && records.iter().filter_map(Record::subject).count() == request.actions.len()
+            && records.iter().any(|record| !matches!(record, Record::Skipped { .. }))
+            && !self.accounts.has_funds(&request.owner)
+        {
+            let retention = self.cx.genesis.timings.fate_retention_ms + FETCHED_WITHIN_MS;
+            out.pass_from(first, request.admit_by.saturating_add(retention));
+        }
     }
 }

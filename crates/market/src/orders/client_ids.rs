@@ -1,7 +1,8 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
-use crate::state::names::{Fingerprint, Name, Named, Term};
-use crate::state::{Ended, Exchange};
+use crate::actions::Ended;
+use crate::actions::names::{Fingerprint, Name, Named, Term};
+use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request};
 
@@ -11,7 +12,7 @@ const DATED_AHEAD_MS: Millis = 15_000;
 impl Exchange {
     /// Gives the action at `position` its client id, if it has one. If another action holds that, or
     /// it cannot be given, answers this one and returns false.
-    pub(crate) fn take_client_id(
+    pub(super) fn take_client_id(
         &mut self,
         party: Party,
         (request, position): (&Request, usize),
@@ -20,19 +21,26 @@ impl Exchange {
         let Some(text) = request.extras_of(position).client_id() else { return true };
         let Party { order: id, owner } = party;
         let name = Name::new(&request.namer(), text);
-        let (action, names) = (Fingerprint::of(&request.actions[position].1), &self.memory.names);
+        let (action, names) = (Fingerprint::of(&request.actions[position].1), &self.actions.names);
         let (first, same, fate) = if let Some(open) = names.open(&name) {
-            let first = open.key.id(self.group);
+            let first = open.key.id(self.cx.group);
             (first, open.action == action, self.fate(&first))
-        } else if let Some(over) = names.lapsing(&name, self.core.now) {
+        } else if let Some(over) = names.lapsing(&name, self.cx.now) {
             let Ended { key, answer, filled } = over.ended;
-            let fate = Fate::Answered { answer: answer.record(self.group), filled, open: None };
-            (key.id(self.group), over.action == action, fate)
+            let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
+            (key.id(self.cx.group), over.action == action, fate)
         } else {
             let (key, text) = ((&id).into(), text.as_str().into());
             match self.find_term(party, (request, position), out) {
                 Ok((term, bonded_until)) => {
-                    self.memory.names.insert(Named { name, key, action, text, term, bonded_until });
+                    self.actions.names.insert(Named {
+                        name,
+                        key,
+                        action,
+                        text,
+                        term,
+                        bonded_until,
+                    });
                     return true;
                 }
                 Err(reason) => self.refuse(party, reason, out),
@@ -40,7 +48,7 @@ impl Exchange {
             return false;
         };
         let duplicate = Duplicate { id, owner, first, same, fate };
-        self.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
+        self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
         false
     }
 
@@ -54,33 +62,34 @@ impl Exchange {
         (request, position): (&Request, usize),
         out: &mut Output,
     ) -> Result<(Term, Option<Millis>), Reason> {
-        let (action, now) = (&request.actions[position].1, self.core.now);
+        let (action, now) = (&request.actions[position].1, self.cx.now);
         let (term, first_tried) = (Term::of(action), request.extras_of(position).first_tried());
         if first_tried.is_some_and(|time| self.may_have_forgotten(term, time)) {
             return Err(Reason::RetryTooOld);
         }
-        if term != Term::Day || self.memory.names.of_orders() < self.room.free_order_ids {
+        if term != Term::Day || self.actions.names.of_orders() < self.cx.room.free_order_ids {
             return Ok((term, None));
         }
-        self.authorise(request, action)?;
+        self.accounts.authorise(request, action)?;
         if first_tried.is_some() {
-            self.memory.names.cut_short_at = Some(now);
+            self.actions.names.cut_short_at = Some(now);
             return Ok((Term::Minute, None));
         }
-        let (bond, until) = (self.afford_bond(&party.owner, self.bond(), 0)?, now + ORDER_ID_MS);
-        self.post_bond_until(party, bond, until, out);
+        let (bond, until) =
+            (self.afford_bond(&party.owner, self.accounts.bond(&self.cx), 0)?, now + ORDER_ID_MS);
+        self.accounts.post_bond_until(party, bond, until, out);
         Ok((term, Some(until)))
     }
 
     /// Whether an action that was first tried at `time` could have run, and lost its id since.
     fn may_have_forgotten(&self, term: Term, time: Millis) -> bool {
         let earliest = time.saturating_sub(DATED_AHEAD_MS);
-        let is_cut_short = self.memory.names.cut_short_at.is_some_and(|at| at >= earliest);
+        let is_cut_short = self.actions.names.cut_short_at.is_some_and(|at| at >= earliest);
         let held_for = match term {
             Term::Ever => return false,
             Term::Day if !is_cut_short => ORDER_ID_MS,
             Term::Day | Term::Minute => OTHER_ID_MS,
         };
-        self.core.now > earliest.saturating_add(held_for)
+        self.cx.now > earliest.saturating_add(held_for)
     }
 }

@@ -1,25 +1,25 @@
 //! How an offer leaves the book: cancels, expiry and filling up (O4, O5).
 
+use crate::actions::{Stage, Verdict};
 use crate::book::offer::Slot;
-use crate::bounds::{CLOSES_PER_COMMIT, MAX_WAITING};
+use crate::bounds::{CLOSES_PER_COMMIT, MAX_WAITING, WITHDRAWALS_PER_COMMIT};
+use crate::exchange::Exchange;
 use crate::money;
-use crate::orders::admission::Verdict;
-use crate::state::Ended;
-use crate::state::Exchange;
+use crate::waits::ForEnd;
 use harbourline_types::{
     Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
 };
 
 impl Exchange {
-    pub(crate) fn cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
-        if order.group != self.group {
+    pub(super) fn cancel(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
+        if order.group != self.cx.group {
             return Err(Reason::WrongGroup);
         }
         self.cancel_waiting(Party { order: *order, ..party }, out);
-        let slot = self.slot_of(order);
+        let slot = self.offers.slot_of(order);
         let owner = match slot {
             Some(slot) => Some(self.offers[slot].owner),
-            None => self.core.takers.get(order).filter(|t| !t.answered).map(|taker| taker.owner),
+            None => self.takers.get(order).filter(|t| !t.answered).map(|taker| taker.owner),
         };
         let Some(owner) = owner else {
             self.bar_if_unseen(Party { order: *order, ..party })?;
@@ -35,13 +35,12 @@ impl Exchange {
                 return Ok(());
             }
         } else {
-            let watchers = self.core.watchers.entry(*order).or_default();
-            if watchers.len() >= MAX_WAITING {
+            if self.cx.waits.count(ForEnd(*order)) >= MAX_WAITING {
                 return Err(Reason::Overloaded);
             }
-            watchers.push((party.order, party.owner));
+            self.cx.waits.push(ForEnd(*order), party);
         }
-        self.core.waiting.insert(party.order, Some(*order));
+        self.actions.go_on(&party.order, Stage::Cancelling(*order));
         Ok(())
     }
 
@@ -51,41 +50,41 @@ impl Exchange {
             return Ok(());
         }
         // Twice the window, because the order may have been signed by a clock that runs ahead.
-        let ahead = party.order.admit_by - self.core.now;
-        if ahead / 2 > self.genesis.timings.admit_window_ms {
+        let ahead = party.order.admit_by - self.cx.now;
+        if ahead / 2 > self.cx.genesis.timings.admit_window_ms {
             return Err(Reason::Malformed);
         }
-        self.memory.bar(party.order.admit_by, party);
+        self.actions.bar(party.order.admit_by, party);
         Ok(())
     }
 
     fn nothing_to_cancel(&mut self, cancel: Party, order: &ActionId, out: &mut Output) {
         let Party { order: id, owner } = cancel;
         let record = Record::NothingToCancel { id, owner, order: *order, fate: self.fate(order) };
-        self.answer(&id, record, 0, out);
-        self.note(cancel, Action::Cancel { order: *order }, false, out);
+        self.actions.answer(&id, record, 0, out);
+        self.accounts.note(cancel, Action::Cancel { order: *order }, false, out);
     }
 
     /// Answers the cancels that waited for `order` to end.
-    pub(crate) fn answer_watchers(&mut self, order: &ActionId, out: &mut Output) {
-        for (id, owner) in self.core.watchers.remove(order).unwrap_or_default() {
-            self.core.waiting.remove(&id);
-            self.nothing_to_cancel(Party { order: id, owner }, order, out);
+    pub(super) fn answer_watchers(&mut self, order: &ActionId, out: &mut Output) {
+        for cancel in self.cx.waits.take(ForEnd(*order)) {
+            self.nothing_to_cancel(cancel, order, out);
         }
     }
 
     /// The escrow that closing an offer would free at once.
-    pub(crate) fn escrow_above_reserved(&self, slot: Slot) -> Atoms {
+    pub(super) fn escrow_above_reserved(&self, slot: Slot) -> Atoms {
         let offer = &self.offers[slot];
         let activity = offer.activity();
-        let escrow = |lots| money::escrow(&self.genesis, &offer.limit(lots), activity.fee.as_ref());
+        let escrow =
+            |lots| money::escrow(&self.cx.genesis, &offer.limit(lots), activity.fee.as_ref());
         escrow(offer.remaining()) - escrow(activity.reserved)
     }
 
     /// Takes an offer off the book, unless it is already closing. It ends when no fill holds it.
     pub(crate) fn close(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
         if self.offers[slot].activity().closing.is_none() {
-            self.dismiss_queue(slot, out);
+            self.desk().dismiss_queue(slot, out);
             self.wind_down(slot, cause, out);
         }
     }
@@ -111,8 +110,7 @@ impl Exchange {
         self.end_arrival(slot, out);
         let closed = Record::Closed(Closed { order, owner, cause, filled, released });
         if let CloseCause::Cancel(id) = cause {
-            self.core.waiting.remove(&id);
-            self.answer(&id, closed, 0, out);
+            self.actions.answer(&id, closed, 0, out);
         } else {
             out.push(closed);
         }
@@ -122,13 +120,12 @@ impl Exchange {
     /// Removes an offer that has no escrow left but its bond.
     fn retire(&mut self, slot: Slot, out: &mut Output) {
         let offer = self.offers.remove(slot);
-        self.list_gone(&offer);
-        self.scratch.tape.offer_ended(offer.key.id(self.group), &offer);
+        self.feeds.list_gone(&self.cx, &offer);
+        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
         self.accounts.unlock(offer.owner, offer.activity().bond);
-        self.accounts.get_mut(offer.owner).open_orders -= 1;
-        let (key, answer, filled) = (offer.key, offer.answer(), offer.activity().filled);
-        self.memory.remember(self.core.now, Ended { key, answer, filled });
-        self.answer_watchers(&key.id(self.group), out);
+        self.accounts.count_offer(offer.owner, -1);
+        self.actions.retire(self.cx.now, &offer);
+        self.answer_watchers(&offer.key.id(self.cx.group), out);
     }
 
     /// Acts on a change in an offer's reservations or queue.
@@ -138,10 +135,10 @@ impl Exchange {
             self.wind_down(slot, cause, out);
         } else if offer.remaining() == 0 {
             self.end_arrival(slot, out);
-            self.dismiss_queue(slot, out);
+            self.desk().dismiss_queue(slot, out);
             self.retire(slot, out);
         } else {
-            self.scratch.woken.extend(offer.activity().queue.front());
+            self.claims.wake(offer.activity().queue.front());
         }
     }
 
@@ -158,5 +155,22 @@ impl Exchange {
         }
         self.follow_through(out);
         self.withdraw_expired(out);
+    }
+
+    /// Withdraws the expired offers that this commit had no time to close.
+    fn withdraw_expired(&mut self, out: &mut Output) {
+        for slot in self.offers.take_expired(self.cx.now, WITHDRAWALS_PER_COMMIT) {
+            self.withdraw_offer(slot, CloseCause::Expired, out);
+        }
+        self.follow_through(out);
+    }
+
+    /// An offer that claims hold or wait for is closed at once, so that they have their answers.
+    pub(super) fn withdraw_offer(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
+        if self.offers[slot].standing().held {
+            self.close(slot, cause, out);
+        } else {
+            self.offers.update(slot, |offer| offer.flags.withdraw());
+        }
     }
 }

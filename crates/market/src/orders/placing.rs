@@ -1,12 +1,13 @@
 //! Limit orders and takes as they arrive (O2, O3).
 
+use crate::accounts::stops::Serial;
+use crate::actions::Verdict;
 use crate::book::offer::{Activity, Flags, NEVER, Offer, Slot};
+use crate::exchange::Exchange;
 use crate::money;
-use crate::orders::admission::Verdict;
-use crate::state::{Exchange, Serial};
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Leg, Limit, Lots, Open, Order,
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order,
     Output, Party, Reason, Record, Replaced, TimeInForce,
 };
 
@@ -21,20 +22,15 @@ pub(crate) struct Manner {
 impl Exchange {
     /// Checks a limit that this group would pay for, and returns its escrow.
     fn escrow_for(&mut self, limit: &Limit, fee: &Option<Fee>) -> Result<Atoms, Reason> {
-        money::check(&self.genesis, limit, fee.as_ref())?;
-        if self.payer_of(limit) != self.group {
+        money::check(&self.cx.genesis, limit, fee.as_ref())?;
+        if self.cx.payer_of(limit) != self.cx.group {
             return Err(Reason::WrongGroup);
         }
-        self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
-        Ok(money::escrow(&self.genesis, limit, fee.as_ref()))
+        self.accounts.check_usable(fee.as_ref().map(|fee| &fee.to))?;
+        Ok(money::escrow(&self.cx.genesis, limit, fee.as_ref()))
     }
 
-    /// F6: whether a fill in this limit's market could open now.
-    pub(crate) fn can_claim(&self, limit: &Limit) -> Verdict {
-        self.engine.admits(self.half(limit.market).1, self.core.now)
-    }
-
-    pub(crate) fn place(
+    pub(super) fn place(
         &mut self,
         party: Party,
         signed: &Order,
@@ -42,7 +38,7 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         self.escrow_for(&signed.limit, &signed.fee)?;
-        if signed.expires_at.is_some_and(|time| time <= self.core.now) {
+        if signed.expires_at.is_some_and(|time| time <= self.cx.now) {
             return Err(Reason::Expired);
         }
         let replaced =
@@ -53,20 +49,20 @@ impl Exchange {
             return Err(Reason::AlreadyFilled);
         }
         let order = &Order { limit: Limit { lots, ..signed.limit }, ..*signed };
-        let amount = money::escrow(&self.genesis, &order.limit, order.fee.as_ref());
+        let amount = money::escrow(&self.cx.genesis, &order.limit, order.fee.as_ref());
         let freed = replaced.map_or(0, |slot| self.escrow_above_reserved(slot));
         let owner = self.funded(&party.owner, amount.saturating_sub(freed))?;
         let bond = match order.tif {
-            TimeInForce::Ioc | TimeInForce::Fok => self.can_claim(&order.limit).map(|()| 0)?,
+            TimeInForce::Ioc | TimeInForce::Fok => self.cx.can_claim(&order.limit).map(|()| 0)?,
             _ => self.room_for_offer(owner, replaced, (amount, freed))?,
         };
-        if order.tif == TimeInForce::PostOnly && self.crosses(&order.limit) {
+        if order.tif == TimeInForce::PostOnly && self.tops.crosses(&order.limit) {
             return Err(Reason::WouldTake);
         }
         if let Some(slot) = replaced {
             self.close(slot, CloseCause::Replaced, out);
         }
-        let leg = self.leg(party, order.limit, Vec::new());
+        let leg = self.cx.leg(party, order.limit, Vec::new());
         let kind = match order.tif {
             TimeInForce::Ioc => FillKind::Partial,
             TimeInForce::Fok => FillKind::Whole,
@@ -76,7 +72,7 @@ impl Exchange {
                 return Ok(());
             }
         };
-        self.expect_effects(party.order, old);
+        self.takers.expect_effects(party.order, old);
         self.stake(owner, Open::new(kind, vec![leg]), order.fee, manner.serial, out);
         self.attempt(party.order, out);
         Ok(())
@@ -90,21 +86,16 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         let amount = self.escrow_for(limit, fee)?;
-        if offer.group != self.half(limit.market).1 {
+        if offer.group != self.cx.half(limit.market).1 {
             return Err(Reason::WrongOffer);
         }
         let owner = self.funded(&party.owner, amount)?;
-        self.can_claim(limit)?;
-        let legs = vec![self.leg(party, *limit, vec![*offer])];
-        self.expect_effects(party.order, None);
+        self.cx.can_claim(limit)?;
+        let legs = vec![self.cx.leg(party, *limit, vec![*offer])];
+        self.takers.expect_effects(party.order, None);
         self.stake(owner, Open::new(FillKind::Partial, legs), *fee, serial, out);
         self.attempt(party.order, out);
         Ok(())
-    }
-
-    /// A leg of an order that is escrowed now.
-    pub(crate) fn leg(&self, claimant: Party, limit: Limit, offers: Vec<ActionId>) -> Leg {
-        Leg { claimant, limit, offers, escrowed_at: self.core.now, post_only: false }
     }
 
     /// The open offer that a new order replaces. A fok has none, since it may be refused later.
@@ -112,7 +103,7 @@ impl Exchange {
         if tif == TimeInForce::Fok {
             return Err(Reason::Malformed);
         }
-        let slot = self.slot_of(&old).ok_or(Reason::NothingToReplace)?;
+        let slot = self.offers.slot_of(&old).ok_or(Reason::NothingToReplace)?;
         let offer = &self.offers[slot];
         if *self.accounts.key(offer.owner) != party.owner {
             return Err(Reason::NotAuthorised);
@@ -126,7 +117,7 @@ impl Exchange {
         let Activity { filled, reserved, counted, .. } = *offer.activity();
         let counts = manner.counts_fills && offer.market == by.market;
         let counted = if counts { counted + filled + reserved } else { 0 };
-        Replaced { order: offer.key.id(self.group), filled, reserved, counted }
+        Replaced { order: offer.key.id(self.cx.group), filled, reserved, counted }
     }
 
     /// Gives an escrowed order its place in the book, and lets it take first if it crosses (M3).
@@ -139,9 +130,9 @@ impl Exchange {
         out: &mut Output,
     ) {
         let Limit { market, side, price, lots } = order.limit;
-        let takes = self.crosses(&order.limit) && self.can_claim(&order.limit).is_ok();
+        let takes = self.tops.crosses(&order.limit) && self.cx.can_claim(&order.limit).is_ok();
         if takes {
-            self.match_if_due(market, out);
+            self.desk().match_if_due(market, out);
         }
         // A receipt cannot say what the replaced order had filled, so a Completed record follows.
         let claiming = takes || old.is_some_and(|old| !old.was_untouched());
@@ -156,7 +147,7 @@ impl Exchange {
             price,
             lots,
             receipt: out.push(Record::Escrowed(receipt)).into(),
-            escrowed_at: self.core.now,
+            escrowed_at: self.cx.now,
             expires_at: order.expires_at.unwrap_or(NEVER),
             activity: None,
             serial,
@@ -169,9 +160,10 @@ impl Exchange {
             let activity = offer.activity_mut();
             (activity.arriving, activity.counted) =
                 (Some(Vec::new()), old.map_or(0, |old| old.counted));
-            self.expect_effects(id, old);
+            self.takers.expect_effects(id, old);
         }
-        self.accounts.get_mut(offer.owner).open_orders += 1;
+        self.accounts.count_offer(offer.owner, 1);
+        self.actions.rest(&id);
         let slot = self.offers.insert(offer);
         if claiming {
             self.continue_arrival(slot, takes, out);
@@ -183,25 +175,25 @@ impl Exchange {
     pub(crate) fn continue_arrival(&mut self, slot: Slot, more: bool, out: &mut Output) {
         let offer = &self.offers[slot];
         if !self.is_live(offer) {
-            return self.scratch.stirred.push_back(slot);
+            return self.offers.stir(slot);
         }
         let wants = more && offer.unreserved() > 0;
-        if !(wants && self.claim_for(FillKind::Partial, &[slot], out).is_ok()) {
+        if !(wants && self.desk().claim_for(FillKind::Partial, &[slot], out).is_ok()) {
             self.complete_arrival(slot, self.offers[slot].remaining(), out);
-            self.scratch.stirred.push_back(slot);
+            self.offers.stir(slot);
         }
     }
 
     /// Answers an offer that ends before it has come to rest.
-    pub(crate) fn end_arrival(&mut self, slot: Slot, out: &mut Output) {
+    pub(super) fn end_arrival(&mut self, slot: Slot, out: &mut Output) {
         if self.offers[slot].activity().arriving.is_some() {
             self.complete_arrival(slot, 0, out);
         }
     }
 
     fn complete_arrival(&mut self, slot: Slot, resting: Lots, out: &mut Output) {
-        let (group, Party { order: id, owner }) = (self.group, self.party(slot));
-        let effects = self.tell_effects(Party { order: id, owner }, out);
+        let (group, Party { order: id, owner }) = (self.cx.group, self.party(slot));
+        let effects = self.takers.tell_effects(Party { order: id, owner }, out);
         self.offers.update(slot, |offer| {
             let receipt = offer.receipt.record(group);
             let activity = offer.activity_mut();
@@ -211,11 +203,5 @@ impl Exchange {
             let completed = Completed { id, owner, receipt, fills, filled, resting };
             activity.completed = Some(Mark::from(out.push(Record::Completed(completed))));
         });
-    }
-
-    /// An offer's id and owner.
-    pub(crate) fn party(&self, slot: Slot) -> Party {
-        let offer = &self.offers[slot];
-        Party { order: offer.key.id(self.group), owner: *self.accounts.key(offer.owner) }
     }
 }

@@ -3,7 +3,7 @@
 //! Nothing here changes the state.
 
 use crate::accounts::directory::Entry;
-use crate::state::Exchange;
+use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_types::{Account, Action, ActionId, GroupId, Input, Request};
 
@@ -64,12 +64,12 @@ impl<'a> Ahead<'a> {
 }
 
 /// Each pass reads what the one before has brought in.
-fn warm(Exchange { accounts, offers, memory, .. }: &Exchange, window: &[Coming]) {
+fn warm(Exchange { accounts, offers, actions, .. }: &Exchange, window: &[Coming]) {
     for Coming { id, owner, closes } in window {
         accounts.warm_index(owner);
         for key in [Key::from(id)].iter().chain(closes) {
             offers.warm_index(key);
-            memory.prompt.warm(key.admit_by, key);
+            actions.warm(key);
         }
     }
     let mut found = [(None, None); WINDOW];

@@ -1,12 +1,13 @@
 //! Funds a sweep, at its home and in the other groups that pay for its legs (F1).
 
 use crate::accounts::AccountNo;
+use crate::accounts::stops::{Serial, Signing};
+use crate::actions::Verdict;
+use crate::exchange::Exchange;
 use crate::money;
-use crate::orders::admission::Verdict;
-use crate::state::{Exchange, Serial, Signing};
 use harbourline_types::{
-    Action, ActionId, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record,
-    SignedRequest, SweepLeg, participants,
+    Action, Fee, FillId, FillKind, Lots, Open, Output, Party, Reason, Record, SignedRequest,
+    SweepLeg, participants,
 };
 use std::sync::Arc;
 
@@ -20,17 +21,19 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         let legs: Vec<_> =
-            legs.iter().map(|l| self.leg(party, l.limit, l.offers.clone())).collect();
+            legs.iter().map(|l| self.cx.leg(party, l.limit, l.offers.clone())).collect();
         let open = Open::new(FillKind::Star(signed.clone()), legs);
         let owner = self.afford(&open, fee)?;
-        let groups = participants(&self.genesis, open.legs.iter().map(|leg| leg.limit.market));
-        let mut others = groups.into_iter().flatten().filter(|group| *group != self.group);
-        others.try_for_each(|group| self.engine.admits(group, self.core.now))?;
+        let groups = participants(&self.cx.genesis, open.legs.iter().map(|leg| leg.limit.market));
+        let mut others = groups.into_iter().flatten().filter(|group| *group != self.cx.group);
+        others.try_for_each(|group| self.cx.engine.admits(group, self.cx.now))?;
         // Only a sweep that one group can fail while another has granted costs others anything.
-        if self.is_spanning(&open) && self.is_in_debt(self.group, party.owner) {
+        if self.cx.is_spanning(&open)
+            && self.claims.is_in_debt(&self.cx, self.cx.group, party.owner)
+        {
             return Err(Reason::AbortBudget);
         }
-        self.expect_effects(party.order, None);
+        self.takers.expect_effects(party.order, None);
         self.stake(owner, open, *fee, Serial::of(signed.request.stamp), out);
         self.attempt(party.order, out);
         Ok(())
@@ -42,21 +45,17 @@ impl Exchange {
         let first = legs.first().ok_or(Reason::Malformed)?;
         let mut lots: Lots = 0;
         for leg in legs {
-            money::check(&self.genesis, &leg.limit, fee.as_ref())?;
+            money::check(&self.cx.genesis, &leg.limit, fee.as_ref())?;
             lots = lots.checked_add(leg.limit.lots).ok_or(Reason::Overflow)?;
         }
         let may_be_home = if matches!(open.kind, FillKind::Star(_)) { legs } else { &legs[..1] };
-        if may_be_home.iter().all(|leg| self.payer_of(&leg.limit) != first.claimant.order.group) {
+        if may_be_home.iter().all(|leg| self.cx.payer_of(&leg.limit) != first.claimant.order.group)
+        {
             return Err(Reason::WrongGroup);
         }
-        self.check_usable(fee.as_ref().map(|fee| &fee.to))?;
-        let amount = self.stake_of(legs, &self.share(legs), fee).ok_or(Reason::Overflow)?;
+        self.accounts.check_usable(fee.as_ref().map(|fee| &fee.to))?;
+        let amount = self.cx.stake_of(legs, &self.cx.share(legs), fee).ok_or(Reason::Overflow)?;
         self.funded(&first.claimant.owner, amount)
-    }
-
-    /// The last time at which this group funds an attempt at another group's sweep.
-    fn fundable_until(&self, sweep: &ActionId) -> Millis {
-        sweep.admit_by.saturating_add(self.genesis.timings.retry_for_ms)
     }
 
     /// Funds this group's legs of another group's sweep, whose signature has been checked.
@@ -66,29 +65,29 @@ impl Exchange {
             return Err(Reason::Malformed);
         };
         let party = open.legs[0].claimant;
-        let until = self.fundable_until(&party.order);
-        self.authorise(&signed.request, action)?;
+        let until = self.cx.fundable_until(&party.order);
+        self.accounts.authorise(&signed.request, action)?;
         if party.order.group != fill.home {
             return Err(Reason::WrongGroup);
-        } else if self.core.now > until || self.memory.is_barred(until, &party) {
+        } else if self.cx.now > until || self.actions.is_barred(until, &party) {
             return Err(Reason::TooLate);
-        } else if self.core.takers.contains_key(&party.order) {
+        } else if self.takers.get(&party.order).is_some() {
             return Err(Reason::Contended);
         }
-        let signing = Signing::of(&signed.request, self.group, out.height());
-        self.check_stops(&party.owner, action, signing)?;
+        let signing = Signing::of(&signed.request, self.cx.group, out.height());
+        self.accounts.check_stops(&party.owner, action, signing)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);
-        self.hold(fill, open).locked = true;
-        self.engine.fund(fill, out);
+        self.claims.hold_funds(fill, open);
+        self.cx.engine.fund(fill, out);
         Ok(())
     }
 
     /// Ends this group's part in an attempt at another group's sweep.
     pub(crate) fn after_funding(&mut self, party: Party, out: &mut Output) {
         if !self.unstake(&party.order, true, out).fills.is_empty() {
-            self.memory.bar(self.fundable_until(&party.order), party);
+            self.actions.bar(self.cx.fundable_until(&party.order), party);
         }
     }
 }

@@ -4,14 +4,13 @@
 mod expiring;
 mod index;
 mod lists;
+mod lookup;
 mod paged;
 mod short;
 
 pub use expiring::{Expiring, Keyed};
 pub use index::Index;
 pub use lists::{Links, List, merge};
+pub use lookup::Lookup;
 pub use paged::Paged;
 pub use short::{Key, Mark};
-
-/// Its order of iteration differs between members, so none may reach a record.
-pub type HashMap<K, V> = std::collections::HashMap<K, V, harbourline_types::TableSeed>;

@@ -1,13 +1,16 @@
-//! An action waits if undecided fills could make up the funds that it lacks (S1), or if it is
-//! post-only and seems to cross (S3). A refusal changes nothing, so it is simply run again.
+//! An action waits if undecided fills could make up the funds that it lacks (S1), if it is post-only
+//! and seems to cross (S3), or if its market delays what takes an offer back (J7). A refusal changes
+//! nothing, so it is simply run again.
 
-use super::arrival;
 use crate::accounts::AccountNo;
+use crate::actions::Stage;
 use crate::bounds::MAX_WAITING_ACTIONS;
-use crate::state::{Arrival, Exchange, UnfundedSweep, WaitingRequest};
+use crate::exchange::Exchange;
+use crate::waiting::arrival;
+use crate::waits::{Arrival, ForFunds, ForOwner, Ticket, UnfundedSweep, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, Request,
-    SignedRequest,
+    Account, Action, ActionId, Atoms, FillId, MarketId, Millis, Open, Order, Output, Party, Reason,
+    Request, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -49,26 +52,22 @@ impl Exchange {
         }
         let action = &signed.request.actions[position].1;
         let keeps_turn = spends(action) || self.delay_of(&party.owner, action) > 0;
-        let latest = self.core.waits.requests.get_mut(&party.owner).and_then(|all| all.last_mut());
+        let latest = self.cx.waits.last_mut(ForOwner(party.owner));
         if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
             request.actions.push_back((party.order, position));
-        } else if self.try_action(party, (signed, position), arrival(out), out) {
+        } else if self.try_action(party, (signed, position), (arrival(out), Ticket::MAX), out) {
             return;
-        } else if self.core.waits.held + signed.request.actions.len() > MAX_WAITING_ACTIONS {
+        } else if self.cx.waits.held_actions() + signed.request.actions.len() > MAX_WAITING_ACTIONS
+        {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
-            self.keep(WaitingRequest { signed, arrival: arrival(out), actions });
+            self.cx.waits.push(
+                ForOwner(party.owner),
+                WaitingRequest { signed, arrival: arrival(out), actions },
+            );
         }
-        self.core.waiting.insert(party.order, None);
-    }
-
-    fn keep(&mut self, request: WaitingRequest) {
-        if !request.actions.is_empty() {
-            let waits = &mut self.core.waits;
-            waits.held += request.signed.request.actions.len();
-            waits.requests.entry(request.signed.request.owner).or_default().push(request);
-        }
+        self.actions.go_on(&party.order, Stage::Waiting);
     }
 
     /// Runs or refuses an action, and says whether it did either.
@@ -76,7 +75,7 @@ impl Exchange {
         &mut self,
         party: Party,
         (signed, position): (&Arc<SignedRequest>, usize),
-        arrival: Arrival,
+        (arrival, ticket): (Arrival, Ticket),
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
@@ -85,7 +84,7 @@ impl Exchange {
         }
         if let Action::Place(order) = action
             && let Some(old) = order.replaces
-            && self.is_waiting(&party.owner, old)
+            && self.waits_before(&party.owner, ticket, old)
         {
             return false;
         }
@@ -103,9 +102,10 @@ impl Exchange {
         ruling != Ruling::Wait
     }
 
-    fn is_waiting(&self, owner: &Account, action: ActionId) -> bool {
-        let requests = self.core.waits.requests.get(owner).into_iter().flatten();
-        requests.flat_map(|request| &request.actions).any(|(id, _)| *id == action)
+    fn waits_before(&self, owner: &Account, ticket: Ticket, action: ActionId) -> bool {
+        let earlier = self.cx.waits.line(ForOwner(*owner)).take_while(|(other, _)| *other < ticket);
+        self.actions.stage(&(&action).into()) == Some(Stage::Waiting)
+            && earlier.flat_map(|(_, request)| &request.actions).any(|(id, _)| *id == action)
     }
 
     fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
@@ -119,57 +119,58 @@ impl Exchange {
 
     /// Only a price that the other group gave after the order arrived may refuse it.
     fn rule_on_cross(&mut self, market: MarketId, arrival: Arrival, out: &mut Output) -> Ruling {
-        let (other, now) = (self.half(market).1, self.core.now);
-        let until = arrival.time.saturating_add(self.genesis.timings.fill_deadline_ms);
-        let question = self.core.waits.tops.entry(market).or_default();
+        let (other, now) = (self.cx.half(market).1, self.cx.now);
+        let until = arrival.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
+        let question = self.tops.question(market);
         if question.answered >= arrival.height {
             return Ruling::Refuse(Reason::WouldTake);
-        } else if now >= until || self.engine.admits(other, now) == Err(Reason::GroupUnreachable) {
+        } else if now >= until || self.cx.engine.admits(other, now) == Err(Reason::GroupUnreachable)
+        {
             return Ruling::Refuse(Reason::GroupUnreachable);
         } else if question.asked < arrival.height {
             question.asked = out.height();
-            self.engine.ask_top(other, market, out);
+            self.cx.engine.ask_top(other, market, out);
         }
-        self.core.waits.wake_by(until);
+        self.cx.waits.wake_by(until);
         Ruling::Wait
     }
 
-    pub(super) fn resume_requests(&mut self, out: &mut Output) {
-        self.core.waits.held = 0;
-        for mut request in std::mem::take(&mut self.core.waits.requests).into_values().flatten() {
-            self.resume(&mut request, out);
-            self.keep(request);
+    fn resume_requests(&mut self, out: &mut Output) {
+        for line in self.cx.waits.causes::<ForOwner>().collect::<Vec<_>>() {
+            for ticket in self.cx.waits.tickets(line) {
+                self.resume(line, ticket, out);
+            }
         }
     }
 
     /// Gives funds that have just come to the owner's waiting requests, before a new one can take them.
     fn resume_oldest(&mut self, owner: &Account, out: &mut Output) {
-        let Some(waiting) = self.core.waits.requests.remove(owner) else { return };
-        let mut waiting = VecDeque::from(waiting);
-        while let Some(oldest) = waiting.front_mut() {
-            self.resume(oldest, out);
-            if !oldest.actions.is_empty() {
-                self.core.waits.requests.insert(*owner, waiting.into());
-                return;
-            }
-            self.core.waits.held -= oldest.signed.request.actions.len();
-            waiting.pop_front();
-        }
+        let line = ForOwner(*owner);
+        while let Some(ticket) = { self.cx.waits.line(line).next().map(|(ticket, _)| ticket) }
+            && self.resume(line, ticket, out)
+        {}
     }
 
-    fn resume(&mut self, request: &mut WaitingRequest, out: &mut Output) {
-        let WaitingRequest { signed, arrival, actions } = request;
-        while let Some(&(order, position)) = actions.front() {
-            let party = Party { order, owner: signed.request.owner };
-            // The action may go on to wait for something else, and then makes its own entry.
-            self.core.waiting.remove(&order);
-            if !self.try_action(party, (signed, position), *arrival, out) {
-                self.core.waiting.insert(order, None);
-                break;
+    /// Runs a request's waiting actions in turn, and says whether none is left. It stays in the list
+    /// meanwhile, as do the others, so that a stop among its actions finds them.
+    fn resume(&mut self, line: ForOwner, ticket: Ticket, out: &mut Output) -> bool {
+        while let Some(request) = self.cx.waits.get_mut(line, ticket) {
+            let (signed, arrival, (order, position)) =
+                (request.signed.clone(), request.arrival, request.actions[0]);
+            self.actions.resume(&order);
+            if !self.try_action(
+                Party { order, owner: line.0 },
+                (&signed, position),
+                (arrival, ticket),
+                out,
+            ) {
+                self.actions.go_on(&order, Stage::Waiting);
+                return false;
             }
-            actions.pop_front();
+            self.cx.waits.shorten(line, ticket, |request| _ = request.actions.pop_front());
             self.follow_through(out);
         }
+        true
     }
 
     /// Refuses the owner's waiting order with this id, if there is one.
@@ -186,19 +187,24 @@ impl Exchange {
         reason: Reason,
         out: &mut Output,
     ) {
-        for mut request in self.core.waits.requests.remove(owner).unwrap_or_default() {
-            let all = &request.signed.request.actions;
-            self.core.waits.held -= all.len();
-            request.actions.retain(|&(order, position)| {
-                let ends = is_meant(order, &request.signed.request, &all[position].1);
-                if ends {
-                    self.core.waiting.remove(&order);
-                    self.refuse(Party { order, owner: *owner }, reason, out);
-                }
-                !ends
-            });
-            self.keep(request);
+        let mut ended = Vec::new();
+        for ticket in self.cx.waits.tickets(ForOwner(*owner)) {
+            self.cx.waits.shorten(
+                ForOwner(*owner),
+                ticket,
+                |WaitingRequest { signed, actions, .. }| {
+                    actions.retain(|&(order, position)| {
+                        let ends =
+                            is_meant(order, &signed.request, &signed.request.actions[position].1);
+                        ended.extend(ends.then_some(order));
+                        !ends
+                    });
+                },
+            );
         }
+        ended
+            .into_iter()
+            .for_each(|order| self.refuse(Party { order, owner: *owner }, reason, out));
     }
 
     /// Funds this group's legs of another home's sweep, now or after its wait. The sweep may hold
@@ -209,7 +215,7 @@ impl Exchange {
 
     fn try_funding(&mut self, sweep: UnfundedSweep, out: &mut Output) {
         let Err(reason) = self.fund(sweep.fill, sweep.open.clone(), out) else { return };
-        let until = sweep.arrival.time.saturating_add(self.genesis.timings.claim_wait_ms);
+        let until = sweep.arrival.time.saturating_add(self.cx.genesis.timings.claim_wait_ms);
         let ruling = match reason {
             Reason::InDoubt => {
                 self.rule_on_funds(&sweep.open.legs[0].claimant.owner, sweep.arrival)
@@ -217,23 +223,74 @@ impl Exchange {
             _ => Ruling::Refuse(reason),
         };
         match ruling {
-            Ruling::Refuse(reason) => self.engine.refuse(sweep.fill, reason, out),
-            Ruling::Wait if until <= self.core.now => {
-                self.engine.refuse(sweep.fill, Reason::Contended, out)
+            Ruling::Refuse(reason) => self.cx.engine.refuse(sweep.fill, reason, out),
+            Ruling::Wait if until <= self.cx.now => {
+                self.cx.engine.refuse(sweep.fill, Reason::Contended, out)
             }
             Ruling::Wait => {
-                self.core.waits.wake_by(until);
-                self.core.waits.sweeps.push(sweep);
+                self.cx.waits.wake_by(until);
+                self.cx.waits.push(ForFunds, sweep);
             }
         }
     }
 
-    pub(super) fn resume_sweeps(&mut self, out: &mut Output) {
-        for sweep in std::mem::take(&mut self.core.waits.sweeps) {
-            if self.engine.wants_funds(sweep.fill) {
+    fn resume_sweeps(&mut self, out: &mut Output) {
+        for sweep in self.cx.waits.take(ForFunds) {
+            if self.cx.engine.wants_funds(sweep.fill) {
                 self.try_funding(sweep, out);
                 self.follow_through(out);
             }
         }
+    }
+
+    /// How long `action` must wait, as the books now stand.
+    fn delay_of(&self, owner: &Account, action: &Action) -> Millis {
+        if self.cx.genesis.cancel_delays.is_empty() {
+            return 0;
+        }
+        match action {
+            Action::Cancel { order } | Action::Place(Order { replaces: Some(order), .. }) => {
+                self.delay_of_offer(order)
+            }
+            Action::CancelAll { market } => self.delay_of_all(owner, *market),
+            // A switch that is set for less than the delay is a cancel-all by another name.
+            Action::CancelAllAfter { after_ms: Some(after) } => {
+                self.delay_of_all(owner, None).saturating_sub(*after)
+            }
+            _ => 0,
+        }
+    }
+
+    fn delay_of_offer(&self, order: &ActionId) -> Millis {
+        self.offers
+            .slot_of(order)
+            .map_or(0, |slot| self.cx.genesis.cancel_delay(self.offers[slot].market))
+    }
+
+    /// An owner may have a million offers, so they are not searched for their markets.
+    fn delay_of_all(&self, owner: &Account, market: Option<MarketId>) -> Millis {
+        let account = self.accounts.find(owner);
+        match market {
+            _ if account.is_none_or(|it| self.offers.owned(it, None).next().is_none()) => 0,
+            Some(market) => self.cx.genesis.cancel_delay(market),
+            None => self.cx.genesis.longest_cancel_delay(self.cx.group),
+        }
+    }
+
+    /// Whether the delay of `action` is still running. If so, the ledger wakes at its end.
+    fn is_delayed(&mut self, owner: &Account, action: &Action, since: Arrival) -> bool {
+        let until = since.time + self.delay_of(owner, action);
+        if self.cx.now < until {
+            self.cx.waits.wake_by(until);
+        }
+        self.cx.now < until
+    }
+
+    /// Phase 5: tries every waiting action again, now that the commit's inputs and timers have run.
+    pub(crate) fn resume_actions(&mut self, out: &mut Output) {
+        self.exposures = None;
+        self.cx.waits.forget_wake();
+        self.resume_sweeps(out);
+        self.resume_requests(out);
     }
 }

@@ -1,17 +1,60 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
+use crate::claims::hold::Hold;
+use crate::exchange::Exchange;
 use crate::money;
-use crate::state::{Exchange, Exposure, Exposures, Hold, Subject, Undecideds};
+use crate::tables::Lookup;
 use harbourline_commit::Undecided;
-use harbourline_types::{Account, Atoms, Fee, Limit, Party, Side};
+use harbourline_types::{
+    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Party, Side,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    Balance(Account),
+    /// A fill will pay whoever holds the offers that it gets, and this group has yet to hear who.
+    AnyBalance,
+    Orders(Account),
+    Order(ActionId),
+    Book(MarketId),
+}
+
+/// The undecided fills that may change some subjects.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Exposure {
+    /// Of those that are not yet in doubt, the one that this group pledged for first.
+    pub oldest: Option<(Height, FillId)>,
+    pub is_in_doubt: bool,
+    /// No less than they could add to a free balance.
+    pub most: Atoms,
+}
+
+impl Exposure {
+    pub fn add(&mut self, other: &Exposure) {
+        self.oldest = self.oldest.into_iter().chain(other.oldest).min();
+        self.most = self.most.saturating_add(other.most);
+        self.is_in_doubt |= other.is_in_doubt;
+    }
+
+    /// A fill that may have had its certificate before the commit at `height`, and may soon end.
+    pub fn awaited_by(&self, height: Height) -> Option<FillId> {
+        self.oldest.filter(|(pledged_at, _)| *pledged_at < height).map(|(_, fill)| fill)
+    }
+}
+
+pub type Exposures = Lookup<Subject, Exposure>;
+
+/// The undecided fills that may change each subject, each with the commit in which it was pledged,
+/// or 0 if it is in doubt.
+pub type Undecideds = Lookup<Subject, Vec<(Height, FillId)>>;
 
 impl Exchange {
     /// The undecided fills that may change any of `subjects`.
-    pub(super) fn exposure(&mut self, subjects: impl IntoIterator<Item = Subject>) -> Exposure {
-        let all = self.scratch.exposures.take().unwrap_or_else(|| self.exposures());
+    pub(crate) fn exposure(&mut self, subjects: impl IntoIterator<Item = Subject>) -> Exposure {
+        let all = self.exposures.take().unwrap_or_else(|| self.exposures());
         let mut sum = Exposure::default();
         subjects.into_iter().filter_map(|subject| all.get(&subject)).for_each(|one| sum.add(one));
-        self.scratch.exposures = Some(all);
+        self.exposures = Some(all);
         sum
     }
 
@@ -21,9 +64,9 @@ impl Exchange {
 
     fn exposures(&self) -> Exposures {
         let mut all = Exposures::default();
-        for fill in self.engine.undecided() {
-            let Some(hold) = self.core.holds.get(&fill.fill) else { continue };
-            let mut one = match fill.doubt_at <= self.core.now {
+        for fill in self.cx.engine.undecided() {
+            let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
+            let mut one = match fill.doubt_at <= self.cx.now {
                 true => Exposure { is_in_doubt: true, ..Exposure::default() },
                 false => {
                     Exposure { oldest: Some((fill.pledged_at, fill.fill)), ..Exposure::default() }
@@ -31,7 +74,7 @@ impl Exchange {
             };
             let mut note = |subject, most| {
                 one.most = most;
-                all.entry(subject).or_default().add(&one);
+                all.enter(subject).add(&one);
             };
             self.note_escrow(&fill, hold, &mut note);
             self.note_payees(&fill, hold, &mut note);
@@ -40,14 +83,13 @@ impl Exchange {
     }
 
     /// Every undecided fill by subject, for answers that must name those that they leave out.
-    pub(super) fn undecideds(&self) -> Undecideds {
+    pub(crate) fn undecideds(&self) -> Undecideds {
         let mut all = Undecideds::default();
-        for fill in self.engine.undecided() {
-            let Some(hold) = self.core.holds.get(&fill.fill) else { continue };
-            let entry =
-                (if fill.doubt_at <= self.core.now { 0 } else { fill.pledged_at }, fill.fill);
+        for fill in self.cx.engine.undecided() {
+            let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
+            let entry = (if fill.doubt_at <= self.cx.now { 0 } else { fill.pledged_at }, fill.fill);
             let mut note = |subject, _| {
-                let fills: &mut Vec<_> = all.entry(subject).or_default();
+                let fills: &mut Vec<_> = all.enter(subject);
                 fills.extend((fills.last() != Some(&entry)).then_some(entry));
             };
             self.note_escrow(&fill, hold, &mut note);
@@ -65,12 +107,12 @@ impl Exchange {
         for (slot, _) in &hold.reserved {
             let offer = &self.offers[*slot];
             let (limit, fee) = (offer.limit(offer.remaining()), offer.activity().fee);
-            let escrow = money::escrow(&self.genesis, &limit, fee.as_ref());
+            let escrow = money::escrow(&self.cx.genesis, &limit, fee.as_ref());
             note_funds(*self.accounts.key(offer.owner), fee, escrow + offer.activity().bond);
         }
         let claimant = hold.first_leg().claimant;
-        if let Some(taker) = self.taker_in(fill.fill).map(|order| &self.core.takers[&order]) {
-            let escrow = self.stake_of(&taker.open.legs, &taker.staked, &taker.fee);
+        if let Some(taker) = self.taker_in(fill.fill).map(|order| &self.takers[&order]) {
+            let escrow = self.cx.stake_of(&taker.open.legs, &taker.staked, &taker.fee);
             note_funds(claimant.owner, taker.fee, escrow.unwrap_or(Atoms::MAX));
             if !taker.answered {
                 note(Subject::Order(claimant.order), 0);
@@ -88,19 +130,20 @@ impl Exchange {
     /// Whom the fill may pay here: the claimants of our offers, and the makers of those we claim.
     fn note_payees(&self, fill: &Undecided, hold: &Hold, note: &mut impl FnMut(Subject, Atoms)) {
         let cost = |Limit { market, price, lots, .. }| {
-            self.market(market).cost(self.half(market).0, price, lots).unwrap_or(Atoms::MAX)
+            self.cx.market(market).cost(self.cx.half(market).0, price, lots).unwrap_or(Atoms::MAX)
         };
         for (position, leg) in (0..).zip(&hold.open.legs) {
-            let (pays, maker) = (self.payer_of(&leg.limit) == self.group, self.maker_of(leg));
-            if !pays && maker != self.group {
+            let (pays, maker) =
+                (self.cx.payer_of(&leg.limit) == self.cx.group, self.cx.maker_of(leg));
+            if !pays && maker != self.cx.group {
                 continue;
             }
             let granted = fill.granted_by(maker);
-            if granted.is_none() && !fill.may_commit_unheard(self.core.now) {
+            if granted.is_none() && !fill.may_commit_unheard(self.cx.now) {
                 continue;
             }
             // A book's reading also leads to the market's trades, which its base group lists.
-            if self.half(leg.limit.market).0 == Side::Sell {
+            if self.cx.half(leg.limit.market).0 == Side::Sell {
                 note(Subject::Book(leg.limit.market), 0);
             }
             let Some(granted) = granted else {

@@ -174,6 +174,19 @@ fn every_promise_holds_in_random_runs() {
 }
 
 #[test]
+fn no_seed_of_a_table_reaches_a_record_or_a_checkpoint() {
+    for seed in 0..3 {
+        let [one, other] = [1, 2].map(|tables| {
+            seed_tables(tables);
+            let groups = std::mem::take(&mut run(seed, Rules::NEWEST, false).groups);
+            let results = groups.into_iter().map(|it| (it.records, Vec::from_iter(it.exchange.snapshot())));
+            results.collect::<Vec<_>>()
+        });
+        assert!(one == other, "seed {seed}");
+    }
+}
+
+#[test]
 fn every_promise_holds_through_upgrades_of_busy_ledgers() {
     for_each_seed("0..12", |seed| drop(run(seed, Rules(1 + (seed / 2 % 2) as u8), true)));
 }

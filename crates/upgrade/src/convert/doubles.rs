@@ -31,8 +31,6 @@ pub fn untangled(old: &Exchange) -> Core {
         requests.retain(|request| !request.actions.is_empty());
         !requests.is_empty()
     });
-    let requests = core.waits.requests.values().flatten();
-    core.waits.held = requests.map(|it| it.signed.request.actions.len()).sum();
     Core { waiting: kept, ..core }
 }
 

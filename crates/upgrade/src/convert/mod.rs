@@ -28,11 +28,7 @@ pub fn ledger(origin: &Origin, old: &Old, height: Height) -> Exchange {
         return Exchange::new(origin);
     }
     let core = doubles::untangled(old);
-    let head = fields![
-        in_flight::core(old, &core),
-        engine::state(old.engine.state(), origin.group),
-        old.offers.freeze().1
-    ];
+    let head = in_flight::head(old, &core, engine::state(old.engine.state(), origin.group));
     let chunks =
         whole(Section::Head, Some(head)).chain(tables::all(old, &core, height.saturating_sub(1)));
     Exchange::restore(origin, &chunks.collect::<Vec<_>>()).expect("the layouts are the live ones")

@@ -33,6 +33,10 @@ impl Tested {
         self.0.live_mut().into_iter().for_each(|exchange| exchange.set_room(room));
     }
 
+    pub fn assert_sound(&self) {
+        self.0.live().into_iter().for_each(Exchange::assert_sound);
+    }
+
     pub fn next_timer(&self) -> Option<Millis> {
         self.0.next_timer()
     }

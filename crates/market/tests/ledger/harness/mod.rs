@@ -288,6 +288,7 @@ impl Group {
     }
 
     pub fn renew_twin(&mut self) {
+        self.exchange.assert_sound();
         let chunks: Vec<_> = self.exchange.snapshot().collect();
         if let Some(twin) = &self.twin {
             assert!(twin.snapshot().eq(chunks.iter().cloned()), "a restored ledger has drifted");

@@ -1,13 +1,16 @@
 //! Certified reads (R3), and the uncertified hints that a peer may take from its own copy.
 
+mod waiting;
+
+use crate::actions::names::Name;
 use crate::book::offer::Slot;
-use crate::state::Exchange;
-use crate::state::names::Name;
+use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_commit::Engine;
+use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
     Account, Action, Balance, FillId, Holding, MarketId, OrderDetail, Output, Query, Read, Reading,
-    Record, Request, TimeInForce, Which, limits::MAX_PAGE,
+    Record, Request, TimeInForce, Which,
 };
 use serde::Serialize;
 
@@ -27,18 +30,18 @@ impl Exchange {
     /// Answers a read now. The answer is provisional if it leaves out fills that are `in_doubt`.
     pub(crate) fn read(&mut self, read: &Read, in_doubt: Vec<FillId>, out: &mut Output) {
         let is_too_long = matches!(&read.query, Query::Balances(all) | Query::Holdings(all) if all.len() > MAX_PAGE as usize);
-        if read.id.group != self.group || is_too_long {
+        if read.id.group != self.cx.group || is_too_long {
             return;
         }
         let reading = match &read.query {
-            Query::Handovers(known) if known.len() > 2 * self.genesis.assets.len() => return,
-            Query::Handovers(known) => self.core.members.read_handovers(known),
+            Query::Handovers(known) if known.len() > 2 * self.cx.genesis.assets.len() => return,
+            Query::Handovers(known) => self.members.read_handovers(known),
             Query::Header(height) => {
-                return self.core.members.inquiries.ask(read.id, *height, out.time());
+                return self.members.inquiries.ask(read.id, *height, out.time());
             }
             Query::Health => Reading::Health {
-                open_fills: self.engine.open_fills() as u64,
-                in_doubt: self.engine.in_doubt().into_iter().take(MAX_PAGE as usize).collect(),
+                open_fills: self.cx.engine.open_fills() as u64,
+                in_doubt: self.cx.engine.in_doubt().into_iter().take(MAX_PAGE as usize).collect(),
                 resting_offers: self.offers.len().into(),
             },
             Query::Balances(all) => {
@@ -48,26 +51,28 @@ impl Exchange {
                 Reading::Holdings(all.iter().map(|a| self.holding(a)).collect())
             }
             Query::Locks => {
-                let committee = self.core.members.succession.committee(&self.genesis, self.group);
-                Reading::Locks(self.core.sealing.locks(committee).map(|signed| signed.locks))
+                let committee = self.members.succession.committee(&self.cx.genesis, self.cx.group);
+                Reading::Locks(self.sealing.locks(committee).map(|signed| signed.locks))
             }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
                 let page = self.orders(owner, &Which::Page { after: *after, limit: *limit });
-                let view = |slot| self.offers[slot].view(self.group);
+                let view = |slot| self.offers[slot].view(self.cx.group);
                 Reading::OpenOrders(page.into_iter().map(view).collect())
             }
             Query::Keys(owner) => {
                 let settings = self.accounts.find(owner).and_then(|at| self.accounts.settings(at));
                 Reading::Keys(settings.map(|settings| settings.keys.clone()).unwrap_or_default())
             }
-            Query::ViewingKeys(owner) => {
-                Reading::Keys(self.settings(owner).map(|it| it.viewers.clone()).unwrap_or_default())
-            }
+            Query::ViewingKeys(owner) => Reading::Keys(
+                self.accounts.settings_of(owner).map(|it| it.viewers.clone()).unwrap_or_default(),
+            ),
             Query::Orders { owner, which } => Reading::Orders(
                 self.orders(owner, which).into_iter().map(|s| self.detail(s)).collect(),
             ),
-            Query::Book { market, after, levels } => self.read_book(*market, *after, *levels, out),
+            Query::Book { market, after, levels } => {
+                self.feeds.read_book(&self.cx, &mut self.offers, *market, *after, *levels, out)
+            }
         };
         let (id, query) = (read.id, read.query.clone());
         out.push_passing(match in_doubt.is_empty() {
@@ -86,10 +91,10 @@ impl Exchange {
                     .map(|(_, slot, _)| slot)
                     .collect();
             }
-            Which::Id(order) => self.slot_of(order),
+            Which::Id(order) => self.offers.slot_of(order),
             Which::Named { signer, client_id } => {
                 let name = Name::new(&Request::namer_of(owner, signer.as_ref()), client_id);
-                self.memory.names.open(&name).and_then(|named| self.offers.find(&named.key))
+                self.actions.names.open(&name).and_then(|named| self.offers.find(&named.key))
             }
         };
         one.into_iter().filter(|slot| self.offers[*slot].owner == number).collect()
@@ -98,12 +103,12 @@ impl Exchange {
     fn detail(&self, slot: Slot) -> OrderDetail {
         let offer = &self.offers[slot];
         OrderDetail {
-            open: offer.view(self.group),
+            open: offer.view(self.cx.group),
             post_only: offer.flags.is_post_only(),
             fee: offer.activity().fee,
             placed_at: offer.escrowed_at,
             counted: offer.activity().counted,
-            client_id: self.memory.names.of(&offer.key).and_then(|named| named.text.parse().ok()),
+            client_id: self.actions.names.of(&offer.key).and_then(|named| named.text.parse().ok()),
         }
     }
 
@@ -119,12 +124,12 @@ impl Exchange {
 
     /// This group's replacements under way, and the other groups' handovers.
     pub fn members(&self) -> &crate::Members {
-        &self.core.members
+        &self.members
     }
 
     /// The fills that this group has had to appeal, ascending.
     pub fn fills_in_doubt(&self) -> Vec<FillId> {
-        self.engine.in_doubt()
+        self.cx.engine.in_doubt()
     }
 
     /// How many prices this group's half of a known market lists.
@@ -134,14 +139,14 @@ impl Exchange {
 
     /// The streams and fills of this group.
     pub fn engine(&self) -> &Engine {
-        &self.engine
+        &self.cx.engine
     }
 
     /// Whether `request` would probably go on to wait for another group.
     pub fn would_claim(&self, request: &Request) -> bool {
         request.actions.iter().any(|(_, action)| match action {
             Action::Place(order) => match order.tif {
-                TimeInForce::Gtc | TimeInForce::PostOnly => self.crosses(&order.limit),
+                TimeInForce::Gtc | TimeInForce::PostOnly => self.tops.crosses(&order.limit),
                 TimeInForce::Ioc | TimeInForce::Fok => true,
             },
             other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
@@ -153,9 +158,10 @@ impl Exchange {
         Counts {
             accounts: self.accounts.len().into(),
             open_orders: self.offers.len().into(),
-            queued_claims: self.core.holds.values().filter(|hold| hold.owes_grant).count() as u64,
-            remembered_actions: self.memory.prompt.len() + self.memory.late.len(),
-            open_fills: self.engine.open_fills() as u64,
+            queued_claims: self.claims.holds().values().filter(|hold| hold.owes_grant).count()
+                as u64,
+            remembered_actions: self.actions.remembered(),
+            open_fills: self.cx.engine.open_fills() as u64,
         }
     }
 }

@@ -3,53 +3,59 @@
 //! A sweep in line holds no offer and waits only for earlier ones, so it is in no cycle. The line
 //! saves messages and decides nothing: a sweep that has waited for too long goes on regardless.
 
-use crate::state::{Exchange, Timer, Turn};
+use crate::claims::rivals::Turn;
+use crate::claims::{Claims, Desk};
+use crate::waits::{ForEnd, Timer};
+use harbourline_types::limits::MAX_NAMED_OFFERS;
 use harbourline_types::{
     ActionId, FillId, FillKind, Filled, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason,
-    limits::MAX_NAMED_OFFERS,
 };
 
 /// The later fills among which the home looks for a race's losers. Any others wait for their answer.
 const MAX_LOSERS: usize = 4096;
 
-impl Exchange {
+impl Claims {
     /// Why the claim can never be granted, if its makers have told as much.
-    pub(crate) fn doom(&self, open: &Open) -> Option<Reason> {
+    pub fn doom(&self, open: &Open) -> Option<Reason> {
         let least = |leg: &Leg| if open.kind == FillKind::Partial { 1 } else { leg.limit.lots };
-        self.core.rivals.sizes.doom(&open.legs, least)
+        self.rivals.sizes.doom(&open.legs, least)
     }
+}
 
+impl Desk<'_> {
     /// Whether `order` may open a fill now. If not, it has a timer. It keeps its turn through its
     /// retries.
-    pub(crate) fn has_turn(&mut self, order: ActionId, open: &Open) -> bool {
-        if !self.is_spanning(open) {
+    pub fn has_turn(&mut self, order: ActionId, open: &Open) -> bool {
+        if !self.cx.is_spanning(open) {
             return true;
         }
-        let (now, rivals) = (self.core.now, &mut self.core.rivals);
+        let (now, rivals) = (self.cx.now, &mut self.claims.rivals);
         match rivals.turns.get(&order) {
             Some(Turn::Claims { .. }) => return true,
             Some(Turn::Waits { .. }) => {}
             None => rivals.join(order, &open.legs),
         }
-        let until = open.legs[0].escrowed_at.saturating_add(self.genesis.timings.claim_wait_ms);
+        let until = open.legs[0].escrowed_at.saturating_add(self.cx.genesis.timings.claim_wait_ms);
         let waits = now < until && rivals.wait_for_rivals(order, &open.legs);
         rivals
             .turns
             .insert(order, if waits { Turn::Waits { until } } else { Turn::Claims { since: now } });
-        self.core.timers.extend(waits.then_some((until, Timer::Retry(order))));
+        if waits {
+            self.cx.waits.set_timer(until, Timer::Retry(order));
+        }
         !waits
     }
 
     /// Takes a sweep out of line. Gives the longest that it kept one waiting which may yet fill.
-    pub(crate) fn leave_line(&mut self, order: &ActionId, open: &Open) -> Millis {
-        let Some(turn) = self.core.rivals.turns.remove(order) else { return 0 };
+    pub fn leave_line(&mut self, order: &ActionId, open: &Open) -> Millis {
+        let Some(turn) = self.claims.rivals.turns.remove(order) else { return 0 };
         let mut kept = 0;
-        for next in self.core.rivals.leave(order, &open.legs) {
+        for next in self.claims.rivals.leave(order, &open.legs) {
             if self.wake_sweep(next)
-                && let (Turn::Claims { since }, theirs) = (turn, &self.core.takers[&next].open)
-                && self.doom(theirs).is_none()
+                && let (Turn::Claims { since }, theirs) = (turn, &self.takers[&next].open)
+                && self.claims.doom(theirs).is_none()
             {
-                kept = kept.max(self.core.now - since.max(theirs.legs[0].escrowed_at));
+                kept = kept.max(self.cx.now - since.max(theirs.legs[0].escrowed_at));
             }
         }
         kept
@@ -57,52 +63,53 @@ impl Exchange {
 
     /// Has a sweep look again in this commit, and says whether it was waiting.
     fn wake_sweep(&mut self, sweep: ActionId) -> bool {
-        let now = self.core.now;
-        let Some(Turn::Waits { until }) = self.core.rivals.turns.get_mut(&sweep) else {
+        let now = self.cx.now;
+        let Some(Turn::Waits { until }) = self.claims.rivals.turns.get_mut(&sweep) else {
             return false;
         };
         if *until > now {
-            self.core.timers.remove(&(std::mem::replace(until, now), Timer::Retry(sweep)));
-            self.core.timers.insert((now, Timer::Retry(sweep)));
+            self.cx.waits.clear_timer(std::mem::replace(until, now), Timer::Retry(sweep));
+            self.cx.waits.set_timer(now, Timer::Retry(sweep));
         }
         true
     }
 
     /// A stop or a cancel ends a sweep in line at once.
-    pub(crate) fn wake_ended_sweeps(&mut self) {
-        if self.core.purges.is_empty() && self.core.watchers.is_empty() {
+    pub fn wake_ended_sweeps(&mut self) {
+        if self.purges.is_empty() && !self.cx.waits.has_any::<ForEnd>() {
             return;
         }
-        let is_ended = |id: &&ActionId| self.is_stopped(id) || self.core.watchers.contains_key(id);
-        for sweep in self.core.rivals.turns.keys().filter(is_ended).copied().collect::<Vec<_>>() {
+        let is_ended =
+            |id: &&ActionId| self.purges.stop(self.takers, id) || self.cx.waits.has(ForEnd(**id));
+        for sweep in self.claims.rivals.turns.keys().filter(is_ended).copied().collect::<Vec<_>>() {
             self.wake_sweep(sweep);
         }
     }
 
     fn learn_size(&mut self, offer: ActionId, lots: Lots) -> Lots {
-        for sweep in self.core.rivals.waiting_for(&offer) {
+        for sweep in self.claims.rivals.waiting_for(&offer) {
             self.wake_sweep(sweep);
         }
-        self.core.rivals.sizes.learn(self.core.now, offer, lots)
+        self.claims.rivals.sizes.learn(self.cx.now, offer, lots)
     }
 
     /// Takes a maker group's word on its own offers.
-    pub(crate) fn take_sizes(
+    pub(super) fn take_sizes(
         &mut self,
         from: GroupId,
         fill: FillId,
         note: &Note,
         out: &mut Output,
     ) {
-        let is_sure = note.counting_from.is_none_or(|first| self.engine.were_in_time(first));
+        let is_sure = note.counting_from.is_none_or(|first| self.cx.engine.were_in_time(first));
         if !is_sure {
             return;
         }
         let theirs = note.left.iter().take(MAX_NAMED_OFFERS).filter(|(id, _)| id.group == from);
         for &(offer, lots) in theirs {
-            let was_gone = self.core.rivals.sizes.of(&offer) == Some(0);
+            let was_gone = self.claims.rivals.sizes.of(&offer) == Some(0);
             let lots = self.learn_size(offer, lots);
-            let hold = self.hold_mut(fill);
+            let hold = self.claims.hold_mut(fill);
             if note.counting_from.is_none() {
                 let room = hold.noted.left.len() < MAX_NAMED_OFFERS;
                 hold.noted.left.extend(room.then_some((offer, lots)));
@@ -113,8 +120,8 @@ impl Exchange {
     }
 
     /// A sweep has its certificate, so what it takes comes off the sizes that it met.
-    pub(crate) fn use_up_sizes(&mut self, filled: &Filled) {
-        let hold = self.core.holds.get_mut(&filled.terms.fill);
+    pub fn use_up_sizes(&mut self, filled: &Filled) {
+        let hold = self.claims.holds.get_mut(&filled.terms.fill);
         for (offer, lots) in hold.map(|it| std::mem::take(&mut it.noted.left)).unwrap_or_default() {
             let trades = filled.terms.trades.iter().filter(|trade| trade.offer.order == offer);
             self.learn_size(offer, trades.fold(lots, |left, it| left.saturating_sub(it.lots)));
@@ -123,13 +130,13 @@ impl Exchange {
 
     /// Refuses the takes from `first` on that name an offer of which nothing can come back (C9).
     fn end_race(&mut self, first: FillId, offer: ActionId, out: &mut Output) {
-        let later = self.core.holds.range(first..).take(MAX_LOSERS);
+        let later = self.claims.holds.range(first..).take(MAX_LOSERS);
         let losers = later.filter(|(fill, hold)| {
             let is_take = hold.open.kind == FillKind::Partial && hold.first_leg().offers == [offer];
-            fill.home == self.group && is_take
+            fill.home == self.cx.group && is_take
         });
         for fill in losers.map(|(fill, _)| *fill).collect::<Vec<_>>() {
-            self.engine.presume_refused(fill, Reason::OfferGone, out);
+            self.cx.engine.presume_refused(fill, Reason::OfferGone, out);
         }
     }
 }

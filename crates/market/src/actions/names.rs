@@ -1,9 +1,11 @@
 //! Which action holds each client id (O9).
 
-use crate::state::Ended;
+use crate::actions::Ended;
+use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
 use crate::tables::{Expiring, Index, Key, Keyed, Paged};
+use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Account, Action, ClientId, Digest, Millis, codec};
+use harbourline_types::{Account, Action, Bytes, ClientId, Digest, Millis, codec};
 use serde::{Deserialize, Serialize};
 
 /// How long an action keeps its client id once it is over.
@@ -84,18 +86,14 @@ pub struct Names {
     by_name: Index<32>,
     by_key: Index<32>,
     /// Those that are over, by their terms. A lookup tries every bucket, so each table has few.
-    pub lapsing: Expiring<Lapsing, 8192>,
-    pub orders: Expiring<Lapsing, { 1 << 24 }>,
+    lapsing: Expiring<Lapsing, 8192>,
+    orders: Expiring<Lapsing, { 1 << 24 }>,
     pub transfers: Expiring<Lapsing, { Millis::MAX }>,
     /// When an order's id was last given only a minute, for want of room.
     pub cut_short_at: Option<Millis>,
 }
 
 impl Names {
-    pub fn freeze(&self) -> Paged<Named> {
-        self.open.clone()
-    }
-
     pub fn insert(&mut self, named: Named) {
         self.by_name.insert(&named.name, self.open.len());
         self.by_key.insert(&named.key, self.open.len());
@@ -161,6 +159,27 @@ impl Names {
                 Term::Day => self.orders.put(now, over),
                 Term::Ever => self.transfers.put(now, over),
             }
+        }
+    }
+}
+
+impl Names {
+    pub(super) fn save(&self) -> impl Iterator<Item = Bytes> + use<> {
+        table(Section::Named, self.open.clone().into_cells())
+            .chain(buckets(Section::Lapsing, self.lapsing.freeze()))
+            .chain(buckets(Section::OrderIds, self.orders.freeze()))
+            .chain(buckets(Section::TransferIds, self.transfers.freeze()))
+            .chain(whole(Section::CutShort, self.cut_short_at))
+    }
+
+    pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
+        match section {
+            Section::Named => read_rows(bytes, |named| self.insert(named)),
+            Section::Lapsing(at) => read_bucket(bytes, at, &mut self.lapsing),
+            Section::OrderIds(at) => read_bucket(bytes, at, &mut self.orders),
+            Section::TransferIds(at) => read_bucket(bytes, at, &mut self.transfers),
+            Section::CutShort => codec::decode(bytes).map(|at| self.cut_short_at = Some(at)),
+            _ => Ok(()),
         }
     }
 }

@@ -1,0 +1,59 @@
+//! No commit makes or loses an atom, or locks one that nothing stands for (I1, I2).
+
+use crate::accounts::{AccountNo, Accounts, Holder};
+use crate::context::Context;
+use harbourline_types::{Atoms, Balance};
+use std::collections::BTreeMap;
+
+/// The accounts whose amounts this commit has moved, each with what it had before.
+#[derive(Default)]
+pub(super) struct Changed {
+    before: Vec<(AccountNo, Atoms, Atoms)>,
+    /// A bit for each account.
+    is_listed: Vec<u64>,
+    /// What the bonds have gained.
+    pub bonds: Atoms,
+}
+
+impl Changed {
+    pub fn note(&mut self, number: AccountNo, balance: &Balance) {
+        let (word, bit) = (number.0 as usize / 64, 1 << (number.0 % 64));
+        if self.is_listed.len() <= word {
+            self.is_listed.resize(word + 1, 0);
+        }
+        if self.is_listed[word] & bit == 0 {
+            self.is_listed[word] |= bit;
+            self.before.push((number, balance.free, balance.escrowed));
+        }
+    }
+}
+
+impl Accounts {
+    /// `owed` is what the escrow of orders has gained in this commit, by their own rows. Gains wrap.
+    pub fn assert_conserved(&mut self, owed: Atoms) {
+        let (mut free, mut escrowed): (Atoms, Atoms) = (0, 0);
+        while let Some((number, had_free, had_escrowed)) = self.changed.before.pop() {
+            self.changed.is_listed[number.0 as usize / 64] = 0;
+            let now = self.get(number).balance;
+            free = free.wrapping_add(now.free).wrapping_sub(had_free);
+            escrowed = escrowed.wrapping_add(now.escrowed).wrapping_sub(had_escrowed);
+        }
+        assert_eq!(free.wrapping_add(escrowed), 0, "a commit keeps the supply");
+        let owed = owed.wrapping_add(std::mem::take(&mut self.changed.bonds));
+        assert_eq!(escrowed, owed, "escrow is what orders and bonds stand for");
+    }
+
+    /// `owed` has the escrow of each account's orders, and how many of them rest.
+    pub fn assert_sound(&self, cx: &Context, mut owed: BTreeMap<AccountNo, (Atoms, u32)>) {
+        for (_, bonds) in self.bonds.freeze() {
+            bonds.iter().for_each(|(_, bond)| owed.entry(bond.owner).or_default().0 += bond.amount);
+        }
+        let mut total = self.directory.unused_total();
+        for (number, Holder { balance, open_orders, .. }) in self.table.iter() {
+            let owed = owed.remove(&AccountNo(number)).unwrap_or_default();
+            assert_eq!((balance.escrowed, *open_orders), owed, "account {number}");
+            total += balance.free + balance.escrowed;
+        }
+        assert_eq!(total, cx.genesis.assets[cx.group.index()].supply);
+    }
+}

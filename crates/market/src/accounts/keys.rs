@@ -1,0 +1,183 @@
+//! Who may act for an account: its trading keys, its stops and its dead man's switch (O5, O8).
+
+use crate::accounts::settings::{Change, Settings, SwitchSet};
+use crate::accounts::stops::{Serial, Signing};
+use crate::accounts::{AccountNo, Accounts};
+use crate::actions::Verdict;
+use crate::bounds::MAX_KEYS;
+use crate::context::Context;
+use harbourline_types::{
+    Account, Action, Height, MarketId, Millis, Output, Party, PublicKey, Reason, Record, Request,
+};
+
+impl Accounts {
+    pub fn settings_of(&self, account: &Account) -> Option<&Settings> {
+        self.settings(self.find(account)?)
+    }
+
+    /// Checks that the request's signer may do `action` for the owner. A trading key may neither
+    /// transfer nor change keys.
+    pub fn authorise(&self, request: &Request, action: &Action) -> Verdict {
+        let Some(signer) = request.signer.filter(|signer| *signer != request.owner) else {
+            return Ok(());
+        };
+        let may = match action {
+            Action::Transfer { .. } | Action::GrantKey { .. } | Action::RevokeKey { .. } => false,
+            Action::GrantViewingKey { .. } => false,
+            _ => self.settings_of(&request.owner).is_some_and(|s| s.keys.contains(&signer)),
+        };
+        if may { Ok(()) } else { Err(Reason::NotAuthorised) }
+    }
+
+    /// Refuses an account or a key that nobody can sign for.
+    pub fn check_usable(&mut self, key: Option<&Account>) -> Verdict {
+        match key {
+            Some(key) if !self.usable.contains(key) => Err(Reason::UnusableAccount),
+            _ => Ok(()),
+        }
+    }
+
+    /// The owner's key signs whatever the ledger says, so it can be neither granted nor revoked.
+    pub fn check_trading_key(&self, party: Party, key: &PublicKey) -> Verdict {
+        if *key == party.owner { Err(Reason::Malformed) } else { Ok(()) }
+    }
+
+    fn note_change(&mut self, cx: &Context, account: AccountNo, change: Change) {
+        let (now, is_backed) = (cx.now, self.is_backed(cx, self.key(account)));
+        self.settings_mut(account).note_change(change, now, is_backed);
+    }
+
+    /// Whether `key` may be granted, to trade or only to view. If so, whether that is news, and whether
+    /// it makes one key more.
+    pub fn check_grant(
+        &self,
+        cx: &Context,
+        owner: &Account,
+        (key, may_trade): (&PublicKey, bool),
+        signed: Signing,
+    ) -> Result<(bool, bool), Reason> {
+        let none = Settings::default();
+        let known = self.settings_of(owner).unwrap_or(&none);
+        let (trades, is_added) = (known.keys.contains(key), !known.has_granted(key));
+        let is_new = is_added || may_trade && !trades;
+        let of_its_kind = if may_trade { &known.keys } else { &known.viewers };
+        let is_remembered = !known.has_stale_changes(cx.now, cx.longest_validity());
+        if trades && !may_trade {
+            return Err(Reason::Malformed);
+        } else if is_new && is_remembered && known.bars_grant(key, signed) {
+            return Err(Reason::Superseded);
+        } else if is_new && of_its_kind.len() >= MAX_KEYS {
+            return Err(Reason::TooManyOpen);
+        }
+        Ok((is_new, is_added))
+    }
+
+    /// Makes a grant that has been checked, and gives it as the owner's history notes it.
+    pub fn add_key(
+        &mut self,
+        cx: &Context,
+        account: AccountNo,
+        (key, may_trade): (&PublicKey, bool),
+        (is_new, is_added): (bool, bool),
+        signed: Signing,
+    ) -> Action {
+        self.settings_kept += u32::from(is_added);
+        let settings = self.settings_mut(account);
+        let action = if may_trade {
+            settings.viewers.retain(|viewer| viewer != key);
+            settings.keys.extend(is_new.then_some(*key));
+            Action::GrantKey { key: *key }
+        } else {
+            settings.viewers.extend(is_new.then_some(*key));
+            Action::GrantViewingKey { key: *key }
+        };
+        self.note_change(cx, account, Change { key: *key, by: signed.serial, revoked_at: 0 });
+        action
+    }
+
+    /// Says whether `key` had been granted.
+    pub fn remove_key(
+        &mut self,
+        cx: &Context,
+        account: AccountNo,
+        key: &PublicKey,
+        signed: Signing,
+        out: &Output,
+    ) -> Result<bool, Reason> {
+        let settings = self.settings_mut(account);
+        let was_granted = settings.has_granted(key);
+        if was_granted && settings.has_later_change(key, signed.serial) {
+            return Err(Reason::Superseded);
+        }
+        settings.keys.retain(|granted| granted != key);
+        settings.viewers.retain(|granted| granted != key);
+        self.settings_kept -= u32::from(was_granted);
+        self.note_change(
+            cx,
+            account,
+            Change { key: *key, by: signed.serial, revoked_at: out.height() },
+        );
+        Ok(was_granted)
+    }
+
+    /// Sets when the account's switch fires, if ever.
+    pub fn arm_switch(
+        &mut self,
+        cx: &Context,
+        account: AccountNo,
+        due: Option<Millis>,
+        request: &Request,
+        out: &Output,
+    ) -> Verdict {
+        let signed = Signing::of(request, cx.group, out.height());
+        let time = request.stamp.map_or(0, |stamp| stamp.time_seen_at(out.time()));
+        let new = SwitchSet { by: signed.serial, height: out.height(), time };
+        let settings = self.settings_mut(account);
+        if !settings.order_switch(due.is_some(), signed, new) {
+            return Err(Reason::Superseded);
+        }
+        if let Some(old) = std::mem::replace(&mut settings.switch, due) {
+            self.switches.remove(&(old, account));
+        }
+        self.switches.extend(due.map(|due| (due, account)));
+        Ok(())
+    }
+
+    /// When the next switch fires.
+    pub fn next_switch(&self) -> Option<Millis> {
+        self.switches.first().map(|(due, _)| *due)
+    }
+
+    /// Disarms a switch that is due, and gives its account.
+    pub fn pop_switch(&mut self, cx: &Context) -> Option<AccountNo> {
+        self.next_switch().filter(|due| *due <= cx.now)?;
+        let (_, account) = self.switches.pop_first()?;
+        self.settings_mut(account).switch = None;
+        Some(account)
+    }
+
+    pub fn note_stop(
+        &mut self,
+        at: (Millis, Height),
+        owner: Account,
+        market: Option<MarketId>,
+        by: Serial,
+    ) {
+        self.stops.add(at, owner, market, by);
+    }
+
+    /// Refuses an order that may have been signed before a stop.
+    pub fn check_stops(&self, owner: &Account, order: &Action, signed: Signing) -> Verdict {
+        let is_in = |market| order.limits().any(|limit| limit.market == market);
+        if self.stops.bars(owner, signed, is_in) { Err(Reason::Stopped) } else { Ok(()) }
+    }
+
+    /// Puts an action that moved nothing in the history of its owner, if that has an account here.
+    /// For an owner with no funds, it must have changed a key (K9).
+    pub fn note(&self, party: Party, action: Action, changes_keys: bool, out: &mut Output) {
+        let Party { order: id, owner } = party;
+        if self.find(&owner).is_some() && (changes_keys || self.has_funds(&owner)) {
+            out.push(Record::Noted { id, owner, action: action.into() });
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The state as chunks of bytes, the same on every member (K3). Indexes are left out and rebuilt.
+
+use crate::accounts::Accounts;
+use crate::accounts::directory::Directory;
+use crate::actions::{Actions, SavedActions};
+use crate::book::offers::{Offers, SavedOffers, Stored};
+use crate::bounds::Room;
+use crate::claims::Claims;
+use crate::context::Context;
+use crate::exchange::{Exchange, Origin};
+use crate::feeds::Feeds;
+use crate::feeds::tops::Tops;
+use crate::members::Members;
+use crate::purges::Purges;
+use crate::tables::{Expiring, Keyed, Paged};
+use crate::takers::Takers;
+use crate::waits::{SavedWaits, Waits};
+use harbourline_commit::{Engine, State};
+use harbourline_seal::Sealing;
+use harbourline_types::codec::DecodeError;
+use harbourline_types::{Bytes, Millis, Rules, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A chunk ends with the first cell that takes it past this size.
+const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
+
+/// Starts a chunk, and says what the rest of it holds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Section {
+    /// The next bytes of the encoded [`Head`]. The sections of tables hold whole cells.
+    Head,
+    Accounts,
+    Offers,
+    Vacant,
+    Prompt(Millis),
+    Late(Millis),
+    Barred(Millis),
+    Named,
+    Lapsing(Millis),
+    Stops(Millis),
+    Bonds(Millis),
+    OrderIds(Millis),
+    TransferIds(Millis),
+    CutShort,
+    Listed(Millis),
+    Pools(Millis),
+}
+
+/// The chunks of a section that holds one value.
+pub fn whole(section: Section, value: Option<impl Serialize>) -> impl Iterator<Item = Bytes> {
+    value.into_iter().flat_map(move |value| {
+        let chunk = |part: &[u8]| Bytes::from([&codec::encode(&section), part].concat());
+        codec::encode(&value).chunks(CHUNK_BYTES).map(chunk).collect::<Vec<_>>()
+    })
+}
+
+/// The chunks of a section that holds cells.
+pub fn table<T: Serialize>(
+    section: Section,
+    mut cells: impl ExactSizeIterator<Item = Option<T>>,
+) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || {
+        let room = cells.len().saturating_mul(size_of::<T>()).min(1 << 20);
+        let mut chunk =
+            (room > 0).then(|| codec::encode_onto(&section, Vec::with_capacity(room)))?;
+        while chunk.len() < CHUNK_BYTES
+            && let Some(cell) = cells.next()
+        {
+            chunk = codec::encode_onto(&cell, chunk);
+        }
+        Some(chunk.into())
+    })
+}
+
+pub(crate) fn buckets<T: Clone + Serialize>(
+    section: fn(Millis) -> Section,
+    buckets: Vec<(Millis, Paged<T>)>,
+) -> impl Iterator<Item = Bytes> {
+    buckets.into_iter().flat_map(move |(time, entries)| table(section(time), entries.into_cells()))
+}
+
+fn read_cells<T: DeserializeOwned>(
+    mut bytes: &[u8],
+    mut take: impl FnMut(Option<T>),
+) -> Result<(), DecodeError> {
+    while !bytes.is_empty() {
+        let (cell, rest) = postcard::take_from_bytes(bytes)?;
+        take(cell);
+        bytes = rest;
+    }
+    Ok(())
+}
+
+pub(crate) fn read_table<T>(bytes: &[u8], table: &mut Paged<T>) -> Result<(), DecodeError>
+where
+    T: Clone + DeserializeOwned,
+{
+    read_cells(bytes, |cell| _ = table.push(cell))
+}
+
+pub(crate) fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
+    bytes: &[u8],
+    time: Millis,
+    into: &mut Expiring<T, SPAN>,
+) -> Result<(), DecodeError> {
+    let mut are_new = true;
+    read_cells(bytes, |cell| are_new &= cell.is_none_or(|entry| into.insert_new(time, entry)))?;
+    are_new.then_some(()).ok_or(postcard::Error::DeserializeBadEncoding.into())
+}
+
+/// All but the large tables.
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    now: Millis,
+    rules: Rules,
+    engine: State,
+    waits: SavedWaits,
+    tidied: u32,
+    actions: SavedActions,
+    offers: SavedOffers,
+    takers: Takers,
+    purges: Purges,
+    claims: Claims,
+    tops: Tops,
+    feeds: Feeds,
+    members: Members,
+    sealing: Sealing,
+}
+
+pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
+    let (tidied, account_tables) = ledger.accounts.save();
+    let (actions, action_tables) = ledger.actions.save();
+    let (offers, offer_tables) = ledger.offers.save();
+    let head = Head {
+        now: ledger.cx.now,
+        rules: ledger.rules,
+        engine: ledger.cx.engine.state().clone(),
+        waits: ledger.cx.waits.save(),
+        tidied,
+        actions,
+        offers,
+        takers: ledger.takers.clone(),
+        purges: ledger.purges.clone(),
+        claims: ledger.claims.clone(),
+        tops: ledger.tops.clone(),
+        feeds: ledger.feeds.clone(),
+        members: ledger.members.clone(),
+        sealing: ledger.sealing.clone(),
+    };
+    Box::new(
+        whole(Section::Head, Some(head))
+            .chain(account_tables)
+            .chain(offer_tables)
+            .chain(action_tables),
+    )
+}
+
+/// A ledger that has yet to index its offers.
+pub(crate) struct Parts {
+    head: Head,
+    accounts: Accounts,
+    actions: Actions,
+    offers: Stored,
+}
+
+impl Parts {
+    /// The state at genesis.
+    pub fn new(origin: &Origin) -> Parts {
+        let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
+        let (head, actions, offers) = Default::default();
+        Parts { head, accounts, actions, offers }
+    }
+
+    pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
+        let (mut parts, mut head) = (Parts::new(origin), Vec::new());
+        for chunk in chunks {
+            let (section, bytes) = postcard::take_from_bytes(chunk)?;
+            if let Section::Head = section {
+                head.extend_from_slice(bytes);
+            }
+            parts.accounts.load(section, bytes)?;
+            parts.actions.load(section, bytes)?;
+            parts.offers.load(section, bytes)?;
+        }
+        parts.head = codec::decode(&head)?;
+        let is_sound = parts.offers.can_be_indexed(&origin.genesis, &parts.head.offers);
+        is_sound.then_some(parts).ok_or(postcard::Error::DeserializeBadEncoding.into())
+    }
+
+    pub fn assemble(self, origin: &Origin) -> Exchange {
+        let (Parts { head, accounts, actions, offers }, Origin { genesis, group, .. }) =
+            (self, origin);
+        let cx = Context {
+            genesis: genesis.clone(),
+            group: *group,
+            room: Room::of(genesis),
+            now: head.now,
+            engine: Engine::restore(genesis.clone(), *group, head.engine),
+            waits: Waits::restore(head.waits),
+        };
+        Exchange {
+            accounts: accounts.restored(head.tidied),
+            actions: actions.restored(head.actions),
+            offers: Offers::new(&cx, offers, head.offers),
+            takers: head.takers,
+            purges: head.purges,
+            claims: head.claims,
+            tops: head.tops,
+            feeds: head.feeds,
+            members: head.members,
+            sealing: head.sealing,
+            rules: head.rules,
+            exposures: None,
+            cx,
+        }
+    }
+}
+
+/// Takes the cells of a table that has no empty one.
+pub(crate) fn read_rows<T: DeserializeOwned>(
+    bytes: &[u8],
+    mut take: impl FnMut(T),
+) -> Result<(), DecodeError> {
+    read_cells(bytes, |cell| cell.into_iter().for_each(&mut take))
+}

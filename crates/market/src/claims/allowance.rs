@@ -1,0 +1,51 @@
+//! A claim's work is the offers that it visits. No trader may use up a commit, and claims still
+//! have their answers in the order in which they came (B2).
+
+use crate::bounds::{
+    CLAIM_WORK_PER_COMMIT, LEAST_OFFERS, LONG_CLAIM_WORK_PER_COMMIT, SPENT_OFFERS,
+};
+use crate::claims::Desk;
+use crate::claims::hold::Hold;
+use crate::claims::plan::{Decision, Reach};
+use crate::tables::Lookup;
+use harbourline_types::limits::MAX_TRADES;
+use harbourline_types::{Account, Reason};
+
+/// The offers that this commit's claims have visited.
+#[derive(Clone, Debug, Default)]
+pub struct ClaimWork {
+    pub all: usize,
+    /// Those past each claim's first few.
+    pub long: usize,
+    pub by_owner: Lookup<Account, usize>,
+}
+
+impl Desk<'_> {
+    /// How many offers a claim may use now, and what becomes of it if it needs more.
+    pub(super) fn reach(&self, hold: &Hold) -> Reach {
+        let whole = Reach { offers: MAX_TRADES, past_it: Decision::Refuse(Reason::TooManyOffers) };
+        let work = &self.claims.work;
+        if work.all == 0 {
+            return whole;
+        }
+        let market = self.cx.made_here(&hold.open).next().unwrap_or(hold.first_leg()).limit.market;
+        let own = work.by_owner.get(&hold.first_leg().claimant.owner).copied().unwrap_or(0);
+        let (waits, dies) = (Decision::Defer(market), Decision::Refuse(Reason::Contended));
+        if work.all >= CLAIM_WORK_PER_COMMIT {
+            Reach { offers: 0, past_it: waits }
+        } else if own > 0 && work.long < LONG_CLAIM_WORK_PER_COMMIT || own >= MAX_TRADES {
+            Reach { offers: MAX_TRADES.saturating_sub(own).max(SPENT_OFFERS), past_it: dies }
+        } else if work.long >= LONG_CLAIM_WORK_PER_COMMIT {
+            Reach { offers: LEAST_OFFERS, past_it: waits }
+        } else {
+            whole
+        }
+    }
+
+    pub(super) fn charge_claim(&mut self, owner: Account, offers: usize) {
+        let (work, offers) = (&mut self.claims.work, offers.max(1));
+        work.all += offers;
+        work.long += offers.saturating_sub(LEAST_OFFERS);
+        *work.by_owner.enter(owner) += offers;
+    }
+}

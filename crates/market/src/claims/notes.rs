@@ -1,0 +1,42 @@
+//! What a maker group tells a claim's home besides its trades (O10, C8).
+
+use crate::claims::{Claims, Desk};
+use crate::takers::{Takers, list_own_offers};
+use harbourline_types::{FillId, FillKind, GroupId, Note, Output};
+
+impl Desk<'_> {
+    /// Tells a claim's home what its trades will not show.
+    pub(super) fn send_note(&mut self, fill: FillId, note: Note, out: &mut Output) {
+        let is_match = self.claims.holds[&fill].open.kind == FillKind::Match;
+        if note == Note::default() || is_match {
+        } else if fill.home == self.cx.group {
+            self.take_note(self.cx.group, fill, note, out);
+        } else {
+            self.cx.engine.send_note(fill, note, out);
+        }
+    }
+
+    /// A group may speak only of its own offers, and only if it makes a leg of the fill.
+    pub fn take_note(&mut self, from: GroupId, fill: FillId, note: Note, out: &mut Output) {
+        let hold = self.claims.holds.get(&fill).filter(|_| fill.home == self.cx.group);
+        if hold.is_some_and(|hold| hold.open.legs.iter().any(|leg| self.cx.maker_of(leg) == from)) {
+            self.take_sizes(from, fill, &note, out);
+            let noted = &mut self.claims.hold_mut(fill).noted;
+            noted.more |= note.more;
+            list_own_offers(
+                &mut noted.own_offers,
+                note.own_offers.into_iter().filter(|id| id.group == from),
+            );
+        }
+    }
+}
+
+impl Claims {
+    /// Counts the own offers that gave way to `fill` among its order's effects.
+    pub fn credit_own_offers(&mut self, takers: &mut Takers, fill: FillId) {
+        if let Some(hold) = self.holds.get_mut(&fill).filter(|it| !it.noted.own_offers.is_empty()) {
+            let own_offers = std::mem::take(&mut hold.noted.own_offers);
+            takers.add_own_offers(&hold.first_leg().claimant.order, own_offers);
+        }
+    }
+}

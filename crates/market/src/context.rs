@@ -1,0 +1,136 @@
+//! What every part of the ledger works within: its network, the time, the streams to other groups,
+//! and the list of what waits.
+
+use crate::accounts::stops::Signing;
+use crate::actions::Verdict;
+use crate::bounds::Room;
+use crate::money;
+use crate::waits::Waits;
+use harbourline_commit::Engine;
+use harbourline_types::{
+    Action, ActionId, Atoms, Fee, Genesis, GroupId, Input, Leg, Limit, Lots, Market, MarketId,
+    Millis, Open, Output, Party, Reason, Request, Side, participants,
+};
+use std::sync::Arc;
+
+/// The work of a request apart from its actions, or of a hint.
+const INPUT_WORK: usize = 2;
+
+pub struct Context {
+    pub genesis: Arc<Genesis>,
+    pub group: GroupId,
+    pub room: Room,
+    /// The time of the last commit.
+    pub now: Millis,
+    pub engine: Engine,
+    pub waits: Waits,
+}
+
+impl Context {
+    /// A market that has already been checked against the genesis file.
+    pub fn market(&self, market: MarketId) -> &Market {
+        crate::money::known(&self.genesis, market)
+    }
+
+    /// The side of this group's offers in one of its markets, and the group with the other half.
+    pub fn half(&self, market: MarketId) -> (Side, GroupId) {
+        let Market { base, quote, .. } = *self.market(market);
+        if base == self.group { (Side::Sell, quote) } else { (Side::Buy, base) }
+    }
+
+    /// Whether `market` exists and this group holds half of it.
+    pub fn serves(&self, market: MarketId) -> bool {
+        self.genesis.market(market).is_some_and(|m| m.base == self.group || m.quote == self.group)
+    }
+
+    /// The group that holds the escrow for a limit.
+    pub fn payer_of(&self, limit: &Limit) -> GroupId {
+        self.market(limit.market).paying_group(limit.side)
+    }
+
+    /// The group whose offers a leg claims.
+    pub fn maker_of(&self, leg: &Leg) -> GroupId {
+        self.market(leg.limit.market).paying_group(leg.limit.side.opposite())
+    }
+
+    /// The legs that claim this group's offers.
+    pub fn made_here<'a>(&'a self, open: &'a Open) -> impl Iterator<Item = &'a Leg> {
+        open.legs.iter().filter(|leg| self.maker_of(leg) == self.group)
+    }
+
+    /// Whether more than one group grants, so that the fill may wait in one while it holds offers
+    /// in another.
+    pub fn is_spanning(&self, open: &Open) -> bool {
+        open.legs.windows(2).any(|pair| self.maker_of(&pair[0]) != self.maker_of(&pair[1]))
+    }
+
+    /// The lots of each leg that this group pays for.
+    pub fn share(&self, legs: &[Leg]) -> Vec<Lots> {
+        let pays = |leg: &Leg| self.payer_of(&leg.limit) == self.group;
+        legs.iter().map(|leg| if pays(leg) { leg.limit.lots } else { 0 }).collect()
+    }
+
+    /// The escrow for so many lots of each checked leg; `None` if the sum overflows.
+    pub fn stake_of(&self, legs: &[Leg], lots: &[Lots], fee: &Option<Fee>) -> Option<Atoms> {
+        legs.iter().zip(lots).try_fold(0, |sum: Atoms, (leg, &lots)| {
+            sum.checked_add(money::escrow(
+                &self.genesis,
+                &Limit { lots, ..leg.limit },
+                fee.as_ref(),
+            ))
+        })
+    }
+
+    /// F6: whether a fill in this limit's market could open now.
+    pub fn can_claim(&self, limit: &Limit) -> Verdict {
+        self.engine.admits(self.half(limit.market).1, self.now)
+    }
+
+    /// A leg of an order that is escrowed now.
+    pub fn leg(&self, claimant: Party, limit: Limit, offers: Vec<ActionId>) -> Leg {
+        Leg { claimant, limit, offers, escrowed_at: self.now, post_only: false }
+    }
+
+    /// How long after it was signed a request may still be admitted.
+    pub fn longest_validity(&self) -> Millis {
+        self.genesis.timings.admit_window_ms.saturating_mul(2)
+    }
+
+    pub fn is_in_window(&self, admit_by: u64) -> bool {
+        let ahead = admit_by.checked_sub(self.now);
+        ahead.is_some_and(|ahead| ahead <= self.genesis.timings.admit_window_ms)
+    }
+
+    /// What `request` shows of when it was signed. One that could outlast the memory of a stop is refused.
+    pub fn signing(&self, request: &Request, out: &Output) -> Result<Signing, Reason> {
+        let stamp = request.stamp.ok_or(Reason::Unstamped)?;
+        if request.admit_by.saturating_sub(stamp.time) > self.longest_validity() {
+            return Err(Reason::Malformed);
+        }
+        Ok(Signing::of(request, self.group, out.height()))
+    }
+
+    /// The last time at which this group funds an attempt at another group's sweep.
+    pub fn fundable_until(&self, sweep: &ActionId) -> Millis {
+        sweep.admit_by.saturating_add(self.genesis.timings.retry_for_ms)
+    }
+
+    /// An action counts 1. A sweep's legs and named offers go to each of its groups.
+    pub fn work_of(&self, input: &Input) -> Option<usize> {
+        let of_action = |(_, action): &(u64, Action)| match action {
+            Action::Sweep { legs, .. } => {
+                let groups = participants(&self.genesis, legs.iter().map(|leg| leg.limit.market));
+                let size: usize = legs.iter().map(|leg| 1 + leg.offers.len() / 2).sum();
+                size * groups.map_or(1, |groups| groups.len())
+            }
+            _ => 1,
+        };
+        match input {
+            Input::Request { request, .. } => {
+                Some(INPUT_WORK + request.request.actions.iter().map(of_action).sum::<usize>())
+            }
+            Input::Match(_) => Some(INPUT_WORK),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The ledger's parts.
+
+use crate::accounts::Accounts;
+use crate::actions::Actions;
+use crate::book::offer::{Offer, Slot};
+use crate::book::offers::Offers;
+use crate::bounds::Room;
+use crate::claims::{Claims, Desk};
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::feeds::tops::Tops;
+use crate::members::Members;
+use crate::purges::Purges;
+use crate::settlement::Settlement;
+use crate::takers::Takers;
+use crate::waiting::exposure::Exposures;
+use harbourline_seal::Sealing;
+use harbourline_types::{Account, Genesis, GroupId, Opening, Party, PublicKey, Rules};
+use std::sync::Arc;
+
+/// What a group's ledger starts from.
+#[derive(Clone)]
+pub struct Origin {
+    pub genesis: Arc<Genesis>,
+    pub opening: Arc<Opening>,
+    pub group: GroupId,
+}
+
+/// One group's ledger: the balances in its asset, and the offers that give it. Each part keeps its
+/// own state, and the ledger's methods lead actions, fills and reads from part to part.
+pub struct Exchange {
+    pub(crate) cx: Context,
+    pub(crate) accounts: Accounts,
+    pub(crate) actions: Actions,
+    pub(crate) offers: Offers,
+    pub(crate) takers: Takers,
+    pub(crate) purges: Purges,
+    pub(crate) claims: Claims,
+    pub(crate) tops: Tops,
+    pub(crate) feeds: Feeds,
+    pub(crate) members: Members,
+    pub(crate) sealing: Sealing,
+    /// The rules of the last commit.
+    pub(crate) rules: Rules,
+    /// As of when this commit first wanted them.
+    pub(crate) exposures: Option<Exposures>,
+}
+
+impl Exchange {
+    /// Gives the ledger other room than its network's, for tests that fill it.
+    pub fn set_room(&mut self, room: Room) {
+        self.cx.room = room;
+    }
+
+    /// Whether `account` has granted `key`, to trade or only to view (A2).
+    pub fn has_granted(&self, account: &Account, key: &PublicKey) -> bool {
+        self.accounts.settings_of(account).is_some_and(|settings| settings.has_granted(key))
+    }
+
+    pub(crate) fn desk(&mut self) -> Desk<'_> {
+        let Exchange { cx, accounts, actions, offers, takers, purges, claims, tops, feeds, .. } =
+            self;
+        Desk { cx, claims, offers, tops, feeds, accounts, actions, takers, purges }
+    }
+
+    pub(crate) fn settlement(&mut self) -> Settlement<'_> {
+        let Exchange { cx, accounts, offers, takers, feeds, .. } = self;
+        Settlement { cx, accounts, offers, takers, tape: &mut feeds.tape }
+    }
+
+    pub(crate) fn party(&self, slot: Slot) -> Party {
+        self.offers.party(slot, &self.accounts)
+    }
+
+    pub(crate) fn is_live(&self, offer: &Offer) -> bool {
+        self.purges.is_live(&self.cx, offer)
+    }
+}

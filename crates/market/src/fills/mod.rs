@@ -1,0 +1,155 @@
+//! Acts on what the commit engine reports of fills, and goes on with the orders that they are for (F).
+
+mod claiming;
+
+use crate::book::offer::Slot;
+use crate::exchange::Exchange;
+use crate::tables::Mark;
+use harbourline_commit::Event;
+use harbourline_types::{
+    ActionId, CloseCause, FillId, FillKind, FillStage, Filled, GroupId, Output, Reason, Record,
+    RecordRef, participants,
+};
+
+impl Exchange {
+    pub(crate) fn take_event(&mut self, event: Event, out: &mut Output) {
+        match event {
+            Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
+            Event::GrantWanted { fill, open } => self.take_claim(fill, open, out),
+            Event::Certified(filled) => self.certify(filled, out),
+            Event::Settle { with, filled } => self.settle(with, filled, out),
+            Event::Release { fill, with, reason } => self.release(fill, with, reason, out),
+            Event::Ended { fill, aborted, held_ms } => self.end(fill, aborted, held_ms, out),
+            Event::Note { from, fill, note } => self.desk().take_note(from, fill, note, out),
+            Event::GiveWay { from, fill, legs } => self.give_way((from, fill), &legs, out),
+            Event::Top { market, price, .. } => {
+                self.tops.take_top(market, price);
+                self.offers.touch(market);
+            }
+            Event::TopWanted { market, height } => {
+                self.tops.want(market, height);
+                self.offers.touch(market);
+            }
+            Event::TopAnswered { market, height } => {
+                self.tops.question(market).answered = height;
+            }
+        }
+    }
+
+    /// The order whose escrow this group has staked on `fill`, unless it is one that rests.
+    pub(crate) fn taker_in(&self, fill: FillId) -> Option<ActionId> {
+        let order = self.claims.holds().get(&fill)?.first_leg().claimant.order;
+        self.takers.get(&order).is_some_and(|taker| taker.fill == Some(fill)).then_some(order)
+    }
+
+    /// The arriving gtc order for which this group opened `fill`.
+    fn arrival_in(&self, fill: FillId) -> Option<Slot> {
+        let hold = self.claims.holds().get(&fill)?;
+        let is_arrival = fill.home == self.cx.group && hold.open.kind == FillKind::Partial;
+        is_arrival.then(|| self.offers.slot_of(&hold.first_leg().claimant.order))?
+    }
+
+    /// Adds a Filled record to the answer of the order that the fill is for.
+    fn credit(&mut self, filled: &Filled, at: RecordRef) {
+        let fill = filled.terms.fill;
+        self.claims.credit_own_offers(&mut self.takers, fill);
+        self.purges.note_finished(&self.cx, (&self.offers, &self.takers), &filled.terms);
+        if let Some(order) = self.taker_in(fill) {
+            let taker = self.takers.get_mut(&order);
+            if filled.stage == FillStage::Certified {
+                (taker.fills, taker.filled) = (Vec::new(), 0);
+            }
+            if !taker.answered {
+                if order.group == self.cx.group && filled.stage != FillStage::PairSettled {
+                    self.feeds.tape.taker_traded(taker, &filled.terms);
+                }
+                taker.fills.push(at);
+                taker.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
+            }
+            taker.answered |= filled.stage == FillStage::Certified;
+            if taker.open.kind == FillKind::Partial {
+                self.takers.add_to_totals(&self.cx, order, &filled.terms.trades);
+            }
+        } else if let Some(slot) = self.arrival_in(fill) {
+            self.offers
+                .update(slot, |o| o.activity_mut().arriving.get_or_insert_default().push(at));
+        }
+    }
+
+    fn certify(&mut self, filled: Filled, out: &mut Output) {
+        let fill = filled.terms.fill;
+        self.desk().use_up_sizes(&filled);
+        self.settlement().tally_certified(&filled.terms);
+        self.credit(&filled, Mark::next(out).record(self.cx.group));
+        out.push(Record::Filled(filled));
+        if let Some(order) = self.taker_in(fill).filter(|order| order.group == self.cx.group) {
+            self.complete(&order, out);
+            let open = self.takers[&order].open.clone();
+            self.desk().leave_line(&order, &open);
+        }
+    }
+
+    fn settle(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
+        let (fill, at) = (filled.terms.fill, Mark::next(out).record(self.cx.group));
+        self.desk().settle(with, &filled);
+        let open = self.claims.holds()[&fill].open.clone();
+        let fees = self.settlement().pay(with, &open, &filled);
+        for trade in &filled.terms.trades {
+            self.feeds.print(&self.cx, &mut self.offers, fill, at, trade);
+        }
+        self.credit(&filled, at);
+        out.push(Record::Filled(filled));
+        fees.for_each(|fee| _ = out.push(fee));
+        for key in self.claims.holds()[&fill].own.clone() {
+            let slot = self.offers.find(&key);
+            if let Some(slot) =
+                slot.filter(|slot| self.cx.half(self.offers[*slot].market).1 == with)
+            {
+                self.close(slot, CloseCause::SelfTrade, out);
+            }
+        }
+    }
+
+    fn release(&mut self, fill: FillId, with: GroupId, reason: Reason, out: &mut Output) {
+        let Some(hold) = self.claims.holds().get(&fill) else { return };
+        let groups =
+            || participants(&self.cx.genesis, hold.open.legs.iter().map(|l| l.limit.market));
+        if hold.locked && hold.open.legs.len() > 1 && groups().is_some_and(|all| all.len() > 2) {
+            out.push(Record::PairAborted { fill, with });
+        }
+        if hold.owes_grant {
+            self.desk().withdraw(fill, reason, out);
+        }
+        self.desk().unreserve(fill, with);
+        self.desk().untie(fill, with, true);
+        self.desk().charge_hold(fill, reason);
+    }
+
+    pub(crate) fn end(
+        &mut self,
+        fill: FillId,
+        aborted: Option<Reason>,
+        held_ms: u64,
+        out: &mut Output,
+    ) {
+        let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
+        if self.claims.holds().get(&fill).is_some_and(|hold| !hold.is_all_or_none()) {
+            self.claims.credit_own_offers(&mut self.takers, fill);
+        }
+        let Some(hold) = self.claims.end(fill) else { return };
+        if aborted.is_some() && hold.locked {
+            out.push(Record::Aborted { fill, held_ms });
+        }
+        match (taker, arrival) {
+            (Some(order), _) if order.group == self.cx.group => {
+                self.after_attempt(order, aborted, hold.brimming, out);
+            }
+            (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
+            (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),
+            (None, None) if fill.home == self.cx.group => {
+                self.desk().after_match(fill, &hold, aborted)
+            }
+            (None, None) => {}
+        }
+    }
+}

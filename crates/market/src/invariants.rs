@@ -1,0 +1,67 @@
+//! What must hold between commits (I). A ledger that breaks any of it stops its peer before a header
+//! is signed.
+
+use crate::accounts::AccountNo;
+use crate::actions::Stage;
+use crate::book::offer::Slot;
+use crate::exchange::Exchange;
+use crate::tables::Key;
+use crate::waits::{ForEnd, ForOwner};
+use harbourline_types::{ActionId, Atoms, CloseCause, Lots};
+use std::collections::BTreeMap;
+
+impl Exchange {
+    /// I1 and I2, on the rows that this commit has changed.
+    pub(crate) fn assert_conserved(&mut self) {
+        let owed = self.offers.take_escrow_change().wrapping_add(self.takers.take_escrow_change());
+        self.accounts.assert_conserved(owed);
+    }
+
+    /// Every invariant, on all the state. It takes time in proportion to that, so it is for tests.
+    pub fn assert_sound(&self) {
+        let mut owed = BTreeMap::<AccountNo, (Atoms, u32)>::new();
+        let mut reserved = BTreeMap::<Slot, Lots>::new();
+        let mut found = BTreeMap::new();
+        let mut find = |id: &ActionId, stage| {
+            assert_eq!(found.insert(Key::from(id), stage), None, "{id} is in two places");
+        };
+        for (slot, lots) in self.claims.holds().values().flat_map(|hold| &hold.reserved) {
+            *reserved.entry(*slot).or_default() += lots;
+        }
+        for (slot, offer) in self.offers.iter() {
+            let (id, owed) = (offer.key.id(self.cx.group), owed.entry(offer.owner).or_default());
+            *owed = (owed.0 + offer.escrow(&self.cx.genesis), owed.1 + 1);
+            assert_eq!(offer.activity().reserved, reserved.remove(&slot).unwrap_or(0), "{id}");
+            assert!(self.actions.stage(&offer.key).is_none(), "{id} rests and is under way");
+            assert!(
+                self.actions.recall(self.cx.now, &offer.key).is_none(),
+                "{id} rests and is over"
+            );
+            if let Some(CloseCause::Cancel(cancel)) = offer.activity().closing {
+                find(&cancel, Stage::Cancelling(id));
+            }
+        }
+        assert!(reserved.is_empty(), "a fill holds an offer that has ended");
+        for (id, taker) in self.takers.iter() {
+            owed.entry(taker.owner).or_default().0 += taker.escrow(&self.cx);
+            if id.group == self.cx.group && !taker.answered {
+                find(id, Stage::Claiming);
+            }
+        }
+        self.accounts.assert_sound(&self.cx, owed);
+        self.purges.all().filter_map(|purge| purge.id).for_each(|id| find(&id, Stage::Stopping));
+        for (ForEnd(order), cancel) in self.cx.waits.all() {
+            find(&cancel.order, Stage::Cancelling(order));
+        }
+        for (_, request) in self.cx.waits.all::<ForOwner>() {
+            request.actions.iter().for_each(|(id, _)| find(id, Stage::Waiting));
+        }
+        assert_eq!(
+            found,
+            *self.actions.under_way(),
+            "each action under way is where its stage says"
+        );
+        let is_over = |key| self.actions.recall(self.cx.now, key).is_some();
+        assert!(!found.keys().any(is_over), "an action is under way and over");
+    }
+}

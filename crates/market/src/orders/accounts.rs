@@ -1,0 +1,104 @@
+//! The actions that touch only accounts: transfers, trading keys and the dead man's switch.
+//!
+//! Requests may overtake each other, and a broker may hold one back. So what lifts a safeguard must
+//! show that it was signed after that was set (O5).
+
+use crate::accounts::AccountNo;
+use crate::accounts::stops::Signing;
+use crate::actions::Verdict;
+use crate::exchange::Exchange;
+use harbourline_types::{
+    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request,
+};
+
+impl Exchange {
+    /// Finds room for a setting. Only an account that has settings already can be refused after this.
+    fn enter_for_setting(
+        &mut self,
+        party: Party,
+        adds_key: bool,
+        out: &mut Output,
+    ) -> Result<AccountNo, Reason> {
+        let bond = self.room_for_setting(&party.owner, adds_key)?;
+        self.accounts.post_bond(&self.cx, party, bond, out);
+        Ok(self.accounts.enter(&party.owner))
+    }
+
+    /// A grant to trade promotes a viewing key. A trading key must be revoked before it may only view.
+    pub(super) fn grant_key(
+        &mut self,
+        party: Party,
+        (key, may_trade): (&PublicKey, bool),
+        signed: Signing,
+        out: &mut Output,
+    ) -> Verdict {
+        self.accounts.check_trading_key(party, key)?;
+        self.accounts.check_usable(Some(key))?;
+        let (is_new, is_added) =
+            self.accounts.check_grant(&self.cx, &party.owner, (key, may_trade), signed)?;
+        let account = self.enter_for_setting(party, is_added, out)?;
+        let action =
+            self.accounts.add_key(&self.cx, account, (key, may_trade), (is_new, is_added), signed);
+        self.acknowledge(party, 0, out);
+        self.accounts.note(party, action, is_new, out);
+        Ok(())
+    }
+
+    /// The answer counts the key if it had been granted. Only a later change by the same session
+    /// keeps it from running.
+    pub(super) fn revoke_key(
+        &mut self,
+        party: Party,
+        key: &PublicKey,
+        signed: Signing,
+        out: &mut Output,
+    ) -> Verdict {
+        self.accounts.check_trading_key(party, key)?;
+        let account = self.enter_for_setting(party, false, out)?;
+        let was_granted = self.accounts.remove_key(&self.cx, account, key, signed, out)?;
+        self.acknowledge(party, was_granted.into(), out);
+        self.accounts.note(party, Action::RevokeKey { key: *key }, was_granted, out);
+        Ok(())
+    }
+
+    pub(super) fn set_switch(
+        &mut self,
+        party: Party,
+        after_ms: Option<Millis>,
+        request: &Request,
+        out: &mut Output,
+    ) -> Verdict {
+        let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
+        let due = due.transpose()?;
+        let account = self.enter_for_setting(party, false, out)?;
+        self.accounts.arm_switch(&self.cx, account, due, request, out)?;
+        self.acknowledge(party, 0, out);
+        Ok(())
+    }
+
+    pub(super) fn transfer(
+        &mut self,
+        party: Party,
+        to: &Account,
+        amount: Atoms,
+        out: &mut Output,
+    ) -> Verdict {
+        if amount == 0 {
+            return Err(Reason::ZeroAmount);
+        }
+        self.accounts.check_usable(Some(to))?;
+        let payer = self.funded(&party.owner, amount)?;
+        let bond = self.room_for_payee(&party.owner, to, amount)?;
+        let bond = bond + self.room_for_transfer_id(party, amount.saturating_add(bond))?;
+        self.accounts.post_bond(&self.cx, party, bond, out);
+        let payee = self.accounts.enter(to);
+        self.accounts.pay(payer, payee, amount);
+        let (Party { order: id, owner: from }, to) = (party, *to);
+        let record = match payer != payee && self.accounts.pool_if_dust(&self.cx, payee, amount) {
+            true => Record::Trickled { id, from, to, amount },
+            false => Record::Transferred { id, from, to, amount },
+        };
+        self.actions.answer(&id, record, 0, out);
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! A read waits for the undecided fills that would change its answer (S2).
+
+use crate::bounds::{LONG_READ, MAX_WAITING_READS, READ_WORK_PER_COMMIT};
+use crate::exchange::Exchange;
+use crate::waiting::arrival;
+use crate::waiting::exposure::Subject;
+use crate::waits::{ForFills, ForFunds, ForOwner};
+use harbourline_types::limits::MAX_PAGE;
+use harbourline_types::{Output, Query, Read, SEATS, Seat, Which};
+
+fn size(query: &Query) -> usize {
+    match query {
+        Query::Balances(accounts) | Query::Holdings(accounts) => accounts.len().max(1),
+        _ => 1,
+    }
+}
+
+/// What an undecided fill must change, if it is to change the answer to `query`.
+fn subjects(query: &Query) -> impl Iterator<Item = Subject> {
+    let (accounts, other): (&[_], _) = match query {
+        Query::Health
+        | Query::Locks
+        | Query::Keys(_)
+        | Query::ViewingKeys(_)
+        | Query::Handovers(_)
+        | Query::Header(_) => (&[], None),
+        Query::Balances(accounts) | Query::Holdings(accounts) => {
+            (accounts, Some(Subject::AnyBalance))
+        }
+        Query::Fate(order) => (&[], Some(Subject::Order(*order))),
+        Query::OpenOrders { owner, .. } | Query::Orders { owner, .. } => {
+            (&[], Some(Subject::Orders(*owner)))
+        }
+        Query::Book { market, .. } => (&[], Some(Subject::Book(*market))),
+    };
+    accounts.iter().copied().map(Subject::Balance).chain(other)
+}
+
+/// The work of a read apart from the entries of its answer.
+const READ_WORK: usize = 4;
+
+/// What one commit has spent on reads.
+#[derive(Default)]
+pub(crate) struct ReadAllowance([[usize; 2]; SEATS]);
+
+impl ReadAllowance {
+    fn spent(&mut self, seat: Seat, work: usize) -> &mut usize {
+        &mut self.0[seat.index() % SEATS][usize::from(work > LONG_READ)]
+    }
+
+    pub fn has_room(&mut self, seat: Seat, work: usize) -> bool {
+        *self.spent(seat, work) < READ_WORK_PER_COMMIT
+    }
+
+    /// A provisional answer also pays for the fills that it names.
+    pub fn spend(&mut self, seat: Seat, work: usize, fills: usize) {
+        *self.spent(seat, work) += work + fills / 4;
+    }
+}
+
+impl Exchange {
+    /// Keeps a read for the end of the commit, or later.
+    pub(crate) fn hold_read(&mut self, seat: Seat, read: &Read, out: &Output) {
+        self.cx.waits.push(ForFills, (seat, arrival(out), read.clone().into()));
+    }
+
+    /// A read that finds no room to wait is answered as if its fill were in doubt. If this commit
+    /// cannot answer it even so, it is dropped, and its client asks again.
+    fn answer_due_reads(&mut self, out: &mut Output) {
+        let (mut held, mut allowance) = ([0; SEATS], ReadAllowance::default());
+        let (lists_dead, mut undecideds) =
+            (self.purges.leave_dead_offers(&self.cx, &self.offers), None);
+        for (seat, arrival, read) in self.cx.waits.take(ForFills) {
+            let (work, held) = (self.work_of_read(&read.query), &mut held[seat.index() % SEATS]);
+            let would_show_dead = lists_dead && matches!(read.query, Query::Book { .. });
+            let can_answer = allowance.has_room(seat, work) && !would_show_dead;
+            let exposure = can_answer.then(|| self.exposure(subjects(&read.query)));
+            let awaited = exposure.as_ref().and_then(|it| it.awaited_by(arrival.height));
+            if !can_answer {
+                self.cx.waits.wake_by(self.cx.now);
+            }
+            if (awaited.is_some() || !can_answer) && *held + size(&read.query) <= MAX_WAITING_READS
+            {
+                *held += size(&read.query);
+                self.cx.waits.push(ForFills, (seat, arrival, read));
+            } else if let Some(exposure) = exposure {
+                let mut left_out = Vec::new();
+                if awaited.is_some() || exposure.is_in_doubt {
+                    let all = undecideds.get_or_insert_with(|| self.undecideds());
+                    let fills = subjects(&read.query).filter_map(|it| all.get(&it)).flatten();
+                    left_out.extend(fills.filter(|it| it.0 < arrival.height).map(|it| it.1));
+                }
+                allowance.spend(seat, work, left_out.len());
+                left_out.sort_unstable();
+                left_out.dedup();
+                self.read(&read, left_out, out);
+            }
+        }
+    }
+
+    fn work_of_read(&self, query: &Query) -> usize {
+        let entries = match query {
+            Query::Balances(accounts) | Query::Holdings(accounts) => accounts.len(),
+            Query::OpenOrders { owner, limit, .. }
+            | Query::Orders { owner, which: Which::Page { limit, .. } } => {
+                let open =
+                    self.accounts.find(owner).map_or(0, |it| self.accounts.get(it).open_orders);
+                open.min(*limit).min(MAX_PAGE) as usize
+            }
+            Query::Book { market, levels, .. } if self.cx.serves(*market) => {
+                self.levels(*market).min(MAX_PAGE.min(*levels) as usize) / 4
+            }
+            // It looks at every open fill.
+            Query::Health => self.cx.engine.open_fills() / 16,
+            _ => 0,
+        };
+        READ_WORK + entries
+    }
+
+    /// Phase 8: answers the reads that are due, once each account's sequence number covers its amounts.
+    pub(crate) fn resume_reads(&mut self, out: &mut Output) {
+        self.answer_due_reads(out);
+        self.exposures = None;
+        let waits = &self.cx.waits;
+        if waits.has_any::<ForOwner>() || waits.has(ForFunds) || waits.has(ForFills) {
+            let times = self.cx.engine.undecided().map(|fill| fill.doubt_at);
+            let next = times.filter(|time| *time > self.cx.now).min();
+            next.into_iter().for_each(|time| self.cx.waits.wake_by(time));
+        }
+    }
+}

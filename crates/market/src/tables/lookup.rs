@@ -1,0 +1,32 @@
+//! A hash map that only answers for a key, so that its seed cannot reach a result (I5).
+
+use harbourline_types::TableSeed;
+use std::collections::HashMap;
+use std::hash::Hash;
+
+#[derive(Clone, Debug)]
+pub struct Lookup<K, V>(HashMap<K, V, TableSeed>);
+
+impl<K, V> Default for Lookup<K, V> {
+    fn default() -> Self {
+        Lookup(HashMap::default())
+    }
+}
+
+impl<K: Hash + Eq, V> Lookup<K, V> {
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.0.get(key)
+    }
+
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        self.0.insert(key, value)
+    }
+
+    /// The value under `key`, which is the default if there was none.
+    pub fn enter(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        self.0.entry(key).or_default()
+    }
+}
