@@ -11,8 +11,8 @@ use harbourline_types::codec::DecodeError;
 use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Seat};
 use std::borrow::Cow;
 
-/// Room made for a commit's records. Guesses: a request and its account's change, with a share
-/// of the fills; and an action's answer.
+/// Room made for a commit's records. Guesses: a request and its account's change, or what a
+/// message of another group leads to; and an action's answer.
 const RECORDS_PER_INPUT: usize = 4;
 const RECORDS_PER_ACTION: usize = 1;
 
@@ -151,7 +151,12 @@ impl Machine for Exchange {
         let inputs: Vec<_> =
             due.iter().map(|(seat, input)| (*seat, &**input)).chain(fresh).collect();
         let mut ahead = Ahead::new(self.cx.group, inputs.iter().map(|(_, input)| *input));
-        out.reserve(RECORDS_PER_INPUT * inputs.len() + RECORDS_PER_ACTION * ahead.actions());
+        let steps = |(_, input): &(Seat, &Input)| match input {
+            Input::Stream(extract) => extract.records.len(),
+            _ => 0,
+        };
+        let events = inputs.len() + inputs.iter().map(steps).sum::<usize>();
+        out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
         self.clear_overdue(out);
         for (seat, input) in inputs {
             self.take_input(seat, input, &mut ahead, out);

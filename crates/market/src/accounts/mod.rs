@@ -203,9 +203,14 @@ impl Accounts {
     }
 
     /// As [`Accounts::enter`], for an account whose balance has probably just changed.
-    fn enter_recent(&mut self, account: &Account) -> AccountNo {
+    pub fn enter_recent(&mut self, account: &Account) -> AccountNo {
         let guess = AccountNo(self.recent[recent(account)]);
-        if guess.0 < self.len() && self.key(guess) == account { guess } else { self.enter(account) }
+        if guess.0 < self.len() && self.key(guess) == account {
+            return guess;
+        }
+        let number = self.enter(account);
+        self.recent[recent(account)] = number.0;
+        number
     }
 
     /// The number of an account that has at least `amount` free. A refusal leaves no state.
@@ -259,17 +264,19 @@ impl Accounts {
 
     /// Ends a commit with one link in the chain of each account that its records concern.
     pub fn chain(&mut self, out: &mut Output) {
+        // Each is an account's number above a record's index, which sorts faster than a pair.
         let mut mentions = Vec::with_capacity(out.records().len());
         for (index, record) in out.records().iter().enumerate() {
             record.for_each_account(|account| {
-                mentions.push((self.enter_recent(account), index as u32))
+                mentions.push(u64::from(self.enter_recent(account).0) << 32 | index as u64)
             });
         }
         mentions.sort_unstable();
         mentions.dedup();
-        for run in mentions.chunk_by(|a, b| a.0 == b.0) {
-            let account = *self.key(run[0].0);
-            let balance = &mut self.get_mut(run[0].0).balance;
+        for run in mentions.chunk_by(|a, b| a >> 32 == b >> 32) {
+            let number = AccountNo((run[0] >> 32) as u32);
+            let account = *self.key(number);
+            let balance = &mut self.get_mut(number).balance;
             balance.sequence += 1;
             out.push(Record::Account(AccountChange {
                 account,

@@ -5,6 +5,7 @@ use crate::tables::{Links, List, merge};
 use harbourline_types::Lots;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Bound;
 
 /// Sizes by the rank of their price.
 pub type Levels = BTreeMap<u64, Lots>;
@@ -16,6 +17,13 @@ fn placed(offers: &BTreeMap<Priority, Slot>) -> impl Iterator<Item = Placed> {
     offers.iter().map(|(priority, slot)| (*priority, *slot))
 }
 
+#[derive(Debug)]
+struct Level {
+    lots: Lots,
+    /// Set once [`Book::published`] has it, which spares a busy price that lookup.
+    is_noted: bool,
+}
+
 /// The offers of one market. An offer that is partly reserved is both free and held. Keeping the
 /// two apart spares a claim from walking past all that earlier claims have reserved.
 #[derive(Debug, Default)]
@@ -25,7 +33,7 @@ pub struct Book {
     /// The other free offers.
     returned: BTreeMap<Priority, Slot>,
     held: BTreeMap<Priority, Slot>,
-    pub levels: Levels,
+    levels: BTreeMap<u64, Level>,
     /// The last published size of each level that has been touched since (M4).
     pub published: Levels,
 }
@@ -65,21 +73,39 @@ impl Book {
         }
         file(&mut self.held, before.held, after.held);
         if before.shown != after.shown {
-            let old = self.resize(priority.0, before.shown, after.shown);
-            self.published.entry(priority.0).or_insert(old);
+            self.resize(priority.0, before.shown, after.shown);
         }
     }
 
-    /// Swaps one offer's share of a level, and returns the level's size before.
-    fn resize(&mut self, rank: u64, before: Lots, after: Lots) -> Lots {
-        let Entry::Occupied(mut level) = self.levels.entry(rank) else {
-            self.levels.insert(rank, after);
-            return 0;
+    /// Swaps one offer's share of a level.
+    fn resize(&mut self, rank: u64, before: Lots, after: Lots) {
+        let mut entry = match self.levels.entry(rank) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(Level { lots: 0, is_noted: false }),
         };
-        match *level.get() - before + after {
-            0 => level.remove(),
-            lots => level.insert(lots),
+        let level = entry.get_mut();
+        if !std::mem::replace(&mut level.is_noted, true) {
+            self.published.entry(rank).or_insert(level.lots);
         }
+        level.lots = level.lots - before + after;
+        if level.lots == 0 {
+            entry.remove();
+        }
+    }
+
+    /// Takes the sizes that were last published of the levels that have changed since.
+    pub fn restore_published(&mut self, published: Levels) {
+        self.levels.values_mut().for_each(|level| level.is_noted = false);
+        self.published = published;
+    }
+
+    pub fn level_count(&self) -> usize {
+        self.levels.len()
+    }
+
+    /// The ranks and sizes of the levels from `from` on.
+    pub fn levels(&self, from: Bound<u64>) -> impl Iterator<Item = (u64, Lots)> {
+        self.levels.range((from, Bound::Unbounded)).map(|(rank, level)| (*rank, level.lots))
     }
 
     /// The rank of the best price that a claim could get now.
@@ -106,7 +132,10 @@ impl Book {
     /// The levels whose size differs from the one last published, which now count as published.
     pub fn take_changes(&mut self) -> impl Iterator<Item = (u64, Lots)> {
         std::mem::take(&mut self.published).into_iter().filter_map(|(rank, old)| {
-            let lots = self.levels.get(&rank).copied().unwrap_or(0);
+            let lots = self.levels.get_mut(&rank).map_or(0, |level| {
+                level.is_noted = false;
+                level.lots
+            });
             (lots != old).then_some((rank, lots))
         })
     }

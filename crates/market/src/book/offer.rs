@@ -173,6 +173,7 @@ impl Offer {
         self.activity().closing.is_none() && !self.flags.is_withdrawn() && now < self.expires_at
     }
 
+    #[inline]
     pub fn standing(&self) -> Standing {
         let activity = self.activity();
         if activity.closing.is_some() || self.flags.is_withdrawn() {

@@ -118,8 +118,10 @@ impl Offers {
                 offers.books[market].add(&mut offers.queued, placed, standing);
             }
         }
-        offers.books.iter_mut().for_each(|book| book.published.clear());
-        published.into_iter().for_each(|(market, old)| offers.book_mut(market).published = old);
+        offers.books.iter_mut().for_each(|book| book.restore_published(Levels::new()));
+        published
+            .into_iter()
+            .for_each(|(market, old)| offers.book_mut(market).restore_published(old));
         offers
     }
 

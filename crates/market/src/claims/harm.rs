@@ -66,14 +66,9 @@ impl Desk<'_> {
         let obstacles = queued_on.flat_map(|(slot, _)| &self.offers[*slot].activity().obstacles);
         let others = obstacles.copied().chain(self.ties_passed_over(fill, plan));
         for other in others.filter(|other| *other != fill).collect::<Vec<_>>() {
-            let is_new = |hold: &&Hold| hold.in_the_way_since.is_none();
-            if self
-                .claims
-                .holds
-                .get(&other)
-                .filter(is_new)
-                .is_some_and(|it| self.cx.is_spanning(&it.open))
-            {
+            let is_new =
+                |hold: &Hold| hold.in_the_way_since.is_none() && self.cx.is_spanning(&hold.open);
+            if self.claims.holds.get(&other).is_some_and(|hold| is_new(hold)) {
                 self.claims.hold_mut(other).in_the_way_since = Some(self.cx.now);
             }
         }

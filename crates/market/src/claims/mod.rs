@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Claims {
-    holds: BTreeMap<FillId, Hold>,
+    holds: BTreeMap<FillId, Box<Hold>>,
     shelters: BTreeMap<MarketId, Shelter>,
     rivals: Rivals,
     #[serde(skip)]
@@ -60,7 +60,7 @@ pub struct Desk<'a> {
 }
 
 impl Claims {
-    pub fn holds(&self) -> &BTreeMap<FillId, Hold> {
+    pub fn holds(&self) -> &BTreeMap<FillId, Box<Hold>> {
         &self.holds
     }
 
@@ -82,7 +82,7 @@ impl Claims {
     }
 
     /// Lets go of a fill that is over.
-    pub fn end(&mut self, fill: FillId) -> Option<Hold> {
+    pub fn end(&mut self, fill: FillId) -> Option<Box<Hold>> {
         let hold = self.holds.remove(&fill)?;
         assert!(hold.reserved.is_empty(), "each pair is settled or released before the end");
         Some(hold)

@@ -9,17 +9,19 @@ use std::sync::Arc;
 impl Claims {
     /// The hold for `fill`, which is made now if there is none.
     pub(super) fn hold(&mut self, fill: FillId, open: Arc<Open>) -> &mut Hold {
-        self.holds.entry(fill).or_insert(Hold {
-            open,
-            reserved: Vec::new(),
-            locked: false,
-            brimming: false,
-            owes_grant: false,
-            wait_until: None,
-            places: Vec::new(),
-            own: Vec::new(),
-            noted: Default::default(),
-            in_the_way_since: None,
+        self.holds.entry(fill).or_insert_with(|| {
+            Box::new(Hold {
+                open,
+                reserved: Vec::new(),
+                locked: false,
+                brimming: false,
+                owes_grant: false,
+                wait_until: None,
+                places: Vec::new(),
+                own: Vec::new(),
+                noted: Default::default(),
+                in_the_way_since: None,
+            })
         })
     }
 

@@ -100,8 +100,8 @@ impl Feeds {
         self.publish(cx, offers, market, out);
         let side = cx.half(market).0;
         let from = after.map_or(Bound::Unbounded, |price| Bound::Excluded(rank(side, price)));
-        let page = offers.book(market).levels.range((from, Bound::Unbounded));
-        let level = |(at, lots): (&u64, &u64)| Level { price: rank(side, *at), lots: *lots };
+        let page = offers.book(market).levels(from);
+        let level = |(at, lots): (u64, u64)| Level { price: rank(side, at), lots };
         let levels = page.take(count.min(MAX_PAGE) as usize).map(level).collect();
         let Feed { sequence, last, .. } = self.markets[&market];
         Reading::Book { sequence, last, levels }

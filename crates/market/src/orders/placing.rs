@@ -1,5 +1,6 @@
 //! Limit orders and takes as they arrive (O2, O3).
 
+use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
 use crate::actions::Verdict;
 use crate::book::offer::{Activity, Flags, NEVER, Offer, Slot};
@@ -62,16 +63,16 @@ impl Exchange {
         if let Some(slot) = replaced {
             self.close(slot, CloseCause::Replaced, out);
         }
-        let leg = self.cx.leg(party, order.limit, Vec::new());
         let kind = match order.tif {
             TimeInForce::Ioc => FillKind::Partial,
             TimeInForce::Fok => FillKind::Whole,
             TimeInForce::Gtc | TimeInForce::PostOnly => {
                 self.accounts.lock(owner, amount + bond);
-                self.rest(party, (order, amount + bond, bond), old, manner.serial, out);
+                self.rest((party, owner), (order, amount + bond, bond), old, manner.serial, out);
                 return Ok(());
             }
         };
+        let leg = self.cx.leg(party, order.limit, Vec::new());
         self.takers.expect_effects(party.order, old);
         self.stake(owner, Open::new(kind, vec![leg]), order.fee, manner.serial, out);
         self.attempt(party.order, out);
@@ -123,7 +124,7 @@ impl Exchange {
     /// Gives an escrowed order its place in the book, and lets it take first if it crosses (M3).
     fn rest(
         &mut self,
-        party: Party,
+        (party, account): (Party, AccountNo),
         (order, amount, bond): (&Order, Atoms, Atoms),
         old: Option<Replaced>,
         serial: Serial,
@@ -140,7 +141,7 @@ impl Exchange {
         let receipt = Escrowed { id, owner, amount, offer: Some(order.limit), claiming };
         let mut offer = Offer {
             key: (&id).into(),
-            owner: self.accounts.enter(&owner),
+            owner: account,
             market,
             side,
             flags: Flags::new(order.tif == TimeInForce::PostOnly),

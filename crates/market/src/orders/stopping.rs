@@ -54,14 +54,18 @@ impl Exchange {
             return;
         }
         let (now, debt_until) = (self.cx.now, self.purges.haste_debt.max(self.cx.now));
-        let stopped = |(fill, hold): (&FillId, &Hold)| {
+        let stopped = |fill: &FillId, hold: &Hold| {
             let by_switch =
                 self.purges_of_fill(*fill, hold).map(|purge| purge.id.is_none()).max()?;
             let due = self.cx.engine.undecided_since(*fill)? + GRACE_MS;
             Some((*fill, due, by_switch))
         };
-        for (fill, due, by_switch) in
-            self.claims.holds().iter().filter_map(stopped).collect::<Vec<_>>()
+        for (fill, due, by_switch) in self
+            .claims
+            .holds()
+            .iter()
+            .filter_map(|(fill, hold)| stopped(fill, hold))
+            .collect::<Vec<_>>()
         {
             if now < due && by_switch && debt_until < now + HASTE_LIMIT_MS {
                 self.purges.haste_debt = debt_until + HASTE_MS;

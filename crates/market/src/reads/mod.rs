@@ -134,7 +134,7 @@ impl Exchange {
 
     /// How many prices this group's half of a known market lists.
     pub fn levels(&self, market: MarketId) -> usize {
-        self.offers.book(market).levels.len()
+        self.offers.book(market).level_count()
     }
 
     /// The streams and fills of this group.

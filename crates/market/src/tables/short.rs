@@ -24,6 +24,7 @@ impl Key {
 
 /// As whole numbers, which hash far faster than an array.
 impl Hash for Key {
+    #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.admit_by, self.tag[0], self.tag[1]).hash(hasher);
     }

@@ -179,7 +179,8 @@ fn no_seed_of_a_table_reaches_a_record_or_a_checkpoint() {
         let [one, other] = [1, 2].map(|tables| {
             seed_tables(tables);
             let groups = std::mem::take(&mut run(seed, Rules::NEWEST, false).groups);
-            let results = groups.into_iter().map(|it| (it.records, Vec::from_iter(it.exchange.snapshot())));
+            let results =
+                groups.into_iter().map(|it| (it.records, Vec::from_iter(it.exchange.snapshot())));
             results.collect::<Vec<_>>()
         });
         assert!(one == other, "seed {seed}");

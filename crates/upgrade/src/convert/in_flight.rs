@@ -2,11 +2,11 @@
 
 use super::stops::serial;
 use crate::frozen::market::members::Members;
-use crate::frozen::market::state::{Core, Exchange, Hold, Purge, Taker, WaitingRequest, Shelter};
+use crate::frozen::market::state::{Core, Exchange, Hold, Purge, Shelter, Taker, WaitingRequest};
 use crate::frozen::market::tables::Key;
 use harbourline_types::{ActionId, Millis, Seat};
-use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A map is stored as the list of its pairs.
 pub fn pairs<K, V, T>(
@@ -30,7 +30,12 @@ pub fn head(exchange: &Exchange, old: &Core, engine: impl Serialize) -> impl Ser
         (exchange.offers.freeze().1, old.withdrawn_through),
         (
             pairs(&old.takers, |old| taker(old)),
-            pairs(&old.effects, |old| fields![old.replaced, &old.own_offers, old.fills, old.totals]),
+            pairs(&old.effects, |old| fields![
+                old.replaced,
+                &old.own_offers,
+                old.fills,
+                old.totals
+            ]),
         ),
         (pairs(&old.purges, |all| all.iter().map(purge).collect::<Vec<_>>()), old.haste_debt),
         (pairs(&old.holds, hold), pairs(shelters, shelter), &old.rivals),
@@ -57,7 +62,10 @@ fn stages(exchange: &Exchange, old: &Core) -> BTreeMap<Key, Stage> {
         None => (id, Stage::Waiting),
     });
     let takers = old.takers.iter().filter(|(id, it)| id.group == exchange.group && !it.answered);
-    waiting.chain(takers.map(|(id, _)| (id, Stage::Claiming))).map(|(id, stage)| (id.into(), stage)).collect()
+    waiting
+        .chain(takers.map(|(id, _)| (id, Stage::Claiming)))
+        .map(|(id, stage)| (id.into(), stage))
+        .collect()
 }
 
 fn shelter(old: &Shelter) -> impl Serialize {
@@ -106,7 +114,10 @@ fn purge(old: &Purge) -> impl Serialize {
 
 /// Each waiter with its cause.
 fn lined<C: Copy, L: IntoIterator>(lines: impl IntoIterator<Item = (C, L)>) -> Vec<(C, L::Item)> {
-    lines.into_iter().flat_map(|(cause, line)| line.into_iter().map(move |it| (cause, it))).collect()
+    lines
+        .into_iter()
+        .flat_map(|(cause, line)| line.into_iter().map(move |it| (cause, it)))
+        .collect()
 }
 
 fn waits(exchange: &Exchange, old: &Core) -> impl Serialize {
