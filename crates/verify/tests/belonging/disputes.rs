@@ -339,3 +339,17 @@ fn random_lies_in_a_proof_never_pass_for_a_kept_promise() {
     }
     assert!(broken > 100, "{broken}");
 }
+
+#[test]
+fn a_request_shows_the_limit_of_no_other_owners_order() {
+    let question = question(Kind::Limit, "refused");
+    let restate = |proven: &Arc<Proven>| {
+        let (at, mut record) = proven.records()[0].clone();
+        if let Record::Refused { owner, .. } = &mut record {
+            *owner = fixture::trader_key(3).public();
+        }
+        CORPUS.proven(&CORPUS.said(at, record))
+    };
+    let records: Vec<_> = proof(question).1.iter().map(restate).collect();
+    assert_eq!(answer(question, &records), Err(ProofError::Incomplete("the signed request")));
+}
