@@ -231,7 +231,7 @@ paths:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/Asset"
         - {name: after, in: query, description: The `next` of the page before., schema: {$ref: "#/components/schemas/ActionId"}}
-        - {name: details, in: query, description: "True adds each order's `post_only`, `fee`, `placed_at`, `counted` and `client_id`.", schema: {type: boolean, default: false}}
+        - {name: details, in: query, description: "True adds each order's `post_only`, `fee`, `placed_at`, `counted`, `total_size` and `client_id`.", schema: {type: boolean, default: false}}
         - {name: id, in: query, description: "Only this order, with its details.", schema: {$ref: "#/components/schemas/ActionId"}}
         - {name: client_id, in: query, description: "Only the order with this client id, with its details.", schema: {type: string}}
         - {name: signer, in: query, description: "The trading key that gave `client_id`, unless the owner did.", schema: {$ref: "#/components/schemas/Account"}}
@@ -952,6 +952,7 @@ components:
         fee: {type: [object, "null"], properties: {to: {$ref: "#/components/schemas/Account"}, ppm: {type: integer}}}
         placed_at: {type: integer}
         counted: {$ref: "#/components/schemas/Decimal", description: What the orders that it replaced took off its signed size.}
+        total_size: {$ref: "#/components/schemas/Decimal", description: "`size` plus `counted`. Give this as a replacement's size, to keep what rests."}
         client_id: {type: [string, "null"]}
     Balance:
       type: object

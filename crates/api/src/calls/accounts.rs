@@ -114,9 +114,11 @@ fn orders_query(call: &Call) -> Result<Query> {
 }
 
 fn detailed(render: &Render, order: &OrderDetail) -> Value {
+    let harbourline_types::Limit { market, lots, .. } = order.open.limit;
     let details = json!({
         "post_only": order.post_only, "placed_at": order.placed_at, "client_id": order.client_id,
-        "fee": order.fee, "counted": render.size(order.open.limit.market, order.counted),
+        "fee": order.fee, "counted": render.size(market, order.counted),
+        "total_size": render.size(market, lots.saturating_add(order.counted)),
     });
     merge(render.open_order(&order.open), details)
 }

@@ -108,6 +108,8 @@ fn an_answer_tells_what_an_order_replaced_and_cancelled_and_a_stop_holds() {
         ["0.600", "0.400"]
     );
     assert_eq!(new["fills"], json!([]));
+    let open = api.get(&format!("/v1/accounts/{}/orders?asset=BTC&details=true", account(0)));
+    assert_eq!([&open["orders"][0]["size"], &open["orders"][0]["total_size"]], ["0.600", "1.000"]);
     let whole = api
         .act(0, order("sell", "1", "60200", json!({ "replaces": new["id"], "full_size": true })));
     assert_eq!(whole["result"]["resting"], "1.000");
