@@ -26,6 +26,9 @@ async fn last_below(app: &App, offer: ActionId, height: Height) -> Result<Option
         Err(Failure::Unproven(
             ProofError::NoOrder | ProofError::NoOffer | ProofError::NotPublic,
         )) => return Ok(None),
+        Err(Failure::Unproven(why @ ProofError::PartlyPublic)) => {
+            return Err(Code::Private.because(why));
+        }
         proof => proof?.verify(&app.genesis).map_err(|_| Error::senseless())?,
     };
     let Detail::Claims(claims) = finding.detail else { return Err(Error::senseless()) };
@@ -74,7 +77,7 @@ pub async fn proof(call: Call) -> Result<Response> {
     }
     let _turn = call.app.history_turn().await?;
     match call.app.gateway.prove(question).await? {
-        Err(error @ Failure::Unproven(_)) => Err(Code::NotFound.because(error)),
+        Err(Failure::Unproven(why)) => Err(Code::NotFound.because(why)),
         proof => call.plain(json!(proof?)),
     }
 }

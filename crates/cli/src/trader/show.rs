@@ -300,7 +300,11 @@ pub fn standing(genesis: &Genesis, id: ActionId, standing: &Standing) -> Report 
             market = open.as_ref().map(|open| open.limit.market).or(answered);
             let filled = Names::new(genesis).size(market, *filled);
             let fate = if open.is_some() { "open" } else { "done" };
-            let answer = if standing.answer.is_some() { "was" } else { "is no longer kept" };
+            let answer = match standing.answer {
+                Some(_) => "was",
+                None if standing.is_private => "is private to its owner",
+                None => "is no longer kept",
+            };
             (
                 fate,
                 format!("{fate}, with {filled} filled; its answer {answer}"),

@@ -96,6 +96,14 @@ impl Client {
             inquiry.seat = Some(seat);
             result = inquiry.pursue(question).await;
         }
-        result
+        let is_anothers = self.genesis().guards_accounts()
+            && Finding::of(self.genesis(), question, &inquiry.evidence).err()
+                == Some(ProofError::NoOrder);
+        match result {
+            Err(Error::Unproven(ProofError::Incomplete(_))) if is_anothers => {
+                Err(ProofError::PartlyPublic.into())
+            }
+            other => other,
+        }
     }
 }

@@ -79,6 +79,8 @@ impl IntoIterator for OpenOrders {
 pub struct Standing {
     pub fate: Certified<Fate>,
     pub answer: Option<Answer>,
+    /// Whether the answer is kept from this reader.
+    pub is_private: bool,
 }
 
 fn distinct(mut fills: Vec<FillId>) -> Vec<FillId> {
@@ -235,11 +237,11 @@ impl Client {
         let fate = self.fate_alone(id).await?;
         let answer = match fate.value {
             Fate::Answered { answer, .. } => {
-                unless_private(unless_pruned(self.answer_at(id, answer).await))?.flatten()
+                unless_private(unless_pruned(self.answer_at(id, answer).await))?
             }
-            _ => None,
+            _ => Some(None),
         };
-        Ok(Standing { fate, answer })
+        Ok(Standing { fate, is_private: answer.is_none(), answer: answer.flatten() })
     }
 
     pub(super) async fn fate_alone(&self, id: ActionId) -> Result<Certified<Fate>, Error> {

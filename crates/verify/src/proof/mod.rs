@@ -55,6 +55,10 @@ pub enum ProofError {
         "no public record shows that the order traded or was claimed; its owner's key can prove more"
     )]
     NotPublic,
+    #[error(
+        "the public records lack some of the order's trades, as they do all from before accounts were private; its owner's key can prove more"
+    )]
+    PartlyPublic,
     #[error("only the order's owner, or a key that it has granted, can prove a cancel")]
     PrivateCancel,
     #[error("the records leave out {0}")]
