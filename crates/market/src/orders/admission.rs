@@ -184,9 +184,9 @@ impl Exchange {
             _ => false,
         };
         if records.iter().all(changes_nothing)
-            && records.iter().filter_map(Record::subject).count() == request.actions.len()
             && records.iter().any(|record| !matches!(record, Record::Skipped { .. }))
             && !self.accounts.has_funds(&request.owner)
+            && records.iter().filter_map(Record::subject).eq(request.identified().map(|it| it.0))
         {
             let retention = self.cx.genesis.timings.fate_retention_ms + FETCHED_WITHIN_MS;
             out.pass_from(first, request.admit_by.saturating_add(retention));

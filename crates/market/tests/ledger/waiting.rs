@@ -263,3 +263,22 @@ fn a_provisional_reading_names_every_fill_that_it_leaves_out() {
     assert!(in_doubt.len() == 40 && in_doubt.is_sorted_by(|a, b| a < b), "{in_doubt:?}");
     s.finish();
 }
+
+#[test]
+fn history_keeps_the_request_of_an_order_that_waits_for_its_owners_first_funds() {
+    let (mut s, _) = bought(2);
+    let quote = |price| Action::Place(Order::new(sell(price, 10), Gtc));
+    let first = s.act(BUYER, BASE, quote(200));
+    assert!(is_pending(&mut s, first));
+    // The first order's refusal is not the answer of the second.
+    let again = s.request(BUYER, BASE, vec![Action::CancelAll { market: None }, quote(201)]);
+    s.submit(BUYER, &again);
+    assert_eq!(s.outcome(first), Err(Reason::Stopped));
+    s.cut.clear();
+    assert_eq!(s.outcome(again.action_id(again.actions[1].0)), Ok(0));
+    for commit in &mut s.groups[0].history {
+        let thinned = Thinned::new(codec::encode(commit).into(), Millis::MAX);
+        *commit = codec::decode(&thinned.commit).unwrap();
+    }
+    s.finish();
+}
