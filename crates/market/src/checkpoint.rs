@@ -45,6 +45,8 @@ pub enum Section {
     CutShort,
     Listed(Millis),
     Pools(Millis),
+    InheritedIds(Millis),
+    IdsKnownFrom,
 }
 
 /// The chunks of a section that holds one value.

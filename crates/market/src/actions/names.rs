@@ -24,6 +24,14 @@ impl Term {
             _ => Term::Minute,
         }
     }
+
+    fn length(self) -> Millis {
+        match self {
+            Term::Minute => OTHER_ID_MS,
+            Term::Day => ORDER_ID_MS,
+            Term::Ever => Millis::MAX,
+        }
+    }
 }
 
 /// A client id together with whose it is.
@@ -91,6 +99,10 @@ pub struct Names {
     pub transfers: Expiring<Lapsing, { Millis::MAX }>,
     /// When an order's id was last given only a minute, for want of room.
     pub cut_short_at: Option<Millis>,
+    /// Those of the last minute before an upgrade. Only a retry shows which term one has.
+    inherited: Expiring<Lapsing, { Millis::MAX }>,
+    /// The start of that minute. No id is known of an action that ended earlier.
+    pub known_from: Option<Millis>,
 }
 
 impl Names {
@@ -105,10 +117,15 @@ impl Names {
         self.open.get(self.by_name.find(name, holds)?)
     }
 
-    pub fn lapsing(&self, name: &Name, now: Millis) -> Option<&Lapsing> {
+    /// The action that is over and still holds `name`, against one of this `kind`.
+    pub fn lapsing(&self, name: &Name, kind: (Fingerprint, Term), now: Millis) -> Option<&Lapsing> {
+        let is_retried = |over: &&Lapsing| {
+            over.action == kind.0 && now <= over.at.saturating_add(kind.1.length())
+        };
         (self.lapsing.search(name).filter(|over| now <= over.at + OTHER_ID_MS))
             .or_else(|| self.orders.search(name).filter(|over| now <= over.at + ORDER_ID_MS))
             .or_else(|| self.transfers.search(name))
+            .or_else(|| self.inherited.search(name).filter(is_retried))
     }
 
     /// The ids that are held, or will be, for a day.
@@ -170,6 +187,8 @@ impl Names {
             .chain(buckets(Section::OrderIds, self.orders.freeze()))
             .chain(buckets(Section::TransferIds, self.transfers.freeze()))
             .chain(whole(Section::CutShort, self.cut_short_at))
+            .chain(buckets(Section::InheritedIds, self.inherited.freeze()))
+            .chain(whole(Section::IdsKnownFrom, self.known_from))
     }
 
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
@@ -179,6 +198,8 @@ impl Names {
             Section::OrderIds(at) => read_bucket(bytes, at, &mut self.orders),
             Section::TransferIds(at) => read_bucket(bytes, at, &mut self.transfers),
             Section::CutShort => codec::decode(bytes).map(|at| self.cut_short_at = Some(at)),
+            Section::InheritedIds(at) => read_bucket(bytes, at, &mut self.inherited),
+            Section::IdsKnownFrom => codec::decode(bytes).map(|at| self.known_from = Some(at)),
             _ => Ok(()),
         }
     }

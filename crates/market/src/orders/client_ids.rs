@@ -21,11 +21,12 @@ impl Exchange {
         let Some(text) = request.extras_of(position).client_id() else { return true };
         let Party { order: id, owner } = party;
         let name = Name::new(&request.namer(), text);
+        let term = Term::of(&request.actions[position].1);
         let (action, names) = (Fingerprint::of(&request.actions[position].1), &self.actions.names);
         let (first, same, fate) = if let Some(open) = names.open(&name) {
             let first = open.key.id(self.cx.group);
             (first, open.action == action, self.fate(&first))
-        } else if let Some(over) = names.lapsing(&name, self.cx.now) {
+        } else if let Some(over) = names.lapsing(&name, (action, term), self.cx.now) {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
             (key.id(self.cx.group), over.action == action, fate)
@@ -84,6 +85,9 @@ impl Exchange {
     /// Whether an action that was first tried at `time` could have run, and lost its id since.
     fn may_have_forgotten(&self, term: Term, time: Millis) -> bool {
         let earliest = time.saturating_sub(DATED_AHEAD_MS);
+        if self.actions.names.known_from.is_some_and(|from| earliest < from) {
+            return true;
+        }
         let is_cut_short = self.actions.names.cut_short_at.is_some_and(|at| at >= earliest);
         let held_for = match term {
             Term::Ever => return false,

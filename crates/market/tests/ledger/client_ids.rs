@@ -1,5 +1,6 @@
 //! O1 and O9: a retry runs once, and no record vouches for an action that did not run.
 
+use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_types::*;
 
@@ -134,4 +135,38 @@ fn a_retried_ioc_trades_once_and_is_refused_once_its_first_try_may_be_forgotten(
     assert_eq!(s.outcome(late), Err(Reason::RetryTooOld));
     s.finish();
     assert_eq!(s.trades, 1);
+}
+
+#[test]
+fn an_action_from_just_before_an_upgrade_runs_once_however_long_the_upgrade_takes() {
+    let conditions = Conditions { rules: Rules(2), restores: 0.2, ..Conditions::CALM };
+    let mut s = Script::with(2, 2, conditions, 1);
+    s.rest(1, buy(9, 5));
+    let pay = Action::Transfer { to: account(1), amount: 5 };
+    let (ioc, stop) =
+        (Action::Place(Order::new(sell(9, 1), Ioc)), Action::CancelAll { market: None });
+    let long_ago = Some(s.now);
+    named(&mut s, 0, "old pay", &pay);
+    named(&mut s, 0, "old ioc", &ioc);
+    wait(&mut s, 200_000);
+    let first = [("pay", &pay), ("ioc", &ioc), ("stop", &stop), ("other", &pay)]
+        .map(|(name, action)| named(&mut s, 0, name, action));
+    wait(&mut s, 600_000);
+    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+    (0..20).for_each(|_| _ = s.read(BASE, Query::Health));
+
+    let holder = |s: &mut Script, name, action| {
+        let again = named(s, 0, name, action);
+        duplicate(s, again).map(|it| it.first)
+    };
+    let holders = [("pay", &pay), ("ioc", &ioc), ("stop", &stop), ("other", &ioc)]
+        .map(|(name, action)| holder(&mut s, name, action));
+    assert_eq!(holders, [Some(first[0]), Some(first[1]), None, None]);
+    for (name, action) in [("old pay", &pay), ("old ioc", &ioc)] {
+        let late = dated(&mut s, 0, (name, long_ago), action);
+        assert_eq!(s.outcome(late), Err(Reason::RetryTooOld), "{name}");
+    }
+    wait(&mut s, 2 * limits::ORDER_ID_MS);
+    assert_eq!([holder(&mut s, "pay", &pay), holder(&mut s, "ioc", &ioc)], [Some(first[0]), None]);
+    s.finish();
 }

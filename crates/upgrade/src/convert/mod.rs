@@ -11,6 +11,7 @@ macro_rules! fields {
     ($first:expr, $($rest:expr),+ $(,)?) => { ($first, fields![$($rest),+]) };
 }
 
+mod client_ids;
 mod doubles;
 mod engine;
 mod in_flight;

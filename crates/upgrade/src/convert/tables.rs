@@ -1,5 +1,6 @@
 //! The ledger's large tables, row by row. A new table that starts empty needs nothing here.
 
+use super::client_ids;
 use super::doubles::first_answers;
 use super::stops::{serial, settings, stopped};
 use crate::frozen::market::Exchange;
@@ -11,9 +12,6 @@ use harbourline_market::checkpoint::{Section, table};
 use harbourline_types::{Bytes, Height, Millis};
 use serde::Serialize;
 use std::convert::identity;
-
-/// The term of an open action's client id.
-const A_DAY: u32 = 1;
 
 /// `height` is that of the last commit under the old rules.
 pub fn all(old: &Exchange, core: &Core, height: Height) -> impl Iterator<Item = Bytes> {
@@ -28,8 +26,7 @@ pub fn all(old: &Exchange, core: &Core, height: Height) -> impl Iterator<Item = 
     .chain(buckets(Section::Prompt, first_answers(old, core, memory.prompt.freeze()), identity))
     .chain(buckets(Section::Late, first_answers(old, core, memory.late.freeze()), identity))
     .chain(buckets(Section::Barred, memory.barred.freeze(), identity))
-    .chain(rows(Section::Named, memory.names.freeze(), |old| fields![old, A_DAY, None::<u64>]))
-    .chain(buckets(Section::Lapsing, memory.names.lapsing.freeze(), identity))
+    .chain(client_ids::all(old))
     .chain(buckets(Section::Stops, memory.stops.0.freeze(), move |old| stopped(old, height)))
     .chain(buckets(Section::Bonds, memory.bonds.freeze(), identity))
 }
@@ -48,7 +45,7 @@ fn offer(old: Offer) -> impl Serialize {
     fields![old, serial(None)]
 }
 
-fn rows<T: Clone, Live: Serialize>(
+pub fn rows<T: Clone, Live: Serialize>(
     section: Section,
     old: Paged<T>,
     row: impl Fn(T) -> Live,
@@ -56,7 +53,7 @@ fn rows<T: Clone, Live: Serialize>(
     table(section, old.into_cells().map(move |cell| cell.map(&row)))
 }
 
-fn buckets<T: Clone, Live: Serialize>(
+pub fn buckets<T: Clone, Live: Serialize>(
     section: fn(Millis) -> Section,
     old: Vec<(Millis, Paged<T>)>,
     row: impl Fn(T) -> Live + Copy,
