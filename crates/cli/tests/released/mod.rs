@@ -92,6 +92,15 @@ impl Stored {
         self.has("seller", json!([btc("0.75000000", "0.00000000"), eur("12500.00", "0.00")]));
         self.has("buyer", json!([btc("0.25000000", "0.00000000"), eur("87398.90", "0.00")]));
         self.assert_whole_statement("seller");
+
+        // The offer traded before there was a tape, so only its owner can prove it.
+        let prove = format!("prove limit {}", self.saved("offer-60000"));
+        self.ok(&format!("{prove} --key seller"));
+        let refusal = self.network.run(&prove).unwrap_err();
+        assert!(refusal.contains("its owner's key can prove more"), "{refusal}");
+        let ioc = self.network.json("sell BTC/EUR 0.01 90000 --tif ioc --key seller --json");
+        let fate = self.ok(&format!("fate {}", ioc["id"].as_str().unwrap()));
+        assert!(fate.contains("private to its owner"), "{fate}");
     }
 
     fn stop_and_audit(mut self, fills: usize) {
