@@ -107,9 +107,9 @@ impl Line {
 
     /// Sends the same bytes until it is certain of each action whether it ran.
     pub async fn call(self, call: Call) {
-        let first = call.witnesses().take(1);
-        let _probe: JoinSet<_> = first.map(|id| self.clone().await_admission(id)).collect();
         let Call { request, steps, .. } = call;
+        let first = request.request.identified().take(1);
+        let _probe: JoinSet<_> = first.map(|it| self.clone().await_admission(it.0)).collect();
         let mut open: HashMap<_, _> =
             request.request.identified().map(|it| it.0).zip(steps).collect();
         loop {
@@ -137,11 +137,14 @@ impl Line {
     }
 
     /// A cancel is answered only when its order's fills have ended, which a partition can put off.
+    /// So it is taken to have run once its request is admitted and any delay has passed (J7).
     async fn await_admission(self, id: ActionId) {
+        let delay = Duration::from_millis(self.client.genesis().longest_cancel_delay(id.group));
         loop {
             sleep(RETRY_GAP).await;
             let fate = self.client.fate(id).await.map(|standing| standing.fate.value);
             if let Ok(Fate::Pending { .. } | Fate::Answered { .. }) = fate {
+                sleep(2 * delay).await;
                 return self.tell(News::Admitted(id)).await;
             }
         }

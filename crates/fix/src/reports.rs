@@ -9,7 +9,7 @@ use crate::orders::{
 use crate::state::Change;
 use crate::tags::*;
 use crate::terms::{Cause, Refusal};
-use crate::trading::{Trading, note_admitted};
+use crate::trading::Trading;
 use crate::wire::Wire;
 use harbourline_client::{AccountCommit, OwnTrade};
 use harbourline_types::{ActionId, CloseCause, Escrowed, Millis, Reason, Record};
@@ -65,7 +65,7 @@ impl Trading {
     fn take_receipt(&mut self, wire: &mut Wire, receipt: &Escrowed, time: Millis) {
         self.funds.promised.remove(&receipt.id);
         let Some(mut order) = wire.state.holding(receipt.id) else { return };
-        note_admitted(wire, receipt.id);
+        self.note_run(wire, receipt.id);
         let is_old_open = !order.parts.is_empty();
         let Some(replacement) = order.replacement_by(receipt.id) else {
             order.is_escrowed = true;

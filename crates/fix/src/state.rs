@@ -5,7 +5,7 @@ use crate::mass_cancel::MassCancel;
 use crate::message::Message;
 use crate::orders::Order;
 use harbourline_types::{
-    Account, Action, ActionId, Digest, GroupId, MarketId, Millis, SignedRequest,
+    Account, Action, ActionId, Digest, Genesis, GroupId, MarketId, Millis, Request, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -97,7 +97,7 @@ pub struct Call {
     pub request: Arc<SignedRequest>,
     /// The step of each of its actions.
     pub steps: Vec<u64>,
-    /// Whether its group is known to have run it, so that no later call can overtake it.
+    /// Whether its group is known to have admitted it and run its cancels. Its orders may still wait.
     pub is_admitted: bool,
 }
 
@@ -119,12 +119,12 @@ pub enum Change {
 }
 
 impl Call {
-    /// Its actions from its last order on. An order may wait in the ledger for funds or a price, and
-    /// the later ones wait behind it (S1, S3), so an earlier answer does not show that all have run.
-    pub fn witnesses(&self) -> impl Iterator<Item = ActionId> {
-        let request = &self.request.request;
-        let last = request.actions.iter().rposition(|(_, it)| matches!(it, Action::Place(_)));
-        request.actions[last.unwrap_or(0)..].iter().map(|(number, _)| request.action_id(*number))
+    /// Whether all its cancels have run once the action at `position` has. A cancel runs on admission
+    /// unless its market delays it (J7), and then only the orders after it are sure to wait for it.
+    pub fn is_shown_by(&self, genesis: &Genesis, position: usize) -> bool {
+        let Request { group, actions, .. } = &self.request.request;
+        genesis.longest_cancel_delay(*group) == 0
+            || actions[position..].iter().all(|(_, it)| matches!(it, Action::Place(_)))
     }
 }
 
@@ -166,12 +166,13 @@ impl State {
         self.orders.get(self.by_action.get(&action)?).cloned()
     }
 
-    /// The key of the call that is shown to be admitted once `action` has run, unless that is known.
-    pub fn call_admitted_by(&self, action: ActionId) -> Option<u64> {
-        let is_shown = |call: &Call| {
-            call.request.request.group == action.group && call.witnesses().any(|id| id == action)
-        };
-        self.calls.iter().find(|(_, call)| !call.is_admitted && is_shown(call)).map(|it| *it.0)
+    /// The call that carries `action`, with its key and the action's position, unless it is admitted.
+    pub fn unadmitted_call(&self, action: ActionId) -> Option<(u64, &Call, usize)> {
+        let is_meant =
+            |call: &Call| !call.is_admitted && call.request.request.group == action.group;
+        self.calls.iter().filter(|(_, call)| is_meant(call)).find_map(|(key, call)| {
+            Some((*key, call, call.request.request.identified().position(|it| it.0 == action)?))
+        })
     }
 
     pub fn open_order(&self, number: u64) -> Option<&Order> {

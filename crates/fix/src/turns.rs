@@ -1,7 +1,8 @@
 //! Which steps may be signed now, so that a session's requests take effect in the order sent.
 //!
 //! A group runs one request's actions in order, but separate requests can overtake each other. So a
-//! group gets its next request only once it has admitted the last. Groups share no order, and go
+//! group gets its next request only once it has admitted the last, and its next order only once the
+//! last has run, since that may wait for funds or a price (S1, S3). Groups share no order, and go
 //! side by side, unless an earlier step in one could change what a later order does in another.
 
 use crate::state::{State, Step, Task};
@@ -31,6 +32,8 @@ struct Earlier {
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
     /// The assets that their trades would bring in.
     proceeds: HashSet<GroupId>,
+    /// The groups in which one is signed, and has yet to run.
+    unrun: HashSet<GroupId>,
 }
 
 impl Reach {
@@ -64,8 +67,18 @@ pub fn terms_of<'a>(state: &'a State, step: &Step) -> Option<&'a Terms> {
     Some(order.replacement.as_ref().filter(|_| replaces).map_or(&order.terms, |it| &it.terms))
 }
 
+/// Whether a step is an order that is signed, and has neither a receipt nor an answer.
+fn awaits_receipt(state: &State, step: &Step) -> bool {
+    let (Task::Place { order, .. }, Some((_, id))) = (&step.task, step.sent) else { return false };
+    state.open_order(*order).is_some_and(|order| {
+        let replacement = order.replacement.as_ref().filter(|it| it.id == Some(id));
+        replacement.map_or(!order.is_escrowed, |it| it.escrowed.is_none())
+    })
+}
+
 impl Earlier {
     fn add(&mut self, genesis: &Genesis, state: &State, step: &Step) {
+        self.unrun.extend(awaits_receipt(state, step).then_some(step.group));
         if let Some(terms) = terms_of(state, step) {
             self.placed.add(&terms.limit);
             if terms.tif != TimeInForce::PostOnly {
@@ -115,7 +128,9 @@ pub fn ready(genesis: &Genesis, state: &State, funds: &Funds) -> BTreeMap<GroupI
                 _ => terms_of(state, step).is_some_and(|terms| {
                     let needed = spend(group, cost(genesis, &terms.limit));
                     let is_short = funds.free.get(&group).is_some_and(|free| *free < needed);
-                    earlier.meet(genesis, terms) || (is_short && earlier.proceeds.contains(&group))
+                    earlier.unrun.contains(&group)
+                        || earlier.meet(genesis, terms)
+                        || (is_short && earlier.proceeds.contains(&group))
                 }),
             };
             let is_full = !must_wait && {

@@ -148,8 +148,10 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
     alice.expect("35=9|102=1");
     alice.send("35=H|11=a4|55=BTC/EUR|54=2");
     alice.expect("150=I|39=4|14=0.600");
-    alice.send(&order("a", SELL, "1", 10));
-    alice.expect(&format!("35=8|150=8|103=6|11=a|37={id}|39=4|14=0.600"));
+    for used in ["a", "a4"] {
+        alice.send(&order(used, SELL, "1", 10));
+        alice.expect(&format!("35=8|150=8|103=6|11={used}|37={id}|39=4|14=0.600"));
+    }
     for bad in [order("x", SELL, "0.0001", 10), order("y", SELL, "999999", 10)] {
         alice.send(&bad);
         alice.expect("35=8|150=8|39=8");

@@ -12,6 +12,7 @@ fn requests_run_in_turn_and_their_reports_are_true() {
     ));
     let [mut copy, mut alice, mut bob] = ["copy", "alice", "bob"].map(|name| network.log_on(name));
     a_mass_cancel_ends_what_came_before_it_and_nothing_after(&mut alice);
+    one_retry_rests_after_another_programs_stop(&network, &mut alice);
     replacements_race_a_taker(&mut alice, &mut bob, &mut copy);
     orders_keep_their_priority_and_a_deep_book_is_whole(&mut alice, &mut bob);
     a_cancel_outlasts_an_outage(&network, &mut alice);
@@ -42,6 +43,26 @@ fn a_mass_cancel_ends_what_came_before_it_and_nothing_after(alice: &mut QuickFix
         );
         alice.send(&format!("35=H|11={after}|55=BTC/EUR|54={SELL}|790={n}"));
         assert_eq!(alice.until(&format!("150=I|790={n}")).get(39), "0");
+    }
+}
+
+fn one_retry_rests_after_another_programs_stop(network: &Network, alice: &mut QuickFix) {
+    for n in 0..5 {
+        // It closes nothing after the first round, so the account's history does not show it.
+        network.ask("cancel-all", "alice");
+        let [first, retry, all] = ["first", "retry", "tidy"].map(|name| format!("{name}{n}"));
+        let mut place = |name: &str| {
+            alice.send(&order(name, SELL, "0.001", 70000));
+            std::iter::repeat_with(|| alice.until(&format!("11={name}")))
+                .find(|it| !it.has("150=A"))
+        };
+        let answer = place(&first).unwrap();
+        if !answer.has("150=0") {
+            assert!(answer.has("150=4|14=0.000") && answer.get(58).contains("safe to sign"));
+            assert_eq!(place(&retry).unwrap().get(150), "0");
+        }
+        alice.send(&mass_cancel(&all));
+        alice.until(&format!("35=r|11={all}|533=1"));
     }
 }
 
@@ -104,10 +125,12 @@ fn a_cancel_outlasts_an_outage(network: &Network, alice: &mut QuickFix) {
     alice.until("11=top|150=4");
     network.signal_btc("-STOP");
     alice.send(&cancel("during", "deep1"));
+    // An order that shared the cancel's signature would wait for its group's word.
+    alice.until("11=during|41=deep1|150=6|39=6");
     alice.send(&order("late", SELL, "0.001", 70000));
     alice.send(&order("beside", BUY, "0.001", 100));
     // The order has waited out the time for which the cancel's first signature was good.
-    let wanted = ["11=during|41=deep1|150=6|39=6", "11=beside|150=0", "11=late|150=8"];
+    let wanted = ["11=beside|150=0", "11=late|150=8"];
     all_of(alice, &wanted.map(String::from));
     network.signal_btc("-CONT");
     alice.until("11=during|41=deep1|150=4");

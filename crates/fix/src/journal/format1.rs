@@ -76,7 +76,7 @@ enum Change {
 }
 
 pub fn read(mut frames: &[u8]) -> Result<state::State> {
-    let old = super::replay(&mut frames, State::apply)?;
+    let old = super::replay(&mut frames, |changes| changes, State::apply)?;
     // This format has no mark, so a torn write looks like damage.
     ensure!(
         frames.is_empty(),

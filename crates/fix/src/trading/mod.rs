@@ -256,12 +256,20 @@ impl Trading {
         Ok(())
     }
 
+    pub fn note_run(&self, wire: &mut Wire, action: ActionId) {
+        if let Some((key, call, position)) = wire.state.unadmitted_call(action)
+            && call.is_shown_by(&self.genesis, position)
+        {
+            wire.change(Change::Admitted(key));
+        }
+    }
+
     fn take_outcome(&mut self, wire: &mut Wire, (number, id): (u64, ActionId), outcome: Outcome) {
         let is_this = |step: &&Step| step.sent.is_some_and(|sent| sent.1 == id);
         let Some(step) = wire.state.steps.get(&number).filter(is_this).cloned() else { return };
         let kind = outcome.as_ref().err().map(|failure| failure.kind);
         if let None | Some(FailureKind::Refused(_)) = kind {
-            note_admitted(wire, id);
+            self.note_run(wire, id);
         }
         let is_lost = kind == Some(FailureKind::Lost) && !matches!(step.task, Task::Place { .. });
         let call = step.sent.and_then(|(key, _)| wire.state.calls.get(&key));
@@ -293,11 +301,10 @@ pub fn add_step(wire: &mut Wire, group: GroupId, task: Task) {
     wire.change(Change::Step(wire.state.serial, Some(Step { group, task, sent: None })));
 }
 
-pub fn note_admitted(wire: &mut Wire, action: ActionId) {
-    wire.state
-        .call_admitted_by(action)
-        .into_iter()
-        .for_each(|key| wire.change(Change::Admitted(key)));
+fn note_admitted(wire: &mut Wire, action: ActionId) {
+    if let Some((key, ..)) = wire.state.unadmitted_call(action) {
+        wire.change(Change::Admitted(key));
+    }
 }
 
 /// The action for a step, which is to have the id `id`. `None` if its order has ended meanwhile.

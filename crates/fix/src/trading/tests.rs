@@ -208,6 +208,40 @@ fn an_order_that_waits_in_the_ledger_is_not_overtaken() {
 }
 
 #[test]
+fn an_order_that_waits_is_not_overtaken_once_its_request_is_known_to_be_admitted() {
+    for is_by_fate in [false, true] {
+        let (mut rig, live) = Rig::resting();
+        let [b, c] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
+        match is_by_fate {
+            true => rig.trading.take(&mut rig.wire, News::Admitted(b.1)).unwrap(),
+            false => _ = rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0),
+        }
+        let [] = rig.ask(&order("d", 2, "1", 60)).sign(BASE);
+        let [_] = rig.receipt(&b, 10).sign(BASE);
+    }
+}
+
+#[test]
+fn an_order_that_waits_can_be_cancelled() {
+    let mut rig = Rig::new();
+    let [a] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
+    rig.trading.take(&mut rig.wire, News::Admitted(a.1)).unwrap();
+    let [sent] = rig.ask(&cancel("c", "a")).sign(BASE);
+    assert_eq!(sent.2, Action::Cancel { order: a.1 });
+}
+
+#[test]
+fn a_cancel_that_its_market_delays_is_not_overtaken() {
+    let (mut rig, live) = Rig::resting();
+    let mut file = types::GenesisFile::clone(&rig.trading.genesis);
+    file.cancel_delays.insert("A0/A1".into(), 50);
+    rig.trading.genesis = Genesis::new(file).unwrap().into();
+    let [b, c] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
+    let [] = rig.ask(&order("d", 2, "1", 60)).receipt(&b, 10).sign(BASE);
+    let [_] = rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0).sign(BASE);
+}
+
+#[test]
 fn an_order_waits_for_another_group_only_if_that_could_change_what_it_does() {
     let sell = order("x", 2, "1", 70);
     for (earlier, later, free, waits) in [
