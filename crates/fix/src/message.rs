@@ -1,11 +1,14 @@
 //! FIX messages, and what can be wrong with one.
 
 use harbourline_types::Millis;
-use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
+use jiff::{Timestamp, civil::DateTime};
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display};
+use std::time::Duration;
 
 pub const SOH: u8 = 1;
+/// Times are counted from it as civil ones, since a `Timestamp` ends a day before FIX's last.
+const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 /// A message's type, and its other fields in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,14 +128,15 @@ impl Message {
 
 /// A UTCTimestamp.
 pub fn time_text(time: Millis) -> String {
-    let at = Timestamp::from_millisecond(time as i64).unwrap_or(Timestamp::MAX);
+    let at = EPOCH.saturating_add(Duration::from_millis(time));
     at.strftime("%Y%m%d-%H:%M:%S%.3f").to_string()
 }
 
+/// A time before 1970 is taken as its start.
 pub fn parse_time(text: &str) -> Option<Millis> {
     let is_padded = text.split('.').next()?.len() == "YYYYMMDD-HH:MM:SS".len();
     let at = DateTime::strptime("%Y%m%d-%H:%M:%S%.f", text).ok().filter(|_| is_padded)?;
-    TimeZone::UTC.to_timestamp(at).ok()?.as_millisecond().try_into().ok()
+    Some(at.duration_since(EPOCH).as_millis().try_into().unwrap_or(0))
 }
 
 pub fn wall_clock() -> Millis {
@@ -148,5 +152,12 @@ mod tests {
         assert_eq!(time_text(86_400_005), "19700102-00:00:00.005");
         let times = ["19700102-00:00:00.005", "19700102-00:00:00", "1970"].map(parse_time);
         assert_eq!(times, [Some(86_400_005), Some(86_400_000), None]);
+    }
+
+    #[test]
+    fn a_time_may_be_in_any_year_that_fix_allows() {
+        let never = "99991231-23:59:59.999";
+        assert_eq!(parse_time(never).map(time_text).as_deref(), Some(never));
+        assert_eq!(parse_time("19600101-00:00:00"), Some(0));
     }
 }
