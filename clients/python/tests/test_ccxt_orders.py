@@ -13,6 +13,7 @@ from liar import Json, Liar, extracts
 
 import harbourline as hl
 import harbourline.ccxt.pro
+from harbourline.ccxt.structures import Structures
 
 MARKET = "BTC/EUR"
 
@@ -201,3 +202,31 @@ async def test_a_float_is_the_number_that_was_written(dev: Dev, trader: NewTrade
         with pytest.raises(ccxt.BadRequest):
             await bank.transfer("BTC", 1.000000015, "spot", payee.account)
     assert (await payee.fetch_balance())["BTC"].total == D("4.10000001")
+
+
+async def test_a_market_order_may_say_that_it_is_not_post_only(exchange: Any) -> None:
+    maker, taker = await exchange(), await exchange()
+    await maker.create_order(MARKET, "limit", "sell", 0.1, 1000)
+    with pytest.raises(ccxt.InvalidOrder):
+        await taker.create_market_buy_order(MARKET, 0.1, {"postOnly": True})
+    order = await taker.create_market_buy_order(MARKET, 0.1, {"postOnly": False})
+    assert (order["status"], order["timeInForce"]) == ("closed", "IOC")
+
+
+def test_a_cancel_that_released_nothing_found_its_order_filled() -> None:
+    show = Structures(ccxt.Exchange())
+    ends = (show.cancellation(hl.Cancellation("id", 5, left, 1), None) for left in (0, 1))
+    assert [end["status"] for end in ends] == ["closed", "canceled"]
+
+
+async def test_a_cost_is_cut_to_what_can_be_paid_and_not_to_a_tick(exchange: Any) -> None:
+    assert (await exchange()).cost_to_precision(MARKET, 1234.567) == "1234.56"
+
+
+async def test_a_cancel_needs_ids_of_one_kind(exchange: Any) -> None:
+    maker = await exchange()
+    order = await maker.create_order(MARKET, "limit", "sell", 0.1, 9000, {"clientOrderId": "c"})
+    with pytest.raises(ccxt.ArgumentsRequired):
+        await maker.cancel_order(None, MARKET)
+    (done,) = await maker.cancel_orders(None, MARKET, {"clientOrderIds": ["c"]})
+    assert (done["id"], done["status"]) == (order["id"], "canceled")

@@ -94,6 +94,15 @@ async def test_other_settings_count_from_when_they_are_set(exchange: Any, liar: 
         await venue.fetch_balance()
 
 
+async def test_an_edit_pays_the_fee_that_is_set_now(exchange: Any) -> None:
+    venue, payee = await exchange(), hl.Key.generate().public
+    order = await venue.create_order(MARKET, "limit", "sell", 0.1, 5000)
+    for fee in ({"to": payee, "ppm": 2000}, {"to": payee, "ppm": 1000}, None):
+        venue.options["fee"] = fee
+        order = await venue.edit_order(order["id"], MARKET, "limit", "sell", 0.1, 5000)
+        assert order["info"]["fee"] == fee
+
+
 async def test_what_cannot_be_honoured_is_refused(exchange: Any) -> None:
     venue = await exchange()
     refused = {"socksProxy": "socks5://x", "proxyUrl": "x", "privateKey": "00", "newUpdates": False}

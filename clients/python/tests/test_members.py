@@ -7,7 +7,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -27,9 +27,9 @@ from harbourline.steps import FillCertificate
 MARKET, RETIRED = "BTC/EUR", (0, 1, 2)
 
 
-def run(*arguments: object, check: bool = True) -> str:
+def run(*arguments: object) -> str:
     return subprocess.run(
-        [BINARY, *map(str, arguments)], check=check, stdout=subprocess.PIPE, text=True, timeout=60
+        [BINARY, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True, timeout=60
     ).stdout
 
 
@@ -48,9 +48,10 @@ def replace_member(dev: Dev, seat: int, peers: ExitStack) -> None:
         approve = ("member", "approve", folder / "member.json", "--seat", f"BTC/{seat}", "--config")
         run(*approve, new if approver < seat else old)
     for _ in range(600):
-        group = json.loads(run("status", "--json", "--genesis", dev.genesis, check=False))[0]
-        if (group["epoch"], group["ready"]) == (seat + 1, 4):
-            return
+        with suppress(subprocess.CalledProcessError):
+            group = json.loads(run("status", "--json", "--genesis", dev.genesis))[0]
+            if (group["epoch"], group["ready"]) == (seat + 1, 4):
+                return
     pytest.fail("the newcomer did not take its seat")
 
 

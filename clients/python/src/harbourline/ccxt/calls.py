@@ -119,8 +119,10 @@ class Calls(Connection):
 
     async def _id(self, id: str, symbol: str | None, params: Params) -> str:
         name = accept(params, "clientOrderId").get("clientOrderId")
-        if id or name is None:
+        if id:
             return id
+        if name is None:
+            raise ccxt.ArgumentsRequired("harbourline needs an order's id or its clientOrderId")
         order = await self._signer.fetch_open_order(str(name), self._symbol(symbol))
         self._orders([order])
         return order.id
@@ -222,8 +224,8 @@ class Calls(Connection):
         params: Params = None,
     ) -> OrderRequest:
         market, given = self._market(symbol), accept(params, *ORDER_PARAMS, "slippage")
-        options = order_options(given)
-        if type == "market" and options.setdefault("time_in_force", "IOC") in ("IOC", "FOK"):
+        options = order_options({"timeInForce": "IOC" if type == "market" else "GTC"} | given)
+        if type == "market" and options["time_in_force"] in ("IOC", "FOK"):
             price = await self._bound(market, side, price, given.get("slippage"))
             if price is None:
                 # Its own first try may have emptied the book. Only the group knows, so it gets an
@@ -261,9 +263,9 @@ class Calls(Connection):
         old = id or await self._id(id, symbol, {"clientOrderId": given.pop("clientOrderId", None)})
         size = None if amount is None else rounded(market.size, amount)
         limit = None if price is None else rounded(market.price, price, up=side == "sell")
-        edit = self._signer.edit_order(
-            old, market.symbol, type, side, size, limit, **order_options(given)
-        )
+        changes = order_options(given)
+        changes["fee"] = self.settings.fee
+        edit = self._signer.edit_order(old, market.symbol, type, side, size, limit, **changes)
         return self._orders(await self._signer.fetch_trade_times([await edit]))[0]
 
     async def cancel_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
@@ -273,11 +275,14 @@ class Calls(Connection):
         return self._cancelled(await client.cancel_order(id))
 
     async def cancel_orders(
-        self, ids: Sequence[str], symbol: str | None = None, params: Params = None
+        self, ids: Sequence[str] | None, symbol: str | None = None, params: Params = None
     ) -> Any:
         client, symbol = self._signer, self._symbol(symbol)
         names = accept(params, "clientOrderIds").get("clientOrderIds", ())
-        ids = [*ids, *[await self._id("", symbol, {"clientOrderId": name}) for name in names]]
+        ids = [
+            *(ids or ()),
+            *[await self._id("", symbol, {"clientOrderId": name}) for name in names],
+        ]
         await self._look_up(ids)
         results = await client.cancel_orders(ids)
         return [self._cancelled(each) for each in results if isinstance(each, Cancellation)]

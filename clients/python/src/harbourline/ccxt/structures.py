@@ -47,7 +47,7 @@ class Structures:
             | {"base": base, "quote": quote, "baseId": base, "quoteId": quote}
             | {"type": "spot", "spot": True, "active": True}
             | {"maker": rate, "taker": rate, "feeSide": "give"}
-            | {"precision": {name: self.number(steps[name]) for name in ("amount", "price")}}
+            | {"precision": {name: self.number(steps[name]) for name in steps}}
             | {"limits": {name: {"min": self.number(steps[name]), "max": None} for name in steps}}
             | {"info": {name: exact(step) for name, step in steps.items()}}
         )
@@ -110,13 +110,13 @@ class Structures:
 
     def cancellation(self, done: Cancellation, terms: tuple[Market, Order] | None) -> Any:
         """`terms` are the order's, as it stood at any time. A cancel's answer has only lots."""
+        status: Literal["canceled", "closed"] = "canceled" if done.released_lots else "closed"
         if terms is None:
-            order = {"id": done.id, "status": "canceled", "lastUpdateTimestamp": done.timestamp}
+            order = {"id": done.id, "status": status, "lastUpdateTimestamp": done.timestamp}
             return self._exchange.safe_order(order | {"info": exact(done)})
         market, known = terms
         counted = market.size.count(known.counted) if known.counted else 0
         filled, left = map(market.size.show, (counted + done.filled_lots, done.released_lots))
-        status: Literal["canceled", "closed"] = "canceled" if left else "closed"
         ended = replace(known, filled=filled, remaining=left, status=status, as_of=done.timestamp)
         shown = self.order(ended)
         return shown | {"info": shown["info"] | exact(done) | {"timestamp": known.timestamp}}
