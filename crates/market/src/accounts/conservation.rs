@@ -57,3 +57,42 @@ impl Accounts {
         assert_eq!(total, cx.genesis.assets[cx.group.index()].supply);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::accounts::directory::Directory;
+    use harbourline_types::{GroupId, fixture};
+
+    /// Two accounts, of which the first has locked 30 and paid the second.
+    fn after_some_moves() -> (Accounts, AccountNo) {
+        let opening = fixture::small_network(2, 2, 100).1;
+        let mut accounts = Accounts::new(Directory::new(opening.clone(), GroupId(0)));
+        let [first, second] = [0, 1].map(|at| accounts.enter(&opening.accounts[at]));
+        accounts.lock(first, 30);
+        accounts.pay(first, second, 20);
+        (accounts, first)
+    }
+
+    #[test]
+    fn each_commit_answers_for_its_own_moves() {
+        let (mut accounts, first) = after_some_moves();
+        accounts.assert_conserved(30);
+        accounts.unlock(first, 10);
+        accounts.assert_conserved(10_u64.wrapping_neg());
+    }
+
+    #[test]
+    #[should_panic(expected = "keeps the supply")]
+    fn an_atom_from_nowhere_stops_the_ledger() {
+        let (mut accounts, first) = after_some_moves();
+        accounts.amounts(first).free += 1;
+        accounts.assert_conserved(30);
+    }
+
+    #[test]
+    #[should_panic(expected = "escrow is what")]
+    fn escrow_that_no_order_stands_for_stops_the_ledger() {
+        after_some_moves().0.assert_conserved(29);
+    }
+}

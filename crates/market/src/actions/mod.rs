@@ -211,3 +211,55 @@ impl Keyed for Party {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::{GroupId, Rules, Tag};
+
+    const ID: ActionId = ActionId { admit_by: 5, group: GroupId(0), tag: Tag([1; 16]) };
+
+    /// At a time before the admit-by time, or after it.
+    fn answer(actions: &mut Actions, time: Millis) {
+        actions.answer(&ID, Record::Rules(Rules::NEWEST), 0, &mut Output::new(ID.group, 1, time));
+    }
+
+    fn in_stage(stage: Stage) -> Actions {
+        let mut actions = Actions::default();
+        actions.admit(&ID);
+        actions.go_on(&ID, stage);
+        actions
+    }
+
+    #[test]
+    #[should_panic(expected = "was not under way")]
+    fn an_action_ends_once() {
+        let mut actions = in_stage(Stage::Stopping);
+        answer(&mut actions, 1);
+        answer(&mut actions, 9);
+    }
+
+    #[test]
+    #[should_panic(expected = "is run again")]
+    fn only_an_action_that_has_changed_nothing_runs_again() {
+        in_stage(Stage::Cancelling(ID)).resume(&ID);
+    }
+
+    #[test]
+    #[should_panic(expected = "under way twice")]
+    fn a_second_admission_cannot_go_on() {
+        let mut actions = in_stage(Stage::Waiting);
+        actions.admit(&ID);
+        actions.go_on(&ID, Stage::Stopping);
+    }
+
+    #[test]
+    #[should_panic(expected = "a key is filed once")]
+    fn a_second_answer_is_not_remembered() {
+        let mut actions = Actions::default();
+        for _ in 0..2 {
+            actions.admit(&ID);
+            answer(&mut actions, 1);
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! What this group holds for each fill, and the claims on its offers (C, M).
 
 mod allowance;
-pub mod fitting;
+mod fitting;
 mod harm;
 pub mod hold;
 mod line;
