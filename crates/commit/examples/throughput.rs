@@ -28,7 +28,7 @@ impl Group {
         let (started, mut out) = (Instant::now(), Output::new(self.id, height, 20 * height));
         input.iter().for_each(|extract| self.engine.receive(extract, &mut out));
         for open in opens {
-            self.engine.open(open, &mut out).expect("the window has room");
+            self.engine.open(open.into(), &mut out).expect("the window has room");
         }
         self.engine.on_time(&mut out);
         while let Some(event) = self.engine.poll() {

@@ -26,6 +26,10 @@ impl Inbox {
         self.epoch == epoch
     }
 
+    pub fn has_applied(&self, sequence: u64) -> bool {
+        (1..=self.applied).contains(&sequence)
+    }
+
     /// Whether the message is next, and so counts as applied. A later one is kept if there is room.
     pub fn admit(&mut self, sequence: u64, origin: Origin<'_>, now: Millis) -> bool {
         let next = self.applied + 1;

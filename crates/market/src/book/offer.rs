@@ -10,7 +10,7 @@ use harbourline_types::{
     RecordRef, Side, Ticks,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 /// An offer's position in the table of open ones. It is used again once the offer has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,8 +81,8 @@ pub struct Activity {
     /// Given back while the offer is closing.
     pub released: Lots,
     pub reserved: Lots,
-    /// The fills that hold the reserved size.
-    pub holders: BTreeSet<FillId>,
+    /// The fills that hold the reserved size, ascending. They come and go in nearly that order.
+    pub holders: VecDeque<FillId>,
     /// The claims that wait, in order of place (C3).
     pub queue: VecDeque<FillId>,
     /// The holders and queued claims that may themselves wait on another group (C5).
@@ -107,7 +107,7 @@ const UNTOUCHED: Activity = Activity {
     filled: 0,
     released: 0,
     reserved: 0,
-    holders: BTreeSet::new(),
+    holders: VecDeque::new(),
     queue: VecDeque::new(),
     obstacles: Vec::new(),
     places: 0,

@@ -49,7 +49,7 @@ impl Desk<'_> {
             }
         };
         let open = Arc::new(Open::new(kind, slots.iter().map(leg).collect()));
-        let fill = self.cx.engine.open(Open::clone(&open), out)?;
+        let fill = self.cx.engine.open(open.clone(), out)?;
         self.claims.hold(fill, open);
         slots.iter().for_each(|slot| self.reserve(fill, *slot, self.offers[*slot].unreserved()));
         Ok(fill)
@@ -60,7 +60,9 @@ impl Desk<'_> {
             assert!(lots <= offer.unreserved(), "fills never exceed an offer's size");
             let activity = offer.activity_mut();
             activity.reserved += lots;
-            activity.holders.insert(fill);
+            if let Err(at) = activity.holders.binary_search(&fill) {
+                activity.holders.insert(at, fill);
+            }
         });
         let hold = self.claims.hold_mut(fill);
         hold.reserved.push((slot, lots));
@@ -77,7 +79,9 @@ impl Desk<'_> {
             self.offers.update(slot, |offer| {
                 let activity = offer.activity_mut();
                 activity.reserved -= lots;
-                activity.holders.remove(&fill);
+                if let Ok(at) = activity.holders.binary_search(&fill) {
+                    activity.holders.remove(at);
+                }
                 activity.obstacles.retain(|obstacle| *obstacle != fill);
             });
             self.offers.stir(slot);

@@ -45,7 +45,7 @@ impl Desk<'_> {
             && (queue.len(), offer.unreserved()) == (1, 0)
             && holders.len() <= MAX_WINNERS
             && holders.iter().all(is_decided_at_home)
-            && let Some(first) = holders.first()
+            && let Some(first) = holders.front()
         {
             let (left, counting_from) =
                 (vec![(offer.key.id(self.cx.group), 0)], Some(first.sequence));

@@ -70,7 +70,7 @@ impl Exchange {
                 self.desk().match_if_due(leg.limit.market, out);
             }
         }
-        match self.cx.engine.open(Open::clone(&open), out) {
+        match self.cx.engine.open(open.clone(), out) {
             Ok(fill) => {
                 self.claims.hold_funds(fill, open);
                 let taker = self.takers.get_mut(&order);
