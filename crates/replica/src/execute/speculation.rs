@@ -8,11 +8,13 @@ use harbourline_types::{Digest, Header, Machine, Micros, Signature};
 use super::ledger::{Applied, Ledger};
 use crate::order::Commit;
 
-/// Decided commits that the copy may be behind. Past that it is of no use, and is dropped.
+/// Decided commits that the copy may be behind, and the bytes of their inputs. Past either it is of
+/// no use, and is dropped.
 const MOST_BEHIND: usize = 512;
+const MOST_BYTES_BEHIND: usize = 1 << 20;
 /// With more than this to catch up on, it does so in the background.
 const FEW_BEHIND: usize = 16;
-/// The wait for a new copy after a wrong guess, so that a liar cannot keep a member making them.
+/// The wait for a new copy, so that neither a liar nor a load that comes and goes keeps a member making them.
 const COPY_GAP: Micros = 30_000_000;
 
 pub struct Speculation<M> {
@@ -79,10 +81,9 @@ impl<M: Machine> Speculation<M> {
     pub fn decided(&mut self, commit: &Commit, is_applied: bool) -> bool {
         let guess = self.ahead.take();
         let was_wrong = guess.is_some_and(|blocks| blocks != commit.blocks);
-        if was_wrong {
+        let bytes_behind: usize = self.behind.iter().map(|commit| commit.bytes).sum();
+        if was_wrong || self.behind.len() >= MOST_BEHIND || bytes_behind > MOST_BYTES_BEHIND {
             self.next_copy_at = commit.decided_at + COPY_GAP;
-        }
-        if was_wrong || self.behind.len() >= MOST_BEHIND {
             self.drop_copy();
         } else if guess.is_none() && is_applied && !matches!(self.copy, Copy::Absent) {
             self.behind.push(commit.clone());
