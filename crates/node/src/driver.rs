@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use harbourline_link::roster_file;
 use harbourline_peer::sampling::Sighting;
 use harbourline_peer::{Peer, Setup};
-use harbourline_store::Store;
+use harbourline_store::{Background, Store};
 use harbourline_types::NetworkId;
 use harbourline_types::io::{DiskOp, DiskReply, Effect, Event, Job, Lie};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -90,7 +90,7 @@ impl Driver {
             net: net.with_context(|| format!("listening on {listen}"))?,
             peer: Peer::open(setup, recovered, clock.now())?,
             alarm: Alarm::new(poll.registry(), ALARM)?,
-            jobs: spawn_jobs("jobs", process::lower_thread_priority, handle.clone())?,
+            jobs: spawn_jobs("jobs", || Background::Soon.enter(), handle.clone())?,
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
             reserve: Reserve::new()?,

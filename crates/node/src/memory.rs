@@ -4,7 +4,7 @@
 //! the first touch of a huge page can take 10 ms. So a background thread touches the memory that the
 //! allocator will hand out next, by allocating a reserve and freeing it again.
 
-use crate::process;
+use harbourline_store::Background;
 use std::hint::black_box;
 use std::io;
 use std::sync::mpsc::{self, SyncSender};
@@ -46,7 +46,7 @@ impl Reserve {
     pub fn new() -> io::Result<Reserve> {
         let (orders, queue) = mpsc::sync_channel(1);
         std::thread::Builder::new().name("reserve".into()).spawn(move || {
-            process::lower_thread_priority();
+            Background::Soon.enter();
             queue.into_iter().for_each(touch);
         })?;
         Ok(Reserve { orders, looked: (Instant::now(), 0) })

@@ -1,12 +1,8 @@
-//! Settings of the process and its threads.
+//! Settings of the process.
 
 use anyhow::{Result, ensure};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use std::sync::{Arc, atomic::AtomicBool};
-
-/// Against one busy thread, a background thread gets a quarter of a core. With much less, a
-/// checkpoint on a busy machine would hold its copy of the ledger for a long time.
-const BACKGROUND_NICE: i32 = 5;
 
 /// SIGKILL, because a paused process would not act on anything else.
 pub fn die_with_parent() -> Result<()> {
@@ -32,14 +28,4 @@ pub fn raise_file_limit() -> usize {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
     process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
-}
-
-/// On Linux a priority belongs to one thread.
-pub fn lower_thread_priority() {
-    let thread = Some(rustix::thread::gettid());
-    let lowered = process::getpriority_process(thread)
-        .and_then(|nice| process::setpriority_process(thread, nice + BACKGROUND_NICE));
-    if let Err(error) = lowered {
-        tracing::warn!(%error, "could not lower a background thread's priority");
-    }
 }

@@ -25,6 +25,7 @@ mod history;
 mod index;
 mod log;
 mod memory;
+mod priority;
 mod store;
 mod worker;
 
@@ -32,6 +33,7 @@ pub use error::StoreError;
 pub use history::{Archive, History, HistoryReader, IsGenuine, Lookup};
 pub use index::Index;
 pub use memory::MemoryDisk;
+pub use priority::Background;
 pub use store::{Options, Store};
 
 fn lock<T>(shared: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

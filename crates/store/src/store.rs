@@ -6,6 +6,7 @@ use crate::directory::Claim;
 use crate::error::Result;
 use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
 use crate::log::{self, Log, Reading, SharedLog};
+use crate::priority::Background;
 use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, Index, StoreError, directory, doubt, evidence, lock};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
@@ -218,6 +219,7 @@ fn spawn_history(
 ) -> Result<Worker<Option<DiskOp>>> {
     let index = Index::open(&options.directory, history.lookup());
     let index = Worker::spawn("history-index", notify, move |ops, notify| {
+        Background::Later.enter();
         index.serve(ops, |reply| notify(Ok(reply)));
         Ok(())
     })?;
@@ -230,8 +232,12 @@ fn spawn_history(
     let on_loss = Box::new(move || tell(Ok(DiskReply::HistoryLost)));
     let (scrubber, stop) =
         Scrubber::new(history.clone(), options.is_genuine.clone(), archive, on_loss);
-    let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| scrubber.run())?;
+    let scrubbing = Worker::<()>::spawn("scrubber", notify, |_, _| {
+        Background::Later.enter();
+        scrubber.run()
+    })?;
     Worker::spawn("history", notify, move |ops, notify| {
+        Background::Soon.enter();
         let ended = run_history(&history, ops, [&reader, &index, &checkpoints], notify);
         stop();
         scrubbing.finish();
