@@ -80,6 +80,7 @@ impl Order {
         if let Some(batch) = &batch {
             cx.stages.queue.record(batch.since, now);
         }
+        let batch = batch.and_then(|batch| self.without_copies(batch));
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
         Ok(Draft { round, links, batch, has_timer })
     }
