@@ -6,7 +6,8 @@ use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::peer::Peer;
 use harbourline_replica::Certified;
-use harbourline_types::{Extract, Input, PeerId, Record};
+use harbourline_types::io::{DiskOp, Effect};
+use harbourline_types::{Extract, Input, PeerId, Record, fingerprints};
 use std::sync::Arc;
 
 fn lists_gone_offers(extract: &Extract) -> bool {
@@ -20,10 +21,13 @@ impl Peer {
         self.learn_lineage(&header.lineage);
         self.member.repair.pass.appended(header.header.height);
         self.commits.count(Cause::of_commit(&records));
+        let (time, height) = (header.header.time, header.header.height);
+        let fingerprints = fingerprints(header.header.group, &records);
+        let bytes = commit.stored.records.iter().map(|record| record.len()).sum();
+        self.cx.effects.push(Effect::Disk(DiskOp::IndexHistory { height, fingerprints, bytes }));
         if !self.member.has_news(now) {
             return;
         }
-        let (time, height) = (header.header.time, header.header.height);
         for (author, input) in inputs {
             if author == self.cx.id.seat() && matches!(input, Input::Stream(_)) {
                 self.cx.sampler.certified(now, height, &input);

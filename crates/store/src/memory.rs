@@ -73,7 +73,7 @@ impl MemoryDisk {
             DiskOp::AppendHistory { height, commit } if height > self.height() => {
                 self.history.insert(height, commit);
             }
-            DiskOp::AppendHistory { .. } => {}
+            DiskOp::AppendHistory { .. } | DiskOp::IndexHistory { .. } => {}
             DiskOp::KeepEvidence { name, contents } => _ = self.evidence.insert(name, contents),
             DiskOp::Doubt(doubt) => self.damaged = doubt,
             DiskOp::ReadHistory { token, from, commits, bytes } => {

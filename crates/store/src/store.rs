@@ -130,6 +130,7 @@ impl Store {
                 self.history.send(Some(op));
                 (0..extra).for_each(|_| self.history.send(None));
             }
+            DiskOp::IndexHistory { .. } => self.history.send(Some(op)),
             _ => {
                 self.history.send(Some(op));
                 self.history.wake();
@@ -261,7 +262,7 @@ fn run_history(
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             first => first.ok().flatten(),
         };
-        if matches!(first, Some(DiskOp::AppendHistory { .. })) {
+        if matches!(first, Some(DiskOp::AppendHistory { .. } | DiskOp::IndexHistory { .. })) {
             thread::park_timeout(NAP);
         }
         let mut history = lock(history);
@@ -273,7 +274,13 @@ fn run_history(
                 }
                 DiskOp::FindGaps { end } => notify(Ok(DiskReply::Gaps(history.holdings(end)?))),
                 DiskOp::ReadHistory { .. } | DiskOp::ReadHistoryDown { .. } => reader.send(op),
-                DiskOp::ReadMentions { .. } => index.send(op),
+                DiskOp::IndexHistory { .. } => index.offer(op),
+                // The first wake makes room in a full queue.
+                DiskOp::ReadMentions { .. } => {
+                    index.wake();
+                    index.send(op);
+                    index.wake();
+                }
                 DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => {
                     history.sync().map(|()| checkpoints.send(op))?
                 }

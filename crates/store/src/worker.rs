@@ -37,6 +37,11 @@ impl<T: Send + 'static> Worker<T> {
         drop(self.queue.send(item));
     }
 
+    /// Drops `item` if the queue is full.
+    pub fn offer(&self, item: T) {
+        drop(self.queue.try_send(item));
+    }
+
     /// Ends the thread's nap, if it is taking one.
     pub fn wake(&self) {
         self.thread.thread().unpark();

@@ -102,6 +102,9 @@ pub enum DiskOp {
     /// Keeps an encoded [`crate::StoredCommit`]. Heights may leave gaps. One that is not above the
     /// last is ignored.
     AppendHistory { height: Height, commit: Bytes },
+    /// The [`crate::fingerprints`] of the commit that was just appended, with its size. They spare
+    /// the index reading it back (K8). They may be dropped.
+    IndexHistory { height: Height, fingerprints: Vec<u32>, bytes: usize },
     /// Reads up to `commits` consecutive commits, stopping after the one that passes `bytes`; then
     /// [`DiskReply::History`].
     ReadHistory { token: u64, from: Height, commits: u32, bytes: u32 },

@@ -11,6 +11,32 @@ pub enum Mention {
     Fill(FillId),
 }
 
+impl Mention {
+    /// What an index keeps of it. These are spread evenly.
+    pub fn fingerprint(self) -> u32 {
+        let bits = match self {
+            Mention::Order(id) => u128::from_le_bytes(id.tag.0) as u64 ^ id.admit_by,
+            Mention::Fill(fill) => u64::from(fill.home.0) << 48 ^ fill.sequence,
+        };
+        (bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+    }
+}
+
+/// The fingerprints of all that a commit of `group` is found by, maybe repeated.
+pub fn fingerprints(group: GroupId, records: &[Record]) -> Vec<u32> {
+    let passing = records.iter().rev().find_map(|record| match record {
+        Record::Passing(passing) => Some(passing),
+        _ => None,
+    });
+    let mut found = Vec::with_capacity(records.len());
+    for (index, record) in (0..).zip(records) {
+        if !passing.is_some_and(|passing| passing.contains(index)) {
+            record.for_each_mention(group, |mention| found.push(mention.fingerprint()));
+        }
+    }
+    found
+}
+
 impl Record {
     /// Calls `visit` with all that this record of `group` is found by, maybe repeatedly.
     pub fn for_each_mention(&self, group: GroupId, mut visit: impl FnMut(Mention)) {
@@ -64,4 +90,20 @@ pub fn for_each_mention_in(commit: &[u8], mut visit: impl FnMut(Mention)) {
     for record in lasting.filter_map(|(_, bytes)| crate::codec::decode::<Record>(bytes).ok()) {
         record.for_each_mention(signed.header.group, &mut visit);
     }
+}
+
+#[test]
+fn records_in_hand_are_found_by_the_same_as_their_stored_commit() {
+    use crate::{Digest, Passing, PublicKey, Reason, Spans, codec, fixture};
+    let (genesis, group, owner) =
+        (fixture::small_network(2, 1, 1).0, GroupId(1), PublicKey([1; 32]));
+    let id = |number| ActionId::new(group, 1, &owner, number);
+    let refused = |number| Record::Refused { id: id(number), owner, reason: Reason::Expired };
+    let passing = Passing { requests: Spans(vec![(1, 2)]), ..Passing::default() };
+    let records: Vec<_> = (0..4).map(refused).chain([Record::Passing(passing.into())]).collect();
+    let commit = fixture::certify(&genesis, (group, 1, 5), Digest::ZERO, &records).stored;
+    let mut stored = Vec::new();
+    for_each_mention_in(&codec::encode(&commit), |mention| stored.push(mention.fingerprint()));
+    assert_eq!(stored, [0, 3].map(|number| Mention::Order(id(number)).fingerprint()));
+    assert_eq!(fingerprints(group, &records), stored);
 }

@@ -2,10 +2,11 @@
 //!
 //! It indexes whatever history is held and not yet covered, so new, repaired and old history are
 //! one case. It is only a cache: what is lost or deleted is made again, and a failure stops nothing.
+//! While it keeps up, it is handed each new commit's fingerprints, and reads nothing.
 
 mod run;
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::files;
 use crate::history::Lookup;
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use harbourline_types::{Height, Mention};
 use run::{ClosedRun, EXTENSION, OpenRun};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 const DIRECTORY: &str = "index";
@@ -43,18 +44,38 @@ impl Index {
         Index { directory, lookup, closed, open: [OpenRun::at(0), OpenRun::at(0)] }
     }
 
-    /// Serves [`DiskOp::ReadMentions`], and indexes in between, until `ops` is closed.
+    /// Serves [`DiskOp::ReadMentions`], and indexes in between, until `ops` is closed. Whoever
+    /// sends one must wake the thread.
     pub(crate) fn serve(mut self, ops: Receiver<DiskOp>, reply: impl Fn(DiskReply)) {
         let mut is_behind = false;
         loop {
-            let op = match ops.recv_timeout(if is_behind { 2 * STRETCH } else { NAP }) {
-                Err(RecvTimeoutError::Disconnected) => return,
-                op => op.ok(),
-            };
-            is_behind = self.catch_up();
-            if let Some(DiskOp::ReadMentions { token, mention, from, bytes }) = op {
-                reply(DiskReply::History { token, commits: self.read(mention, from, bytes) });
+            std::thread::park_timeout(if is_behind { 2 * STRETCH } else { NAP });
+            loop {
+                match ops.try_recv() {
+                    Ok(DiskOp::IndexHistory { height, fingerprints, bytes }) => {
+                        self.add(height, fingerprints, bytes)
+                    }
+                    Ok(DiskOp::ReadMentions { token, mention, from, bytes }) => {
+                        self.catch_up();
+                        let commits = self.read(mention, from, bytes);
+                        reply(DiskReply::History { token, commits });
+                    }
+                    Ok(_) => unreachable!("only the index's operations are sent here"),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => return,
+                }
             }
+            is_behind = self.catch_up();
+        }
+    }
+
+    /// Takes a commit's fingerprints if it is the next. Any other is left to [`Index::catch_up`].
+    fn add(&mut self, height: Height, fingerprints: Vec<u32>, bytes: usize) {
+        if self.open[0].heights.end == height {
+            if self.open[0].is_full() {
+                self.close(0, height).unwrap_or_else(complain);
+            }
+            self.open[0].push_fingerprints(fingerprints, bytes);
         }
     }
 
@@ -66,7 +87,7 @@ impl Index {
                 Ok(true) => {}
                 Ok(false) => return false,
                 Err(error) => {
-                    tracing::warn!(%error, "could not write the index of history");
+                    complain(error);
                     return false;
                 }
             }
@@ -137,6 +158,10 @@ impl Index {
             std::fs::remove_file(run.path).ok();
         }
     }
+}
+
+fn complain(error: StoreError) {
+    tracing::warn!(%error, "could not write the index of history");
 }
 
 #[cfg(test)]

@@ -23,11 +23,7 @@ const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
 
 /// The first entry that `mention` could have. A false match costs the reading of one commit.
 fn lowest_entry(mention: Mention) -> Entry {
-    let bits = match mention {
-        Mention::Order(id) => u128::from_le_bytes(id.tag.0) as u64 ^ id.admit_by,
-        Mention::Fill(fill) => u64::from(fill.home.0) << 48 ^ fill.sequence,
-    };
-    bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32 << 32
+    Entry::from(mention.fingerprint()) << 32
 }
 
 /// The height of `entry`, if it has the fingerprint of `lowest`.
@@ -52,12 +48,18 @@ impl OpenRun {
 
     /// Adds the next commit.
     pub fn push(&mut self, commit: &[u8]) {
-        let (distance, mut entries) = (self.heights.end - self.heights.start, Vec::new());
-        for_each_mention_in(commit, |mention| entries.push(lowest_entry(mention) + distance));
-        entries.sort_unstable();
-        entries.dedup();
-        self.entries.extend(entries);
-        (self.heights.end, self.bytes) = (self.heights.end + 1, self.bytes + commit.len());
+        let mut fingerprints = Vec::new();
+        for_each_mention_in(commit, |mention| fingerprints.push(mention.fingerprint()));
+        self.push_fingerprints(fingerprints, commit.len());
+    }
+
+    /// Adds the next commit, which has `bytes`, without reading it.
+    pub fn push_fingerprints(&mut self, mut fingerprints: Vec<u32>, bytes: usize) {
+        let distance = self.heights.end - self.heights.start;
+        fingerprints.sort_unstable();
+        fingerprints.dedup();
+        self.entries.extend(fingerprints.into_iter().map(|it| (Entry::from(it) << 32) + distance));
+        (self.heights.end, self.bytes) = (self.heights.end + 1, self.bytes + bytes);
     }
 
     /// Ascending.

@@ -49,3 +49,21 @@ fn new_repaired_and_reopened_history_is_found_and_a_lost_index_is_made_again() {
     heights(&mut index, 0, 1);
     assert_eq!(heights(&mut index, 0, 1), all);
 }
+
+#[test]
+fn fingerprints_in_hand_stand_for_the_next_commit_and_what_they_skip_is_read() {
+    let (data, genesis) = (tempfile::tempdir().unwrap(), small_network(2, 1, 1).0);
+    let mut history = History::open(data.path(), None).unwrap();
+    let mut index = Index::open(data.path(), history.lookup());
+    history.append(1, commit(&genesis, 1)).unwrap();
+    assert!(!index.catch_up());
+    // No commit holds order 7, so it is found only where the index took the caller's word.
+    for height in 2..=5 {
+        history.append(height, commit(&genesis, height)).unwrap();
+        if height != 4 {
+            index.add(height, vec![Mention::Order(order(7)).fingerprint(); 2], 1);
+        }
+    }
+    assert_eq!(heights(&mut index, 7, 1), [2, 3]);
+    assert_eq!([4000, 5000].map(|number| heights(&mut index, number, 1)), [[4], [5]]);
+}
