@@ -4,6 +4,7 @@
 
 mod check;
 mod command;
+mod costs;
 #[cfg(test)]
 mod drill;
 mod fairness;
@@ -13,6 +14,7 @@ mod soak;
 mod world;
 
 pub use command::{Args, Seeds, run};
+pub use costs::costs;
 pub use fairness::Fairness;
 pub use plan::Kind;
 pub use soak::{Away, Footprint, soak};

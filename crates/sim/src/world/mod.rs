@@ -16,6 +16,7 @@ pub use processes::Process;
 use crate::{
     MILLISECOND, Rng,
     check::Signatures,
+    costs::Meter,
     plan::{CLIENTS, Call, EPOCH, Plan},
 };
 use anstream::println;
@@ -86,6 +87,8 @@ pub struct World<'a> {
     pub follow_ups: follow_ups::FollowUps,
     /// `None` in a run too long to remember them.
     pub signatures: Option<Signatures>,
+    /// `None` unless costs are being counted.
+    pub meter: Option<Meter>,
     /// How many actions have been dropped from the front of `sent`.
     forgotten: usize,
     rng: Rng,
@@ -112,6 +115,7 @@ impl<'a> World<'a> {
             sent: Vec::new(),
             follow_ups: Default::default(),
             signatures: Some(Signatures::default()),
+            meter: None,
             forgotten: 0,
             rng,
             tasks: BTreeMap::new(),

@@ -10,19 +10,30 @@ use std::cell::RefCell;
 
 trait Memo {
     fn note(&mut self, key: PublicKey, message: &[u8], signature: Signature);
-    fn knows(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool;
+    fn knows(&mut self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool;
+    fn counts(&self) -> (usize, usize);
 }
 
 #[derive(Default)]
-struct Remembered(HashMap<Signature, (PublicKey, Digest), RandomState>);
+struct Remembered {
+    signed: HashMap<Signature, (PublicKey, Digest), RandomState>,
+    made: usize,
+    checked: usize,
+}
 
 impl Memo for Remembered {
     fn note(&mut self, key: PublicKey, message: &[u8], signature: Signature) {
-        self.0.insert(signature, (key, Digest::of(message)));
+        self.made += 1;
+        self.signed.insert(signature, (key, Digest::of(message)));
     }
 
-    fn knows(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-        self.0.get(signature).is_some_and(|known| *known == (*key, Digest::of(message)))
+    fn knows(&mut self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        self.checked += 1;
+        self.signed.get(signature).is_some_and(|known| *known == (*key, Digest::of(message)))
+    }
+
+    fn counts(&self) -> (usize, usize) {
+        (self.made, self.checked)
     }
 }
 
@@ -39,6 +50,11 @@ pub fn remembering_signatures<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// How many signatures have been made, and how many checked, within [`remembering_signatures`].
+pub fn signatures_so_far() -> (usize, usize) {
+    MEMO.with_borrow(|memo| memo.as_ref().map_or((0, 0), |memo| memo.counts()))
+}
+
 pub(super) fn note(key: impl FnOnce() -> PublicKey, message: &[u8], signature: Signature) {
     MEMO.with_borrow_mut(|memo| {
         if let Some(memo) = memo {
@@ -48,7 +64,9 @@ pub(super) fn note(key: impl FnOnce() -> PublicKey, message: &[u8], signature: S
 }
 
 pub(super) fn knows(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    MEMO.with_borrow(|memo| memo.as_ref().is_some_and(|memo| memo.knows(key, message, signature)))
+    MEMO.with_borrow_mut(|memo| {
+        memo.as_mut().is_some_and(|memo| memo.knows(key, message, signature))
+    })
 }
 
 #[test]
