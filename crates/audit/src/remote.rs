@@ -184,11 +184,12 @@ impl Broker {
         let extracts = self.extracts("/v1/handovers", &query).with_context(|| no_answer(symbol))?;
         ensure!(verifier.all_valid(&extracts), "the broker sent a forgery");
         Ok(extracts.iter().flat_map(Extract::decoded).find_map(|(at, record)| match record {
-            Record::Reading {
-                id,
-                query: Query::Handovers(asked),
-                reading: Reading::Handovers(all),
-            } if (at.group, id.tag, &*asked) == (group, nonce, known) => Some(all),
+            Record::Reading { id, query, reading: Reading::Handovers(all) }
+                if (at.group, id.tag) == (group, nonce)
+                    && matches!(&*query, Query::Handovers(asked) if asked == known) =>
+            {
+                Some(all)
+            }
             _ => None,
         }))
     }

@@ -111,11 +111,11 @@ fn records() -> Vec<Record> {
         counted: 3,
         client_id: Some(client_id),
     };
-    let fate = Fate::Answered { answer: at, filled: 1, open: Some(open.clone()) };
+    let fate = Fate::Answered { answer: at, filled: 1, open: Some(open.clone().into()) };
     let levels = vec![Level { price: 6000, lots: 6 }];
     let trades = vec![Print { fill, record: at, taker_side: Side::Sell, price: 6000, lots: 4 }];
     let balance = Balance { free: 500, escrowed: 40, sequence: 3, height: 300 };
-    let read = |query, reading| Record::Reading { id, query, reading };
+    let read = |query, reading| Record::Reading { id, query: Box::new(query), reading };
     let mut replaced = fixture::Succession::new(&fixture::small_network(2, 1, 1).0, GroupId(1));
     replaced.replace(Seat(2), 1);
     let lineage = replaced.lineage().to_vec();
@@ -184,7 +184,7 @@ fn records() -> Vec<Record> {
         read(Query::Balances(vec![owner]), Reading::Balances(vec![balance])),
         Record::Provisional {
             id,
-            query: Query::Holdings(vec![owner]),
+            query: Query::Holdings(vec![owner]).into(),
             reading: Reading::Holdings(vec![Holding { balance, tally: u64::MAX - 6 }]),
             in_doubt: vec![fill],
         },
@@ -238,7 +238,7 @@ fn records() -> Vec<Record> {
         read(Query::Handovers(vec![lineage_digest(&lineage)]), Reading::Handovers(vec![lineage])),
         read(Query::Header(299), Reading::Header(Some(Digest::ZERO))),
         read(Query::Keys(owner), Reading::Keys(vec![party(1, 0).owner])),
-        read(Query::Locks, Reading::Locks(Some(locks()))),
+        read(Query::Locks, Reading::Locks(Some(locks().into()))),
         Record::Noted { id, owner, action: Action::GrantKey { key: party(1, 0).owner }.into() },
         Record::Passing(Box::new(Passing {
             reads: Spans(vec![(1, 2), (7, 1)]),

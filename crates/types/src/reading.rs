@@ -77,7 +77,7 @@ pub enum Reading {
     Header(Option<Digest>),
     Keys(Vec<PublicKey>),
     /// `None` for a moment after a founding or a handover, until the members have dealt them.
-    Locks(Option<crate::Locks>),
+    Locks(Option<Box<crate::Locks>>),
 }
 
 /// What a record says in answer to a read.
@@ -122,7 +122,7 @@ pub enum Fate {
     /// Admitted, and its answer waits on a fill. `in_doubt` if this group cannot learn the outcome.
     Pending { in_doubt: bool },
     /// `answer` is the record that answered it. `open` is set while an order rests.
-    Answered { answer: RecordRef, filled: Lots, open: Option<OpenOrder> },
+    Answered { answer: RecordRef, filled: Lots, open: Option<Box<OpenOrder>> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

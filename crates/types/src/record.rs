@@ -58,7 +58,7 @@ pub enum Record {
     Depth(Depth),
     Reading {
         id: ActionId,
-        query: Query,
+        query: Box<Query>,
         reading: Reading,
     },
     /// The last word of an epoch.
@@ -100,7 +100,7 @@ pub enum Record {
     /// though it has waited (S2). It names them all.
     Provisional {
         id: ActionId,
-        query: Query,
+        query: Box<Query>,
         reading: Reading,
         in_doubt: Vec<FillId>,
     },
@@ -314,6 +314,9 @@ pub struct Print {
     pub price: Ticks,
     pub lots: Lots,
 }
+
+// A commit holds thousands of records, so what is large and rare is boxed.
+const _: () = assert!(size_of::<Record>() <= 144);
 
 impl Record {
     /// The action or read that this record is about, for whoever waits on it.

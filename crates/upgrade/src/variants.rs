@@ -15,7 +15,10 @@ fn cited(record: &mut Record) -> Option<(ActionId, &mut RecordRef)> {
         Record::Skipped { id, fate } | Record::NothingToCancel { order: id, fate, .. } => {
             (id, fate)
         }
-        Record::Reading { query: Query::Fate(id), reading: Reading::Fate(fate), .. } => (id, fate),
+        Record::Reading { query, reading: Reading::Fate(fate), .. } => {
+            let Query::Fate(id) = &mut **query else { return None };
+            (id, fate)
+        }
         _ => return None,
     };
     let Fate::Answered { answer, open: None, .. } = fate else { return None };
@@ -29,7 +32,7 @@ pub fn of(old: &Exchange, height: Height, records: &[Record]) -> Vec<Variant> {
             record,
             Record::Skipped { .. }
                 | Record::NothingToCancel { .. }
-                | Record::Reading { query: Query::Fate(_), .. }
+                | Record::Reading { reading: Reading::Fate(_), .. }
         )
     };
     let mut choices = BTreeMap::<_, Variant>::new();

@@ -112,7 +112,7 @@ mod tests {
         fn voucher(&self, by: &Succession, height: Height, of: &Header) -> Arc<Proven> {
             let id = ActionId::new(GROUP, 1, &fixture::trader_key(0).public(), 1);
             let reading = Reading::Header(Some(of.digest(self.genesis.id())));
-            let record = Record::Reading { id, query: Query::Header(of.height), reading };
+            let record = Record::Reading { id, query: Query::Header(of.height).into(), reading };
             let extract = by.certify((height, 1), Digest::ZERO, &[record]).extract(&[0]);
             let verified = Verifier::new(self.genesis.clone()).verify(extract).unwrap();
             Proven::new(verified, self.genesis.id())

@@ -151,7 +151,7 @@ fn proves_never(record: &Record, id: ActionId) -> bool {
     match record {
         Record::Skipped { id: skipped, fate } => (*skipped, fate) == (id, &Fate::Never),
         Record::Reading { query, reading, .. } => {
-            (query, reading) == (&Query::Fate(id), &Reading::Fate(Fate::Never))
+            (&**query, reading) == (&Query::Fate(id), &Reading::Fate(Fate::Never))
         }
         _ => false,
     }

@@ -145,7 +145,7 @@ fn a_statement_that_hides_the_one_before() {
 fn a_stale_read() {
     let (id, query) = (party(0, 0, 9).order, Query::Balances(vec![trader(2)]));
     let reading = Reading::Balances(vec![Balance { free: 1_000, ..Balance::default() }]);
-    rejects_addition(vec![Record::Reading { id, query, reading }], Conserved);
+    rejects_addition(vec![Record::Reading { id, query: Box::new(query), reading }], Conserved);
 }
 
 #[test]

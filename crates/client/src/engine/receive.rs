@@ -175,7 +175,7 @@ impl Core {
             match record {
                 Record::Reading { query, reading, .. }
                 | Record::Provisional { query, reading, .. } => {
-                    if let (Query::Fate(action), Reading::Fate(fate)) = (query, reading)
+                    if let (Query::Fate(action), Reading::Fate(fate)) = (&**query, reading)
                         && action.group == at.group
                     {
                         self.learn_fate(peer, *action, (fate, proven), at_hand);

@@ -47,7 +47,7 @@ impl Core {
         self.sealers.asked.remove(&group);
         if let Reading::Locks(Some(locks)) = reading {
             let seed = blake3::hash([self.random.bytes(), self.random.bytes()].as_flattened());
-            let sealer = Sealer::new(*self.genesis.id(), locks, seed.as_bytes());
+            let sealer = Sealer::new(*self.genesis.id(), *locks, seed.as_bytes());
             self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
         }
         let waiting = self.jobs.table.iter().filter(|(_, job)| job.wait == Wait::Locks);

@@ -129,8 +129,8 @@ impl Core {
                 self.drop_unwarranted(&mut deliveries);
                 for proven in deliveries.iter().flat_map(|delivery| &delivery.extracts) {
                     for (at, record) in proven.records() {
-                        if let Record::Reading { id, query: query @ Query::Handovers(_), reading } =
-                            record
+                        if let Record::Reading { id, query, reading } = record
+                            && matches!(**query, Query::Handovers(_))
                             && id.group == at.group
                             && self.is_survey(id)
                         {

@@ -133,7 +133,7 @@ mod tests {
                 let commit = present.certify(
                     (9, 9),
                     Digest::ZERO,
-                    &[Record::Reading { id, query, reading }],
+                    &[Record::Reading { id, query: Box::new(query), reading }],
                 );
                 Some(BrokerMessage::Extracts(vec![commit.extract(&[0])]))
             }

@@ -255,7 +255,7 @@ impl Client {
     /// An order, if it is open.
     pub async fn open_order(&self, id: ActionId) -> Result<Option<OpenOrder>, Error> {
         match self.fate_alone(id).await?.value {
-            Fate::Answered { open, .. } => Ok(open),
+            Fate::Answered { open, .. } => Ok(open.map(|open| *open)),
             _ => Ok(None),
         }
     }

@@ -186,7 +186,7 @@ impl Ledger {
             Query::Book { .. } => Reading::Book { sequence: 0, last: None, levels: Vec::new() },
             _ => Reading::Health { open_fills: 0, in_doubt: Vec::new(), resting_offers: 0 },
         };
-        self.say(id.group, Record::Reading { id, query, reading })
+        self.say(id.group, Record::Reading { id, query: Box::new(query), reading })
     }
 
     /// Changes one ask of market 0.

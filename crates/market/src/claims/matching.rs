@@ -100,7 +100,7 @@ impl Desk<'_> {
             let query = Query::Book { market: hint.market, after: None, levels: 0 };
             out.push_passing(Record::Reading {
                 id: hint.id,
-                query,
+                query: Box::new(query),
                 reading: Reading::Match { opened },
             });
         }

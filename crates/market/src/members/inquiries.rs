@@ -32,7 +32,7 @@ impl Inquiry {
     fn answer(&self, height: Height, header: Option<Digest>, out: &mut Output) {
         for &id in &self.askers {
             let (query, reading) = (Query::Header(height), Reading::Header(header));
-            out.push_passing(Record::Reading { id, query, reading });
+            out.push_passing(Record::Reading { id, query: Box::new(query), reading });
         }
     }
 }

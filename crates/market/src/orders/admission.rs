@@ -139,7 +139,7 @@ impl Exchange {
         let pending = match self.offers.find(&key).map(|slot| &self.offers[slot]) {
             Some(offer) if offer.activity().arriving.is_none() => {
                 let (answer, open) = (offer.answer().record(group), offer.view(group));
-                return Fate::Answered { answer, filled: open.filled, open: Some(open) };
+                return Fate::Answered { answer, filled: open.filled, open: Some(open.into()) };
             }
             Some(_) => Some(Some(*id)),
             None => self.actions.stage(&key).map(|stage| match stage {

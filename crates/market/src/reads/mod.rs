@@ -52,7 +52,7 @@ impl Exchange {
             }
             Query::Locks => {
                 let committee = self.members.succession.committee(&self.cx.genesis, self.cx.group);
-                Reading::Locks(self.sealing.locks(committee).map(|signed| signed.locks))
+                Reading::Locks(self.sealing.locks(committee).map(|signed| signed.locks.into()))
             }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
@@ -74,7 +74,7 @@ impl Exchange {
                 self.feeds.read_book(&self.cx, &mut self.offers, *market, *after, *levels, out)
             }
         };
-        let (id, query) = (read.id, read.query.clone());
+        let (id, query) = (read.id, Box::new(read.query.clone()));
         out.push_passing(match in_doubt.is_empty() {
             true => Record::Reading { id, query, reading },
             false => Record::Provisional { id, query, reading, in_doubt },

@@ -181,7 +181,7 @@ impl World<'_> {
                 let commit = retired.keys.certify(
                     (1, time),
                     Digest::ZERO,
-                    &[Record::Reading { id, query, reading }],
+                    &[Record::Reading { id, query: Box::new(query), reading }],
                 );
                 Some(BrokerMessage::Extracts(vec![commit.extract(&[0])]))
             }

@@ -179,7 +179,7 @@ fn trades(
 pub(super) fn open_in(record: &Record, order: ActionId) -> Option<&OpenOrder> {
     let read = record.reading().filter(|read| *read.query == Query::Fate(order))?;
     let Reading::Fate(Fate::Answered { open, .. }) = read.reading else { return None };
-    open.as_ref()
+    open.as_deref()
 }
 
 /// The end that `record` states, with the size that had filled by then.

@@ -159,7 +159,11 @@ impl Exchange {
         if hint.id.group == self.group {
             let opened = self.would_match(hint) && self.open_match(hint.market, out);
             let query = Query::Book { market: hint.market, after: None, levels: 0 };
-            out.push(Record::Reading { id: hint.id, query, reading: Reading::Match { opened } });
+            out.push(Record::Reading {
+                id: hint.id,
+                query: Box::new(query),
+                reading: Reading::Match { opened },
+            });
         }
     }
 }

@@ -36,7 +36,7 @@ impl Exchange {
             }
             Query::Locks => {
                 let committee = self.core.members.succession.committee(&self.genesis, self.group);
-                Reading::Locks(self.core.sealing.locks(committee).map(|signed| signed.locks))
+                Reading::Locks(self.core.sealing.locks(committee).map(|signed| signed.locks.into()))
             }
             Query::Fate(id) => Reading::Fate(self.fate(id)),
             Query::OpenOrders { owner, after, limit } => {
@@ -54,7 +54,7 @@ impl Exchange {
             ),
             Query::Book { market, after, levels } => self.read_book(*market, *after, *levels, out),
         };
-        let (id, query) = (read.id, read.query.clone());
+        let (id, query) = (read.id, Box::new(read.query.clone()));
         out.push(match in_doubt.is_empty() {
             true => Record::Reading { id, query, reading },
             false => Record::Provisional { id, query, reading, in_doubt },
