@@ -4,8 +4,9 @@ use crate::bounds::CLOSES_PER_COMMIT;
 use crate::checkpoint;
 use crate::checkpoint::Parts;
 use crate::exchange::{Exchange, Origin};
+use crate::orders::last_look;
 use crate::orders::prefetch::Ahead;
-use crate::waits::Timer;
+use crate::waits::{ForClaims, Timer};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Seat};
@@ -145,11 +146,16 @@ impl Machine for Exchange {
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
         self.begin(out);
-        let sequenced = self.sequence(inputs.collect());
+        let inputs: Vec<_> = inputs.collect();
+        let released = self.release_held(last_look::lagging(&inputs));
+        let sequenced = self.sequence(inputs);
         let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();
         let due = self.take_turns(&mut fresh);
-        let inputs: Vec<_> =
-            due.iter().map(|(seat, input)| (*seat, &**input)).chain(fresh).collect();
+        let streams = fresh.partition_point(|(_, input)| matches!(input, Input::Stream(_)));
+        let mut inputs = fresh;
+        inputs.splice(streams..streams, due.iter().map(|(seat, input)| (*seat, &**input)));
+        self.hold_back(&mut inputs);
+        inputs.splice(streams..streams, released.iter().map(|(seat, input)| (*seat, input)));
         let mut ahead = Ahead::new(self.cx.group, inputs.iter().map(|(_, input)| *input));
         let steps = |(_, input): &(Seat, &Input)| match input {
             Input::Stream(extract) => extract.records.len(),
@@ -183,6 +189,10 @@ impl Machine for Exchange {
             self.offers.next_expiry().map(|(time, _)| time),
         ];
         due.into_iter().flatten().min()
+    }
+
+    fn awaits_commit(&self) -> bool {
+        self.cx.waits.has(ForClaims)
     }
 
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

@@ -15,6 +15,10 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForAllowance(pub Seat);
 
+/// Each commit's requests that take offers back, until members have ordered their claims (J9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ForClaims;
+
 /// An owner's requests that wait for funds, a price or a market's delay (S1, S3, J7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForOwner(pub Account);
@@ -114,6 +118,7 @@ const MISFILED: &str = "a waiter is filed under its own kind of cause";
 
 causes! {
     inputs: ForAllowance => (u32, Box<Input>),
+    held: ForClaims => HeldCommit,
     requests: ForOwner => WaitingRequest,
     cancels: ForEnd => Party,
     iocs: ForOwnTurn => ActionId,
@@ -306,7 +311,9 @@ impl Waits {
 
     /// The time at which an empty commit would next end a wait.
     pub fn next_timer(&self, now: Millis) -> Option<Millis> {
-        let is_behind = self.has_any::<ForAllowance>() || self.has_any::<ForRoom>();
+        let is_behind = self.has_any::<ForAllowance>()
+            || self.has_any::<ForClaims>()
+            || self.has_any::<ForRoom>();
         [is_behind.then_some(now), self.wake_at, self.timers.first().map(|(at, _)| *at)]
             .into_iter()
             .flatten()
@@ -327,6 +334,14 @@ pub struct WaitingRequest {
     pub arrival: Arrival,
     /// The action that waits, and those that keep their turn behind it, each with its position.
     pub actions: VecDeque<(ActionId, usize)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldCommit {
+    pub since: Millis,
+    /// The seats that have had more to order in every commit since.
+    pub awaited: [bool; SEATS],
+    pub requests: Vec<(Seat, Input)>,
 }
 
 /// Another home's sweep, for which this group has yet to find the funds.

@@ -77,6 +77,11 @@ impl<M: Machine> Unsealer<M> {
         (!owed.is_empty()).then_some(Input::Unsealing(Unsealing::Parts(owed)))
     }
 
+    /// J9: what a block says if it leaves this member's inputs for a later one.
+    pub fn promise_more(&self) -> Option<Input> {
+        self.sealing.map(|_| Input::Unsealing(Unsealing::More))
+    }
+
     /// Takes the next commit.
     pub fn push(&mut self, cx: &Context, commit: Commit) {
         let own = commit.inputs.iter().filter(|(author, _)| *author == cx.me);
@@ -95,7 +100,7 @@ impl<M: Machine> Unsealer<M> {
         };
         let mut commit = self.pending.take()?;
         // Which members' parts came first differs from member to member. The keys do not.
-        commit.inputs.retain(|(_, input)| parts_in(input).is_none());
+        commit.inputs.retain(|(_, it)| !matches!(it, Input::Unsealing(Unsealing::Parts(_))));
         commit.inputs.extend(keys.map(|keys| (cx.me, Input::Unsealing(keys))));
         self.seen = None;
         Some(commit)
@@ -179,6 +184,11 @@ fn seal_in(input: &Input) -> Option<&Seal> {
     if let Input::Sealed { seal, .. } = input { Some(&seal.seal) } else { None }
 }
 
+/// The parts in a word that rides with a vote, and asks for no commit. `None` for any other input.
 pub fn parts_in(input: &Input) -> Option<&[(Digest, [Tag; SEATS - 1])]> {
-    if let Input::Unsealing(Unsealing::Parts(parts)) = input { Some(parts) } else { None }
+    match input {
+        Input::Unsealing(Unsealing::Parts(parts)) => Some(parts),
+        Input::Unsealing(Unsealing::More) => Some(&[]),
+        _ => None,
+    }
 }

@@ -67,6 +67,10 @@ impl Sealing {
         due
     }
 
+    pub fn has_opened(&self, request: &SignedRequest) -> bool {
+        self.just_opened.contains(&request.signature.0)
+    }
+
     /// Whether `request` came out of a seal in the last [`Self::sequence`]. It says so only once.
     pub fn take_opened(&mut self, request: &SignedRequest) -> bool {
         self.just_opened.remove(&request.signature.0)

@@ -68,7 +68,6 @@ fn ranges_of_seeds_are_read_as_in_rust() {
 }
 
 #[test]
-#[ignore = "fails: with no delay for cancels, a member can still cancel on seeing a claim"]
 fn no_member_that_trades_takes_a_fill_from_another_trader() {
     let mut sum = Fairness::default();
     for seed in 0..3 {
@@ -77,22 +76,4 @@ fn no_member_that_trades_takes_a_fill_from_another_trader() {
         );
     }
     assert!(sum.unfair().is_empty(), "{sum}");
-}
-
-/// The test above, without the rows that it is known to fail.
-#[test]
-fn a_member_that_trades_gains_only_by_a_cancel_that_no_delay_holds() {
-    let known = [
-        "LastLook, on the claim's route:",
-        "LastLook, off the claim's route:",
-        "HoldClaims, on the claim's route:",
-    ];
-    let mut sum = Fairness::default();
-    for seed in 0..3 {
-        sum.add(
-            &Fairness::of(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")),
-        );
-    }
-    let is_known = |row: &String| known.iter().any(|name| row.starts_with(name));
-    assert!(sum.unfair().iter().all(is_known), "{sum}");
 }

@@ -37,6 +37,10 @@ impl Input {
     pub fn is_sealed(&self) -> bool {
         matches!(self, Input::Sealed { .. })
     }
+
+    pub fn is_promise_of_more(&self) -> bool {
+        matches!(self, Input::Unsealing(crate::Unsealing::More))
+    }
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,

@@ -138,6 +138,10 @@ impl Machine for Ledger {
         either!(self, it => it.next_timer())
     }
 
+    fn awaits_commit(&self) -> bool {
+        self.live().is_some_and(Exchange::awaits_commit)
+    }
+
     /// Every checkpoint since rules 2 starts with a chunk that names the rules of its layout.
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
         match &self.0 {

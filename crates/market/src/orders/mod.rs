@@ -5,6 +5,7 @@ mod admission;
 mod cancel_all;
 mod client_ids;
 mod closing;
+pub mod last_look;
 mod placing;
 pub mod prefetch;
 mod room;

@@ -25,7 +25,7 @@ impl Exchange {
             let seat = Seat::wrapping(seat.index());
             let Some(work) = self.cx.work_of(input) else { return true };
             let fits =
-                self.keeps_its_place(input, work) || spent[seat.index()] < REQUEST_WORK_PER_COMMIT;
+                spent[seat.index()] < REQUEST_WORK_PER_COMMIT || self.keeps_its_place(input, work);
             if fits {
                 spent[seat.index()] += work;
             } else if self.cx.waits.backlog(seat) < MAX_BACKLOG {

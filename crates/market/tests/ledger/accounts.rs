@@ -116,7 +116,7 @@ fn a_switch_that_has_fired_closes_all_earlier_orders_though_it_is_set_again() {
     let mut s = Script::with(2, 1, Conditions::CALM, 1);
     s.flood(0, Order::new(sell(9, 1), Gtc), 5_000);
     s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(0) });
-    s.run_for(1);
+    s.run_for(2);
     assert_eq!(as_owner(&mut s, Action::CancelAllAfter { after_ms: None }), Ok(0));
     assert!((1..5_000).contains(&s.groups[0].exchange.counts().open_orders));
     s.rest(0, sell(9, 1));
@@ -142,7 +142,7 @@ fn an_accounts_changes_chain_through_all_that_concerns_it() {
         assert_eq!((change.sequence, change.previous, change.records), (links, height, pending));
         (height, pending) = (at.height, 0);
     }
-    let balance = Balance { free: FUNDS - 17, escrowed: 0, sequence: 3, height };
+    let balance = Balance { free: FUNDS - 17, escrowed: 0, sequence: 4, height };
     let query = Query::Balances(vec![account(0), account(7)]);
     assert_eq!(s.read(BASE, query), Reading::Balances(vec![balance, Balance::default()]));
 }

@@ -57,7 +57,7 @@ fn losers_wait_no_longer_than_a_lone_taker_and_late_ones_cost_no_message() {
 
 #[test]
 fn a_home_that_has_given_up_the_winner_refuses_no_racer_behind_it() {
-    for stopped_after in [150, 300, 399, 400, 450] {
+    for stopped_after in [150, 300, 398, 399, 450] {
         let mut s = Script::with(2, 3, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
         let offer = s.rest(0, sell(100, 1));
         s.run_for(500);
@@ -66,7 +66,7 @@ fn a_home_that_has_given_up_the_winner_refuses_no_racer_behind_it() {
         s.act(1, QUOTE, Action::CancelAll { market: None });
         let outcomes = takes.map(|take| s.outcome(take));
         let expected = [[Err(Reason::Stopped), Ok(1)], [Ok(1), Err(Reason::OfferGone)]];
-        assert_eq!(outcomes, expected[usize::from(stopped_after >= 400)], "{stopped_after}");
+        assert_eq!(outcomes, expected[usize::from(stopped_after >= 399)], "{stopped_after}");
         s.finish();
     }
 }

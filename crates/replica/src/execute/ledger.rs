@@ -87,6 +87,10 @@ impl Applied {
     }
 }
 
+pub fn has_inputs(commit: &Commit) -> bool {
+    commit.inputs.iter().any(|(_, input)| !input.is_promise_of_more())
+}
+
 fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
     ledger.lock().expect("a panic in the machine stops the peer")
 }
@@ -143,7 +147,7 @@ impl<M: Machine> Execution<M> {
     ) -> Option<impl FnOnce() -> Vec<Applied> + Send + use<M>> {
         let approves = |(_, input): &(Seat, Input)| matches!(input, Input::Approval(_));
         self.must_drain = before_checkpoint || commit.inputs.iter().any(approves);
-        let has_inputs = !commit.inputs.is_empty();
+        let has_inputs = has_inputs(&commit);
         self.under_way.push_back((commit.round, has_inputs));
         self.held.push_back(commit);
         let (commits, ledger) =
@@ -170,7 +174,7 @@ impl<M: Machine> Ledger<M> {
     /// Whether the machine has anything to do for `commit`.
     pub fn needs(&self, commit: &Commit) -> bool {
         let is_due = |timer| timer <= commit.time;
-        !commit.inputs.is_empty() || self.machine.next_timer().is_some_and(is_due)
+        has_inputs(commit) || self.machine.next_timer().is_some_and(is_due)
     }
 
     pub fn apply(&mut self, commit: &Commit) -> Vec<Record> {

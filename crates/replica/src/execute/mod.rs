@@ -20,7 +20,7 @@ use crate::message::Speculative;
 use crate::order::{Commit, Order, Round};
 use crate::unseal::parts_in;
 
-pub use ledger::Applied;
+pub use ledger::{Applied, has_inputs};
 pub use speculation::Returned;
 
 /// In one room, a state larger than this is not worth the memory of a copy.
@@ -93,7 +93,7 @@ impl<M: Machine> Executor<M> {
     ) -> Outcome {
         let is_needed = self.idle_ledger().is_none_or(|ledger| ledger.needs(&commit));
         cx.counters.wrong_guesses += u64::from(self.speculation.decided(&commit, is_needed));
-        let is_large = !commit.inputs.is_empty() && commit.bytes >= cx.settings.large_commit_bytes;
+        let is_large = has_inputs(&commit) && commit.bytes >= cx.settings.large_commit_bytes;
         if self.is_busy() || (may_leave && is_large) {
             self.execution
                 .begin(commit, before_checkpoint)

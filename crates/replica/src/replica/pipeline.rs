@@ -1,11 +1,11 @@
 //! A commit's way through the parts: ordered, unsealed, executed and certified.
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Handover, Machine, Micros, QUORUM, Record, codec};
+use harbourline_types::{Handover, Input, Machine, Micros, QUORUM, Record, codec};
 
 use super::Replica;
 use crate::block::Entry;
-use crate::execute::{Applied, Outcome};
+use crate::execute::{Applied, Outcome, has_inputs};
 use crate::log::Logged;
 use crate::order::{Batch, Decided, Downstream};
 use crate::{Certified, Disagreement, Event};
@@ -68,7 +68,7 @@ impl<M: Machine> Replica<M> {
 
     fn on_applied(&mut self, applied: Applied) {
         let Some(took) = self.executor.returned(&self.cx, &applied) else { return };
-        let took = Some(took).filter(|_| !applied.commit.inputs.is_empty());
+        let took = Some(took).filter(|_| has_inputs(&applied.commit));
         took.into_iter().for_each(|took| self.cx.stages.execute.record(0, took));
         self.take_result(applied, took);
     }
@@ -171,22 +171,32 @@ impl<M: Machine> Replica<M> {
 
     fn downstream(&self) -> Downstream {
         let ledger = self.executor.idle_ledger().filter(|_| !self.unsealer.is_waiting());
+        // J9: cancels wait for the next wave if a member has inputs for one, or else for one round.
+        let awaits_commit = ledger.as_ref().is_some_and(|ledger| ledger.awaits_commit());
+        let is_wave_coming = || {
+            let mut inputs = self.order.recent_blocks().flat_map(|block| &block.inputs);
+            inputs.any(Input::is_promise_of_more)
+        };
         Downstream {
             is_full: self.certifier.is_full(),
             executing: self.executor.oldest(),
-            needs_block: self.unsealer.owes_parts(),
+            needs_block: self.unsealer.owes_parts() || (awaits_commit && !is_wave_coming()),
             uncertified_since: self.certifier.waiting_since(),
             timer: ledger.and_then(|ledger| ledger.next_timer()),
         }
     }
 
     fn propose(&mut self, downstream: &Downstream) -> Option<Micros> {
-        let Replica { cx, order, unsealer, insider, .. } = self;
+        let Replica { cx, order, unsealer, executor, insider, .. } = self;
         let now = cx.now.monotonic;
         if order.is_syncing() {
             return Some(now);
         }
         let mut demand = order.demand(cx, downstream)?;
+        // J9: inputs that cancels wait for are not lazy.
+        if demand.has_inputs && executor.idle_ledger().is_some_and(|it| it.awaits_commit()) {
+            demand.due = demand.due.min(Some(now));
+        }
         if let Some(at) = insider.as_ref().and_then(|it| it.time_block(cx, order, &mut demand)) {
             return Some(at);
         }
@@ -195,6 +205,9 @@ impl<M: Machine> Replica<M> {
             Err(later) => return later,
         };
         unsealer.release(order.fixed_by(&draft));
+        if draft.batch.is_none() && demand.has_inputs {
+            draft.batch = Batch::top_up(None, now, || unsealer.promise_more());
+        }
         draft.batch = Batch::top_up(draft.batch, now, || unsealer.take_parts());
         if let Some(insider) = insider {
             draft.batch = insider.tamper(draft.batch, now);

@@ -124,6 +124,8 @@ fn waits(exchange: &Exchange, old: &Core) -> impl Serialize {
     let shelters = exchange.revised.iter().flat_map(|revised| &revised.shelters);
     fields![
         lined(Seat::ALL.into_iter().zip(old.backlogs.iter().map(|backlog| &backlog.inputs))),
+        // No cancel is held for claims.
+        [(); 0].as_slice(),
         lined(pairs(&old.waits.requests, |all| all.iter().map(waiting_request))),
         lined(&old.watchers),
         lined(&old.continuing),
