@@ -139,8 +139,6 @@ pub enum Event {
     /// Ask a few peers of other groups for their wall clocks, and give the answers to
     /// [`crate::Replica::handle_time`].
     AskTime,
-    /// No longer sent.
-    Note(bytes::Bytes),
     /// The peer must stop.
     Halt(String),
 }

@@ -373,7 +373,7 @@ impl World {
                     self.processes[p].halted = Some(reason)
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
-                Event::Reseat { .. } | Event::Note(_) | Event::AskTime => {}
+                Event::Reseat { .. } | Event::AskTime => {}
             }
         }
     }
