@@ -4,7 +4,6 @@ use crate::admin::{Counters, Fault, Status};
 use crate::clock::{Alarm, Clock};
 use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
-use crate::memory::Reserve;
 use crate::net::{self, Network};
 use crate::syncs::Syncs;
 use crate::{Config, descriptors, disk, logging, process};
@@ -48,7 +47,6 @@ pub struct Driver {
     jobs: Sender<Job>,
     executor: Sender<Job>,
     syncs: Syncs,
-    reserve: Reserve,
     stopping: bool,
 }
 
@@ -93,7 +91,6 @@ impl Driver {
             jobs: spawn_jobs("jobs", || Background::Soon.enter(), handle.clone())?,
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
-            reserve: Reserve::new()?,
             delayed: DelayLine::default(),
             stopping: false,
             network_id,
@@ -156,7 +153,6 @@ impl Driver {
             counters.turns += 1;
             counters.busy_us += took;
             counters.longest_turn_us = counters.longest_turn_us.max(took);
-            self.reserve.tend(started, counters.bytes_read);
             let synced = self.syncs.end_turn(counters.busy_us, &mut self.store);
             if let Some(reply) = synced.context("the disk failed")? {
                 counters.inline_syncs += 1;

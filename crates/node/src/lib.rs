@@ -89,7 +89,7 @@ impl Node {
             process::die_with_parent()?;
         }
         process::outlive_stray_signals()?;
-        memory::allow_huge_pages(false);
+        memory::refuse_huge_pages();
         let mut config = Config::load(&args.config)?;
         settings::check(&config)
             .with_context(|| format!("config file {}", args.config.display()))?;
