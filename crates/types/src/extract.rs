@@ -6,7 +6,7 @@ pub use passing::{Passing, Spans, Thinned};
 
 use crate::{Digest, Record, RecordRef, SignedHeader, codec, merkle};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::sync::Arc;
 
 /// A whole commit, as history keeps it.
@@ -47,8 +47,21 @@ impl CertifiedCommit {
 pub struct Extract {
     pub header: Arc<SignedHeader>,
     /// Encoded records by ascending index.
+    #[serde(deserialize_with = "in_one_buffer")]
     pub records: Vec<(u32, Bytes)>,
     pub proof: Vec<Digest>,
+}
+
+/// Decodes an extract's records so that they share one allocation.
+fn in_one_buffer<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(u32, Bytes)>, D::Error> {
+    if from.is_human_readable() {
+        return Vec::deserialize(from);
+    }
+    let records = Vec::<(u32, &[u8])>::deserialize(from)?;
+    let mut buffer = Vec::with_capacity(records.iter().map(|(_, record)| record.len()).sum());
+    records.iter().for_each(|(_, record)| buffer.extend_from_slice(record));
+    let mut buffer = Bytes::from(buffer);
+    Ok(records.iter().map(|(index, record)| (*index, buffer.split_to(record.len()))).collect())
 }
 
 impl Extract {
