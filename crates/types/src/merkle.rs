@@ -5,6 +5,7 @@
 
 use crate::Digest;
 use crate::crypto::keyed_hashes;
+use smallvec::SmallVec;
 
 const LEAF_KEY: &[u8; 32] = b"harbourline/1 merkle leaf.......";
 const NODE_KEY: &[u8; 32] = b"harbourline/1 merkle node.......";
@@ -15,6 +16,9 @@ pub fn leaves<'a>(records: impl ExactSizeIterator<Item = &'a [u8]>) -> Vec<Diges
     keyed_hashes(LEAF_KEY, records, &mut hashes);
     hashes
 }
+
+/// One item for each leaf of a proof. Most proofs have few leaves, and so need no allocation.
+type Few<T> = SmallVec<[T; 16]>;
 
 /// Two siblings, left then right.
 type Pair = [u8; 64];
@@ -68,13 +72,13 @@ impl Tree {
 /// way, ascending: the left one's index, and whether each is known. A last, odd node is left out.
 fn climb(
     mut width: u32,
-    mut known: Vec<u32>,
+    mut known: Few<u32>,
     mut visit: impl FnMut(usize, &[(u32, [bool; 2])]) -> Option<()>,
 ) -> Option<()> {
     if *known.last()? >= width || !known.is_sorted_by(|a, b| a < b) {
         return None;
     }
-    let (mut level, mut siblings) = (0, Vec::with_capacity(known.len()));
+    let (mut level, mut siblings) = (0, Few::with_capacity(known.len()));
     while width > 1 {
         let family =
             |run: &[u32]| (run[0] & !1, [run[0].is_multiple_of(2), run[run.len() - 1] % 2 == 1]);
@@ -82,7 +86,9 @@ fn climb(
         siblings.extend(known.chunk_by(|a, b| a / 2 == b / 2).map(family));
         known.clear();
         known.extend(siblings.iter().map(|(left, _)| left / 2));
-        siblings.pop_if(|(left, _)| *left + 1 == width);
+        if siblings.last().is_some_and(|(left, _)| *left + 1 == width) {
+            siblings.pop();
+        }
         visit(level, &siblings)?;
         (width, level) = (width.div_ceil(2), level + 1);
     }
@@ -94,8 +100,8 @@ fn prove(
     indices: &[u32],
     node: impl Fn(usize, u32) -> Option<Digest>,
 ) -> Option<Vec<Digest>> {
-    let mut proof = Vec::with_capacity(16);
-    climb(width, indices.to_vec(), |level, siblings| {
+    let mut proof = Vec::with_capacity(width.max(1).ilog2() as usize + 1);
+    climb(width, indices.into(), |level, siblings| {
         for (left, known) in siblings.iter().filter(|(_, known)| *known != [true; 2]) {
             proof.push(node(level, left + u32::from(known[0]))?);
         }
@@ -111,8 +117,8 @@ fn hash_up(
     proof: &[Digest],
     mut see: impl FnMut(usize, u32, &Pair),
 ) -> Option<(Digest, &[Digest])> {
-    let (indices, mut nodes): (Vec<_>, Vec<_>) = leaves.into_iter().unzip();
-    let (mut proof, mut pairs) = (proof.iter(), Vec::with_capacity(nodes.len()));
+    let (indices, mut nodes): (Few<_>, Vec<_>) = leaves.into_iter().unzip();
+    let (mut proof, mut pairs) = (proof.iter(), Few::with_capacity(nodes.len()));
     climb(width, indices, |level, siblings| {
         let mut below = nodes.iter();
         let mut next = |known| if known { below.next() } else { proof.next() };
