@@ -1,7 +1,7 @@
 //! Notes when a sample of orders passes each point of its path, for a replay's report. Only the
 //! peers of a test network do so.
 
-use harbourline_types::{ActionId, Height, Input, Message, Micros, Record, Step};
+use harbourline_types::{ActionId, Bytes, Height, Input, Message, Micros, Record, Step, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -59,7 +59,7 @@ pub fn sample_key(order: &ActionId) -> Option<u64> {
 
 /// The sampled orders that wait for `input`.
 fn orders_in(input: &Input) -> Vec<(u64, Pass)> {
-    let step = |(_, record)| match record {
+    let step = |(_, record): &(u32, Bytes)| match codec::decode(record).ok()? {
         Record::Sent(envelope) => match envelope.message {
             Message::Fill(_, Step::Open(open)) => {
                 Some((sample_key(&open.legs.first()?.claimant.order)?, Pass::Claim))
@@ -79,7 +79,7 @@ fn orders_in(input: &Input) -> Vec<(u64, Pass)> {
         Input::Sealed { seal, .. } => {
             seal.seal.ids.iter().filter_map(sample_key).map(|key| (key, Pass::Order)).collect()
         }
-        Input::Stream(extract) => extract.decoded().filter_map(step).collect(),
+        Input::Stream(extract) => extract.records.iter().filter_map(step).collect(),
         _ => Vec::new(),
     }
 }

@@ -27,10 +27,8 @@ pub struct Gateway {
 
 /// How much of `group`'s stream the signer of `extract` has applied.
 fn acknowledged(extract: &Extract, group: GroupId) -> u64 {
-    match extract.records.last().and_then(|(_, bytes)| codec::decode(bytes).ok()) {
-        Some(Record::Sent(envelope)) if envelope.to == group => envelope.ack,
-        _ => 0,
-    }
+    let last = extract.records.last().and_then(|(_, record)| Envelope::numbers_in(record));
+    last.filter(|(to, ..)| *to == group).map_or(0, |(.., ack)| ack)
 }
 
 /// What a commit of the group `ours` says to others, each with its index.
@@ -94,10 +92,13 @@ impl Gateway {
     pub fn stream_arrived(&mut self, cx: &Context, from: Asker, extract: &Extract) -> bool {
         self.heard.insert(extract.header.header.group, extract.header.header.height);
         let (source, mut urgent, mut news) = (extract.header.header.group, false, false);
-        for (_, record) in extract.decoded() {
-            if let Record::Sent(envelope) = record {
-                urgent |= on_a_fills_path(source, &envelope.message);
+        for (_, record) in &extract.records {
+            if let Ok(Record::Sent(envelope)) = codec::decode(record) {
+                urgent = on_a_fills_path(source, &envelope.message);
                 news |= envelope.message != Message::Ack;
+            }
+            if urgent {
+                break;
             }
         }
         if news && from == Asker::Peer(PeerId::new(source, cx.id.seat())) {
