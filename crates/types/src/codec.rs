@@ -21,6 +21,17 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     encode_onto(value, Vec::with_capacity(128))
 }
 
+/// Encodes `value` into one allocation of its own size. Measuring first pays for a value that is
+/// mostly strings of bytes.
+pub fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> bytes::Bytes {
+    encode_onto(value, Vec::with_capacity(size(value))).into()
+}
+
+fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our types have known lengths, so they encode")
+}
+
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_onto<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
     postcard::serialize_with_flavor(value, Append(buffer))
@@ -66,8 +77,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
 /// lets a varint be padded, which is the only way to a longer one.
 pub fn decode_canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     let value = decode(bytes)?;
-    let size = postcard::serialize_with_flavor(&value, postcard::ser_flavors::Size::default())?;
-    (size == bytes.len()).then_some(value).ok_or(DecodeError::Overlong)
+    (size(&value) == bytes.len()).then_some(value).ok_or(DecodeError::Overlong)
 }
 
 /// A frame from the network, which may not swell in memory as it is decoded.

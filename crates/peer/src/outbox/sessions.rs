@@ -78,11 +78,13 @@ impl Sessions {
     pub fn flush(&mut self, mut emit: impl FnMut(Effect)) {
         for id in self.waiting.drain(..) {
             let Some(session) = self.open.get_mut(&id) else { continue };
-            let mut messages = std::mem::take(&mut session.messages);
+            let messages = &mut session.messages;
             if !session.bundle.is_empty() {
                 messages.push(BrokerMessage::Extracts(session.bundle.take()));
             }
-            emit(Effect::Reply { session: id, frame: codec::encode(&messages).into() });
+            emit(Effect::Reply { session: id, frame: codec::encode_exactly(messages) });
+            messages.clear();
+            messages.shrink_to(1);
             if session.closing {
                 self.open.remove(&id);
                 emit(Effect::Close(id));
