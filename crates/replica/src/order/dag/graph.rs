@@ -1,6 +1,6 @@
 //! The graph of blocks (G1).
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use harbourline_types::{Digest, QUORUM, SEATS};
 use serde::{Deserialize, Serialize};
@@ -91,64 +91,100 @@ impl AsRef<Vertex> for Vertex {
     }
 }
 
+/// A block is large, so a search reads only the references.
+type Entry<B> = (BlockRef, Box<B>);
+
 /// Blocks whose ancestors are all present or no longer matter.
 #[derive(Clone, Debug)]
 pub struct Dag<B> {
-    blocks: BTreeMap<BlockRef, B>,
+    /// Ascending.
+    blocks: VecDeque<Entry<B>>,
 }
 
 impl<B> Default for Dag<B> {
     fn default() -> Self {
-        Self { blocks: BTreeMap::new() }
+        Self { blocks: VecDeque::new() }
     }
 }
 
 impl<B: AsRef<Vertex>> Dag<B> {
+    /// How many blocks sort before `id`. Nearly all searches are for the last few rounds.
+    fn place(&self, id: &BlockRef) -> usize {
+        let newest_first = self.blocks.iter().rev().take(4 * SEATS);
+        match newest_first.map(|(other, _)| other).position(|other| other < id) {
+            Some(later) => self.blocks.len() - later,
+            None => self.blocks.partition_point(|(other, _)| other < id),
+        }
+    }
+
+    /// Where the block is, or else where it belongs.
+    fn find(&self, id: &BlockRef) -> Result<usize, usize> {
+        let at = self.place(id);
+        if self.blocks.get(at).is_some_and(|(other, _)| other == id) { Ok(at) } else { Err(at) }
+    }
+
     pub fn insert(&mut self, block: B) {
-        self.blocks.insert(block.as_ref().id, block);
+        let id = block.as_ref().id;
+        match self.find(&id) {
+            Ok(at) => *self.blocks[at].1 = block,
+            Err(at) => self.blocks.insert(at, (id, Box::new(block))),
+        }
     }
 
     pub fn get(&self, id: &BlockRef) -> Option<&B> {
-        self.blocks.get(id)
+        Some(&self.blocks[self.find(id).ok()?].1)
     }
 
     pub fn get_mut(&mut self, id: &BlockRef) -> Option<&mut B> {
-        self.blocks.get_mut(id)
+        let at = self.find(id).ok()?;
+        Some(&mut self.blocks[at].1)
     }
 
     pub fn vertex(&self, id: &BlockRef) -> Option<&Vertex> {
         self.get(id).map(B::as_ref)
     }
 
+    fn entries_from(
+        &self,
+        round: Round,
+        author: usize,
+    ) -> impl DoubleEndedIterator<Item = &Entry<B>> {
+        self.blocks.range(self.place(&BlockRef::first(round, author))..)
+    }
+
     /// The blocks of `round` and later, in order.
     pub fn since(&self, round: Round) -> impl DoubleEndedIterator<Item = &B> {
-        self.blocks.range(BlockRef::first(round, 0)..).map(|(_, block)| block)
+        self.entries_from(round, 0).map(|(_, block)| &**block)
+    }
+
+    fn entries_of(&self, round: Round) -> impl Iterator<Item = &Entry<B>> {
+        self.entries_from(round, 0).take_while(move |(id, _)| id.round == round)
     }
 
     pub fn round(&self, round: Round) -> impl Iterator<Item = &Vertex> {
-        self.since(round).map(B::as_ref).take_while(move |block| block.id.round == round)
+        self.entries_of(round).map(|(_, block)| B::as_ref(block))
     }
 
     /// The blocks that `author` signed for `round`: more than one only if it equivocated.
     pub fn slot(&self, round: Round, author: usize) -> impl Iterator<Item = &B> {
-        let blocks =
-            self.blocks.range(BlockRef::first(round, author)..BlockRef::first(round, author + 1));
-        blocks.map(|(_, block)| block)
+        let is_in_slot = move |(id, _): &&Entry<B>| (id.round, id.author) == (round, author);
+        self.entries_from(round, author).take_while(is_in_slot).map(|(_, block)| &**block)
     }
 
     pub fn authors(&self, round: Round) -> Seats {
-        self.round(round).map(|block| block.id.author).collect()
+        self.entries_of(round).map(|(id, _)| id.author).collect()
     }
 
     pub fn oldest(&self) -> Option<BlockRef> {
-        self.blocks.keys().next().copied()
+        self.blocks.front().map(|(id, _)| *id)
     }
 
     pub fn highest_round(&self) -> Round {
-        self.blocks.last_key_value().map_or(0, |(id, _)| id.round)
+        self.blocks.back().map_or(0, |(id, _)| id.round)
     }
 
     pub fn remove(&mut self, id: &BlockRef) -> Option<B> {
-        self.blocks.remove(id)
+        let at = self.find(id).ok()?;
+        self.blocks.remove(at).map(|(_, block)| *block)
     }
 }
