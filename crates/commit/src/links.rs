@@ -51,19 +51,25 @@ impl Link {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Links(BTreeMap<GroupId, Link>);
+pub(crate) struct Links {
+    each: BTreeMap<GroupId, Link>,
+    /// The earliest timer, unless a link may have changed since the last flush. Each turn asks for it.
+    #[serde(skip)]
+    next_timer: Option<Option<Millis>>,
+}
 
 impl Links {
     pub fn with(&mut self, group: GroupId) -> &mut Link {
-        self.0.entry(group).or_default()
+        self.next_timer = None;
+        self.each.entry(group).or_default()
     }
 
     pub fn reach(&self, to: GroupId, now: Millis) -> bool {
-        self.0.get(&to).is_none_or(|link| link.outbox.flows(now))
+        self.each.get(&to).is_none_or(|link| link.outbox.flows(now))
     }
 
     pub fn acked(&self, to: GroupId) -> u64 {
-        self.0.get(&to).map_or(0, |link| link.outbox.acked())
+        self.each.get(&to).map_or(0, |link| link.outbox.acked())
     }
 
     pub fn hold_top(&mut self, to: GroupId, market: MarketId, price: Option<Ticks>) {
@@ -79,12 +85,17 @@ impl Links {
     }
 
     pub fn flush(&mut self, out: &mut Output) {
-        self.0.iter_mut().for_each(|(to, link)| link.flush(*to, out));
+        self.each.iter_mut().for_each(|(to, link)| link.flush(*to, out));
+        self.next_timer = Some(self.earliest_timer());
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
+        self.next_timer.unwrap_or_else(|| self.earliest_timer())
+    }
+
+    fn earliest_timer(&self) -> Option<Millis> {
         let timers = |link: &Link| [link.outbox.next_timer(), link.inbox.next_timer()];
-        self.0.values().flat_map(timers).flatten().min()
+        self.each.values().flat_map(timers).flatten().min()
     }
 }
 
