@@ -5,6 +5,7 @@ use crate::direct::PAGE;
 use crate::files::ReadAt;
 use bytes::{Buf, BufMut, Bytes};
 use harbourline_types::{Height, codec};
+use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 
@@ -13,6 +14,11 @@ pub const BLOCK: usize = 256 << 10;
 const MAGIC: &[u8; 4] = b"HLh1";
 const HEAD: usize = 48;
 const LEVEL: i32 = 1;
+
+thread_local! {
+    /// A new one for each block would map and clear its tables each time.
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> = RefCell::default();
+}
 
 /// Describes one block of a file.
 #[derive(Clone, Copy)]
@@ -33,7 +39,10 @@ impl Block {
     pub fn compress(first: Height, commits: &[Bytes]) -> io::Result<(Block, Vec<u8>)> {
         let room = commits.iter().map(|commit| commit.len() + 8).sum();
         let plain = codec::encode_onto(commits, Vec::with_capacity(room));
-        let body = zstd::bulk::compress(&plain, LEVEL)?;
+        let body = COMPRESSOR.with_borrow_mut(|compressor| {
+            compressor.set_compression_level(LEVEL)?;
+            compressor.compress(&plain)
+        })?;
         let (count, checksum) = (commits.len() as u32, crc32fast::hash(&body));
         let (plain_length, length) = (plain.len() as u32, body.len() as u32);
         Ok((Block { offset: 0, synced: 0, first, count, plain_length, length, checksum }, body))
