@@ -31,7 +31,7 @@ from harbourline.postcard import Decoder, decode, decode_as, encode
 from harbourline.records import Record
 from harbourline.sealing import Sealer
 from harbourline.steps import Decided, Fill, FillCertificate, Stage
-from harbourline.wire import Extract, SignedRequest
+from harbourline.wire import Extract, Request, SignedRequest
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/protocol/vectors.json").read_text())
 BY_THE_PANEL = next(
@@ -203,6 +203,15 @@ def test_a_seal(network: Network) -> None:
         signed, unhex(vector["nonce"])
     )
     assert (encode(seal).hex(), signature.hex()) == (vector["encoded"], vector["signature"])
+    covered = vector["covered"]
+    seal, stored = Sealer(network, locks, unhex(vector["sealer_seed"])).cover(
+        decode(Request, unhex(covered["request"])),
+        Key(unhex(covered["trader_seed"])),
+        unhex(covered["salt"]),
+        unhex(covered["nonce"]),
+    )
+    assert (encode(seal).hex(), encode(stored).hex()) == (covered["encoded"], covered["stored"])
+    assert decode(SignedRequest, unhex(covered["stored"])) == stored
 
 
 def test_the_id_of_a_network_that_delays_cancels(tmp_path: Path) -> None:

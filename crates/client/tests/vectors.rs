@@ -268,7 +268,14 @@ fn seal(genesis: &Genesis) -> Value {
     let request = request.sign(genesis.id(), &key);
     let sealer = Sealer::with_key(*genesis.id(), locks(), SecretKey::from_seed([9; 32])).unwrap();
     let SignedSeal { seal, signature } = sealer.seal(&request).unwrap();
+    let stamped = fixture::stamped(request.request.clone());
+    let (stored, covered) = sealer.cover_with(Tag([5; 16]), &stamped, &key).unwrap();
     json!({
+        "covered": {
+            "trader_seed": hex::encode(key.seed()),
+            "request": encoded(&stamped), "salt": Tag([5; 16]), "nonce": covered.seal.nonce,
+            "encoded": encoded(&covered.seal), "stored": encoded(&stored),
+        },
         "locks": locks(), "sealer_seed": hex::encode([9; 32]), "nonce": seal.nonce,
         "signed_request": encoded(&request), "encoded": encoded(&seal), "signature": signature,
     })

@@ -72,10 +72,6 @@ pub const MAX_WAITING_READS: usize = 16_384;
 pub const REQUEST_WORK_PER_COMMIT: usize = 8192;
 /// The work of one seat's requests that may wait. Any more are dropped, as if never ordered.
 pub const MAX_BACKLOG: usize = 16 * REQUEST_WORK_PER_COMMIT;
-/// A request that is opened never waits in a seat's line, where all could read it, if it has at
-/// most this much work and so many actions. A block's limit on seals bounds what that costs (J4).
-pub const OPENED_WORK: usize = 256;
-pub const OPENED_ACTIONS: usize = 8;
 /// Offers that the claims of one commit visit: in all, and past each claim's first few (B2).
 pub const CLAIM_WORK_PER_COMMIT: usize = 16_384;
 pub const LONG_CLAIM_WORK_PER_COMMIT: usize = 1792;

@@ -14,7 +14,7 @@ use crate::order::{BlockRef, Round, Seats, Vertex};
 pub const MAX_PAYLOAD: usize = 8 << 20;
 /// Inputs in one block.
 pub const MAX_INPUTS: usize = 16_384;
-/// Sealed requests in one block. Each may cost a member three scalar multiplications.
+/// Slots for seals in one block. A seal may cost a member three scalar multiplications, and runs at once.
 pub const MAX_SEALS: usize = 256;
 
 /// Rounds in an epoch: far above real use, and low enough that sums of rounds cannot overflow.
@@ -269,6 +269,6 @@ pub fn decode_inputs(mut rest: &[u8]) -> Option<Vec<Input>> {
         inputs.push(input);
         rest = after;
     }
-    (rest.is_empty() && inputs.iter().filter(|i| Input::is_sealed(i)).count() <= MAX_SEALS)
+    (rest.is_empty() && inputs.iter().map(Input::seal_slots).sum::<usize>() <= MAX_SEALS)
         .then_some(inputs)
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use harbourline_seal::{Keyholder, Opening, Sealing};
 use harbourline_types::{
-    Digest, Input, Machine, Rule, SEATS, Seal, Seat, SignedLocks, SignedRequest, Tag, Unsealing,
+    Digest, Input, Machine, Rule, SEATS, Seal, Seat, SignedLocks, SignedRequest, SignedSeal, Tag,
+    Unsealing,
 };
 
 use crate::Urgency;
@@ -161,7 +162,11 @@ impl<M: Machine> Unsealer<M> {
     }
 
     /// What this member could read of `seal` with another's parts. Only a liar looks.
-    pub fn peek(&mut self, seal: &Seal, other: (Seat, &[Tag; SEATS - 1])) -> Option<SignedRequest> {
+    pub fn peek(
+        &mut self,
+        seal: &SignedSeal,
+        other: (Seat, &[Tag; SEATS - 1]),
+    ) -> Option<SignedRequest> {
         self.parts.keyholder.as_mut()?.peek(seal, other)
     }
 }
@@ -169,8 +174,7 @@ impl<M: Machine> Unsealer<M> {
 /// What the blocks at hand say of the seals in `commit`.
 fn opening(order: &Order, commit: &Commit) -> Opening {
     let seals = commit.inputs.iter().filter_map(|(_, input)| seal_in(input));
-    let mut opening =
-        Opening::new(seals.filter(|seal| seal.is_for(order.committee())).map(Seal::name));
+    let mut opening = Opening::new(seals.filter(|seal| seal.is_for(order.committee())));
     let later = order
         .recent_blocks()
         .flat_map(|block| block.inputs.iter().map(|input| (block.head().author, input)));

@@ -1,11 +1,18 @@
-//! Key agreement, and the cipher of a seal (J1).
+//! A seal's cryptography: X25519, HKDF-SHA-256 and ChaCha20-Poly1305 (J1).
 
+use crate::format2;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use harbourline_types::{PublicKey, SEATS, Seat, SecretKey, SignedRequest, Tag, codec};
-use sha2::{Digest, Sha512};
+use harbourline_types::{
+    Cover, Digest, PublicKey, Request, SEATS, Seal, SealForm, Seat, SecretKey, SignedRequest,
+    SignedSeal, Tag, codec,
+};
+use hkdf::Hkdf;
+use sha2::{Digest as _, Sha256, Sha512};
 
 /// A body is a multiple of this long, which hides an order's kind, size and price.
 const PADDING: usize = 256;
+const MAC_BYTES: usize = 16;
 
 pub type Secret = [u8; 32];
 
@@ -14,8 +21,33 @@ pub fn agree(ours: &SecretKey, theirs: &PublicKey) -> Option<Secret> {
     let point =
         CompressedEdwardsY(theirs.0).decompress().filter(|point| !point.is_small_order())?;
     let scalar = *Sha512::digest(ours.seed()).first_chunk()?;
-    let shared = point.mul_clamped(scalar).to_montgomery();
-    Some(blake3::derive_key("harbourline/1 agreed secret", shared.as_bytes()))
+    Some(point.mul_clamped(scalar).to_montgomery().0)
+}
+
+/// The key for [`derive`] of two that have agreed on `shared`.
+pub fn mutual(shared: &Secret) -> Secret {
+    blake3::derive_key("harbourline/1 agreed secret", shared)
+}
+
+/// What a sealer shares with one lock.
+#[derive(Clone)]
+pub struct Agreed(Hkdf<Sha256>);
+
+impl Agreed {
+    pub fn new(shared: &Secret) -> Agreed {
+        Agreed(Hkdf::new(Some(b"harbourline/3 seal parts"), shared))
+    }
+
+    /// The lock's part of the key of the seal called `name`.
+    pub fn part(&self, name: &Digest) -> Tag {
+        Tag(expand(&self.0, &name.0))
+    }
+}
+
+fn expand<const N: usize>(secret: &Hkdf<Sha256>, info: &[u8]) -> [u8; N] {
+    let mut out = [0; N];
+    secret.expand(info, &mut out).expect("HKDF gives up to 8,160 bytes");
+    out
 }
 
 /// A value that only the holders of `secret` can work out.
@@ -33,25 +65,36 @@ pub fn held_by(seat: Seat) -> [Seat; SEATS - 1] {
 }
 
 /// The key that a seal's four parts make.
-pub fn key(parts: &[Tag; SEATS]) -> Secret {
-    blake3::derive_key("harbourline/1 seal key", parts.map(|part| part.0).as_flattened())
+pub fn key(form: SealForm, parts: &[Tag; SEATS]) -> Secret {
+    if form == SealForm::Format2 {
+        return format2::key(parts);
+    }
+    let parts = parts.map(|part| part.0);
+    expand(&Hkdf::new(Some(b"harbourline/3 seal key"), parts.as_flattened()), &[])
 }
 
-fn mask(key: &Secret, bytes: &mut [u8]) {
-    let mut stream = vec![0; bytes.len()];
-    blake3::Hasher::new_keyed(key).finalize_xof().fill(&mut stream);
-    bytes.iter_mut().zip(stream).for_each(|(byte, mask)| *byte ^= mask);
+/// A key serves one message, so the cipher's nonce is zero.
+pub fn encrypt(key: &Secret, mut plain: Vec<u8>) -> Vec<u8> {
+    plain.resize((plain.len() + MAC_BYTES).next_multiple_of(PADDING) - MAC_BYTES, 0);
+    let body = ChaCha20Poly1305::new(key.into()).encrypt(&Nonce::default(), &plain[..]);
+    body.expect("a request is far below the cipher's limit")
 }
 
-pub fn encrypt(key: &Secret, mut request: Vec<u8>) -> Vec<u8> {
-    request.resize(request.len().next_multiple_of(PADDING), 0);
-    mask(key, &mut request);
-    request
-}
-
-/// The request in `body`, unchecked.
-pub fn decrypt(key: &Secret, body: &[u8]) -> Option<SignedRequest> {
-    let mut plain = body.to_vec();
-    mask(key, &mut plain);
-    postcard::take_from_bytes(&plain).ok().map(|(request, _)| request)
+/// The request in a seal. The seal's signature is good for a covered one, and any other's is unchecked.
+pub fn decrypt(key: &Secret, SignedSeal { seal, signature }: &SignedSeal) -> Option<SignedRequest> {
+    let Seal { form, body, .. } = seal;
+    let plain = match form {
+        SealForm::Format2 => format2::decrypt(key, body),
+        _ => ChaCha20Poly1305::new(key.into()).decrypt(&Nonce::default(), &body[..]).ok()?,
+    };
+    let SealForm::Covered { signer, content, .. } = *form else {
+        return postcard::take_from_bytes(&plain).ok().map(|(request, _)| request);
+    };
+    let ((salt, mut request), _): ((Tag, Request), _) = postcard::take_from_bytes(&plain).ok()?;
+    let is_signed = request.cover.is_none()
+        && request.signing_key() == signer
+        && Cover::content(salt, &request) == content;
+    request.cover = Some(Cover { envelope: seal.envelope(), salt });
+    (is_signed && request.within_limits())
+        .then_some(SignedRequest { request, signature: *signature })
 }

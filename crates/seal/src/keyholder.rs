@@ -1,13 +1,14 @@
 //! One member's secrets for an epoch: it deals them, recovers them, and gives out parts (J2, J3).
 
-use crate::cipher::{self, Secret};
+use crate::cipher::{self, Agreed, Secret};
 use crate::dealing::Dealing;
+use crate::format2;
 use crate::opening::part;
 use crate::sealing::Sealing;
 use harbourline_flow::Generations;
 use harbourline_types::{
-    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, Seat, SecretKey, SignedRequest,
-    Tag, Unsealing,
+    Committee, Deal, Digest, NetworkId, PublicKey, SEATS, Seal, SealForm, Seat, SecretKey,
+    SignedRequest, SignedSeal, Tag, Unsealing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,15 +25,17 @@ pub struct Keyholder {
     shared: [Secret; SEATS],
     /// The secrets of the three locks that it holds, once they are all fixed.
     locks: Option<[SecretKey; SEATS - 1]>,
-    sealers: Generations<BTreeMap<PublicKey, [Secret; SEATS - 1]>>,
+    sealers: Generations<BTreeMap<PublicKey, Box<[Agreed; SEATS - 1]>>>,
     said: Vec<Unsealing>,
 }
 
 impl Keyholder {
     pub fn new(network: NetworkId, committee: Arc<Committee>, me: Seat, key: SecretKey) -> Self {
         // A member whose key is no point can sign nothing, so it matters not what it could read.
-        let shared =
-            committee.members().each_ref().map(|m| cipher::agree(&key, &m.key).unwrap_or_default());
+        let shared = committee
+            .members()
+            .each_ref()
+            .map(|m| cipher::agree(&key, &m.key).as_ref().map(cipher::mutual).unwrap_or_default());
         let (locks, sealers, said) = (None, Generations::default(), Vec::new());
         Keyholder { network, committee, me, key, shared, locks, sealers, said }
     }
@@ -97,23 +100,32 @@ impl Keyholder {
     /// This member's parts of the key of `seal`, if it is of this epoch and the locks are fixed.
     pub fn parts(&mut self, seal: &Seal) -> Option<[Tag; SEATS - 1]> {
         let locks = self.locks.as_ref().filter(|_| seal.is_for(&self.committee))?;
-        let secrets = self.sealers.iter().find_map(|known| known.get(&seal.sealer)).copied();
-        let secrets = secrets.unwrap_or_else(|| {
-            locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer).unwrap_or_default())
-        });
-        self.sealers.with_room(|known| known.len() >= SEALERS).insert(seal.sealer, secrets);
-        Some(secrets.map(|secret| cipher::tag(&secret, &seal.nonce.0)))
+        let shared = || locks.each_ref().map(|lock| cipher::agree(lock, &seal.sealer));
+        if seal.form == SealForm::Format2 {
+            let unusable = || cipher::tag(&Secret::default(), &seal.nonce.0);
+            return Some(
+                shared().map(|it| it.map_or_else(unusable, |it| format2::part(&it, &seal.nonce))),
+            );
+        }
+        let name = seal.name();
+        let parts = |secrets: &[Agreed; SEATS - 1]| secrets.each_ref().map(|it| it.part(&name));
+        if let Some(secrets) = self.sealers.iter().find_map(|known| known.get(&seal.sealer)) {
+            return Some(parts(secrets));
+        }
+        let secrets = Box::new(shared().map(|it| Agreed::new(&it.unwrap_or_default())));
+        let known = self.sealers.with_room(|known| known.len() >= SEALERS);
+        Some(parts(known.entry(seal.sealer).or_insert(secrets)))
     }
 
     /// Reads `seal` with one other member's parts, as a liar can before the ledger opens it.
     pub fn peek(
         &mut self,
-        seal: &Seal,
+        signed: &SignedSeal,
         (other, theirs): (Seat, &[Tag; SEATS - 1]),
     ) -> Option<SignedRequest> {
-        let ours = self.parts(seal)?;
+        let ours = self.parts(&signed.seal)?;
         let [a, b, c, d] =
             Seat::ALL.map(|lock| part(self.me, &ours, lock).or(part(other, theirs, lock)));
-        cipher::decrypt(&cipher::key(&[a?, b?, c?, d?]), &seal.body)
+        cipher::decrypt(&cipher::key(signed.seal.form, &[a?, b?, c?, d?]), signed)
     }
 }

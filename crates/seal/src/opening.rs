@@ -1,13 +1,13 @@
 //! Works out the keys of one commit's seals from the parts that members give (J3).
 
 use crate::cipher::{self, Secret};
-use harbourline_types::{Digest, SEATS, Seat, Tag, Unsealing};
+use harbourline_types::{Digest, SEATS, Seal, SealForm, Seat, Tag, Unsealing};
 use std::collections::BTreeMap;
 
 type Parts = [Tag; SEATS - 1];
 
 /// For each seal, by name, what each member says of its parts.
-pub struct Opening(BTreeMap<Digest, [Option<Parts>; SEATS]>);
+pub struct Opening(BTreeMap<Digest, (SealForm, [Option<Parts>; SEATS])>);
 
 /// The part for `lock` among those of `seat`.
 pub(crate) fn part(seat: Seat, parts: &Parts, lock: Seat) -> Option<Tag> {
@@ -15,25 +15,25 @@ pub(crate) fn part(seat: Seat, parts: &Parts, lock: Seat) -> Option<Tag> {
 }
 
 /// A part counts once two members give the same, so every member comes to the same key.
-fn key(said: &[Option<Parts>; SEATS]) -> Option<Secret> {
+fn key((form, said): &(SealForm, [Option<Parts>; SEATS])) -> Option<Secret> {
     let [a, b, c, d] = Seat::ALL.map(|lock| {
         let given = Seat::ALL.map(|seat| part(seat, said[seat.index()].as_ref()?, lock));
         let is_seconded =
             |part: &Tag| given.iter().filter(|other| **other == Some(*part)).count() >= 2;
         given.into_iter().flatten().find(is_seconded)
     });
-    Some(cipher::key(&[a?, b?, c?, d?]))
+    Some(cipher::key(*form, &[a?, b?, c?, d?]))
 }
 
 impl Opening {
-    pub fn new(names: impl IntoIterator<Item = Digest>) -> Opening {
-        Opening(names.into_iter().map(|name| (name, [None; SEATS])).collect())
+    pub fn new<'a>(seals: impl IntoIterator<Item = &'a Seal>) -> Opening {
+        Opening(seals.into_iter().map(|seal| (seal.name(), (seal.form, [None; SEATS]))).collect())
     }
 
     /// Takes the parts that `seat` gives of these seals. Only its first word on each counts.
     pub fn hear(&mut self, seat: Seat, given: &[(Digest, Parts)]) {
         for (name, parts) in given {
-            self.0.get_mut(name).map(|said| said[seat.index()].get_or_insert(*parts));
+            self.0.get_mut(name).map(|(_, said)| said[seat.index()].get_or_insert(*parts));
         }
     }
 
@@ -45,16 +45,16 @@ impl Opening {
 
     /// Whether the seal called `name` waits for `seat`'s parts.
     pub fn lacks(&self, seat: Seat, name: &Digest) -> bool {
-        self.0.get(name).is_some_and(|said| said[seat.index()].is_none())
+        self.0.get(name).is_some_and(|(_, said)| said[seat.index()].is_none())
     }
 
     pub fn is_silent(&self, seat: Seat) -> bool {
-        self.0.values().any(|said| said[seat.index()].is_none())
+        self.0.values().any(|(_, said)| said[seat.index()].is_none())
     }
 
     /// Whether two members give different parts for a lock that both hold.
     pub fn differ(&self, one: Seat, other: Seat) -> bool {
-        self.0.values().filter_map(|said| said[one.index()].zip(said[other.index()])).any(
+        self.0.values().filter_map(|(_, said)| said[one.index()].zip(said[other.index()])).any(
             |(a, b)| {
                 let both = |lock| part(one, &a, lock).zip(part(other, &b, lock));
                 Seat::ALL.into_iter().filter_map(both).any(|(a, b)| a != b)

@@ -1,8 +1,9 @@
 //! Seals requests for one group (J1).
 
-use crate::cipher::{self, Secret};
+use crate::cipher::{self, Agreed, Secret};
 use harbourline_types::{
-    Locks, NetworkId, PublicKey, SEATS, Seal, SecretKey, SignedRequest, SignedSeal, codec, limits,
+    Cover, Locks, NetworkId, PublicKey, Request, SEATS, Seal, SealForm, SecretKey, SignedRequest,
+    SignedSeal, Tag, codec, limits,
 };
 
 pub struct Sealer {
@@ -10,7 +11,7 @@ pub struct Sealer {
     locks: Locks,
     key: SecretKey,
     public: PublicKey,
-    secrets: [Secret; SEATS],
+    secrets: [Agreed; SEATS],
     /// Makes nonces that tell nothing of the request.
     nonces: Secret,
 }
@@ -24,7 +25,8 @@ impl Sealer {
 
     /// The same with a `key` that seals for nothing else.
     pub fn with_key(network: NetworkId, locks: Locks, key: SecretKey) -> Option<Sealer> {
-        let [a, b, c, d] = locks.keys.each_ref().map(|lock| cipher::agree(&key, lock));
+        let [a, b, c, d] =
+            locks.keys.each_ref().map(|lock| cipher::agree(&key, lock).as_ref().map(Agreed::new));
         let (public, nonces) = (key.public(), cipher::derive(&key.seed(), &"nonces"));
         Some(Sealer { network, locks, key, public, secrets: [a?, b?, c?, d?], nonces })
     }
@@ -34,19 +36,55 @@ impl Sealer {
         self.locks.epoch
     }
 
-    /// The same request always gives the same seal. `None` if it is too long for one.
-    pub fn seal(&self, request: &SignedRequest) -> Option<SignedSeal> {
-        let plain = Some(codec::encode(request)).filter(|p| p.len() <= limits::MAX_SEALED_BYTES)?;
-        let nonce = cipher::tag(&self.nonces, &plain);
-        let key = cipher::key(&self.secrets.map(|secret| cipher::tag(&secret, &nonce.0)));
-        let seal = Seal {
-            group: self.locks.group,
-            epoch: self.locks.epoch,
-            sealer: self.public,
-            nonce,
-            ids: request.request.identified().map(|(id, _)| id).collect(),
-            body: cipher::encrypt(&key, plain).into(),
-        };
+    /// The seal that [`Self::cover`] made for `signed`, if it did. Any other request is wrapped: that
+    /// seal names no key of the trader's, and costs each member one more check. The same request
+    /// always gives the same seal. `None` if it is too long for one.
+    pub fn seal(&self, signed: &SignedRequest) -> Option<SignedSeal> {
+        if let Some(Cover { envelope, salt }) = signed.request.cover {
+            let seal = self.covered(salt, &Request { cover: None, ..signed.request.clone() });
+            if let Some(seal) = seal.filter(|seal| seal.envelope() == envelope) {
+                return Some(SignedSeal { seal, signature: signed.signature });
+            }
+        }
+        let form = SealForm::Wrapped { slots: Seal::slots_for(&signed.request) };
+        let seal = self.enclose(form, &signed.request, codec::encode(signed))?;
         Some(SignedSeal { signature: self.key.sign(&seal.message(&self.network)), seal })
+    }
+
+    /// Seals a stamped request, and signs both at once with the trader's `key`. Gives the request as
+    /// its group will record it.
+    pub fn cover(&self, request: &Request, key: &SecretKey) -> Option<(SignedRequest, SignedSeal)> {
+        let salt = cipher::tag(&self.nonces, &codec::encode(&("salt", request)));
+        self.cover_with(salt, request, key)
+    }
+
+    /// The same with a `salt` that nobody can guess.
+    pub fn cover_with(
+        &self,
+        salt: Tag,
+        request: &Request,
+        key: &SecretKey,
+    ) -> Option<(SignedRequest, SignedSeal)> {
+        let seal = self.covered(salt, request)?;
+        let (envelope, signature) = (seal.envelope(), key.sign(&seal.message(&self.network)));
+        let request = Request { cover: Some(Cover { envelope, salt }), ..request.clone() };
+        Some((SignedRequest { request, signature }, SignedSeal { seal, signature }))
+    }
+
+    fn covered(&self, salt: Tag, request: &Request) -> Option<Seal> {
+        let (slots, content) = (Seal::slots_for(request), Cover::content(salt, request));
+        let form = SealForm::Covered { slots, signer: request.signing_key(), content };
+        self.enclose(form, request, codec::encode(&(salt, request)))
+    }
+
+    fn enclose(&self, form: SealForm, request: &Request, plain: Vec<u8>) -> Option<Seal> {
+        let Locks { group, epoch, .. } = self.locks;
+        let (sealer, nonce) = (self.public, cipher::tag(&self.nonces, &plain));
+        let ids = request.identified().map(|(id, _)| id).collect();
+        let mut seal = Seal { form, group, epoch, sealer, nonce, ids, body: Default::default() };
+        let name = seal.name();
+        let key = cipher::key(form, &self.secrets.each_ref().map(|secret| secret.part(&name)));
+        seal.body = cipher::encrypt(&key, plain).into();
+        (seal.body.len() <= limits::MAX_SEALED_BYTES).then_some(seal)
     }
 }

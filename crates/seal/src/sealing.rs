@@ -3,19 +3,21 @@
 use crate::cipher;
 use crate::dealing::Dealing;
 use harbourline_types::{
-    Committee, Digest, Input, Seat, SignedLocks, SignedRequest, Unsealing, Verifier, codec,
+    Committee, Digest, Input, Seal, SealForm, Seat, SignedLocks, SignedRequest, Unsealing,
+    Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sealing {
     pub(crate) dealing: Dealing,
-    /// The signatures of the requests that this commit has opened.
+    /// The signatures of the requests that this commit has opened, and whether each one's seal
+    /// took all the slots that it needs.
     #[serde(skip)]
-    just_opened: BTreeSet<[u8; 64]>,
+    just_opened: BTreeMap<[u8; 64], bool>,
 }
 
 /// An input with the member that ordered it.
@@ -68,42 +70,50 @@ impl Sealing {
     }
 
     pub fn has_opened(&self, request: &SignedRequest) -> bool {
-        self.just_opened.contains(&request.signature.0)
+        self.just_opened.contains_key(&request.signature.0)
     }
 
     /// Whether `request` came out of a seal in the last [`Self::sequence`]. It says so only once.
     pub fn take_opened(&mut self, request: &SignedRequest) -> bool {
-        self.just_opened.remove(&request.signature.0)
+        self.just_opened.remove(&request.signature.0).is_some()
+    }
+
+    /// The same, if its block has also made room for it to run at once.
+    pub fn take_place(&mut self, request: &SignedRequest) -> bool {
+        self.just_opened.remove(&request.signature.0) == Some(true)
     }
 
     /// The requests in a round's seals. Members go by a lot that none could know when it signed, and
     /// each one's seals keep their order. A seal that holds no true request is dropped.
-    fn open(
+    fn open<'a>(
         &mut self,
         verifier: &mut Verifier,
         committee: &Committee,
-        round: &[(Seat, &Input)],
+        round: &[(Seat, &'a Input)],
         keys: &BTreeMap<Digest, Digest>,
     ) -> Vec<Ordered<'static>> {
         let mut coin = Vec::new();
-        let open = |&(seat, input): &(Seat, &Input)| {
+        let open = |&(seat, input): &(Seat, &'a Input)| {
             let Input::Sealed { seal: signed, broker } = input else { return None };
             let seal = Some(&signed.seal).filter(|seal| seal.is_for(committee))?;
             let key = keys.get(&seal.name())?;
             coin.extend(key.0);
-            let request = cipher::decrypt(&key.0, &seal.body)?;
+            let request = cipher::decrypt(&key.0, signed)?;
             let ids = request.request.identified().map(|(id, _)| id);
-            ids.eq(seal.ids.iter().copied()).then_some(((seat, *broker), request))
+            ids.eq(seal.ids.iter().copied()).then_some((seat, *broker, seal, request))
         };
-        let (sources, requests): (Vec<_>, Vec<_>) = round.iter().filter_map(open).unzip();
-        let checked = sources.into_iter().zip(verifier.verify_each(requests));
-        let mut opened: Vec<_> = checked
-            .filter_map(|((seat, broker), request)| {
-                let request = Arc::new(request.ok()?.into_inner());
-                self.just_opened.insert(request.signature.0);
-                Some((seat, Cow::Owned(Input::Request { request, broker })))
-            })
-            .collect();
+        let mut found: Vec<_> = round.iter().filter_map(open).collect();
+        let is_checked = |seal: &Seal| matches!(seal.form, SealForm::Covered { .. });
+        let unchecked = found.iter().filter(|(.., seal, _)| !is_checked(seal));
+        if !verifier.all_valid(unchecked.map(|(.., request)| request)) {
+            found.retain(|(.., seal, request)| is_checked(seal) || verifier.all_valid([request]));
+        }
+        let mut opened = Vec::with_capacity(found.len());
+        for (seat, broker, seal, request) in found {
+            let has_room = seal.slots() >= Seal::slots_for(&request.request);
+            *self.just_opened.entry(request.signature.0).or_default() |= has_room;
+            opened.push((seat, Cow::Owned(Input::Request { request: Arc::new(request), broker })));
+        }
         let coin = Digest::of(&coin);
         let lots = Seat::ALL.map(|seat| Digest::of(&codec::encode(&(coin, seat))));
         opened.sort_by_key(|(seat, _)| lots[seat.index()]);

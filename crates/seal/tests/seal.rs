@@ -85,7 +85,7 @@ impl Group {
             _ => None,
         };
         let seals: Vec<_> = inputs.iter().filter_map(seal).collect();
-        let mut opening = Opening::new(seals.iter().map(Seal::name));
+        let mut opening = Opening::new(&seals);
         for &seat in speakers {
             let member = &mut self.members[usize::from(seat)];
             let parts: Vec<_> =
@@ -213,5 +213,79 @@ fn j4_each_seat_wins_half_of_its_dead_heats() {
             wins += u32::from(group.open(&inputs, [0, 1, 2])[0] == 2 * heat);
         }
         assert!((450..=550).contains(&wins), "{pair:?}: {wins}");
+    }
+}
+
+impl Group {
+    fn cover(&self, request: &Request) -> (SignedRequest, SignedSeal) {
+        let locks = self.ledger.locks(&self.committee).unwrap().locks;
+        let sealer = Sealer::new(self.network(), locks, &[7; 32]).unwrap();
+        sealer.cover(request, &fixture::trader_key(0)).unwrap()
+    }
+
+    fn stamped(&self, number: u64) -> Request {
+        fixture::stamped(self.request(number).request)
+    }
+
+    /// What runs of one seal, and whether it keeps its place.
+    fn open_one(&mut self, seal: &SignedSeal) -> Option<(SignedRequest, bool)> {
+        let input = sealed(0, seal);
+        let keys = self.opening(std::slice::from_ref(&input), &[0, 1, 2]).keys().unwrap();
+        let inputs = [(Seat(0), &input.1), (Seat(0), &Input::Unsealing(keys))];
+        let due = self.ledger.sequence(&mut self.verifier, &self.committee, &inputs);
+        let Input::Request { request, .. } = &*due.first()?.1 else { panic!() };
+        Some((SignedRequest::clone(request), self.ledger.take_place(request)))
+    }
+}
+
+#[test]
+fn j1_one_signature_serves_a_covered_seal_and_its_stored_request() {
+    let mut group = Group::honest();
+    let (signed, seal) = group.cover(&group.stamped(1));
+    assert!(group.verifier.all_valid([&seal]) && signed.signature == seal.signature);
+    assert_eq!(codec::decode::<SignedSeal>(&codec::encode(&seal)).unwrap(), seal);
+    assert_eq!(group.open_one(&seal), Some((signed.clone(), true)));
+    let mut stored: SignedRequest = codec::decode(&codec::encode(&signed)).unwrap();
+    assert!(group.verifier.all_valid([&stored]));
+    stored.request.admit_by += 1;
+    assert!(!group.verifier.all_valid([&stored]));
+}
+
+#[test]
+fn j1_another_key_can_neither_draw_out_a_seals_parts_nor_speak_for_its_trader() {
+    let mut group = Group::honest();
+    let (thief, network) = (fixture::trader_key(1), group.network());
+    let (_, mut copy) = group.cover(&group.stamped(1));
+    let true_parts = group.members[0].parts(&copy.seal).unwrap();
+    let SealForm::Covered { signer, .. } = &mut copy.seal.form else { panic!() };
+    *signer = thief.public();
+    copy.signature = thief.sign(&copy.seal.message(&network));
+    assert!(group.verifier.all_valid([&copy]));
+    assert!(group.members[0].parts(&copy.seal).unwrap().iter().all(|it| !true_parts.contains(it)));
+    assert_eq!(group.open_one(&copy), None);
+
+    let (_, mut false_digest) = group.cover(&group.stamped(2));
+    let SealForm::Covered { content, .. } = &mut false_digest.seal.form else { panic!() };
+    content.0[0] ^= 1;
+    assert_eq!(group.open_one(&false_digest), None);
+    let (_, in_anothers_name) = group.cover(&Request { owner: thief.public(), ..group.stamped(3) });
+    assert!(!group.verifier.all_valid([&in_anothers_name]));
+}
+
+#[test]
+fn j4_the_largest_requests_keep_their_places_if_their_seals_took_the_slots() {
+    let mut group = Group::honest();
+    let limit = Limit { market: MarketId(0), side: Side::Buy, price: 1, lots: 1 };
+    let leg = SweepLeg { limit, offers: vec![group.stamped(0).action_id(0); 4] };
+    let sweep = vec![(1, Action::Sweep { legs: vec![leg; limits::MAX_LEGS], fee: None })];
+    let order = Action::Place(Order::new(limit, TimeInForce::Ioc));
+    let orders = (0..).zip(vec![order; limits::MAX_ACTIONS]).collect();
+    for (actions, slots) in [(sweep, 96), (orders, 32)] {
+        let (_, mut seal) = group.cover(&Request { actions, ..group.stamped(1) });
+        assert_eq!(seal.seal.slots(), slots);
+        assert!(group.open_one(&seal).unwrap().1);
+        let SealForm::Covered { slots, .. } = &mut seal.seal.form else { panic!() };
+        *slots -= 1;
+        assert!(!group.open_one(&seal).unwrap().1);
     }
 }

@@ -38,6 +38,11 @@ impl Input {
         matches!(self, Input::Sealed { .. })
     }
 
+    /// How many of a block's slots for seals it takes.
+    pub fn seal_slots(&self) -> usize {
+        if let Input::Sealed { seal, .. } = self { seal.seal.slots().into() } else { 0 }
+    }
+
     pub fn is_promise_of_more(&self) -> bool {
         matches!(self, Input::Unsealing(crate::Unsealing::More))
     }

@@ -1,8 +1,8 @@
 //! What a trader signs (O1).
 
 use crate::{
-    Account, ActionId, Atoms, Digest, Domain, Extra, Extras, Genesis, GroupId, Lots, MarketId,
-    Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Tag, Ticks, limits,
+    Account, ActionId, Atoms, Cover, Digest, Domain, Extra, Extras, Genesis, GroupId, Lots,
+    MarketId, Millis, NetworkId, PublicKey, SecretKey, Seen, Signature, Stamp, Tag, Ticks, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -183,6 +183,8 @@ pub struct Request {
     pub seen: Seen,
     /// Each with the position of its action, ascending. They need a stamp.
     pub extras: Vec<(u8, Extra)>,
+    /// Set if it was signed together with the seal that it came in. It needs a stamp.
+    pub cover: Option<Cover>,
 }
 
 impl Request {
@@ -193,8 +195,8 @@ impl Request {
         admit_by: Millis,
         actions: Vec<(u64, Action)>,
     ) -> Request {
-        let (signer, stamp, seen, extras) = Default::default();
-        Request { owner, signer, group, admit_by, actions, stamp, seen, extras }
+        let (signer, stamp, seen, extras, cover) = Default::default();
+        Request { owner, signer, group, admit_by, actions, stamp, seen, extras, cover }
     }
 
     /// The groups whose stops can end it, and whose heights it should cite: its own, and those that
@@ -219,7 +221,11 @@ impl Request {
     }
 
     pub fn message(&self, network: &NetworkId) -> Vec<u8> {
-        Domain::Request.message(network, self)
+        let Some(Cover { envelope, salt }) = self.cover else {
+            return Domain::Request.message(network, self);
+        };
+        let content = Cover::content(salt, &Request { cover: None, ..self.clone() });
+        Cover::message(network, envelope, content)
     }
 
     /// The key under which the signature must verify.
@@ -273,7 +279,7 @@ impl Request {
             && self.actions.iter().all(fits)
             && self.extras_fit()
             && self.seen.within_limits()
-            && (self.stamp.is_some() || self.seen.is_empty())
+            && (self.stamp.is_some() || (self.seen.is_empty() && self.cover.is_none()))
     }
 
     fn extras_fit(&self) -> bool {

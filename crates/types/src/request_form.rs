@@ -1,4 +1,4 @@
-//! The three encodings of a [`Request`]. The first starts with the owner's key, and so with its
+//! The four encodings of a [`Request`]. The first starts with the owner's key, and so with its
 //! length. The others have a mark there, which is a shorter string of bytes.
 
 use crate::{PublicKey, Request};
@@ -6,18 +6,21 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::{SerializeStruct, Serializer};
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The fields of the third form, with its mark.
-const MOST_FIELDS: usize = 9;
-/// The marks of the form that adds the stamp and extras, and of the one that also cites heights.
+/// The fields of the fourth form, with its mark.
+const MOST_FIELDS: usize = 10;
+/// The marks of the form that adds the stamp and extras, of the one that also cites heights, and of
+/// the one that was signed together with its seal.
 const STAMPED: &[u8] = &[];
 const CITING: &[u8] = &[3];
+const COVERED: &[u8] = &[4];
 
 impl Serialize for Request {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let is_marked = self.stamp.is_some() && !to.is_human_readable();
         let mut fields = to.serialize_struct("Request", MOST_FIELDS)?;
         if is_marked {
-            fields.serialize_field("mark", if self.seen.is_empty() { STAMPED } else { CITING })?;
+            let uncovered = if self.seen.is_empty() { STAMPED } else { CITING };
+            fields.serialize_field("mark", self.cover.map_or(uncovered, |_| COVERED))?;
         }
         fields.serialize_field("owner", &self.owner)?;
         fields.serialize_field("signer", &self.signer)?;
@@ -27,8 +30,11 @@ impl Serialize for Request {
         if let Some(stamp) = &self.stamp {
             fields.serialize_field("stamp", stamp)?;
             fields.serialize_field("extras", &self.extras)?;
-            if !self.seen.is_empty() {
+            if !self.seen.is_empty() || self.cover.is_some() {
                 fields.serialize_field("seen", &self.seen)?;
+            }
+            if let Some(cover) = &self.cover {
+                fields.serialize_field("cover", cover)?;
             }
         }
         fields.end()
@@ -43,8 +49,10 @@ impl<'de> Deserialize<'de> for Request {
 
 struct AnyForm;
 
-fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| A::Error::custom("a request ends early"))
+pub(crate) fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a value ends early"))
 }
 
 impl<'de> Visitor<'de> for AnyForm {
@@ -57,12 +65,12 @@ impl<'de> Visitor<'de> for AnyForm {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Request, A::Error> {
         let first: &[u8] = next(&mut fields)?;
         let owner = match first {
-            STAMPED | CITING => next(&mut fields)?,
+            STAMPED | CITING | COVERED => next(&mut fields)?,
             key => PublicKey(key.try_into().map_err(A::Error::custom)?),
         };
         let (signer, group, admit_by, actions) = next(&mut fields)?;
         let mut request = Request { signer, ..Request::new(owner, group, admit_by, actions) };
-        if matches!(first, STAMPED | CITING) {
+        if matches!(first, STAMPED | CITING | COVERED) {
             (request.stamp, request.extras) = (Some(next(&mut fields)?), next(&mut fields)?);
         }
         if first == CITING {
@@ -71,6 +79,9 @@ impl<'de> Visitor<'de> for AnyForm {
             if request.seen.is_empty() {
                 return Err(A::Error::custom("a request of the third form cites no height"));
             }
+        }
+        if first == COVERED {
+            (request.seen, request.cover) = (next(&mut fields)?, Some(next(&mut fields)?));
         }
         Ok(request)
     }

@@ -1,14 +1,23 @@
 //! Sealed requests, and what members say in order to open them (J).
 
+use crate::request_form::next;
 use crate::{
-    ActionId, Bytes, Checks, Committee, Digest, Domain, GroupId, NetworkId, PublicKey, SEATS, Seat,
-    Signature, Tag, Verifiable, limits,
+    Action, ActionId, Bytes, Checks, Committee, Digest, Domain, GroupId, NetworkId, PublicKey,
+    Request, SEATS, Seat, Signature, Tag, Verifiable, codec, limits,
 };
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A signed request that no one member of its group can read (J1).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Stands where a seal of format 2 has its group.
+const MARK: GroupId = GroupId(u16::MAX);
+/// The work that one slot of a block pays for, and that of an action other than a sweep.
+const SLOT_WORK: usize = 256;
+const ACTION_WORK: usize = 32;
+
+/// A request that no one member of its group can read (J1).
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seal {
+    pub form: SealForm,
     pub group: GroupId,
     /// The epoch whose [`Locks`] it was sealed with.
     pub epoch: u32,
@@ -19,7 +28,38 @@ pub struct Seal {
     pub body: Bytes,
 }
 
-/// The sealer signs, or a spoilt copy would get the real one's key given out.
+/// Who signs a seal. `slots` is the room that it takes in a block, which lets it run at once (J4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealForm {
+    /// The sealer signs, and the request inside has a signature of its own.
+    Wrapped { slots: u8 },
+    /// The trader's one signature is for the seal and for the request with the digest `content`.
+    Covered { slots: u8, signer: PublicKey, content: Digest },
+    /// As `Wrapped`, with the cipher of format 2.
+    #[serde(skip)]
+    Format2,
+}
+
+/// What anyone needs, beside a request, to check the signature that it shared with its seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cover {
+    pub envelope: Tag,
+    /// Keeps a member from testing guesses at the request against its digest.
+    pub salt: Tag,
+}
+
+impl Cover {
+    /// The digest of a request that has no cover yet.
+    pub fn content(salt: Tag, request: &Request) -> Digest {
+        Digest::of(&codec::encode(&(salt, request)))
+    }
+
+    pub fn message(network: &NetworkId, envelope: Tag, content: Digest) -> Vec<u8> {
+        Domain::Seal.message(network, &(envelope, content))
+    }
+}
+
+/// It is signed, or a spoilt copy would get the real one's key given out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedSeal {
     pub seal: Seal,
@@ -27,13 +67,50 @@ pub struct SignedSeal {
 }
 
 impl Seal {
-    pub fn message(&self, network: &NetworkId) -> Vec<u8> {
-        Domain::Seal.message(network, self)
+    /// The slots that a seal needs for `request`. A sweep has at most two groups for each leg.
+    pub fn slots_for(request: &Request) -> u8 {
+        let work = |(_, action): &(u64, Action)| match action {
+            Action::Sweep { legs, .. } => {
+                2 * legs.len() * legs.iter().map(|leg| 1 + leg.offers.len() / 2).sum::<usize>()
+            }
+            _ => ACTION_WORK,
+        };
+        let work: usize = request.actions.iter().map(work).sum();
+        work.div_ceil(SLOT_WORK).clamp(1, u8::MAX.into()) as u8
     }
 
-    /// Names all that its key depends on.
+    pub fn slots(&self) -> u8 {
+        match self.form {
+            SealForm::Wrapped { slots } | SealForm::Covered { slots, .. } => slots.max(1),
+            SealForm::Format2 => 1,
+        }
+    }
+
+    /// The key that signs it.
+    pub fn signer(&self) -> PublicKey {
+        if let SealForm::Covered { signer, .. } = self.form { signer } else { self.sealer }
+    }
+
+    /// Its digest, as a [`Cover`] has it.
+    pub fn envelope(&self) -> Tag {
+        Tag(*Digest::of(&codec::encode(self)).0.first_chunk().expect("a digest is longer"))
+    }
+
+    pub fn message(&self, network: &NetworkId) -> Vec<u8> {
+        match self.form {
+            SealForm::Covered { content, .. } => Cover::message(network, self.envelope(), content),
+            SealForm::Wrapped { .. } | SealForm::Format2 => Domain::Seal.message(network, self),
+        }
+    }
+
+    /// Names all that its key depends on. Only its signer can make another seal of this name.
     pub fn name(&self) -> Digest {
-        Digest::of(&[&self.sealer.0[..], &self.nonce.0].concat())
+        let mut name = blake3::Hasher::new();
+        name.update(&self.sealer.0).update(&self.nonce.0);
+        if self.form != SealForm::Format2 {
+            name.update(&self.signer().0);
+        }
+        Digest(name.finalize().into())
     }
 
     pub fn is_for(&self, committee: &Committee) -> bool {
@@ -47,10 +124,45 @@ impl Seal {
     }
 }
 
+impl Serialize for Seal {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let common = (self.group, self.epoch, self.sealer, self.nonce, &self.ids, &self.body);
+        match self.form {
+            SealForm::Format2 => common.serialize(to),
+            form => (MARK, form, common).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Seal {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Seal, D::Error> {
+        from.deserialize_tuple(4, AnyForm)
+    }
+}
+
+struct AnyForm;
+
+impl<'de> Visitor<'de> for AnyForm {
+    type Value = Seal;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("an encoded seal")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Seal, A::Error> {
+        let (form, group) = match next(&mut fields)? {
+            MARK => (next(&mut fields)?, next(&mut fields)?),
+            group => (SealForm::Format2, group),
+        };
+        let (epoch, sealer, nonce, ids, body) = next(&mut fields)?;
+        Ok(Seal { form, group, epoch, sealer, nonce, ids, body })
+    }
+}
+
 impl Verifiable for SignedSeal {
     fn queue(&self, checks: &mut Checks<'_>) -> bool {
         let message = self.seal.message(checks.network());
-        checks.push(self.seal.sealer, message, self.signature);
+        checks.push(self.seal.signer(), message, self.signature);
         self.seal.within_limits()
     }
 }

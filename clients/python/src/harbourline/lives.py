@@ -6,7 +6,7 @@ from .answers import admitted_actions
 from .errors import Forged
 from .evidence import Evidence
 from .keys import is_signed
-from .network import Domain
+from .network import request_message
 from .steps import Fill, FillId, Open
 from .trades import trade_ids
 from .wire import Action, Id, Limit, Ref
@@ -130,7 +130,7 @@ class Life(Course):
                     and request.owner == self.owner
                     and (is_exact or rank(at) < rank(self._start_at))
                 ):
-                    message = self._network.message(Domain.REQUEST, request)
+                    message = request_message(self._network, request)
                     if is_signed(request.signer or request.owner, message, signature):
                         return found[0]
         raise Forged("the records leave out the signed request")

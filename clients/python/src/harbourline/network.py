@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Mapping
+from dataclasses import replace
 from decimal import Context, Decimal, InvalidOperation
 from enum import IntEnum
 from fractions import Fraction
@@ -171,3 +172,22 @@ def _genesis(fields: dict[str, Any]) -> wire.Genesis:
         "opening": bytes.fromhex(fields["opening"]),
     }
     return wire.Genesis(**fields | parsed)
+
+
+def covered_message(network: Network, envelope: bytes, content: bytes) -> bytes:
+    """What a trader signs for a seal and its request at once."""
+    return network.message(Domain.SEAL, _Covering(envelope, content))
+
+
+def request_message(network: Network, request: wire.Request) -> bytes:
+    """What the signature of a recorded request is for."""
+    if (cover := request.cover) is None:
+        return network.message(Domain.REQUEST, request)
+    plain = encode(cover.salt, wire.Tag) + encode(replace(request, cover=None))
+    return covered_message(network, cover.envelope, blake3(plain).digest())
+
+
+@wire.struct
+class _Covering:
+    envelope: wire.Tag
+    content: wire.Digest

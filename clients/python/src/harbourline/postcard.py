@@ -174,7 +174,7 @@ def _struct(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
 def _forms(kind: Any, fields: Sequence[dataclasses.Field[Any]]) -> Codec:
     """A struct that has grown. A value takes the first form that holds all its set fields."""
     since = {field.name: field.metadata.get("form", 1) for field in fields}
-    marks = {3: b"\x01\x03", 2: b"\x00", 1: b""}
+    marks = {4: b"\x01\x04", 3: b"\x01\x03", 2: b"\x00", 1: b""}
     codecs = {n: _struct(kind, [it for it in fields if since[it.name] <= n]) for n in marks}
 
     def read(data: bytes, at: int) -> tuple[Any, int]:

@@ -295,6 +295,14 @@ class Stamp:
 
 
 @struct
+class Cover:
+    """What a request needs for the check of a signature that it shared with its seal."""
+
+    envelope: Tag
+    salt: Tag
+
+
+@struct
 class Request:
     """One with no stamp is refused. `seen` has the newest height known of each group that pays."""
 
@@ -306,6 +314,7 @@ class Request:
     stamp: Stamp | None = field(default=None, metadata={"form": 2, "type": Stamp})
     extras: Extras = field(default=(), metadata={"form": 2})
     seen: tuple[tuple[U16, int], ...] = field(default=(), metadata={"form": 3})
+    cover: Cover | None = field(default=None, metadata={"form": 4, "type": Cover})
 
 
 @struct
@@ -315,9 +324,30 @@ class SignedRequest:
 
 
 @struct
-class Seal:
-    """A signed request that no one member of its group can read."""
+class Wrapped:
+    """The sealer signs, and the request inside has a signature of its own."""
 
+    slots: U8
+
+
+@struct
+class Covered:
+    """The trader's one signature is for the seal and for the request with the digest `content`."""
+
+    slots: U8
+    signer: PublicKey
+    content: Digest
+
+
+SEAL_MARK = 0xFFFF
+
+
+@struct
+class Seal:
+    """A request that no one member of its group can read."""
+
+    mark: U16
+    form: Wrapped | Covered
     group: U16
     epoch: U32
     sealer: PublicKey

@@ -1,6 +1,6 @@
 //! Each seat has its own allowance and its own line, so a lying member delays only what it orders (B1).
 
-use crate::bounds::{MAX_BACKLOG, OPENED_ACTIONS, OPENED_WORK, REQUEST_WORK_PER_COMMIT};
+use crate::bounds::{MAX_BACKLOG, REQUEST_WORK_PER_COMMIT};
 use crate::exchange::Exchange;
 use crate::waits::ForAllowance;
 use harbourline_types::{Input, SEATS, Seat};
@@ -24,8 +24,7 @@ impl Exchange {
         inputs.retain(|&(seat, input)| {
             let seat = Seat::wrapping(seat.index());
             let Some(work) = self.cx.work_of(input) else { return true };
-            let fits =
-                spent[seat.index()] < REQUEST_WORK_PER_COMMIT || self.keeps_its_place(input, work);
+            let fits = spent[seat.index()] < REQUEST_WORK_PER_COMMIT || self.keeps_its_place(input);
             if fits {
                 spent[seat.index()] += work;
             } else if self.cx.waits.backlog(seat) < MAX_BACKLOG {
@@ -36,9 +35,9 @@ impl Exchange {
         due
     }
 
-    fn keeps_its_place(&mut self, input: &Input, work: usize) -> bool {
-        matches!(input, Input::Request { request, .. } if work <= OPENED_WORK
-            && request.request.actions.len() <= OPENED_ACTIONS
-            && self.sealing.take_opened(request))
+    /// A request that is opened never waits in a line, where all could read it. A block's slots for
+    /// seals bound what that costs (J4).
+    fn keeps_its_place(&mut self, input: &Input) -> bool {
+        matches!(input, Input::Request { request, .. } if self.sealing.take_place(request))
     }
 }

@@ -170,7 +170,7 @@ impl<M: Machine> Inside<'_, M> {
             Input::Unsealing(Unsealing::Parts(all)) if author != self.cx.me => {
                 for (name, parts) in all {
                     let Some((seal, ..)) = insider.unread.remove(name) else { continue };
-                    let request = self.unsealer.peek(&seal.seal, (author, parts));
+                    let request = self.unsealer.peek(&seal, (author, parts));
                     request.inspect(|request| self.answer_order(insider, request));
                 }
             }

@@ -78,7 +78,7 @@ impl InputQueue {
             batch.payload.len() < limit
                 && batch.payload.len() + size <= MAX_PAYLOAD
                 && batch.inputs.len() < MAX_INPUTS
-                && batch.seals < MAX_SEALS
+                && batch.seals + input.seal_slots() <= MAX_SEALS
         };
         let place = match urgency {
             Urgency::Foremost => {
@@ -91,7 +91,7 @@ impl InputQueue {
             Some(place) => &mut self.batches[place],
             None => self.batches.push_back_mut(Batch { since: now, ..Batch::default() }),
         };
-        batch.seals += usize::from(input.is_sealed());
+        batch.seals += input.seal_slots();
         batch.inputs.push(input);
         batch.payload.extend_from_slice(&self.scratch);
         batch.urgent |= urgency != Urgency::Lazy;
@@ -106,7 +106,7 @@ impl InputQueue {
             self.inputs += inputs.len();
             self.bytes += payload.len();
             self.batches.push_front(Batch {
-                seals: inputs.iter().filter(|input| input.is_sealed()).count(),
+                seals: inputs.iter().map(Input::seal_slots).sum(),
                 inputs,
                 payload: payload.to_vec(),
                 since: now,
