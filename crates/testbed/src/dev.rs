@@ -91,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
         });
     }
-    network.stop();
+    network.stop(&mut []);
     Ok(())
 }
 

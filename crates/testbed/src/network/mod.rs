@@ -138,19 +138,24 @@ impl Network {
         seen.flatten().map(timed).collect()
     }
 
-    /// Stops every peer in good order.
-    pub fn stop(self) -> Vec<PeerReport> {
+    /// Each peer's cost and status.
+    pub fn reports(&mut self) -> Vec<PeerReport> {
+        self.peers.values_mut().map(Peer::report).collect()
+    }
+
+    /// Stops every peer in good order, and adds the size of its data to `reports`.
+    pub fn stop(self, reports: &mut [PeerReport]) {
         let mut peers: Vec<Peer> = self.peers.into_values().collect();
-        let mut reports: Vec<PeerReport> = peers.iter_mut().map(Peer::report).collect();
         peers.iter_mut().for_each(Peer::terminate);
         let deadline = Instant::now() + STOP_TIMEOUT;
-        for (peer, report) in peers.iter_mut().zip(&mut reports) {
+        for peer in &mut peers {
             while peer.is_running() && Instant::now() < deadline {
                 sleep(POLL);
             }
+        }
+        for report in reports {
             report.disk_mb = disk::megabytes(&data_dir(&self.dir, report.peer));
         }
-        reports
     }
 }
 

@@ -257,12 +257,15 @@ impl<'a> Replay<'a> {
         replayer: Usage,
         problem: Option<String>,
     ) -> anyhow::Result<(Hosts, Option<Report>)> {
-        let Replay { plan, mut hosts, founded, network, .. } = self;
+        let Replay { plan, mut hosts, founded, mut network, .. } = self;
         results.samples.sightings = network.sightings(start.instant);
         let dir = network.dir().to_owned();
         let (name, problems) = (hosts.names[hosts.index].clone(), problem.into_iter().collect());
-        let host =
-            HostReport { name, replayer, effort: results.effort, peers: network.stop(), problems };
+        let mut peers = network.reports();
+        // A peer that is asked after another host has stopped would count that host's peers as down.
+        hosts.share(())?;
+        network.stop(&mut peers);
+        let host = HostReport { name, replayer, effort: results.effort, peers, problems };
         let summaries = auditing::summaries(&mut hosts, &dir, &founded, &plan.machine_of)?;
         let mut all = Results::default();
         hosts.gather(results)?.into_iter().for_each(|results| all.merge(results));
