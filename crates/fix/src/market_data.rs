@@ -256,7 +256,8 @@ mod tests {
     #[test]
     fn levels_that_meet_the_other_side_are_marked() {
         let levels = |prices: [u64; 3]| prices.map(|price| Level { price, lots: 1 }).to_vec();
-        let book = Book { bids: levels([11, 10, 9]), asks: levels([10, 11, 12]), in_doubt: vec![] };
+        let book =
+            Book { bids: levels([11, 10, 9]), asks: levels([10, 11, 12]), ..Book::default() };
         for (kind, side) in [(BID, &book.bids), (OFFER, &book.asks)] {
             let marks: Vec<_> = side.iter().map(|level| condition(&book, kind, level)).collect();
             assert_eq!(marks, [Some('F'), Some('E'), None]);

@@ -33,7 +33,7 @@ function draw(market, sides, shown, isCurrent) {
   };
   const places = market.price_step.split(".")[1]?.length ?? 0;
   const gap = bids[0] && asks[0] && roughly(asks[0].price) - roughly(bids[0].price);
-  const spread = gap === undefined ? (bids[0] ? "No asks" : "No bids") : gap > 0 ? `Spread ${gap.toFixed(places)}` : "Crossed";
+  const spread = gap === undefined ? (bids[0] ? "No asks" : "No bids") : gap > 0 ? `Spread ${gap.toFixed(places)}` : "Crossed, or one side is late";
   return table(
     [`Price (${market.quote})`, `Size (${market.base})`],
     [

@@ -160,6 +160,9 @@ impl Book {
                 self.online
                     .print(Report::new(format!("{event} {side} {size} at {price}"), json))?;
             }
+            if watch.book(0).is_unconfirmed {
+                eprintln!("the book is crossed, or one side is late");
+            }
         }
     }
 }

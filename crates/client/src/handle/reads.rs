@@ -47,6 +47,8 @@ pub struct Book {
     pub asks: Vec<Level>,
     /// Undecided fills that may have taken some of this, though a read has waited for them (S2).
     pub in_doubt: Vec<FillId>,
+    /// It is crossed, but its halves may never have stood so together: one may only be late.
+    pub is_unconfirmed: bool,
 }
 
 /// An account's open orders in one asset.
@@ -340,7 +342,7 @@ impl Client {
         let half = |side| self.half_book(market, side, depth);
         let (mut earlier, mut reads) = (None, 1);
         // Each half is read at its own moment, so a cross is read until it goes or stands still.
-        let (bids, asks) = loop {
+        let (bids, asks, is_unconfirmed) = loop {
             let (bids, asks) = tokio::try_join!(half(Side::Buy), half(Side::Sell))?;
             let [bid, ask] = [&bids, &asks].map(|pages| {
                 pages
@@ -348,15 +350,16 @@ impl Client {
                     .and_then(|it| Some((it.value.levels.first()?.price, it.value.sequence)))
             });
             let cross = bid.zip(ask).filter(|(bid, ask)| bid.0 >= ask.0);
-            if cross.is_none() || cross == earlier || reads == READS_OF_A_CROSS {
-                break (bids, asks);
+            let is_unconfirmed = cross.is_some() && cross != earlier;
+            if !is_unconfirmed || reads == READS_OF_A_CROSS {
+                break (bids, asks, is_unconfirmed);
             }
             (earlier, reads) = (cross, reads + 1);
         };
         let in_doubt = distinct(bids.iter().chain(&asks).flat_map(Certified::in_doubt).collect());
         let [bids, asks] = [bids, asks]
             .map(|pages| pages.into_iter().flat_map(|page| page.value.levels).collect());
-        Ok(Book { bids, asks, in_doubt })
+        Ok(Book { bids, asks, in_doubt, is_unconfirmed })
     }
 
     /// Points out two offers that cross (M1). Returns whether that opened a fill.

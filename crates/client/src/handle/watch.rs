@@ -84,13 +84,16 @@ impl BookWatch {
         Ok(update)
     }
 
-    /// The best `depth` levels of each side, as of the last change returned.
+    /// The best `depth` levels of each side, as of the last change returned. Each side comes from its
+    /// own group, so any cross is marked as unconfirmed. [`Client::book`] says whether it stands.
     pub fn book(&self, depth: usize) -> Book {
         let level = |(&price, &lots)| Level { price, lots };
+        let best = self.bids.keys().next_back().zip(self.asks.keys().next());
         Book {
             bids: self.bids.iter().rev().take(depth).map(level).collect(),
             asks: self.asks.iter().take(depth).map(level).collect(),
             in_doubt: Vec::new(),
+            is_unconfirmed: best.is_some_and(|(bid, ask)| bid >= ask),
         }
     }
 }
@@ -198,5 +201,23 @@ impl Client {
             }
         });
         Ok(AccountWatch { commits, _task: task })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cross_that_a_late_half_makes_is_marked() {
+        let (updates, _tasks) = (mpsc::channel(1).1, JoinSet::new());
+        let mut watch =
+            BookWatch { updates, bids: [(9, 1)].into(), asks: [(10, 1)].into(), _tasks };
+        assert!(!watch.book(1).is_unconfirmed);
+        // A maker moves both quotes up, and the bids' group is heard first.
+        watch.bids = [(10, 1)].into();
+        assert!(watch.book(1).is_unconfirmed);
+        watch.asks = [(11, 1)].into();
+        assert!(!watch.book(1).is_unconfirmed);
     }
 }
