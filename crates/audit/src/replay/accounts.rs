@@ -27,6 +27,10 @@ impl Accounts {
         Accounts { balances, owed: Map::default(), pools: Map::default() }
     }
 
+    pub fn is_empty(&self, account: &Account) -> bool {
+        self.balances.get(account).is_none_or(|it| it.free == 0 && it.escrowed == 0)
+    }
+
     fn touch(&mut self, account: &Account) -> &mut Balance {
         self.owed.entry(*account).or_default();
         self.balances.entry(*account).or_default()

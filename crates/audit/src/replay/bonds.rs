@@ -2,7 +2,7 @@
 
 use super::Replay;
 use crate::violation::{Check, fault, require};
-use harbourline_types::{Account, ActionId, Atoms, Millis, Rule, limits};
+use harbourline_types::{Account, Action, ActionId, Atoms, Millis, Rule, limits};
 
 pub(super) struct Bond {
     owner: Account,
@@ -26,8 +26,10 @@ impl Replay {
     ) -> Check {
         let signed = self.actions.pending(&id, &owner);
         let signed = signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id}"))?;
-        // A transfer may pay both for its payee and for its client id.
-        let most = 1 + u64::from(signed.term == Some(Millis::MAX));
+        // A transfer may pay both for its client id and for a payee that holds nothing.
+        let is_new =
+            matches!(&signed.action, Action::Transfer { to, .. } if self.accounts.is_empty(to));
+        let most = 1 + u64::from(is_new && signed.term == Some(Millis::MAX));
         let is_fair = amount <= most * self.largest_bond()
             && until <= self.time.saturating_add(limits::BOND_MS);
         require!(is_fair, Escrow, "{id}'s bond is too large or too long");

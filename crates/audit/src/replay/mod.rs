@@ -172,7 +172,7 @@ impl Replay {
                 self.rules = rules;
                 Ok(())
             }
-            Record::Tape(entries) => entries.iter().try_for_each(|entry| self.tape.lists(entry)),
+            Record::Tape(entries) => entries.iter().try_for_each(|entry| self.taped(entry)),
             Record::Gone(offers) => offers.iter().try_for_each(|gone| self.gone(gone)),
             Record::Released { order, .. } => self.release_escrow(order),
             Record::Bonded { id, owner, amount, until } => self.bonded(id, owner, amount, until),

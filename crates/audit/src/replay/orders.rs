@@ -8,8 +8,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Atoms, CloseCause, Closed, Completed, Escrowed, Fee, Genesis,
-    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Rule, Side, Ticks,
-    TimeInForce, Totals, limits,
+    GoneOffer, GroupId, Limit, Lots, MarketId, Millis, Reason, Replaced, Rule, Side, TapeEntry,
+    Ticks, TimeInForce, Totals, limits,
 };
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -130,6 +130,14 @@ impl Order {
         self.parts.iter().map(|part| u128::from(part.filled)).sum()
     }
 
+    /// What the tape must say of it now, beside a trade of this leg or at its end.
+    pub fn on_tape(&self, leg: usize) -> Option<TapeEntry> {
+        let lots = self.parts.iter().map(|part| part.limit.lots).fold(0, u64::saturating_add);
+        let (limit, filled) = (Limit { lots, ..self.parts.get(leg)?.limit }, self.filled() as u64);
+        let (order, rests) = (self.origin.id, self.arrival.is_some());
+        Some(TapeEntry { order, limit, rests, filled, trade: None })
+    }
+
     fn is_reserved(&self) -> bool {
         self.parts.iter().any(|part| part.reserved > 0)
     }
@@ -157,7 +165,7 @@ impl Order {
         self.rank().filter(|_| self.open && !self.claiming && free)
     }
 
-    fn is_over(&self) -> bool {
+    pub fn is_over(&self) -> bool {
         let mut ours = self.parts.iter().filter(|part| part.paid_here);
         let spent = !self.open || ours.all(|part| part.filled == part.limit.lots);
         spent && !self.claiming && !self.closing && !self.is_reserved()

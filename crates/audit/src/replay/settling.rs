@@ -24,29 +24,6 @@ impl Replay {
         result
     }
 
-    /// A wide sweep's trades are on its home's tape when they are certified, and offers' when they settle.
-    fn expect_tape(&mut self, Filled { terms, stage, .. }: &Filled) {
-        for trade in &terms.trades {
-            for party in
-                [trade.claimant, trade.offer].iter().filter(|it| it.order.group == self.group)
-            {
-                let Some(order) = self.orders.get(&party.order) else { continue };
-                let (leg, other_stage) = match order.is_sweep {
-                    true => (trade.leg.into(), FillStage::PairSettled),
-                    false => (0, FillStage::Certified),
-                };
-                if let Some(part) = order.parts.get(leg).filter(|_| *stage != other_stage) {
-                    self.tape.traded(
-                        party.order,
-                        terms.fill,
-                        (trade.price, trade.lots),
-                        &part.limit,
-                    );
-                }
-            }
-        }
-    }
-
     fn certified(&mut self, fill: &mut Fill, filled: Filled) -> Check {
         let id = filled.terms.fill;
         let first = fill.certified.replace(filled.terms.clone()).is_none();

@@ -107,7 +107,9 @@ impl Replay {
         let is_kept = |stop: &Stop| self.time < stop.time.saturating_add(validity);
         self.stops.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
             Some(own) if own.session == signed.session => {
-                is_kept(stop) && stop.successors < SESSIONS && precedes(signed, own)
+                let is_known = stop.successors < SESSIONS
+                    || self.rules.has(Rule::CitedHeights) && seen < stop.height;
+                is_kept(stop) && is_known && precedes(signed, own)
             }
             _ if !self.rules.has(Rule::CitedHeights) => signed.time < stop.time,
             _ => is_kept(stop) && seen < stop.height,

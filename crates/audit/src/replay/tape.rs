@@ -1,52 +1,63 @@
-//! Holds the public tape against the trades and limits that the private records show (A6).
+//! Holds the public tape against the trades and orders that the private records show (A6).
 
-use crate::violation::{Check, require};
-use harbourline_types::{ActionId, FillId, Limit, Lots, Rules, TapeEntry, Ticks};
-use std::collections::BTreeMap;
+use super::Replay;
+use crate::Map;
+use crate::violation::{Check, fault, require};
+use harbourline_types::{ActionId, FillStage, Filled, Rules, TapeEntry, TapeTrade};
+use std::collections::VecDeque;
 
 /// The first rules that keep a tape.
 pub const SINCE: Rules = Rules(3);
 
-/// An order's trade, with the side and price of its limit.
-type Listed = (ActionId, FillId, (Ticks, Lots), (harbourline_types::Side, Ticks));
-
-/// The trades of this commit that its tape has yet to list, each with how often.
+/// Each order's trades in this commit that its tape has yet to list, in turn.
 #[derive(Default)]
-pub struct Tape(BTreeMap<Listed, usize>);
+pub struct Tape(Map<ActionId, VecDeque<TapeEntry>>);
 
 impl Tape {
-    pub fn traded(&mut self, order: ActionId, fill: FillId, trade: (Ticks, Lots), limit: &Limit) {
-        *self.0.entry((order, fill, trade, (limit.side, limit.price))).or_default() += 1;
-    }
-
-    pub fn lists(&mut self, &TapeEntry { order, limit, trade, .. }: &TapeEntry) -> Check {
-        let Some(trade) = trade else { return Ok(()) };
-        let due = self.0.get_mut(&(
-            order,
-            trade.fill,
-            (trade.price, trade.lots),
-            (limit.side, limit.price),
-        ));
-        let left = due.and_then(|due| Some(std::mem::replace(due, due.checked_sub(1)?)));
-        require!(
-            left.is_some(),
-            TrueRecords,
-            "the tape has a trade or a limit that {order} had not"
-        );
-        Ok(())
-    }
-
     /// Histories from before the tape have none.
     pub fn end_commit(&mut self, is_kept: bool) -> Check {
-        let unlisted =
-            std::mem::take(&mut self.0).into_iter().find(|(_, left)| is_kept && *left > 0);
-        let order = unlisted.map(|((order, ..), _)| order.to_string());
-        require!(
-            order.is_none(),
-            TrueRecords,
-            "the tape lacks a trade of {}",
-            order.unwrap_or_default()
-        );
+        let unlisted = self.0.drain().filter(|(_, left)| is_kept && !left.is_empty());
+        match unlisted.map(|(order, _)| order).min() {
+            Some(order) => Err(fault!(TrueRecords, "the tape lacks a trade of {order}")),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Replay {
+    /// A wide sweep's trades are on its home's tape when they are certified, and offers' when they settle.
+    pub(super) fn expect_tape(&mut self, Filled { terms, stage, .. }: &Filled) {
+        let mut earlier = Map::<ActionId, u64>::default();
+        for trade in &terms.trades {
+            for (party, is_claimant) in [(trade.claimant, true), (trade.offer, false)] {
+                let id = party.order;
+                let Some(order) = self.orders.get(&id).filter(|_| id.group == self.group) else {
+                    continue;
+                };
+                let (leg, other_stage) = match order.is_sweep {
+                    true => (trade.leg.into(), FillStage::PairSettled),
+                    false => (0, FillStage::Certified),
+                };
+                let Some(mut entry) = order.on_tape(leg).filter(|_| *stage != other_stage) else {
+                    continue;
+                };
+                let (fill, price, lots) = (terms.fill, trade.price, trade.lots);
+                let filled = earlier.entry(id).or_insert(entry.filled);
+                entry.filled = std::mem::replace(filled, filled.saturating_add(lots));
+                entry.trade = Some(TapeTrade { fill, price, lots, is_claimant });
+                self.tape.0.entry(id).or_default().push_back(entry);
+            }
+        }
+    }
+
+    pub(super) fn taped(&mut self, entry: &TapeEntry) -> Check {
+        let id = entry.order;
+        let due = match entry.trade {
+            Some(_) => self.tape.0.get_mut(&id).and_then(VecDeque::pop_front),
+            None => self.orders.get(&id).filter(|it| it.is_over()).and_then(|it| it.on_tape(0)),
+        };
+        let is_true = due.as_ref() == Some(entry);
+        require!(is_true, TrueRecords, "the tape has a trade, limit or total that {id} had not");
         Ok(())
     }
 }

@@ -56,22 +56,28 @@ fn a_fill_that_one_group_has_yet_to_settle_is_open() {
 
 #[test]
 fn a_tape_that_flatters_a_limit_or_leaves_a_trade_out() {
-    let listing = |price| {
+    let listing = |price, lots, filled| {
         let trade = Some(TapeTrade { fill: FILL, price: 7, lots: 4, is_claimant: true });
-        let (order, limit) = (party(1, 1, 1).order, limit(0, Side::Buy, price, 4));
+        let (order, limit) = (party(1, 1, 1).order, limit(0, Side::Buy, price, lots));
         let mut story = Story::trade();
         story.groups[1][0].push(Record::Rules(Rules::NEWEST));
         story.groups[1][1].push(Record::Tape(vec![TapeEntry {
             order,
             limit,
             rests: false,
-            filled: 0,
+            filled,
             trade,
         }]));
         story
     };
-    rejects(&listing(10), TrueRecords, at(1, 2, 6));
-    let mut story = listing(9);
+    for (price, lots, filled) in [(10, 4, 0), (9, 5, 0), (9, 4, 1)] {
+        rejects(&listing(price, lots, filled), TrueRecords, at(1, 2, 6));
+    }
+    let mut story = listing(9, 4, 0);
+    let Some(Record::Tape(entries)) = story.groups[1][1].last_mut() else { panic!() };
+    entries.push(TapeEntry { trade: None, ..entries[0] });
+    rejects(&story, TrueRecords, at(1, 2, 6));
+    let mut story = listing(9, 4, 0);
     assert_eq!(story.audit(&story.sign()).verdict(), "ok");
     story.groups[1][1].pop();
     assert!(story.audit(&story.sign()).verdict().contains("the tape lacks a trade"));
