@@ -28,4 +28,5 @@ the very case that ids are for.
 
 ## Left
 
-Ids that had lapsed before the upgrade are not known to the ledger. A transfer's bond comes back after 30 days and its id stays, so that bound is a rate, as for accounts.
+Ids that had lapsed before the upgrade are not known to the ledger, and a retry paid twice. So the libraries date a transfer seven days back. A ledger refuses that only within a week
+of its upgrade, and only then is the old search run. It costs nothing otherwise, and the date is a bound that a crash cannot lose. A transfer's bond comes back after 30 days and its id stays, so that bound is a rate, as for accounts.

@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+from collections.abc import Sequence
 from decimal import Decimal as D
 from functools import partial
 
@@ -12,6 +13,8 @@ from liar import Liar
 
 import harbourline as hl
 from harbourline import wire
+from harbourline.answers import Outcome
+from harbourline.sending import Item
 
 MARKET = "BTC/EUR"
 
@@ -232,3 +235,25 @@ async def test_a_revoke_says_whether_the_key_had_been_granted(trader: NewTrader)
     assert [await client.revoke_key(key) for _ in range(2)] == [True, False]
     with pytest.raises(hl.BadRequest, match="own key"):
         await client.revoke_key(client.account)
+
+
+async def test_a_transfer_from_before_an_upgrade_is_paid_once(
+    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    payer, payee = await trader(), await trader()
+    to = payee._owner.hex()
+    # As format 2 left it: numbered by its client id, which the ledger does not hold.
+    with monkeypatch.context() as patch:
+        patch.setattr("secrets.randbits", lambda _: 77)
+        first = await payer.transfer("EUR", 5, to)
+    batch = payer.batch
+
+    async def upgraded(actions: Sequence[Item]) -> list[Outcome]:
+        is_dated = any(isinstance(extra, wire.FirstTried) for extra in actions[0])
+        return [hl.Refused("", wire.Reason.RETRY_TOO_OLD)] if is_dated else await batch(actions)
+
+    monkeypatch.setattr(payer, "batch", upgraded)
+    assert await payer.transfer("EUR", 5, to, client_id="77") == first
+    with pytest.raises(hl.DuplicateId):
+        await payer.transfer("EUR", 6, to, client_id="77")
+    assert await payer.transfer("EUR", 5, to, client_id="78") != first

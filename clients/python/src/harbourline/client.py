@@ -1,6 +1,7 @@
 """Signs actions on this machine, and runs each at most once."""
 
 import asyncio
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -14,6 +15,7 @@ from .errors import (
     AlreadyRan,
     BadRequest,
     CancelFailed,
+    DuplicateId,
     HarbourlineError,
     OrderNotFound,
     OutcomeUnknown,
@@ -22,6 +24,7 @@ from .errors import (
 )
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
+from .old_transfers import SEARCHED_MS, old_transfer
 from .orders import read_orders
 from .reader import Reader
 from .results import (
@@ -274,9 +277,23 @@ class Client(Reader):
         held = self.network.asset(asset)
         transfer = wire.Transfer(parse_key(to), held.amount.count(amount))
         try:
+            if client_id is not None and (paid := await self._named_try(held, transfer, client_id)):
+                return paid
             return str((await self._one(held.group, transfer, client_id)).id)
         except AlreadyRan as paid_before:
             return paid_before.first
+
+    async def _named_try(self, held: Asset, transfer: wire.Transfer, name: str) -> str | None:
+        """Dates it seven days back, which a ledger refuses only if it was upgraded since. History
+        is then searched, and `None` says that it has not been paid."""
+        since = max(0, time.time_ns() // 1_000_000 - SEARCHED_MS)
+        (result,) = await self.batch([(held.group, transfer, _named(name), wire.FirstTried(since))])
+        if not (isinstance(result, Refused) and result.reason is wire.Reason.RETRY_TOO_OLD):
+            return str(_raising(result).id)
+        paid = await old_transfer(self._brokers, held, (self._owner, transfer.to), name, since)
+        if paid and paid.amount != transfer.amount:
+            raise DuplicateId(str(paid.id))
+        return str(paid.id) if paid else None
 
     async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
         """Runs any actions, each as `(group, action, *extras)`, with one signature for 256."""

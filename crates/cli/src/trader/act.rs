@@ -78,7 +78,8 @@ impl Acting {
         // What is shown and saved should name this action, so a stale claim too goes to its group.
         let Acting { client_id, first_tried, seal, .. } = *self;
         let options = Options { client_id, first_tried, seal, always_order: true, ..options };
-        let result = send(client, &trader, action.clone(), options).await;
+        let act = |options| send(client, &trader, action.clone(), options);
+        let result = client.unless_paid_before(&trader, (&action, options), act).await;
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),

@@ -184,6 +184,11 @@ fn keys_switches_and_client_ids_hold(stored: &Stored) {
         ));
         let first = stored.saved(&format!("offer-{price}"));
         assert!(again["repeat"] == true && again["id"] == first, "{again}");
+        let pay = format!("transfer EUR 1 {dealer} --client-id payment-{price} --key customer");
+        // With no date it would be searched for only while the archive is under a week old.
+        let again =
+            stored.network.json(&format!("{pay} --first-tried 2027-01-01T00:00:00Z --json"));
+        assert_eq!(again["repeat"], true);
     }
     let sell = format!("sell GOLD/EUR 1 3000 --key dismissed --account {dealer}");
     assert!(stored.network.run(&sell).is_err_and(|error| error.contains("refused")));

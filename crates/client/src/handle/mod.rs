@@ -5,6 +5,7 @@ mod account;
 mod delay;
 mod follower;
 mod hub;
+mod old_transfers;
 mod past;
 mod prove;
 mod reads;

@@ -258,7 +258,9 @@ impl Client {
         client_id: harbourline_types::ClientId,
     ) -> Result<Answer, Error> {
         let options = Options { client_id: Some(client_id), ..Options::in_group(asset) };
-        self.act(trader, Action::Transfer { to, amount }, options).await
+        let action = Action::Transfer { to, amount };
+        let act = |options| self.act(trader, action.clone(), options);
+        self.unless_paid_before(trader, (&action, options), act).await
     }
 
     /// Cancels the trader's orders in one market, or in all. Gives each group's result.
