@@ -83,6 +83,14 @@ async def test_an_order_says_what_became_of_it(exchange: Any) -> None:
     good = {"symbol": MARKET, "type": "limit", "side": "sell", "amount": 1, "price": 3000}
     batch = await maker.create_orders([good, good | {"amount": 9}])
     assert [order["status"] for order in batch] == ["open", "rejected"]
+    before = await maker.fetch_open_orders(MARKET)
+    for key in ("symbol", "type", "side", "amount"):
+        with pytest.raises(ccxt.ArgumentsRequired, match=f"order 2 lacks {key}"):
+            await maker.create_orders([good, {k: v for k, v in good.items() if k != key}])
+    for bad in (good | {"postOnly": True}, None):
+        with pytest.raises(ccxt.BadRequest, match="order 2"):
+            await maker.create_orders([good, bad])
+    assert len(await maker.fetch_open_orders(MARKET)) == len(before)
 
 
 async def test_errors_are_those_of_ccxt(

@@ -63,7 +63,7 @@ class Causes:
             for code, why in (_PARTITIONS | _OUT_OF_TOUCH).items()
             if code in self._last.values()
         )
-        return next(said, "no broker answers")
+        return next(said, "no broker that was tried so far answers")
 
     def refusal(self) -> str | None:
         return next((why for code, why in _REFUSALS.items() if code in self._ever), None)

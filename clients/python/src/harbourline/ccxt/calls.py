@@ -1,7 +1,7 @@
 """CCXT's unified calls, each over the verifying client. The sync and async classes share them."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from fractions import Fraction
@@ -26,6 +26,16 @@ _MOST_KNOWN = 50_000
 _LOOK_UP_WITHIN = 1.0
 _BETWEEN_LOOKS = 0.05
 _LONG_AGO = 1
+_NEEDED = ("symbol", "type", "side", "amount")
+
+
+def _check_entry(number: int, order: object) -> None:
+    if not isinstance(order, Mapping):
+        raise ccxt.BadRequest(f"order {number} is not a dict")
+    if missing := [key for key in _NEEDED if order.get(key) is None]:
+        raise ccxt.ArgumentsRequired(f"order {number} lacks {', '.join(missing)}")
+    if unknown := [str(key) for key in order if key not in (*_NEEDED, "price", "params")]:
+        raise ccxt.BadRequest(f"order {number} has {', '.join(unknown)}; options go in its params")
 
 
 class Calls(Connection):
@@ -185,6 +195,8 @@ class Calls(Connection):
             return self._show.rejection(translated(result), not isinstance(result, OutcomeUnknown))
 
         accept(params)
+        for number, order in enumerate(orders, 1):
+            _check_entry(number, order)
         return list(map(shown, await self._place(orders), orders))
 
     async def _place(self, orders: Sequence[Json]) -> list[Order | HarbourlineError]:
