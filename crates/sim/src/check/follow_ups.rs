@@ -19,8 +19,15 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
             settled_at.insert((filled.terms.fill, at.group, with), at.height);
         }
     }
+    for (client, ticket) in &world.follow_ups.pried {
+        let is_served = world.clients[*client].proofs.contains_key(ticket);
+        ensure!(!is_served, "a stranger has read a private account");
+    }
     for read in &world.follow_ups.reads {
-        let Some(proof) = world.clients[read.client].proofs.get(&read.ticket) else { continue };
+        let client = &world.clients[read.client];
+        let is_barred = client.barred.contains(&read.ticket);
+        ensure!(!is_barred, "an owner may not read its account in group {}", read.group);
+        let Some(proof) = client.proofs.get(&read.ticket) else { continue };
         let (fill, group) = (read.fill, read.group);
         let settled = settled_at.get(&(fill, group, read.with));
         let is_shown = settled.is_some_and(|height| *height <= proof.header().height);

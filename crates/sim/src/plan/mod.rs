@@ -110,6 +110,12 @@ impl Plan {
         if plan.follows_up {
             spending::draw(&mut plan, rng);
         }
+        if !plain && !only.contains(&Kind::Succession) {
+            if plan.faults.is_empty() && !plan.races.is_empty() {
+                workload::draw_rivals_of_two_homes(&mut plan, choices, traded);
+            }
+            options::draw_privacy(&mut plan, choices);
+        }
         let ends =
             plan.faults.iter().map(|(from, to, _)| if *to == Micros::MAX { from } else { to });
         let sent = plan.calls.iter().map(|(at, call)| match call {

@@ -1,6 +1,6 @@
 //! Every option with which a network or a market can be founded, and those of its clients.
 
-use super::{Plan, pick};
+use super::{Fault, Plan, pick};
 use crate::Rng;
 use harbourline_types::{Genesis, GenesisFile, Timings, fixture::trader_key};
 use rand::Rng as _;
@@ -50,6 +50,15 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng) {
         always_order: rng.random_bool(0.2),
         full_size: rng.random_bool(0.2),
     };
+}
+
+/// Only a test network lets a peer lie, so this comes after the faults. No action's id changes.
+pub(super) fn draw_privacy(plan: &mut Plan, rng: &mut Rng) {
+    let has_liar = plan.faults.iter().any(|(_, _, fault)| matches!(fault, Fault::Lie(..)));
+    if !has_liar && rng.random_bool(0.4) {
+        let file = GenesisFile { test_network: false, ..GenesisFile::clone(&plan.network.genesis) };
+        plan.network.genesis = Genesis::new(file).expect("it was in range").into();
+    }
 }
 
 /// Each stays in the range in which a fill ends within 10 s, and one fault aborts none.

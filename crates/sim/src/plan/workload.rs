@@ -168,6 +168,27 @@ pub(super) fn draw_stale_claims(plan: &mut Plan, rng: &mut Rng, traded: u16) {
     plan.calls.sort_by_key(|(at, _)| *at);
 }
 
+/// Adds pairs of sweeps that want the same two offers, from different homes and through different
+/// maker groups. Rivals of one home wait in its line (C8), so only these can deadlock (C5).
+pub(super) fn draw_rivals_of_two_homes(plan: &mut Plan, rng: &mut Rng, traded: u16) {
+    let markets = markets_among(plan, traded);
+    let mut writer = Writer { plan, rng, markets, offers: Vec::new(), now: 0, extras: false };
+    for round in 0..6 {
+        let markets = [(); 2].map(|()| pick(writer.rng, &writer.markets));
+        let legs = markets.map(|market| writer.prize(market, 1));
+        let sweep = Action::Sweep { legs: legs.to_vec(), fee: None };
+        writer.now = 3 * SECOND + round * 200 * MILLISECOND;
+        let racers = legs.map(|SweepLeg { limit, .. }| {
+            let home =
+                writer.plan.network.genesis.markets[limit.market.index()].paying_group(limit.side);
+            let owner = writer.trader();
+            writer.act_in(home, (owner, None), sweep.clone())
+        });
+        writer.plan.races.push(Race { racers: racers.into(), winners: 1 });
+    }
+    plan.calls.sort_by_key(|(at, _)| *at);
+}
+
 impl Writer<'_> {
     fn call(&mut self, kind: Kind) {
         let (owner, known) = (self.trader(), self.offers.choose(self.rng).copied());
@@ -372,7 +393,11 @@ impl Writer<'_> {
 
     fn act_by(&mut self, owner: u64, signer: Option<u64>, action: Action) -> ActionId {
         let asset = self.plan.network.genesis.markets[self.markets[0].index()].base;
-        let mut act = Act::new(self.plan, self.now, (owner, signer), action, asset);
+        self.act_in(asset, (owner, signer), action)
+    }
+
+    fn act_in(&mut self, asset: GroupId, by: (u64, Option<u64>), action: Action) -> ActionId {
+        let mut act = Act::new(self.plan, self.now, by, action, asset);
         let unnamed = matches!(&act.action, Action::Transfer { .. } | Action::Cancel { .. });
         (act.client, act.broker) = (self.rng.random_range(0..CLIENTS), self.broker());
         act.own_clock = unnamed && self.rng.random();

@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::Result;
 use harbourline_client::{
-    Config, Core, Event, Options, Outcome, Output, Reply, SubmitError, Ticket, Trader,
+    Config, Core, Event, Options, Outcome, Output, Reader, Reply, SubmitError, Ticket, Trader,
 };
 use harbourline_types::{
     Action, ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Request,
@@ -24,6 +24,8 @@ pub struct Client {
     /// The ends of its reads, with the height of each reading.
     pub readings: BTreeMap<Ticket, Option<(u64, Reading)>>,
     pub proofs: BTreeMap<Ticket, Arc<harbourline_client::Proven>>,
+    /// The reads that were refused as private.
+    pub barred: Vec<Ticket>,
 }
 
 /// An action, and what became of it.
@@ -47,7 +49,8 @@ impl Client {
     pub(super) fn with(genesis: &Arc<Genesis>, config: Config, rng: &mut Rng) -> Client {
         let mut core = Core::new(genesis.clone(), config, rng.random());
         let session = core.stamp(Now { monotonic: 0, wall: 0 }, GroupId(0)).session;
-        Client { core, session, poll_at: 0, readings: BTreeMap::new(), proofs: BTreeMap::new() }
+        let (readings, proofs, barred) = Default::default();
+        Client { core, session, poll_at: 0, readings, proofs, barred }
     }
 }
 
@@ -118,6 +121,9 @@ impl World<'_> {
             Some(signed) => core.submit_signed(now, signed, options).map(|ids| ids[0]),
             None => core.submit(now, &trader, act.action.clone(), options),
         };
+        if let Ok(id) = &submitted {
+            core.show_for(id, Some(&Reader::Key(trader)));
+        }
         match submitted {
             Err(SubmitError::Duplicate) => {}
             id => {
@@ -202,6 +208,9 @@ impl World<'_> {
             Event::Reply { ticket, result, .. } => {
                 if let Ok(Reply::Reading(_, proof)) = &result {
                     self.clients[client].proofs.insert(ticket, proof.clone());
+                }
+                if result.as_ref().is_err_and(|why| why.is_final()) {
+                    self.clients[client].barred.push(ticket);
                 }
                 let reading = match result {
                     Ok(Reply::Reading(reading, proof)) => Some((proof.header().height, reading)),

@@ -163,7 +163,9 @@ impl<'a> World<'a> {
             _ => None,
         });
         if let Some(peer) = &mut self.processes[process].peer {
-            peer.set_lie(lie)?;
+            if !self.plan.network.genesis.guards_accounts() {
+                peer.set_lie(lie)?;
+            }
             self.wake(Node::Process(process), self.now);
         }
         Ok(())

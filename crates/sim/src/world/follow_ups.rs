@@ -2,15 +2,20 @@
 
 use super::World;
 use crate::plan::{Act, CLIENTS, Call, SPENDER};
-use harbourline_client::{Answer, Options, Ticket};
+use harbourline_client::{Access, Answer, Options, Reader, Ticket, Trader};
 use harbourline_types::{
-    Action, ActionId, FillId, GroupId, PeerId, Query, SEATS, Trade, fixture::trader_key,
+    Action, ActionId, FillId, GroupId, PeerId, Query, SEATS, SecretKey, Trade, fixture::trader_key,
 };
 use rand::Rng as _;
+
+/// A key that no account has granted.
+const STRANGER: u64 = 999;
 
 #[derive(Default)]
 pub struct FollowUps {
     pub reads: Vec<LaterRead>,
+    /// A stranger's reads of private accounts, each with its client.
+    pub pried: Vec<(usize, Ticket)>,
     /// Transfers of just what a certificate gave their owner.
     pub spends: Vec<ActionId>,
 }
@@ -46,22 +51,41 @@ impl World<'_> {
         let (pays, makes) =
             (market.paying_group(trade.side), market.paying_group(trade.side.opposite()));
         let Trade { claimant, offer, market, .. } = *trade;
+        let open_orders = Query::OpenOrders { owner: offer.owner, after: None, limit: 10 };
         let questions = [
-            (pays, Query::Balances(vec![claimant.owner])),
-            (pays, Query::Balances(vec![offer.owner])),
-            (makes, Query::Holdings(vec![claimant.owner])),
-            (makes, Query::Fate(offer.order)),
-            (makes, Query::OpenOrders { owner: offer.owner, after: None, limit: 10 }),
-            (makes, Query::Book { market, after: None, levels: 1 }),
+            (pays, claimant, Query::Balances(vec![claimant.owner])),
+            (pays, offer, Query::Balances(vec![offer.owner])),
+            (makes, claimant, Query::Holdings(vec![claimant.owner])),
+            (makes, offer, Query::Fate(offer.order)),
+            (makes, offer, open_orders),
+            (makes, offer, Query::Book { market, after: None, levels: 1 }),
         ];
-        for (group, query) in questions {
-            let options = Options { broker: Some(self.any_broker()), ..Options::default() };
-            let (core, now) = self.client(client);
-            if let Ok(ticket) = core.read(now, group, query, options) {
+        for (group, party, query) in questions {
+            let owner = (0..=SPENDER).map(trader_key).find(|key| key.public() == party.owner);
+            if self.plan.network.genesis.guards_accounts() && !query.accounts().is_empty() {
+                let pried = self.read_as(client, Some(trader_key(STRANGER)), group, query.clone());
+                self.follow_ups.pried.extend(pried.map(|ticket| (client, ticket)));
+            }
+            if let Some(ticket) = self.read_as(client, owner, group, query) {
                 let with = if group == pays { makes } else { pays };
                 self.follow_ups.reads.push(LaterRead { fill, group, with, client, ticket });
             }
         }
+    }
+
+    fn read_as(
+        &mut self,
+        client: usize,
+        key: Option<SecretKey>,
+        group: GroupId,
+        query: Query,
+    ) -> Option<Ticket> {
+        let options = Options { broker: Some(self.any_broker()), ..Options::default() };
+        let (core, now) = self.client(client);
+        let ticket = core.read(now, group, query, options).ok()?;
+        let reader = key.map(|key| Reader::Key(Trader::new(key)));
+        core.show(ticket, &Access { reader, ..Access::default() });
+        Some(ticket)
     }
 
     fn spend_proceeds(&mut self, client: usize, trades: &[Trade]) {
