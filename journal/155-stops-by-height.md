@@ -45,5 +45,6 @@ and excuses no clock. The outside checker's two allowances for a sweep's other p
 
 ## What is left
 
-A switch gives up its takers' fills at once, but a group rations that, since it lets a trader reserve a book for nothing. After a burst of 30, a fill that is under 250 ms old may finish.
+A switch gives up its takers' fills at once, but a group rations that, since it lets a trader reserve a book for nothing. At first a switch past the ration let a young fill run on,
+so strangers could make a taker trade after its switch. Now the ration refuses the order or the arming that would aim a switch at a young fill, and a switch always gives up at once.
 A program that writes the second form cites nothing, so it is refused until a stop is forgotten.

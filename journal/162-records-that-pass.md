@@ -27,5 +27,6 @@ The simulator's disk drops nothing, so its audit still checks every reading.
 ## Left
 
 - A commit's header stays: about 400 bytes, however many reads it answered. Reads that each get a commit of their own still write that much.
-- An unfunded key's setting of a switch stays, since the audit needs it if the switch later closes an order. So do real changes of its keys. Only 250,000 such keys get room, but they can repeat those.
+- An unfunded key's setting of a switch stays, since the audit needs it if the switch later closes an order. Only 250,000 such keys get room, but they can repeat it.
+  Refusing it would fire the switch of a bot that has yet to be paid in that asset. Real changes of keys stay too, and are rationed: 64 grants, then 4 a day, so that daily rotation still works.
 - A file that waits to be written again when its peer stops is left as it is.

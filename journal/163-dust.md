@@ -23,4 +23,4 @@ On real peers, 8,000 cents sent to a trader while it traded are under 320 entrie
 ## Left
 
 Transfers of a bond or more are listed: a million of them give the victim 0.5% of the asset. Fees are listed too, so two keys that trade with each other and name a victim as their broker
-can still lengthen its history. Where accounts are public, a stranger's reads can force a link each.
+can still lengthen its history. Pooling those would take from a real broker the fee of each order, since nearly all fees are under a bond; that needs the payee's say. Where accounts are public, a stranger's reads can force a link each.

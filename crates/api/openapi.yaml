@@ -743,7 +743,7 @@ components:
         not_authorised, fee_too_high, too_late, expired, cancelled_first, nothing_to_replace, would_take, offer_gone,
         not_enough_offered, contended, group_unreachable, fill_aborted, too_many_open, abort_budget, overloaded,
         rate_limited, catching_up, self_trade, superseded, too_many_offers, in_doubt, stopped, already_filled,
-        unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old]
+        unusable_account, bond_needed, unstamped, wrong_offer, retry_too_old, key_may_trade]
     Base64: {type: string, contentEncoding: base64}
     Decimal: {type: string, pattern: "^[0-9]+([./][0-9]+)?$", description: "Exact, in the asset's own units. A price is quote units for one base unit. Where a step has no finite decimal form, it is a fraction such as 10/3."}
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}

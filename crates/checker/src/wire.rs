@@ -177,6 +177,7 @@ formats! {
         Contended, GroupUnreachable, FillAborted, TooManyOpen, AbortBudget, Overloaded, RateLimited, CatchingUp,
         SelfTrade, Superseded, TooManyOffers, InDoubt,
         Stopped, AlreadyFilled, UnusableAccount, DiskFull, BondNeeded, Unstamped, WrongOffer, RetryTooOld,
+        Private, BadPass, KeyMayTrade,
     }
 
     pub struct Terms { pub fill: FillId, pub trades: Vec<Trade> }

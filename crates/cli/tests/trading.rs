@@ -221,6 +221,7 @@ fn keys_transfers_and_mistakes() {
         "not_granted"
     );
     dev.fails("alice", &format!("key revoke {alice}"), "own key always signs");
+    dev.fails("alice", &format!("key grant {dave} --view-only --asset EUR"), "revoke it first");
     let granted =
         ["EUR", "GOLD"].map(|asset| json!({ "asset": asset, "key": dave, "may": "trade" }));
     assert_eq!(dev.json("alice", "key list"), json!(granted));

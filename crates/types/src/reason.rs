@@ -100,4 +100,6 @@ pub enum Reason {
     Private,
     #[error("the pass is forged, out of date, or for another broker or question")]
     BadPass,
+    #[error("the key may trade: revoke it first, and then let it view")]
+    KeyMayTrade,
 }

@@ -81,6 +81,9 @@ class Reason(StrEnum):
     UNSTAMPED = auto()
     WRONG_OFFER = auto()
     RETRY_TOO_OLD = auto()
+    PRIVATE = auto()
+    BAD_PASS = auto()
+    KEY_MAY_TRADE = auto()
 
 
 @struct

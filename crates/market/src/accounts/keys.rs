@@ -63,11 +63,13 @@ impl Accounts {
         let of_its_kind = if may_trade { &known.keys } else { &known.viewers };
         let is_remembered = !known.has_stale_changes(cx.now, cx.longest_validity());
         if trades && !may_trade {
-            return Err(Reason::Malformed);
+            return Err(Reason::KeyMayTrade);
         } else if is_new && is_remembered && known.bars_grant(key, signed) {
             return Err(Reason::Superseded);
         } else if is_new && of_its_kind.len() >= MAX_KEYS {
             return Err(Reason::TooManyOpen);
+        } else if is_new && !known.has_free_grant(cx.now) && !self.has_funds(owner) {
+            return Err(Reason::BondNeeded);
         }
         Ok((is_new, is_added))
     }
@@ -82,7 +84,11 @@ impl Accounts {
         signed: Signing,
     ) -> Action {
         self.settings_kept += u32::from(is_added);
+        let is_unpaid = is_new && !self.has_funds(self.key(account));
         let settings = self.settings_mut(account);
+        if is_unpaid {
+            settings.use_free_grant(cx.now);
+        }
         let action = if may_trade {
             settings.viewers.retain(|viewer| viewer != key);
             settings.keys.extend(is_new.then_some(*key));
@@ -131,6 +137,8 @@ impl Accounts {
     ) -> Verdict {
         let signed = Signing::of(request, cx.group, out.height());
         let time = request.stamp.map_or(0, |stamp| stamp.time_seen_at(out.time()));
+        // A disarming's stamp may trail, and an arming from before it must not seem later.
+        let time = if due.is_none() { time.max(out.time()) } else { time };
         let new = SwitchSet { by: signed.serial, height: out.height(), time };
         let settings = self.settings_mut(account);
         if !settings.order_switch(due.is_some(), signed, new) {

@@ -19,6 +19,8 @@ pub struct Settings {
     changed_at: Millis,
     /// Keys that may only read (A2). None of them is in `keys`.
     pub viewers: Vec<PublicKey>,
+    /// When it will have earned back the grants that it made with no funds.
+    grants_owed_until: Millis,
 }
 
 /// The switch's last setting.
@@ -26,7 +28,7 @@ pub struct Settings {
 pub struct SwitchSet {
     pub by: Serial,
     pub height: Height,
-    /// Its stamp's time, or its commit's if the stamp is far ahead.
+    /// Its stamp's time, or its commit's if the stamp is far ahead or a disarming's trails.
     pub time: Millis,
 }
 
@@ -41,8 +43,20 @@ pub struct Change {
 /// Changes of keys remembered one by one, and the same for an account that holds less than a bond.
 const MAX_REMEMBERED: usize = 64;
 const MAX_REMEMBERED_UNBACKED: usize = 2;
+/// History keeps each change of a key. So an account with no funds has this many grants, and earns
+/// one back in this time. A revocation needs a grant before it, and is never refused.
+const FREE_GRANTS: u64 = 64;
+const FREE_GRANT_MS: Millis = 6 * 3_600_000;
 
 impl Settings {
+    pub fn has_free_grant(&self, now: Millis) -> bool {
+        self.grants_owed_until.saturating_sub(now) <= (FREE_GRANTS - 1) * FREE_GRANT_MS
+    }
+
+    pub fn use_free_grant(&mut self, now: Millis) {
+        self.grants_owed_until = self.grants_owed_until.max(now).saturating_add(FREE_GRANT_MS);
+    }
+
     /// How many keys it has granted, of both kinds.
     pub fn granted(&self) -> usize {
         self.keys.len() + self.viewers.len()

@@ -70,6 +70,7 @@ impl Exchange {
     ) -> Verdict {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
+        self.check_haste(|| after_ms)?;
         let account = self.enter_for_setting(party, false, out)?;
         self.accounts.arm_switch(&self.cx, account, due, request, out)?;
         self.acknowledge(party, 0, out);

@@ -89,7 +89,7 @@ impl Exchange {
             if self.actions.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
             }
-            self.accounts.check_stops(&party.owner, action, signing)?;
+            self.check_stops(&party.owner, action, signing)?;
         }
         let serial = signing.serial;
         match action {

@@ -1,7 +1,8 @@
 //! A cancel-all or a fired switch ends every order that was signed before it, wherever that order
 //! is: on its way here, waiting, in a fill or in the book (O8).
 
-use crate::accounts::stops::Serial;
+use crate::accounts::stops::{Serial, Signing};
+use crate::actions::Verdict;
 use crate::book::offer::Offer;
 use crate::claims::hold::Hold;
 use crate::exchange::Exchange;
@@ -15,7 +16,7 @@ use harbourline_types::{
 /// keep a book reserved for nothing.
 const GRACE_MS: Millis = 250;
 /// A switch has nobody to wait for, so it allows no grace. Each time costs the group this much
-/// debt, which drains in real time, and past the limit a switch allows the grace too.
+/// debt, which drains in real time. Past the limit, no switch may be aimed at a young fill.
 const HASTE_MS: Millis = 1_000;
 const HASTE_LIMIT_MS: Millis = 30_000;
 
@@ -31,6 +32,22 @@ impl Exchange {
                 && (!is_later || purge.earlier.contains(&(&id).into()))
         };
         self.end_waiting(&owner, is_meant, Reason::Stopped, out);
+    }
+
+    /// Refuses a switch that would fire `after_ms` from now, or an order that it would then end, if
+    /// that is within the grace and the group can afford no more of those.
+    pub(super) fn check_haste(&self, after_ms: impl FnOnce() -> Option<Millis>) -> Verdict {
+        let is_spent = self.purges.haste_debt >= self.cx.now + HASTE_LIMIT_MS;
+        let is_hasty = is_spent && after_ms().is_some_and(|after| after < GRACE_MS);
+        if is_hasty { Err(Reason::Overloaded) } else { Ok(()) }
+    }
+
+    /// Refuses an order that a stop has ended, or that its owner's switch is about to.
+    pub(super) fn check_stops(&self, owner: &Account, order: &Action, signed: Signing) -> Verdict {
+        self.accounts.check_stops(owner, order, signed)?;
+        self.check_haste(|| {
+            Some(self.accounts.settings_of(owner)?.switch?.saturating_sub(self.cx.now))
+        })
     }
 
     /// The purges that are to end an order which claims in this fill with funds of this group.
@@ -67,8 +84,8 @@ impl Exchange {
             .filter_map(|(fill, hold)| stopped(fill, hold))
             .collect::<Vec<_>>()
         {
-            if now < due && by_switch && debt_until < now + HASTE_LIMIT_MS {
-                self.purges.haste_debt = debt_until + HASTE_MS;
+            if now < due && by_switch {
+                self.purges.haste_debt = debt_until.min(now + HASTE_LIMIT_MS) + HASTE_MS;
             } else if now < due {
                 self.cx.waits.set_timer(due, Timer::Stop);
                 continue;

@@ -75,7 +75,7 @@ impl Exchange {
             return Err(Reason::Contended);
         }
         let signing = Signing::of(&signed.request, self.cx.group, out.height());
-        self.accounts.check_stops(&party.owner, action, signing)?;
+        self.check_stops(&party.owner, action, signing)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
         self.stake(owner, open.clone(), *fee, signing.serial, out).fill = Some(fill);

@@ -57,7 +57,7 @@ fn a_viewing_key_signs_nothing_until_it_is_promoted_and_a_withheld_grant_stays_r
         assert_eq!(as_agent(&mut s, forbidden), Err(Reason::NotAuthorised));
     }
     assert_eq!(as_owner(&mut s, Action::GrantKey { key }), Ok(0));
-    assert_eq!(as_owner(&mut s, view.clone()), Err(Reason::Malformed));
+    assert_eq!(as_owner(&mut s, view.clone()), Err(Reason::KeyMayTrade));
     assert_eq!((listed(&mut s), as_agent(&mut s, quote())), ([true, false], Ok(0)));
     let for_another = Action::GrantViewingKey { key: account(2) };
     assert_eq!(as_agent(&mut s, for_another), Err(Reason::NotAuthorised));

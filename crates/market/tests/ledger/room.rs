@@ -214,3 +214,21 @@ fn reads_and_what_keys_with_no_funds_send_in_vain_leave_a_history_that_still_aud
     );
     s.finish();
 }
+
+#[test]
+fn a_key_with_no_funds_cannot_grant_and_revoke_without_end() {
+    let mut s = Script::new(2, 2);
+    let key = account(99);
+    let turn = |s: &mut Script, owner| {
+        let granted = run(s, owner, Action::GrantKey { key });
+        assert!(run(s, owner, Action::RevokeKey { key }).is_ok());
+        granted
+    };
+    for _ in 0..64 {
+        assert_eq!([40, 0].map(|owner| turn(&mut s, owner)), [Ok(0); 2]);
+    }
+    assert_eq!([40, 0].map(|owner| turn(&mut s, owner)), [Err(Reason::BondNeeded), Ok(0)]);
+    wait(&mut s, 6 * 3_600_000);
+    assert_eq!([40, 40].map(|owner| turn(&mut s, owner)), [Ok(0), Err(Reason::BondNeeded)]);
+    s.finish();
+}

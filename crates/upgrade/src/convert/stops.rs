@@ -33,6 +33,7 @@ pub fn settings(old: Settings, (now, height): (Millis, Height)) -> impl Serializ
         changes,
         if has_dropped { height } else { 0 },
         now,
-        Vec::<PublicKey>::new()
+        Vec::<PublicKey>::new(),
+        Millis::MIN
     ]
 }
