@@ -54,3 +54,8 @@ The ambush also found a real fault, in the panel's certificate ([51](51-many-sma
 
 The seeds change with the code. The rarest bugs take about a thousand seeds, so the 120 in `cargo test` are a
 smoke test only.
+
+## C5 again
+
+It later went unfound for 7 minutes. Rival sweeps now choose one home and wait in its line, so the drawn races could hardly deadlock. Seeds without faults now add pairs of sweeps
+that want the same two offers from different homes, and seed 40 finds it.
