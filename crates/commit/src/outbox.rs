@@ -65,8 +65,10 @@ impl Outbox {
         if now < oldest.sent_at + RESEND_MS {
             self.repair = None;
         }
-        // A repair that got through is followed at once by a larger one.
-        self.resend_at = Some(if self.repaired().is_some() { now } else { now + RESEND_MS });
+        // A repair that got through is followed at once by a larger one. An acknowledgement that goes
+        // past it is of messages that were only slow, and the next may be too.
+        let is_needed = self.repair.is_some_and(|repair| repair.last == self.acked);
+        self.resend_at = Some(if is_needed { now } else { now + RESEND_MS });
     }
 
     fn repaired(&self) -> Option<Repair> {
@@ -103,5 +105,25 @@ impl Outbox {
         self.repair = batch.last().map(|(last, _)| Repair { last: *last, size });
         self.resend_at = Some(now + RESEND_MS);
         batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many messages are said again after a probe is followed by `ack`.
+    fn said_after(ack: u64) -> usize {
+        let mut outbox = Outbox::default();
+        (0..1_000).for_each(|_| _ = outbox.push(Message::Ack, 0));
+        assert_eq!(outbox.overdue(RESEND_MS).len(), PROBE_MESSAGES);
+        outbox.acknowledge(ack, RESEND_MS + 100, drop);
+        outbox.overdue(RESEND_MS + 100).len()
+    }
+
+    #[test]
+    fn a_group_that_was_only_slow_gets_no_more_copies() {
+        assert_eq!(said_after(PROBE_MESSAGES as u64), 8 * PROBE_MESSAGES);
+        assert_eq!(said_after(100), 0);
     }
 }
