@@ -2,7 +2,7 @@
 
 use harbourline_types::{Micros, SEATS};
 
-use crate::order::Seats;
+use super::dag::{Seats, second_highest};
 
 /// The least round trip is taken over the last one to two of these.
 const WINDOW: Micros = 15_000_000;
@@ -51,10 +51,8 @@ impl RoundTrips {
 
     /// No single member can raise this.
     fn second_highest(&self, seats: Seats, measure: impl Fn(&Path) -> Micros) -> Micros {
-        let mut values: [Micros; SEATS] =
-            std::array::from_fn(|s| if seats.contains(s) { measure(&self.0[s]) } else { 0 });
-        values.sort_unstable();
-        values[SEATS - 2]
+        let of = |seat| if seats.contains(seat) { measure(&self.0[seat]) } else { 0 };
+        second_highest(std::array::from_fn(of))
     }
 }
 

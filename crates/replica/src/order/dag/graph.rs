@@ -43,6 +43,11 @@ impl FromIterator<usize> for Seats {
     }
 }
 
+/// The second highest of the members' values, which no one member can raise.
+pub fn second_highest<T: Ord + Copy>([a, b, c, d]: [T; SEATS]) -> T {
+    a.max(b).min(c.max(d)).max(a.min(b)).max(c.min(d))
+}
+
 /// Names one block. References sort by round, then author, then digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlockRef {
@@ -186,5 +191,15 @@ impl<B: AsRef<Vertex>> Dag<B> {
     pub fn remove(&mut self, id: &BlockRef) -> Option<B> {
         let at = self.find(id).ok()?;
         self.blocks.remove(at).map(|(_, block)| *block)
+    }
+}
+
+#[test]
+fn the_second_highest_is_as_by_sorting() {
+    for digits in 0..=u8::MAX {
+        let mut values = [0, 2, 4, 6].map(|shift| digits >> shift & 3);
+        let found = second_highest(values);
+        values.sort_unstable();
+        assert_eq!(found, values[SEATS - 2]);
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::graph::second_highest;
 use harbourline_types::{Millis, SEATS};
 
 /// How far a member's credited time may stay from group time once it has been counted, so that a
@@ -64,11 +65,6 @@ impl GroupTime {
             *credited = (*credited).clamp(low, high);
         }
     }
-}
-
-fn second_highest(mut times: [Millis; SEATS]) -> Millis {
-    times.sort_unstable();
-    times[SEATS - 2]
 }
 
 #[cfg(test)]

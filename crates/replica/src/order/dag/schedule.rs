@@ -25,14 +25,16 @@ impl Schedule {
 
     /// At most one member is demoted: the one with the most complaints, then the one silent longest.
     pub fn demoted(&self, frontier: &Frontier) -> Option<usize> {
-        let current =
-            |author: &usize| frontier.ordered[*author] + COMPLAINT_ROUNDS >= frontier.decided;
-        let against = |seat| {
-            (0..SEATS).filter(current).filter(|&a| self.complaints[a].contains(seat)).count()
-        };
+        let mut against = [0; SEATS];
+        for (complaints, ordered) in self.complaints.iter().zip(frontier.ordered) {
+            let is_current = ordered + COMPLAINT_ROUNDS >= frontier.decided;
+            for (seat, count) in against.iter_mut().enumerate() {
+                *count += u8::from(is_current & complaints.contains(seat));
+            }
+        }
         (0..SEATS)
-            .filter(|&seat| against(seat) >= 2)
-            .max_by_key(|&s| (against(s), Reverse(frontier.ordered[s])))
+            .filter(|&seat| against[seat] >= 2)
+            .max_by_key(|&s| (against[s], Reverse(frontier.ordered[s])))
     }
 }
 
