@@ -36,22 +36,35 @@ impl Order {
         certificate: &mut dyn FnMut(Height, Signatures),
     ) {
         self.read_stamp(cx, from, &broadcast);
+        let last = broadcast.entries.len().saturating_sub(1);
+        let (mut entries, mut size) = (Vec::new(), 0);
         // Each new block replaces its author's claim, so that a false one does not last for ever.
-        if let Some(signed) = broadcast.entries.last().and_then(SignedHead::of_entry)
+        let mut newest = broadcast.entries.last().and_then(Entry::parse);
+        if let Some((Entry::Block(signed), _)) = &newest
             && signed.head.author.index() == from
         {
             self.members[from].claims = signed.head.at();
         }
-        let mut entries = broadcast.entries;
-        entries.retain(|entry| self.is_worth_checking(cx, from, entry));
-        self.receive_entries(cx, from, entries, certificate);
+        for (at, bytes) in broadcast.entries.into_iter().enumerate() {
+            let parsed = if at == last { newest.take() } else { Entry::parse(&bytes) };
+            if let Some((Entry::Block(signed), _)) = &parsed
+                && !self.is_worth_checking(cx, from, signed)
+            {
+                continue;
+            }
+            size += bytes.len();
+            if entries.len() < MAX_ENTRIES {
+                entries.push((parsed, bytes));
+            }
+        }
+        let blocks = Self::sort_entries(cx, from, entries.into_iter(), certificate);
+        self.receive_blocks(cx, from, blocks, size);
         self.hear_wake_flag(cx, from, broadcast.wake_flag);
     }
 
     /// Blocks far ahead of the group are most likely junk, so only a few of them are checked. One
     /// is enough to ask its sender for all that is missing.
-    fn is_worth_checking(&mut self, cx: &Context, from: usize, entry: &Bytes) -> bool {
-        let Some(signed) = SignedHead::of_entry(entry) else { return true };
+    fn is_worth_checking(&mut self, cx: &Context, from: usize, signed: &SignedHead) -> bool {
         if self.last_near_round(cx).is_none_or(|near| signed.head.round <= near) {
             return true;
         }
@@ -82,7 +95,19 @@ impl Order {
         certificate: &mut dyn FnMut(Height, Signatures),
     ) -> Vec<BlockRef> {
         let size = entries.iter().map(Bytes::len).sum();
+        let entries = entries.into_iter().take(MAX_ENTRIES).map(|it| (Entry::parse(&it), it));
         let blocks = Self::sort_entries(cx, from, entries, certificate);
+        self.receive_blocks(cx, from, blocks, size)
+    }
+
+    /// The same for the blocks of a message of `size` bytes.
+    fn receive_blocks(
+        &mut self,
+        cx: &mut Context,
+        from: usize,
+        blocks: Vec<Block>,
+        size: usize,
+    ) -> Vec<BlockRef> {
         let signed = self.signed_together(cx, &blocks);
         let mut new = Vec::new();
         for block in blocks {
@@ -102,12 +127,12 @@ impl Order {
     fn sort_entries(
         cx: &mut Context,
         from: usize,
-        entries: Vec<Bytes>,
+        entries: impl ExactSizeIterator<Item = (Option<(Entry, Bytes)>, Bytes)>,
         certificate: &mut dyn FnMut(Height, Signatures),
     ) -> Vec<Block> {
-        let mut blocks = Vec::new();
-        for bytes in entries.into_iter().take(MAX_ENTRIES) {
-            match Entry::parse(&bytes) {
+        let mut blocks = Vec::with_capacity(entries.len());
+        for (parsed, bytes) in entries {
+            match parsed {
                 _ if cx.is_ignored(from) => break,
                 Some((Entry::Block(signed), payload)) => {
                     blocks.push(Block::new(&cx.network, *signed, bytes, payload, cx.now.monotonic));
@@ -124,13 +149,16 @@ impl Order {
     /// Checks the signatures of the new blocks in one batch if this member rests, and gives the heads
     /// that passed. After a failure each is checked alone, and each forgery is charged to its sender.
     fn signed_together(&self, cx: &Context, blocks: &[Block]) -> Vec<SignedHead> {
+        if !self.is_resting(cx) {
+            return Vec::new();
+        }
         let is_new = |block: &&Block| {
             block.head().epoch == self.position.epoch()
                 && !self.position.frontier.is_obsolete(&block.id())
                 && !self.holds(&block.id())
         };
         let heads: Vec<_> = blocks.iter().filter(is_new).map(|block| &block.signed).collect();
-        if self.is_resting(cx) && SignedHead::verify_all(&heads, &cx.network, &self.committee) {
+        if SignedHead::verify_all(&heads, &cx.network, &self.committee) {
             heads.into_iter().cloned().collect()
         } else {
             Vec::new()
