@@ -1,7 +1,9 @@
 //! Notes when a sample of orders passes each point of its path, for a replay's report. Only the
 //! peers of a test network do so.
 
-use harbourline_types::{ActionId, Bytes, Height, Input, Message, Micros, Record, Step, codec};
+use harbourline_types::{
+    ActionId, Bytes, GroupId, Height, Input, Message, Micros, Record, Step, codec,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -84,14 +86,22 @@ fn orders_in(input: &Input) -> Vec<(u64, Pass)> {
     }
 }
 
+/// The other group's commit that an input is from, if it is a stream's.
+type Origin = Option<(GroupId, Height)>;
+
+fn origin(input: &Input) -> Origin {
+    let Input::Stream(extract) = input else { return None };
+    Some((extract.header.header.group, extract.header.header.height))
+}
+
 #[derive(Default)]
 pub struct Sampler {
     is_on: bool,
     sightings: VecDeque<Sighting>,
     /// What waits for this member's next block.
-    queued: Vec<(u64, Pass)>,
+    queued: Vec<(Origin, u64, Pass)>,
     /// What is in its blocks, and not yet certified.
-    proposed: BTreeSet<(u64, Pass)>,
+    proposed: BTreeSet<(Origin, u64, Pass)>,
     /// The height that was reached at each time, oldest first.
     executed: VecDeque<(Height, Micros)>,
 }
@@ -123,7 +133,7 @@ impl Sampler {
         if self.is_on && self.queued.len() < MAX_SIGHTINGS {
             for (order, pass) in orders_in(input) {
                 self.note(order, Point::Member(pass, Progress::Queued), now);
-                self.queued.push((order, pass));
+                self.queued.push((origin(input), order, pass));
             }
         }
     }
@@ -133,8 +143,8 @@ impl Sampler {
         if self.proposed.len() >= MAX_SIGHTINGS {
             self.proposed.clear();
         }
-        for (order, pass) in std::mem::take(&mut self.queued) {
-            self.proposed.insert((order, pass));
+        for (origin, order, pass) in std::mem::take(&mut self.queued) {
+            self.proposed.insert((origin, order, pass));
             self.note(order, Point::Member(pass, Progress::Proposed), now);
         }
     }
@@ -151,21 +161,23 @@ impl Sampler {
 
     /// Notes that a stream's `input`, which this member ordered, is certified at `height`.
     pub fn certified(&mut self, now: Micros, height: Height, input: &Input) {
-        if !self.proposed.is_empty() {
-            orders_in(input).into_iter().for_each(|sampled| self.end_pass(now, height, sampled));
+        let all = (origin(input), 0, Pass::Order)..=(origin(input), u64::MAX, Pass::Grant);
+        while let Some(&sampled) = self.proposed.range(all.clone()).next() {
+            self.end_pass(now, height, sampled);
         }
     }
 
     /// The same for an order's receipt, which for a sealed order comes a commit after its input.
     pub fn escrowed(&mut self, now: Micros, height: Height, order: &ActionId) {
         if let Some(key) = sample_key(order) {
-            self.end_pass(now, height, (key, Pass::Order));
+            self.end_pass(now, height, (None, key, Pass::Order));
         }
     }
 
-    fn end_pass(&mut self, now: Micros, height: Height, (order, pass): (u64, Pass)) {
+    fn end_pass(&mut self, now: Micros, height: Height, sampled: (Origin, u64, Pass)) {
+        let (_, order, pass) = sampled;
         let reached = self.executed.partition_point(|(reached, _)| *reached < height);
-        if self.proposed.remove(&(order, pass))
+        if self.proposed.remove(&sampled)
             && let Some(&(_, executed)) = self.executed.get(reached)
         {
             self.note(order, Point::Member(pass, Progress::Executed), executed);
