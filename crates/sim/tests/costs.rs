@@ -10,16 +10,16 @@ static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 const LOADS: [(u64, u64); 2] = [(200, 600), (20_000, 10_000)];
 /// For one action under each load, over all 16 peers.
 const KNOWN: [(&str, [f64; 2]); 10] = [
-    ("allocations", [1039.83, 138.37]),
-    ("bytes allocated", [363795.65, 65436.04]),
-    ("bytes logged", [9440.49, 1666.08]),
-    ("bytes of history", [3125.47, 1501.04]),
-    ("bytes sent", [10170.82, 2949.65]),
-    ("frames", [22.73, 1.30]),
-    ("signatures checked", [40.65, 4.36]),
-    ("signatures made", [10.18, 0.49]),
-    ("syncs", [6.58, 0.21]),
-    ("turns", [42.59, 2.56]),
+    ("allocations", [1147.55, 124.05]),
+    ("bytes allocated", [373463.98, 59229.55]),
+    ("bytes logged", [10825.26, 1891.92]),
+    ("bytes of history", [3346.95, 1503.50]),
+    ("bytes sent", [11311.48, 2869.41]),
+    ("frames", [25.35, 1.28]),
+    ("signatures checked", [45.15, 4.36]),
+    ("signatures made", [11.62, 0.49]),
+    ("syncs", [7.50, 0.21]),
+    ("turns", [46.95, 2.56]),
 ];
 /// Any change to timing moves the counts a little.
 const SLACK: f64 = 1.1;

@@ -95,7 +95,6 @@ impl Order {
             }
             cx.counters.inputs_ordered += block.inputs.len() as u64;
             let inputs = std::mem::take(&mut block.inputs);
-            inputs.iter().for_each(|input| self.ordered.note(input));
             gathered.add(block, inputs);
         }
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));

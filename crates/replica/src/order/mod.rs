@@ -6,7 +6,6 @@
 mod attendance;
 mod checking;
 mod clock;
-mod copies;
 mod dag;
 mod decide;
 mod intake;
@@ -90,7 +89,6 @@ pub struct Order {
     accepted: Option<(BlockRef, EpochRound)>,
 
     queue: InputQueue,
-    ordered: copies::Ordered,
     pacer: Pacer,
     clock: Clock,
     signing: Signing,
@@ -146,7 +144,7 @@ impl Order {
         disk: Disk,
         evidence: Vec<Evidence>,
     ) -> Order {
-        let (last_epoch, accepted, queue, ordered, unsynced, vote, members, timing, rest) =
+        let (last_epoch, accepted, queue, unsynced, vote, members, timing, rest) =
             Default::default();
         Order {
             source: Source::OwnLog,
@@ -160,7 +158,6 @@ impl Order {
             last_epoch,
             accepted,
             queue,
-            ordered,
             unsynced,
             vote,
             members,

@@ -98,7 +98,6 @@ impl Order {
             carried.drain(..carried.len().saturating_sub(MOST_CARRIED));
             carried.push_back((round, batch.since));
         }
-        let batch = batch.and_then(|batch| self.without_copies(batch));
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
         Ok(Draft { round, links, batch, has_timer })
     }

@@ -35,18 +35,6 @@ impl Batch {
         batch.inputs.push(input);
         Some(batch)
     }
-
-    /// The batch less its `unwanted` inputs, unless that leaves none.
-    pub fn without(mut self, unwanted: impl Fn(&Input) -> bool) -> Option<Batch> {
-        let before = self.inputs.len();
-        self.inputs.retain(|input| !unwanted(input));
-        if self.inputs.len() < before {
-            self.payload.clear();
-            let encode = |payload, input| codec::encode_onto(input, payload);
-            self.payload = self.inputs.iter().fold(self.payload, encode);
-        }
-        Some(self).filter(|batch| !batch.inputs.is_empty())
-    }
 }
 
 #[derive(Debug, Default)]
