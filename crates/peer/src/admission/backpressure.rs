@@ -15,8 +15,9 @@ const LEAST_CLIENT_RATE: u64 = 20;
 /// A broker speaks for many clients, and keeps one part in this many of what a link may carry. So do
 /// a client's cancels, which are cut no further on a guess.
 const LEAST_BROKER_SHARE: u64 = 100;
-/// The limit ends once nothing has been refused or held back for this long.
-const CALM: Micros = 1_000_000;
+/// The limit ends once the next hop has refused nothing for this long. A slow member may refuse only
+/// once a second, and the network must be back to normal in two.
+const CALM: Micros = 1_800_000;
 /// A stream sender sends no extract that is older than this beside its group's newest.
 const STREAM_AGE: Millis = 10_000;
 
@@ -64,8 +65,8 @@ struct Throttle {
     /// The requests that were lately passed on, and that the next hop refused, in hundredths.
     passed: u64,
     refused: u64,
-    /// When one was last refused there, or held back here.
-    needed_at: Micros,
+    /// When it last refused one.
+    refused_at: Micros,
     senders: Map<Asker, Sender>,
 }
 
@@ -80,9 +81,9 @@ impl Throttle {
             let heaviest = self.senders.values().map(|sender| sender.used).max().unwrap_or(0);
             let percent = 100 * self.passed.saturating_sub(self.refused) / self.passed;
             let taken = heaviest * percent * 100 / self.span;
-            Some((taken + taken / TOLERATED).max(least_rate))
+            Some((taken + taken / 32).max(least_rate))
         } else {
-            self.rate.map(|rate| (rate + rate / 4).min(1_000_000))
+            self.rate.map(|rate| (rate + rate / 2).min(1_000_000))
         };
         [&mut self.span, &mut self.passed, &mut self.refused].into_iter().for_each(fade);
         self.senders.values_mut().for_each(|sender| fade(&mut sender.used));
@@ -109,7 +110,7 @@ impl Backpressure {
     pub fn refused(&mut self, now: Micros, group: GroupId, lane: Lane) {
         let first = || Throttle { started: now, ..Throttle::default() };
         let throttle = self.on.entry((group, lane)).or_insert_with(first);
-        (throttle.refused, throttle.needed_at) = (throttle.refused + 100, now);
+        (throttle.refused, throttle.refused_at) = (throttle.refused + 100, now);
     }
 
     /// Whether `from` may pass on `input`, of this `cost`, toward `group`.
@@ -129,7 +130,7 @@ impl Backpressure {
             Asker::Peer(_) => (Lane::Relayed, self.least_broker_rate),
         };
         let Some(throttle) = self.on.get_mut(&(group, lane)) else { return true };
-        if now >= throttle.needed_at + CALM {
+        if now >= throttle.refused_at + CALM {
             return self.on.remove(&(group, lane)).is_some();
         }
         throttle.adjust(now, least_rate);
@@ -139,8 +140,6 @@ impl Backpressure {
         if allowed {
             bucket.charge(now, throttle.rate.map_or(0, |rate| cost * 1_000_000 / rate));
             (*used, throttle.passed) = (*used + 100 * cost, throttle.passed + 100);
-        } else {
-            throttle.needed_at = now;
         }
         allowed
     }
