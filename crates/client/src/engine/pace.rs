@@ -103,8 +103,9 @@ const RESCUES: usize = 2048;
 
 /// What may be under way to one group for requests that it has refused: their copies, and questions
 /// about their actions' fates. Each answer makes room for the next, so they use the time that the
-/// group has to spare, and queue in front of nobody.
-const SECOND_TRIES: usize = 48;
+/// group has to spare. A question is in no hurry, and must queue in front of nobody.
+const SECOND_TRIES: usize = 512;
+const QUESTIONS: usize = 48;
 
 /// The second copies that may be sent toward one group: ten a second, and one for every ten
 /// prompt answers. So slowness that all brokers share soon draws only the ten a second.
@@ -196,11 +197,10 @@ impl Budget {
 
     /// The next refused request that may go again. Fates are asked one by one while the overload lasts.
     pub fn try_again(&mut self, now: Micros) -> Option<u64> {
-        let under_way: usize = self.trying.values().sum();
-        let may_ask = under_way == 0 || !self.is_overloaded(now);
-        let (number, cost) = match self.refused.pop_front_if(|_| under_way < SECOND_TRIES) {
+        let room = if self.is_overloaded(now) { 1 } else { QUESTIONS };
+        let (number, cost) = match self.refused.pop_front_if(|_| self.trying.len() < SECOND_TRIES) {
             Some(number) => (number, 1),
-            None => self.lapsed.pop_front_if(|_| under_way < SECOND_TRIES && may_ask)?,
+            None => self.lapsed.pop_front_if(|_| self.trying.values().sum::<usize>() < room)?,
         };
         self.trying.insert(number, cost);
         Some(number)
