@@ -1,0 +1,62 @@
+# Overload: limit the work under way, and stop feeding it
+
+## Problem
+
+Twelve peers on one core hold about 6,000 actions a second. Offered 18,000 for 12 s, they held a lock for 11.5 s and filled 75 takers a second, of 790 at their best.
+Seconds after the surge a quarter of takers were still refused. The counters showed five causes:
+
+- **The signal was the age of the queue**, whose p99 was 1 s while a commit's was 3.6 s. A slow member also reads a second of input in one turn, and admitted all of it at age zero.
+  The throttle of [147](147-overload.md) had a floor of 500 a second for each member, about all that such a member can do.
+- **Brokers shed nothing.** Their least rate was 4,000 a second for each client. So each refusal cost a seal and two hops each way.
+- **Brokers sent 111,000 copies** and moved routes 15,000 times. A timeout sent everything that was outstanding, and a refusal by a slow group was tried again elsewhere.
+- **Clients took refused requests for lost ones**, which go again for free, 2,048 at a time. So did the question about each refused order's fate, 15 s later.
+- **The ledger took a late acknowledgement for the answer to its probe**, and then said 64, 512 and 4,096 messages again to a group that had them all. This one was found by reading.
+
+## Design
+
+One rule at the member: the work that is admitted and not yet executed, over the rate at which work has lately been finished. It replaces the standing queue, the throttle and its four-way controller.
+It binds only for a second after work was really late, since a quiet member's rate says nothing of what it could do.
+
+Each layer above adds copies only at a rate that answers pay for. [gossip.md](../docs/protocol/gossip.md#overload) and [routing.md](../docs/protocol/routing.md) have the rules.
+
+## Trials
+
+1,000 actions a second, 18,000 for 12 s, and 1,000 again; the figures are for the last 10 s of the surge. One run each, **on a machine at a load of 35 to 50 on 32 cores**, so the core's speed varied.
+The changes were measured together, and only about the last two rows' code was committed. "Done" includes cancels of orders that never ran, which are cheap and are 6,600 a second.
+
+| Variant | Longest lock, s | Done a second | Takers filled a second | Brokers' copies | Takers refused, 2 to 8 s after | Cancels' p99, s |
+|---|---|---|---|---|---|---|
+| Before, at 6,000 a second | 1.3 | 6,008 | 786 | 50 | 0 | 2.1 |
+| Before | 11.5 | 10,754 | 75 | 110,919 | 203 of 802 | 13.5 |
+| The rule, and a broker's rate set from each 200 ms alone | 4.0 | 8,465 | 409 | 8,536 | 0 | 11.6 |
+| And cancels not shed by brokers | 4.5 | 7,705 | 264 | 19,943 | 0 | 13.1 |
+| And the broker's counts fading over a second | 3.5 | 8,647 | 422 | 8,512 | 8 | 13.9 |
+| And that limit ending with the refusals, and 512 cancels under way again | 2.9 | 8,483 | 414 | 7,280 | 0 | 4.9 |
+
+In the simulator, `surge.rs` gives each peer a processor that pays for each byte received and executed. Its best is about 900 actions and 170 fills a second. It was run at 3,000, and did every action from 2 s after:
+
+| The broker's limit ends after | Its margin | Actions, of the best | Fills | Cancels refused, of 1,200 | Refusals' p99, s |
+|---|---|---|---|---|---|
+| 1 s without a refusal (the last row above) | 1/8 | 85% | 61% | 302 | 0.8 |
+| 1 s | 1/32 | 87% | 60% | 430 | 0.8 |
+| 1.4 s | 1/32 | 84% | 72% | 321 | 0.6 |
+| 1.8 s | 1/8 | 82% | 66% | 206 | 0.6 |
+| 1.8 s (kept) | 1/32 | 83% | 72% | 237 | 0.6 |
+
+Those were chosen on the test's own seed. The kept pair has not been timed on optimised peers.
+
+## What failed
+
+- A broker's rate set from one period: a slow member refuses once a second, so one halving and four rises of a quarter made a net rise.
+- A limit that lasted while it held anything back. It climbed from 20 a second, and refused takers for 3 s after the surge.
+- Extending the overload on any refusal would keep it alive on bursts, since the rate falls with the load. Only work that is late extends it.
+- Counting the age of work in a group that had had no quorum. It called itself overloaded on healing, which a drill caught.
+- Only 48 refused cancels under way again. The rest waited for the end of the surge.
+
+## What is left
+
+- Fills at three times the load are about half of the best, and the p99 of refusals may be 2 s. Fills are few since cancels alone exceed what the core holds, and come first.
+- Just at its limit the network now refuses where it used to queue. At 6,000 a second it did 4,620 and refused a third of takers, with a p99 of 2.1 s; the old code, in a quieter moment, did all with 2.3 s.
+  Short commits cost more for each action. A higher `overload_after_ms` trades that back.
+- The first second of a sudden surge is still admitted, and some of its fills abort.
+- Streams' backup senders and brokers' hedges are unchanged, and a route that is closed by mistake still sends all its requests again. Nothing here was run on 40 machines.
