@@ -22,7 +22,7 @@ Each layer above adds copies only at a rate that answers pay for. [gossip.md](..
 ## Trials
 
 1,000 actions a second, 18,000 for 12 s, and 1,000 again; the figures are for the last 10 s of the surge. One run each, **on a machine at a load of 35 to 50 on 32 cores**, so the core's speed varied.
-The changes were measured together, and only about the last two rows' code was committed. "Done" includes cancels of orders that never ran, which are cheap and are 6,600 a second.
+The changes were measured together, and ae8abb4 has about the code of the fifth row. "Done" includes cancels of orders that never ran, which are cheap and are 6,600 a second.
 
 | Variant | Longest lock, s | Done a second | Takers filled a second | Brokers' copies | Takers refused, 2 to 8 s after | Cancels' p99, s |
 |---|---|---|---|---|---|---|
@@ -32,18 +32,19 @@ The changes were measured together, and only about the last two rows' code was c
 | And cancels not shed by brokers | 4.5 | 7,705 | 264 | 19,943 | 0 | 13.1 |
 | And the broker's counts fading over a second | 3.5 | 8,647 | 422 | 8,512 | 8 | 13.9 |
 | And that limit ending with the refusals, and 512 cancels under way again | 2.9 | 8,483 | 414 | 7,280 | 0 | 4.9 |
+| And the longer, tighter limit of the next table (kept), two runs | 3.7; 4.7 | 7,278; 7,691 | 146; 214 | 3,234 in the first | 0; 14 | 4.2 in the first |
 
 In the simulator, `surge.rs` gives each peer a processor that pays for each byte received and executed. Its best is about 900 actions and 170 fills a second. It was run at 3,000, and did every action from 2 s after:
 
 | The broker's limit ends after | Its margin | Actions, of the best | Fills | Cancels refused, of 1,200 | Refusals' p99, s |
 |---|---|---|---|---|---|
-| 1 s without a refusal (the last row above) | 1/8 | 85% | 61% | 302 | 0.8 |
+| 1 s without a refusal (the last row but one above) | 1/8 | 85% | 61% | 302 | 0.8 |
 | 1 s | 1/32 | 87% | 60% | 430 | 0.8 |
 | 1.4 s | 1/32 | 84% | 72% | 321 | 0.6 |
 | 1.8 s | 1/8 | 82% | 66% | 206 | 0.6 |
 | 1.8 s (kept) | 1/32 | 83% | 72% | 237 | 0.6 |
 
-Those were chosen on the test's own seed. The kept pair has not been timed on optimised peers.
+Those were chosen on the test's own seed. **On real peers the kept pair filled under half as many takers as 1 s and 1/8**, in two runs against one. The simulator and the real load disagree, perhaps since cancels are 10% of one and 37% of the other. Settle that on quiet machines.
 
 ## What failed
 
@@ -55,7 +56,7 @@ Those were chosen on the test's own seed. The kept pair has not been timed on op
 
 ## What is left
 
-- Fills at three times the load are about half of the best, and the p99 of refusals may be 2 s. Fills are few since cancels alone exceed what the core holds, and come first.
+- Fills at three times the load are a fifth to a half of the best, and the p99 of refusals may be 2 s. Fills are few since cancels alone exceed what the core holds, and come first.
 - Just at its limit the network now refuses where it used to queue. At 6,000 a second it did 4,620 and refused a third of takers, with a p99 of 2.1 s; the old code, in a quieter moment, did all with 2.3 s.
   Short commits cost more for each action. A higher `overload_after_ms` trades that back.
 - The first second of a sudden surge is still admitted, and some of its fills abort.
