@@ -117,7 +117,7 @@ async def test_errors_are_those_of_ccxt(
         await other.cancel_orders([ask["id"]])
 
     settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 2000}
-    liar.lie = lambda answer: answer if "balances" in answer else None
+    liar.lie = lambda answer: answer if answer.keys() & {"balances", "locks", "keys"} else None
     async with harbourline.ccxt.pro.harbourline(settings) as deaf:
         with pytest.raises(ccxt.RequestTimeout):
             await deaf.create_order(MARKET, "limit", "buy", 1, 10)

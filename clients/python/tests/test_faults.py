@@ -58,6 +58,7 @@ async def test_a_lie_costs_only_time(dev: Dev, trader: NewTrader, liar: Liar, li
     maker, taker = await trader(), await trader([liar.url, dev.urls[6]], patience=20)
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     await taker.fetch_balance()
+    await taker._sender.sealers.of(1)  # The lie is to meet the order, and not the read of locks.
     liar.lie = LIES[lie]
     order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
     assert [seen["answers"][0]["id"] for seen in liar.seen if "answers" in seen] == [order.id]

@@ -169,6 +169,8 @@ async def test_one_retry_is_enough_after_another_programs_stop(dev: Dev, trader:
     await maker.create_order(MARKET, "limit", "buy", 1, 900)
     legs = [hl.Leg(MARKET, "buy", "0.1", 1000), hl.Leg(MARKET, "sell", "0.1", 900)]
     quote = partial(client.create_order, MARKET, "limit", "buy", 1, 10)
+    for group in (0, 1):  # A first order reads these, and so would learn of the stop.
+        await client._sender.sealers.of(group)
     async with twin(dev, client) as other:
         for group, call in (
             (1, quote),

@@ -101,9 +101,10 @@ pub struct Options {
     /// Has a claim on offers that are gone refused by its own group, with a record in that group's
     /// history, and not at once by [`Outcome::OfferGone`].
     pub always_order: bool,
-    /// Seals the action here, so that no broker can read it before its place is fixed. Without
-    /// this the broker seals an order that can only take, and nobody seals any other. The first
-    /// one for each group waits for a read of its locks.
+    /// Marks a gtc order as a maker's quote, which travels plain and so costs less. If it crosses,
+    /// a member can read it and buy first. Any other order that can take is sealed here.
+    pub quote: bool,
+    /// Seals any action, and hides the signing key too, which costs each member one more check.
     pub seal: bool,
 }
 

@@ -44,6 +44,8 @@ pub enum ClientMessage {
         fetch: Fetch,
         credentials: Box<crate::Credentials>,
     },
+    /// Answered at once by [`BrokerMessage::Locks`].
+    Locks,
 }
 
 /// A request for certified history.
@@ -128,4 +130,6 @@ pub enum BrokerMessage {
     Busy { token: u64 },
     /// Two members will not serve the fetch to this asker.
     Denied { token: u64, reason: Reason },
+    /// The locks of each group for which the broker has them (J2).
+    Locks(Vec<crate::SignedLocks>),
 }

@@ -39,7 +39,6 @@ from .results import (
     Swept,
     TimeInForceName,
 )
-from .sealing import Sealers
 from .sending import Item, Sender
 from .stops import Stop
 from .submitting import Submission
@@ -55,7 +54,8 @@ _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 class Client(Reader):
     """Trades for the account of `key`, or for `account` if that has granted the key (O7).
 
-    With `seal`, no broker can read a request before its place in its group's order is fixed.
+    An order that can take is sealed, so that nobody can read it before its place is fixed. `quotes`
+    sends GTC orders plain, as a market maker may. `seal` seals every request, and hides its key.
     """
 
     def __init__(
@@ -68,6 +68,7 @@ class Client(Reader):
         timeout: float = 30.0,
         patience: float = 1.0,
         seal: bool = False,
+        quotes: bool = False,
     ) -> None:
         super().__init__(
             network, brokers, account=account, key=key, timeout=timeout, patience=patience
@@ -76,14 +77,23 @@ class Client(Reader):
             self._owner.hex(),
             Sender(self._brokers, key, self._owner, seal),
         )
+        self.quotes = quotes
 
     @property
     def seal(self) -> bool:
-        return self._sender.sealers is not None
+        return self._sender.sealers.hides
 
     @seal.setter
     def seal(self, seal: bool) -> None:
-        self._sender.sealers = (self._sender.sealers or Sealers(self._brokers)) if seal else None
+        self._sender.sealers.hides = seal
+
+    @property
+    def quotes(self) -> bool:
+        return self._sender.sealers.quotes
+
+    @quotes.setter
+    def quotes(self, quotes: bool) -> None:
+        self._sender.sealers.quotes = quotes
 
     async def create_order(
         self,

@@ -174,17 +174,12 @@ def _genesis(fields: dict[str, Any]) -> wire.Genesis:
     return wire.Genesis(**fields | parsed)
 
 
-def covered_message(network: Network, envelope: bytes, content: bytes) -> bytes:
-    """What a trader signs for a seal and its request at once."""
-    return network.message(Domain.SEAL, _Covering(envelope, content))
-
-
 def request_message(network: Network, request: wire.Request) -> bytes:
     """What the signature of a recorded request is for."""
     if (cover := request.cover) is None:
         return network.message(Domain.REQUEST, request)
     plain = encode(cover.salt, wire.Tag) + encode(replace(request, cover=None))
-    return covered_message(network, cover.envelope, blake3(plain).digest())
+    return network.message(Domain.SEAL, _Covering(cover.envelope, blake3(plain).digest()))
 
 
 @wire.struct

@@ -32,7 +32,7 @@ class Sender:
     """One session (O8). A group takes its requests as signed in the order of the calls."""
 
     def __init__(self, brokers: Brokers, key: Key, owner: bytes, seals: bool) -> None:
-        self.sealers = Sealers(brokers) if seals else None
+        self.sealers = Sealers(brokers, hides=seals)
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._sequences = itertools.count(1)
@@ -80,6 +80,13 @@ class Sender:
             # The refusal shows the home's height, but the stop may be in another payer.
             for payer in self._other_payers(signed.request.group, items[0][1]):
                 self._brokers.clocks.forget(payer)
+        for (_, action, *_), it in zip(items, outcomes, strict=True):
+            if (
+                isinstance(action, wire.Take)
+                and isinstance(it, Refused)
+                and it.reason == "offer_gone"
+            ):
+                self.sealers.gone.append(action.offer)
         # So soon, this can only mean that our idea of the group's time was out of date.
         never_ran = all(isinstance(outcome, NeverRan | Forgotten) for outcome in outcomes)
         if retry and never_ran and signed_at.is_within(_ADMIT_WITHIN_MS // 2):
@@ -95,8 +102,10 @@ class Sender:
         clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
         if any(map(_reverses, actions)):
             clocks.forget(group)
-        if others:
-            await asyncio.gather(self._group_time(group), *map(self._hear_from, others))
+        reads = [self._group_time(group), *map(self._hear_from, others)]
+        if self.sealers.want(actions):
+            reads.append(self._learn_locks(group))
+        await asyncio.gather(*reads)
         now = await self._group_time(group)
         request = wire.Request(
             self._owner,
@@ -108,6 +117,8 @@ class Sender:
             tuple((n, extra) for n, item in enumerate(items) for extra in _sorted_extras(item)),
             tuple((payer, clocks.heights[payer]) for payer in sorted({group, *others})),
         )
+        if covered := self.sealers.cover(request, self._key):
+            return covered
         return SignedRequest(request, self._key.sign(network.message(Domain.REQUEST, request)))
 
     def _other_payers(self, home: int, action: Action) -> set[int]:
@@ -121,6 +132,12 @@ class Sender:
         """If it is out of reach, the sweep's home will say so."""
         with suppress(TimeoutError, Unavailable):
             await asyncio.wait_for(self._group_time(payer), _OTHER_PAYERS_WITHIN)
+
+    async def _learn_locks(self, group: int) -> None:
+        assets = self._brokers.network.assets
+        if 0 <= group < len(assets):
+            async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
+                await self.sealers.of(group)
 
     async def _group_time(self, group: int) -> int:
         assets = self._brokers.network.assets

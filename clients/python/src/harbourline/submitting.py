@@ -41,11 +41,12 @@ class Submission:
         self,
         brokers: Brokers,
         signed: SignedRequest,
-        sealers: Sealers | None,
+        sealers: Sealers,
         signed_at: Instant | None = None,
     ) -> None:
         self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
-        self._group, self._sealers = signed.request.group, sealers
+        is_sealed = sealers.want(action for _, action in signed.request.actions)
+        self._group, self._sealers = signed.request.group, sealers if is_sealed else None
         self._ids = list(actions_by_id(signed.request))
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()

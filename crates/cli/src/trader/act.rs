@@ -26,9 +26,12 @@ struct Acting {
     /// late to be recognised is then refused
     #[arg(long, value_name = "TIME", value_parser = super::options::time, requires = "client_id")]
     first_tried: Option<u64>,
-    /// Seal the action here, so that not even your broker can read it before its place is fixed
+    /// Seal any action, and hide your key too. An order that can take is sealed without this
     #[arg(long)]
     seal: bool,
+    /// Send a gtc order unsealed, as a maker's quote. If it crosses, a custodian could buy first
+    #[arg(long, conflicts_with = "seal")]
+    quote: bool,
     #[command(flatten)]
     save: Save,
     #[command(flatten)]
@@ -76,8 +79,9 @@ impl Acting {
     async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
         let (trader, file) = (self.online.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
-        let Acting { client_id, first_tried, seal, .. } = *self;
-        let options = Options { client_id, first_tried, seal, always_order: true, ..options };
+        let Acting { client_id, first_tried, seal, quote, .. } = *self;
+        let options =
+            Options { client_id, first_tried, seal, quote, always_order: true, ..options };
         let act = |options| send(client, &trader, action.clone(), options);
         let result = client.unless_paid_before(&trader, (&action, options), act).await;
         let mut answer = match &result {

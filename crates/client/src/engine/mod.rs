@@ -19,6 +19,7 @@ mod retry;
 mod sealing;
 mod search;
 mod session;
+mod stale;
 mod submit;
 mod survey;
 mod vouching;
@@ -61,6 +62,7 @@ pub struct Core {
     feeds: feeds::Feeds,
     gone: GoneOffers,
     sealers: sealing::Sealers,
+    stale: stale::Stale,
     inbox: Vec<(PeerId, BrokerMessage)>,
     events: Vec<Event>,
 }
@@ -87,6 +89,7 @@ impl Core {
             feeds: Default::default(),
             gone: GoneOffers::default(),
             sealers: Default::default(),
+            stale: Default::default(),
             inbox: Vec::new(),
             events: Vec::new(),
             genesis,
@@ -257,6 +260,8 @@ impl Core {
         self.sign();
         self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
         self.retry();
+        self.ask_broker_for_locks();
+        self.stop_following_gone();
         self.place_feeds();
         self.pool.flush(now.monotonic, out);
         out.extend(self.events.drain(..).map(Output::Event));

@@ -86,6 +86,7 @@ impl Core {
                     parcels.push((peer, Some(token), extracts))
                 }
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
+                BrokerMessage::Locks(all) => self.offer_locks(all),
                 BrokerMessage::Busy { token } => unserved.push((peer, token, Reason::Overloaded)),
                 BrokerMessage::Denied { token, reason } => unserved.push((peer, token, reason)),
                 BrokerMessage::Lineage(lineage) if self.learn_lineage(&lineage) => {}

@@ -294,6 +294,9 @@ impl Core {
         if let Some((signed, position)) = &request {
             let (owner, action) = (&signed.request.owner, &signed.request.actions[*position].1);
             self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);
+            if answer.refusal() == Some(Reason::OfferGone) {
+                self.note_stale(action);
+            }
         }
         self.finish(id, Outcome::Answered(Box::new(answer)));
         for (at, proven) in early_fills {

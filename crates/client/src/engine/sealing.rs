@@ -1,25 +1,83 @@
 //! Seals a trader's requests here, so that its broker cannot read them either (J8).
 
 use super::Core;
+use super::broker::Broker;
 use super::jobs::{Body, Purpose, Wait, Work};
 use super::resolve::Pending;
 use crate::{Options, SubmitError};
 use harbourline_seal::Sealer;
-use harbourline_types::{ActionId, GroupId, Query, Reading, SignedSeal, io::Now};
+use harbourline_types::{
+    Action, ActionId, ClientMessage, GroupId, Locks, PeerId, Query, Reading, SignedLocks,
+    SignedSeal, TimeInForce, io::Now,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// One may be faulty.
+const BROKERS_ASKED: usize = 2;
 
 #[derive(Default)]
 pub struct Sealers {
     known: BTreeMap<GroupId, Sealer>,
     /// Groups that have been asked for their locks.
     asked: BTreeSet<GroupId>,
+    /// What a broker has given, unchecked until a group's are first needed.
+    offered: BTreeMap<GroupId, SignedLocks>,
+    /// The brokers that have been asked for all that they have, since some were last found missing.
+    brokers: Vec<PeerId>,
+    is_answered: bool,
+}
+
+/// Whether `action` can take, other than as a gtc order that is marked as a `quote`.
+pub fn may_take(action: &Action, quote: bool) -> bool {
+    match action {
+        Action::Place(order) if order.tif == TimeInForce::Gtc => !quote,
+        Action::Place(order) => order.tif != TimeInForce::PostOnly,
+        other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
+    }
 }
 
 impl Core {
     /// The sealer for `group`, unless a handover has ended its locks.
     pub(super) fn sealer(&self, group: GroupId) -> Option<&Sealer> {
         self.sealers.known.get(&group).filter(|sealer| self.is_current(group, sealer.epoch()))
+    }
+
+    /// Brokers keep every group's locks. They are asked as they are dialled, so that the locks come
+    /// with their welcome and a first order does not wait.
+    pub(super) fn ask_broker_for_locks(&mut self) {
+        let Sealers { brokers, is_answered: false, .. } = &mut self.sealers else { return };
+        brokers.retain(|peer| self.pool.get(*peer).is_some_and(Broker::is_connected));
+        while brokers.len() < BROKERS_ASKED {
+            let is_new = |(peer, it): &(_, &Broker)| it.is_connected() && !brokers.contains(peer);
+            let Some((peer, _)) = self.pool.iter().find(is_new) else { return };
+            brokers.push(peer);
+            self.pool.send(peer, ClientMessage::Locks);
+        }
+    }
+
+    pub(super) fn offer_locks(&mut self, all: Vec<SignedLocks>) {
+        let known = all.into_iter().filter(|it| self.genesis.asset(it.locks.group).is_some());
+        self.sealers.offered.extend(known.map(|signed| (signed.locks.group, signed)));
+        self.sealers.is_answered = true;
+        self.resend_those_without_locks();
+    }
+
+    /// Makes the sealer for `group` from the locks on offer, if two of its members vouch for them.
+    pub(super) fn use_offered_locks(&mut self, group: GroupId) {
+        if self.sealer(group).is_none()
+            && let Some(signed) = self.sealers.offered.remove(&group)
+            && let Some(committee) = self.verifier.committee(group, self.roster.lineage(group))
+            && signed.verify(self.genesis.id(), &committee)
+        {
+            self.learn_locks(group, signed.locks);
+        }
+    }
+
+    fn learn_locks(&mut self, group: GroupId, locks: Locks) {
+        let seed = blake3::hash([self.random.bytes(), self.random.bytes()].as_flattened());
+        let sealer = Sealer::new(*self.genesis.id(), locks, seed.as_bytes());
+        self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
     }
 
     fn is_current(&self, group: GroupId, epoch: u32) -> bool {
@@ -30,9 +88,11 @@ impl Core {
     pub(super) fn awaits_locks(&mut self, number: u64) -> bool {
         let job = &self.jobs.table[&number];
         let group = job.group;
-        if !matches!(job.work, Work::Request { body: Body::ToSeal(_), .. })
-            || self.sealer(group).is_some()
-        {
+        if !matches!(job.work, Work::Request { body: Body::ToSeal(_), .. }) {
+            return false;
+        }
+        self.use_offered_locks(group);
+        if self.sealer(group).is_some() {
             return false;
         }
         self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Locks);
@@ -46,10 +106,13 @@ impl Core {
     pub(super) fn take_locks(&mut self, group: GroupId, reading: Reading) {
         self.sealers.asked.remove(&group);
         if let Reading::Locks(Some(locks)) = reading {
-            let seed = blake3::hash([self.random.bytes(), self.random.bytes()].as_flattened());
-            let sealer = Sealer::new(*self.genesis.id(), *locks, seed.as_bytes());
-            self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
+            self.learn_locks(group, *locks);
+            (self.sealers.brokers, self.sealers.is_answered) = (Vec::new(), false);
         }
+        self.resend_those_without_locks();
+    }
+
+    fn resend_those_without_locks(&mut self) {
         let waiting = self.jobs.table.iter().filter(|(_, job)| job.wait == Wait::Locks);
         for number in waiting.map(|(number, _)| *number).collect::<Vec<_>>() {
             self.resend(number);

@@ -124,6 +124,8 @@ impl Core {
     fn hold(&mut self, peer: PeerId, message: BrokerMessage) {
         match &message {
             BrokerMessage::Lineage(lineage) if self.learn_lineage(lineage) => return,
+            // Those of retired members could cost a first order its secrecy, and nothing else.
+            BrokerMessage::Locks(all) => return self.offer_locks(all.clone()),
             BrokerMessage::Extracts(extracts) => {
                 let mut deliveries = self.verify(vec![(peer, None, extracts.clone())]);
                 self.drop_unwarranted(&mut deliveries);

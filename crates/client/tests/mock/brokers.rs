@@ -78,6 +78,13 @@ impl Brokers {
 
     pub fn hear(&mut self, peer: PeerId, frame: &[u8]) {
         for message in codec::decode::<Vec<ClientMessage>>(frame).unwrap() {
+            let message = match message {
+                ClientMessage::Sealed(it) => {
+                    let group = &mut self.ledger.locksmiths[it.seal.group.index()];
+                    ClientMessage::Submit(group.open(&it).into())
+                }
+                plain => plain,
+            };
             *self.submitted.entry(peer).or_default() +=
                 usize::from(matches!(message, ClientMessage::Submit(_)));
             match (self.manner(peer), message) {
@@ -86,6 +93,10 @@ impl Brokers {
                 (Manner::Reject(reason), ClientMessage::Submit(signed)) => {
                     let ids = signed.request.identified().map(|(id, _)| id).collect();
                     self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
+                }
+                (_, ClientMessage::Locks) => {
+                    let all = self.ledger.locksmiths.iter().map(|it| it.locks.clone());
+                    self.out.push((peer, BrokerMessage::Locks(all.collect())));
                 }
                 (_, ClientMessage::Subscribe(topic)) => self.topics.extend([(peer, topic)]),
                 (_, ClientMessage::Unsubscribe(topic)) => drop(self.topics.remove(&(peer, topic))),

@@ -1,11 +1,13 @@
 //! Toy groups that sign real certificates. An ioc order fills whole, and any other rests.
 
+use super::locks::Locksmith;
 use harbourline_types::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 pub struct Ledger {
     pub genesis: Arc<Genesis>,
+    pub locksmiths: Vec<Locksmith>,
     pub time: Millis,
     /// Added to the price of every trade, as an over-faulted group might.
     pub overcharge: Ticks,
@@ -28,6 +30,7 @@ impl Ledger {
     pub fn new(genesis: Arc<Genesis>, time: Millis) -> Ledger {
         let groups = genesis.assets.len();
         Ledger {
+            locksmiths: genesis.groups().map(|group| Locksmith::new(&genesis, group)).collect(),
             genesis,
             time,
             overcharge: 0,
@@ -168,6 +171,9 @@ impl Ledger {
 
     pub fn read(&mut self, Read { id, query }: Read) -> RecordRef {
         let reading = match &query {
+            Query::Locks => {
+                Reading::Locks(Some(self.locksmiths[id.group.index()].locks.locks.clone().into()))
+            }
             Query::Fate(action) => Reading::Fate(self.fate(*action)),
             Query::Balances(accounts) => {
                 let balance = |account: &Account| self.balances.get(&(id.group, *account)).copied();

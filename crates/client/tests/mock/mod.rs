@@ -3,6 +3,7 @@
 
 mod brokers;
 mod ledger;
+mod locks;
 mod server;
 mod world;
 

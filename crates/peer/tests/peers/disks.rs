@@ -105,7 +105,8 @@ fn a_commit_that_is_larger_than_a_page_is_repaired_in_parts() {
     tuning.ordering.block_bytes = 1 << 20;
     let mut net = Net::new(3, &[BROKER], &tuning);
     let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
-    (0..20_000).for_each(|_| _ = net.submit(0, sell.clone(), Options::default()));
+    let quote = Options { quote: true, ..Options::default() };
+    (0..20_000).for_each(|_| _ = net.submit(0, sell.clone(), quote));
     net.run(2_000);
     let (before, sizes) = (records(&net, MEMBER), net.disks[0].history.values().map(Bytes::len));
     assert!(sizes.max().unwrap() > 1 << 19);

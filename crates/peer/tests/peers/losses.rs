@@ -39,6 +39,8 @@ fn a_timed_out_order_sent_again_through_another_broker_runs_once_and_is_no_failu
 fn no_funds_stay_locked_whenever_the_client_and_its_broker_go_away() {
     for gone_after in (4..40).step_by(3) {
         let mut net = network();
+        // The broker comes by the locks, so that the order leaves the client at once.
+        net.run(300);
         rest(&mut net, 0, Side::Sell, 10, 2);
         let id = net.submit(1, buy(), Options::default());
         net.run(gone_after);

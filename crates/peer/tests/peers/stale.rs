@@ -52,7 +52,7 @@ fn is_early(net: &mut Net, action: Action, options: Options) -> bool {
 /// Sends enough stale claims that the paying group follows [`BASE`], and then the broker.
 fn warm(net: &mut Net) -> ActionId {
     let dead = dead_offer(net);
-    (0..5).for_each(|_| _ = net.submit(2, take(dead), Options::default()));
+    (2..7).for_each(|trader| _ = send(net, trader, take(dead), Options::default()));
     net.run(300);
     assert!(is_early(net, take(dead), Options::default()));
     net.run(300);
@@ -120,6 +120,19 @@ fn a_client_that_holds_the_proof_sends_nothing() {
     assert_eq!(counter(&net, BROKER, "stale_refused"), refused);
     let ordered = Options { always_order: true, ..Options::default() };
     assert!(matches!(outcome(&mut net, take(dead), ordered), Outcome::Answered(_)));
+}
+
+#[test]
+fn a_client_whose_sealed_claims_prove_stale_soon_refuses_them_itself() {
+    let mut net = network();
+    let dead = [(); 4].map(|()| dead_offer(&mut net));
+    for offer in &dead[..3] {
+        outcome(&mut net, take(*offer), Options::default());
+    }
+    net.run(1_500);
+    let before = counter(&net, BROKER, "brokered");
+    assert!(matches!(outcome(&mut net, take(dead[3]), Options::default()), Outcome::OfferGone(_)));
+    assert_eq!(counter(&net, BROKER, "brokered"), before);
 }
 
 #[test]

@@ -38,11 +38,16 @@ pub struct Plan {
     pub instant_fills: Option<u64>,
     /// If asked for: for each asset, the traders who could end up holding some.
     pub holders: Option<Vec<IdSet>>,
+    /// The traders who send as often as a market maker, and so mark their gtc orders as quotes.
+    pub makers: IdSet,
     /// The positions in `actions` of this host's offers.
     own_offers: HashMap<u64, u32>,
     /// Other hosts' offers that `actions` claim.
     foreign_offers: HashMap<u64, NamedOffer>,
 }
+
+/// Actions a second that make a key a market maker's.
+const MAKER_RATE: u64 = 20;
 
 /// The network of a trace, if a replay can run it.
 pub fn setup(source: &Source) -> anyhow::Result<Setup> {
@@ -108,6 +113,7 @@ impl Plan {
             plan.drop_foreign_cancels();
         }
         plan.find_foreign_offers(source)?;
+        plan.makers = plan.find_makers();
         plan.holders = holders.map(Holders::finish);
         Ok(plan)
     }
@@ -128,6 +134,21 @@ impl Plan {
         }
     }
 
+    /// Goes by the rate over the whole trace after its warm-up, and over a second at least.
+    fn find_makers(&self) -> IdSet {
+        let measured = self.actions.iter().filter(|line| line.at_us > self.warm_us);
+        let mut counts = HashMap::<u32, u64>::default();
+        measured
+            .filter_map(|line| self.signer(line))
+            .for_each(|it| *counts.entry(it).or_default() += 1);
+        let least = (MAKER_RATE * (self.end_us - self.warm_us)).div_ceil(1_000_000).max(MAKER_RATE);
+        let mut makers = IdSet::default();
+        for (trader, _) in counts.into_iter().filter(|(_, count)| *count >= least) {
+            makers.insert(trader.into());
+        }
+        makers
+    }
+
     fn empty(setup: Setup, machine_of: Vec<usize>) -> Plan {
         Plan {
             setup,
@@ -139,6 +160,7 @@ impl Plan {
             fingerprint: 0,
             instant_fills: None,
             holders: None,
+            makers: IdSet::default(),
             own_offers: HashMap::default(),
             foreign_offers: HashMap::default(),
         }

@@ -49,7 +49,12 @@ impl Translator<'_> {
         let trader = self.plan.signer(line)?;
         let broker = Some(PeerId(self.plan.setup.broker_of(trader) as u16));
         let admit_by = Some(self.admit_by(line.at_us));
-        Some((trader, action, Options { broker, group, number, admit_by, ..Options::default() }))
+        let quote = self.plan.makers.contains(trader.into());
+        Some((
+            trader,
+            action,
+            Options { broker, group, number, admit_by, quote, ..Options::default() },
+        ))
     }
 
     /// The client's usual horizon, rounded up so that actions due together can share a signature.

@@ -48,7 +48,7 @@ class Connection:
                 "harbourline needs no apiKey or walletAddress, and this one is not its account's"
             )
         self._client.configure(settings.brokers, settings.timeout, settings.route)
-        self._client.seal = settings.seal
+        self._client.seal, self._client.quotes = settings.seal, settings.quotes
         self.settings = settings
 
     def _load_markets(self) -> None:

@@ -12,7 +12,7 @@ from ..results import BrokerFee
 from ..transport import Route
 from ..wire import struct
 
-_OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "slippage"}
+_OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "quotes", "slippage"}
 # CCXT's own entries, and two that hold here whatever their value: no clock or nonce of ours counts.
 _BESIDE = {
     *("networksById", "cachedCurrencies", "limitsLoaded"),
@@ -54,6 +54,7 @@ class Settings:
     timeout: float
     route: Route
     seal: bool
+    quotes: bool
     fee: BrokerFee | None
     assets: list[str] | None
     slippage: Any
@@ -83,6 +84,7 @@ def read(exchange: Any, own_session: object) -> Settings:
         exchange.timeout / 1000,
         _route(exchange),
         bool(options.get("seal")),
+        bool(options.get("quotes")),
         fee,
         options.get("assets"),
         options.get("slippage"),
