@@ -30,6 +30,11 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 113 [Figures of the first release](113-figures-of-the-first-release.md)
 - 123 [The moment of failure, after the sound path got quicker](123-the-moment-of-failure.md)
 - 147 [Overload: a limit on the wait is not enough](147-overload.md)
+- 114 [Figures of `b46d470`, on one large machine](114-figures-of-format-2.md)
+- 192 [The account, on slow machines](192-the-account-on-slow-machines.md)
+- 193 [Small gains, each by itself](193-small-gains-each-by-itself.md)
+- 210 [Cycles outside the ledger and the signatures](210-outside-the-ledger.md)
+- 215 [Overload: limit the work under way, and stop feeding it](215-one-overload-rule.md)
 
 ## Load and measurement
 
@@ -54,6 +59,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 121 [Rules with versions](121-rules-with-versions.md)
 - 122 [Signing the header with the vote](122-signing-with-the-vote.md)
 - 135 [Sealed orders](135-sealed-orders.md)
+- 190 [Splitting the replica](190-splitting-the-replica.md)
+- 191 [Empty rounds and the second thread](191-empty-rounds-and-the-second-thread.md)
 
 ## Fills and the ledger
 
@@ -83,6 +90,15 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 132 [A race's losers need not wait](132-losers-need-not-wait.md)
 - 136 [A delay for cancels](136-a-delay-for-cancels.md)
 - 145 [Every group on the panel](145-every-group-on-the-panel.md)
+- 150 [Freezing the old rules](150-freezing-the-old-rules.md)
+- 151 [One state for each action, and one list of what waits](151-one-state-and-one-list.md)
+- 152 [Counting the ledger's instructions](152-counting-the-ledgers-instructions.md)
+- 155 [Stops go by heights, and by no clock](155-stops-by-height.md)
+- 156 [Countersigning is removed](156-countersigning-removed.md)
+- 157 [A stale claim under seal](157-stale-claims-under-seal.md)
+- 162 [Records that pass](162-records-that-pass.md)
+- 163 [Dust](163-dust.md)
+- 164 [Own offers in a match, and a maker's view of a sweep](164-own-offers-and-whole-sweeps.md)
 
 ## The process and its disk
 
@@ -97,12 +113,17 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 107 [Slow and full disks](107-slow-and-full-disks.md)
 - 108 [Coming back](108-coming-back.md)
 - 148 [A program with no liar, and one TLS provider](148-a-program-with-no-liar.md)
+- 185 [Packing the log](185-packing-the-log.md)
+- 186 [A mark for the log](186-a-mark-for-the-log.md)
+- 187 [A status that tries the network](187-a-status-that-tries.md)
 
 ## Members
 
 - 100 [What retired keys can sign](100-what-retired-keys-can-sign.md)
 - 101 [Approvals that can be withdrawn](101-approvals-that-can-be-withdrawn.md)
 - 102 [Refusing an old program](102-refusing-an-old-program.md)
+- 180 [Files that outlast their signers](180-files-that-outlast-their-signers.md)
+- 181 [A client that hears one group](181-a-client-that-hears-one-group.md)
 
 ## Clients
 
@@ -121,6 +142,16 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 94 [A FIX gateway that can be killed](94-a-fix-gateway-that-can-be-killed.md)
 - 146 [Telling a trader that its group is cut off](146-telling-a-cut-off-trader.md)
 - 165 [Private accounts that cost an order nothing](165-private-accounts.md)
+- 160 [Following an order past an overload](160-following-an-order-past-an-overload.md)
+- 161 [Client ids that last](161-client-ids-that-last.md)
+- 170 [An engine for the FIX session](170-an-engine-for-the-fix-session.md)
+- 171 [FIX requests in turn](171-fix-requests-in-turn.md)
+- 172 [A stream through the spare](172-a-stream-through-the-spare.md)
+- 175 [A size that can be written back](175-a-size-that-can-be-written-back.md)
+- 176 [One time for a trade](176-one-time-for-a-trade.md)
+- 177 [CCXT's settings at each call](177-settings-at-each-call.md)
+- 178 [A forgery taken for pruning](178-a-forgery-taken-for-pruning.md)
+- 179 [A cause within ten seconds, in Python](179-a-cause-within-ten-seconds.md)
 
 ## Checking
 
@@ -131,6 +162,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 54 [Fuzzing behind the signatures](54-fuzzing-behind-the-signatures.md)
 - 55 [Fair shares](55-fair-shares.md)
 - 56 [Stale claims and stale views](56-stale-claims-and-stale-views.md)
+- 182 [A test that tells lies](182-a-test-that-tells-lies.md)
 
 ## The API
 
@@ -140,6 +172,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 63 [The slowest call](63-the-slowest-call.md)
 - 86 [Totals for a huge order](86-totals-for-a-huge-order.md)
 - 87 [The front door](87-the-front-door.md)
+- 183 [A page that can be reloaded](183-a-page-that-can-be-reloaded.md)
 
 ## From outside
 

@@ -150,3 +150,5 @@ The first run of each was on a starved machine. On six saturated cores the trial
 
 `pacing.patch` applies to `b95d4dd`. It holds the ideas for pacing that lost ([112](../112-pacing-is-a-flat-trade.md)), behind the
 environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
+
+`check-after-proposing.patch` applies to `bcfdb69`. It lost ([193](../193-small-gains-each-by-itself.md)).
