@@ -38,5 +38,6 @@ So their share of a commit fell from 2,048 offers to 1,792.
 Nothing is salted. An order's id is a hash of its account and a number, so whoever knows the account and guesses the number can confirm it. Counterparties see each
 other's accounts, because the fill's terms are what both groups sign. Hiding those needs one-time accounts, and so a second index in the ledger.
 
-The simulator now draws private networks, and seed 7001009 fails. Its group has forgotten an order, whose key has no grant. The client searches the owner's history, is refused, and asks for ever,
-so a caller hears only of a timeout. Ending as `forgotten` passes the seed, but says that nothing filled, which a revoked key cannot know. It needs an outcome of its own.
+When the simulator first drew private networks, seed 7001009 failed. Its group had forgotten an order, whose key had no grant. The client searched the owner's history, was refused, and asked for ever,
+so a caller heard only of a timeout. Ending as `forgotten` passes the seed, but says that nothing filled, which a revoked key cannot know. And a refusal is only brokers' word, so it cannot be an outcome.
+It is now a named delay, `private`, as pruned history is. The simulator accepts that only for an action that a key other than the owner's signed.

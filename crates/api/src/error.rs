@@ -131,6 +131,7 @@ impl From<harbourline_client::Error> for Error {
             Unresolved(_) => Code::Timeout.because(error),
             Delayed { delay: Delay::NoBroker, .. } => Code::Unavailable.because(error),
             Delayed { delay: Delay::Pruned, .. } => Code::NotFound.because(error),
+            Delayed { delay: Delay::Private, .. } => Code::Private.because(error),
             Delayed { delay: Delay::InDoubt, .. } => Code::InDoubt.because(error),
             Delayed { .. } | GroupUnreachable { .. } => Code::GroupUnreachable.because(error),
             Forgotten(_) => Code::Forgotten.because(error),

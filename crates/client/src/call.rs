@@ -217,6 +217,8 @@ pub enum Delay {
     Unproven,
     /// Certified: it has been answered. Brokers say that history no longer keeps the answer.
     Pruned,
+    /// Only the owner's history has its answer. Brokers say that the key which asks may not read that.
+    Private,
 }
 
 /// Why brokers did not serve a read, a match or a fetch.

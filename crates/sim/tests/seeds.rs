@@ -49,6 +49,12 @@ fn a_stop_is_judged_by_its_commit_and_by_the_copy_of_an_order_that_ran() {
     }
 }
 
+/// The ledger forgets an order that a key with no grant signed, and history is private.
+#[test]
+fn a_key_that_may_not_search_history_is_told_so() {
+    simulate(7_001_009, &[], false).unwrap();
+}
+
 #[test]
 fn one_seed_gives_one_run() {
     for seed in 1_000..1_040 {

@@ -259,6 +259,7 @@ pub fn unanswered(error: &Error) -> Report {
         Error::NeverRan { id, .. } => ("never_ran", Some(id), false),
         Error::Forgotten(id) => ("forgotten", Some(id), false),
         Error::Delayed { id, delay: Delay::Pruned } => ("pruned", Some(id), true),
+        Error::Delayed { id, delay: Delay::Private } => ("private", Some(id), true),
         Error::Conflict(id) => ("conflict", Some(id), false),
         Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
         Error::Unresolved(id) => ("unresolved", Some(id), true),

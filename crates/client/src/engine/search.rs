@@ -1,7 +1,7 @@
 //! Looks in an owner's history for the answers to actions that the ledger has forgotten.
 
 use super::Core;
-use super::jobs::{Purpose, Work};
+use super::jobs::{Job, Purpose, Work};
 use super::resolve::Pending;
 use crate::{ACCOUNT_PAGE, Access, Outcome, Reply, Ticket};
 use harbourline_types::{Account, ActionId, Fetch, GroupId, Height, Query, Reading, Select};
@@ -21,6 +21,17 @@ impl Core {
     pub(super) fn search_for(&mut self, owner: Account, id: ActionId) {
         self.searches.entry((owner, id.group)).or_default().next.push(id);
         self.start_search((owner, id.group));
+    }
+
+    /// Whether `job` is a step of the search that `id` waits for.
+    pub(super) fn searches_for(&self, job: &Job, id: ActionId) -> bool {
+        let (Work::Read(_, Purpose::Search(owner)) | Work::Fetch(_, Purpose::Search(owner))) =
+            &job.work
+        else {
+            return false;
+        };
+        let search = self.searches.get(&(*owner, job.group));
+        search.is_some_and(|search| search.sought.contains(&id) || search.next.contains(&id))
     }
 
     fn start_search(&mut self, key: (Account, GroupId)) {

@@ -26,6 +26,10 @@ pub(super) fn describe(id: ActionId, delay: Delay) -> String {
         Delay::Pruned => {
             format!("{id} has been answered, but history no longer keeps that; ask for its fate")
         }
+        Delay::Private => format!(
+            "only the owner's history can say what became of {id}, and this key may not read it; \
+             ask for its fate with the owner's key or a granted one, and do not sign anew"
+        ),
         Delay::Unproven => {
             format!(
                 "{id} has run, but a group with part of its proof is out of reach; do not sign anew"

@@ -139,7 +139,8 @@ pub(super) fn is_sound(world: &World, groups: &[GroupId]) -> bool {
 }
 
 fn unanswered(world: &World) -> Option<String> {
-    let mut waiting = world.sent.iter().filter(|sent| sent.ended.is_none());
+    let mut waiting =
+        world.sent.iter().filter(|sent| sent.ended.is_none() && !world.is_barred(sent));
     let sent =
         waiting.find(|sent| is_sound(world, &groups_of(world, &sent.act.action, sent.id.group)))?;
     Some(format!("{} has no answer", sent.id))

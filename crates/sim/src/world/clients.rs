@@ -7,7 +7,8 @@ use crate::{
 };
 use anyhow::Result;
 use harbourline_client::{
-    Config, Core, Event, Options, Outcome, Output, Reader, Reply, SubmitError, Ticket, Trader,
+    Config, Core, Delay, Event, Options, Outcome, Output, Reader, Reply, SubmitError, Ticket,
+    Trader,
 };
 use harbourline_types::{
     Action, ActionId, BrokerMessage, Genesis, GroupId, Micros, PeerId, Query, Reading, Request,
@@ -76,6 +77,13 @@ impl World<'_> {
     pub fn read(&mut self, group: GroupId, query: Query) -> Result<Ticket> {
         let (core, now) = self.client(0);
         Ok(core.read(now, group, query, Options::default())?)
+    }
+
+    /// Whether a key other than the owner's signed it, and has been told that it may not read the answer.
+    pub fn is_barred(&self, sent: &Sent) -> bool {
+        let now = self.clock(0, self.client_clock_error(sent.act.client));
+        sent.act.signer.is_some()
+            && self.clients[sent.act.client].core.delay(now, sent.id) == Some(Delay::Private)
     }
 
     /// Drops the record of the oldest actions, as far as they have ended.
