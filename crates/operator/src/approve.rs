@@ -2,7 +2,7 @@
 
 use crate::descriptor::Descriptor;
 use crate::network::Network;
-use crate::{check, files, remote};
+use crate::{check, files, remote, witnesses};
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_link::keyfile;
@@ -53,6 +53,7 @@ pub fn approve(Args { descriptor, target }: Args) -> Result<String> {
     let is_seated = |own: &OwnPeer| *own.network.member(seat) == member;
     if !is_seated(&own) {
         own.check_candidate(seat, &member)?;
+        witnesses::await_them(&own.network, group, TIMEOUT)?;
         let absence = own.probe(seat, &member).err();
         own.consent(seat.seat(), Some(&member), absence.is_none())?;
         let approvals = |own: &OwnPeer| own.candidate(seat.seat()).map(|c| c.approved_by.len());

@@ -11,6 +11,7 @@ mod network;
 mod remote;
 mod spec;
 mod status;
+mod witnesses;
 
 use anyhow::Result;
 use clap::Subcommand;

@@ -287,4 +287,20 @@ fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
     network.stop("BTC-1", "KILL");
     network.trade("after");
     network.ok("verify before --offline");
+    a_second_handover_waits_for_the_other_group(&mut network);
+}
+
+/// Handovers that no other group has heard of would leave the retired keys a quorum in a newcomer's eyes.
+fn a_second_handover_waits_for_the_other_group(network: &mut Network) {
+    let others = network.running_in("EUR");
+    others.iter().for_each(|name| _ = network.stop(name, "KILL"));
+    let next = network.successor("BTC-1", 12);
+    network.start(&next, "true");
+    let refusal = network.approve("BTC-1", "BTC-0").unwrap_err();
+    assert!(refusal.contains("know your group's last handover"), "{refusal}");
+    let standing = network.ok("member approvals --config BTC-0/node.toml");
+    assert_eq!(standing.trim(), "No approvals stand.");
+    others.iter().for_each(|name| network.start(name, "true"));
+    ["BTC-0", "BTC-2", "BTC-3"].iter().for_each(|by| drop(network.approve("BTC-1", by).unwrap()));
+    assert_eq!(network.await_ready([4, 4])[0]["epoch"], 2);
 }
