@@ -124,6 +124,8 @@ pub enum Event {
         offers: Vec<Id>,
         claims: Vec<Id>,
     },
+    /// Two takes of one whole offer were sent at once, each by a route through this seat of the paying group.
+    DeadHeat([(u16, Id); 2]),
     /// No member of this group was running, and each then started on a disk that held a checkpoint.
     Restored {
         group: u16,

@@ -5,7 +5,7 @@ use super::view::{Act, View};
 use super::{Tally, claims, require};
 use crate::log::Event;
 use crate::wire::{Claim, FillId, Id, Reason, Record};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One contest's claims.
 pub struct Contest<'a> {
@@ -63,6 +63,32 @@ pub fn one_wins(view: &View, tally: &mut Tally) {
             contest.is_won() || !told_gone && (in_debt || !calm),
             "no claim on {:?} filled, from {from} to {to}: {refusals:?}",
             contest.offers
+        );
+    }
+}
+
+/// In calm times each seat wins 45 to 55% of its dead heats with another, or is within four standard
+/// deviations of half while they are too few to tell that (J4).
+pub fn heats_are_even(view: &View, tally: &mut Tally) {
+    let (troubles, mut wins) = (Troubles::of(view), BTreeMap::<_, [u64; 2]>::new());
+    for event in view.events {
+        let Event::DeadHeat(mut heat) = *event else { continue };
+        heat.sort();
+        let claims = heat.iter().filter_map(|(_, id)| Some((*id, view.acts.get(id)?))).collect();
+        let contest = Contest { offers: &[], claims };
+        let (from, to) = contest.span();
+        let winner = contest.claims.iter().position(|(_, act)| act.filled() > 0);
+        if let Some(winner) = winner.filter(|_| troubles.is_calm(from, to)) {
+            wins.entry(heat.map(|(seat, _)| seat)).or_default()[winner] += 1;
+        }
+    }
+    for ([one, other], [won, lost]) in wins {
+        let heats = won + lost;
+        tally.checked += heats - 1;
+        require!(
+            tally,
+            won.abs_diff(lost) <= (heats / 10).max(4 * heats.isqrt()),
+            "seat {one} won {won} of {heats} dead heats with seat {other}"
         );
     }
 }

@@ -66,7 +66,7 @@ enum Arises {
 }
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check, Arises); 45] = [
+const CHECKS: [(&str, Check, Arises); 46] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -96,6 +96,7 @@ const CHECKS: [(&str, Check, Arises); 45] = [
     ("queues end", timers::queues_end, Sometimes),
     ("best offer first", priority::best_first, Alone),
     ("one rival wins", contests::one_wins, Always),
+    ("dead heats are even", contests::heats_are_even, Sometimes),
     ("sweeps are retried", timers::sweeps_retried, Sometimes),
     ("groups are in reach", calm::within_reach, Sometimes),
     ("no deadlock", contests::no_deadlock, Always),

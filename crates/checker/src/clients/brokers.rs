@@ -71,7 +71,17 @@ impl<'a> Brokers<'a> {
 
     /// One call, and the JSON around its evidence.
     pub fn call(&self, path: &str, body: Option<&str>, patience_s: u64) -> (Call, Value) {
-        let (broker, sent_us) = (rand::random_range(0..self.urls.len()), now_us());
+        self.call_at(rand::random_range(0..self.urls.len()), path, body, patience_s)
+    }
+
+    fn call_at(
+        &self,
+        broker: usize,
+        path: &str,
+        body: Option<&str>,
+        patience_s: u64,
+    ) -> (Call, Value) {
+        let sent_us = now_us();
         let text = self.http.text(&format!("{}{path}", self.urls[broker]), body, patience_s);
         let back_us = now_us();
         let (reply, json) = match text.and_then(|text| Ok(serde_json::from_str::<Value>(&text)?)) {
@@ -156,6 +166,17 @@ impl<'a> Brokers<'a> {
     /// Half of all posts allow an early refusal, which is no answer either.
     pub fn post(&self, signed: &Signed) -> Option<Record> {
         self.post_as(signed, rand::random())
+    }
+
+    /// Posts through this broker first.
+    pub fn post_at(&self, broker: usize, signed: &Signed) {
+        let path = "/v1/requests?wait_ms=2500&early=false";
+        let (call, _) = self.call_at(broker, path, Some(&signed.body), 3);
+        let is_answered = call.records().iter().any(|it| it.record.answers() == Some(signed.id));
+        self.log.write(&Event::Posted { id: signed.id, early: false, call });
+        if !is_answered {
+            self.post_until_answered(signed, false);
+        }
     }
 
     /// Posts, and allows an early refusal or not. Meanwhile copies may go to other brokers.

@@ -1,9 +1,10 @@
 //! Claims that only have each other to fear: a lone sweep, rival sweeps, or takers who race.
 
 use super::scene::{OUT_OF_REACH, Offer, Scene, order};
+use super::together;
 use crate::log::Event;
 use crate::wire::{Action, Tif};
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 
 const RACERS: usize = 12;
 /// Tries at finding a group for each offer. With too few groups, the contest is left out.
@@ -46,6 +47,30 @@ impl Scene<'_> {
         for (offer, trader) in offers.iter().zip(others) {
             self.act(trader, offer.take(offer.limit.lots));
         }
+    }
+
+    /// Two takes of one offer reach two seats at once. Groups a and b are joined by seat (a + b) mod 3,
+    /// so that seat of another group is a broker one hop away.
+    pub fn dead_heat(mut self) {
+        let (maker, limit) = (self.trader(), self.limit(OUT_OF_REACH));
+        let Some(offer) = self.place(maker, order(limit, Tif::Gtc)) else { return };
+        let payer = self.payer(offer.against(1));
+        let others = (0..self.brokers.genesis().assets.len() as u16).filter(|it| *it != payer);
+        let mut routes: Vec<_> = others.map(|group| (group, (group + payer) % 3)).collect();
+        routes.shuffle(&mut self.rng);
+        let second = routes.iter().find(|(_, seat)| *seat != routes[0].1);
+        let takers = self.cast.traders.iter().filter(|it| it.key != maker.key);
+        let takes = routes.first().into_iter().chain(second).zip(takers);
+        let takes: Vec<_> = takes
+            .map(|(route, taker)| (*route, self.sign(taker, offer.take(limit.lots))))
+            .collect();
+        if let [one, other] = &takes[..] {
+            let heat = [one, other].map(|((_, seat), take)| (*seat, take.id));
+            self.brokers.log.write(&Event::DeadHeat(heat));
+        }
+        together(&takes, 2, |((group, seat), take)| {
+            self.brokers.post_at(usize::from(4 * group + seat), take);
+        });
     }
 }
 

@@ -69,6 +69,13 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
         let besieger = scene();
         threads.spawn(move || besieger.besiege(until_ms));
         threads.spawn(move || play_steady_scenes(steady, until_ms));
+        let mut heat = scenes(u64::MAX - 3);
+        threads.spawn(move || {
+            while now_ms() < until_ms {
+                heat().dead_heat();
+                sleep(BEAT / 3);
+            }
+        });
         threads.spawn(move || play_hasty_scenes(cast, scenes(u64::MAX - 2), until_ms));
         for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
             threads.spawn(move || nibbler.nibble(until_ms));

@@ -29,6 +29,14 @@ fn a_contest_without_a_winner_is_caught_unless_a_fault_explains_it() {
 }
 
 #[test]
+fn a_seat_that_wins_every_dead_heat_is_caught() {
+    let mut forgery = Forgery::calm();
+    let heat = forgery.0.iter().find(|event| matches!(event, Event::DeadHeat(_))).unwrap().clone();
+    forgery.0.extend(vec![heat; 500]);
+    assert!(forgery.breaks("dead heats are even"));
+}
+
+#[test]
 fn sweeps_that_wait_for_each_other_are_caught() {
     let (held, refused) = (Claim::Reserved(1), Claim::Refused(Reason::Contended));
     // Each offer's claims, as a sweep, its result and the time.
