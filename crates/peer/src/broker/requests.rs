@@ -126,7 +126,10 @@ impl Requests {
             return None;
         }
         let entry = entry.remove();
-        if entry.attempts > 1 && by == entry.first_route {
+        // A member that has dropped a seal can still pass on the answer to its second copy.
+        let is_taker = is_taker(&entry.outgoing.0);
+        let may_have_dropped = is_taker && entry.attempts > 1 && by == entry.first_route;
+        if entry.attempts > 1 && by == entry.first_route && !is_taker {
             table.take_back(id.group, by);
         }
         let copies = &mut self.copies[id.group.index()];
@@ -136,7 +139,7 @@ impl Requests {
             None => {}
         }
         let sent = if by == entry.first_route { entry.first_sent } else { entry.sent };
-        if is_taker(&entry.outgoing.0) {
+        if is_taker && !may_have_dropped {
             let served = &mut self.takers_served[id.group.index()][by.index()];
             *served = sent.max(*served);
         }
