@@ -2,6 +2,7 @@
 
 use crate::descriptor::Descriptor;
 use anyhow::{Context, Result, anyhow, ensure};
+use harbourline_types::genesis::MAX_CANCEL_DELAY_MS;
 use harbourline_types::{
     Account, Asset, Digest, Genesis, GenesisFile, Market, Member, SEATS, Timings, codec,
 };
@@ -17,6 +18,9 @@ pub struct Spec {
     name: String,
     #[serde(default)]
     test_network: bool,
+    /// The longest between any two peers. A market's delay for cancels follows from it.
+    #[serde(default)]
+    round_trip_ms: u64,
     #[serde(rename = "asset")]
     assets: Vec<AssetSpec>,
     #[serde(rename = "market", default)]
@@ -42,11 +46,15 @@ struct MarketSpec {
     quote: String,
     size_step: String,
     price_step: String,
-    #[serde(default)]
-    cancel_delay_ms: u64,
+    cancel_delay_ms: Option<u64>,
 }
 
 impl Spec {
+    /// Longer than a claim takes from its opening to the offer's group, even if a member holds that up (J7).
+    fn fitting_cancel_delay(&self) -> u64 {
+        (50 + self.round_trip_ms.saturating_mul(4).min(1_000)).min(MAX_CANCEL_DELAY_MS)
+    }
+
     /// The network with no balances yet. Seats go by key, so the descriptors' order is no matter.
     pub fn unfunded(&self, descriptors: &[Descriptor]) -> Result<Genesis> {
         let assets = self.assets.iter().map(|asset| asset.seated(descriptors));
@@ -67,8 +75,9 @@ impl Spec {
         for market in &self.markets {
             let name = || format!("market {}/{}", market.base, market.quote);
             let in_atoms = market.in_atoms(&assets).with_context(name)?;
-            if market.cancel_delay_ms > 0 {
-                file.cancel_delays.insert(in_atoms.name.clone(), market.cancel_delay_ms);
+            let delay = market.cancel_delay_ms.unwrap_or(self.fitting_cancel_delay());
+            if delay > 0 {
+                file.cancel_delays.insert(in_atoms.name.clone(), delay);
             }
             file.markets.push(in_atoms);
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The longest delay for cancels that a market may choose.
-const MAX_CANCEL_DELAY_MS: Millis = 1_000;
+pub const MAX_CANCEL_DELAY_MS: Millis = 1_000;
 
 /// What `genesis.json` says. Its hash is the network's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
