@@ -1,4 +1,4 @@
-# Overload: limit the work under way, and stop feeding it
+# Overload: limiting the work under way, and why it was taken out
 
 ## Problem
 
@@ -17,7 +17,7 @@ Seconds after the surge a quarter of takers were still refused. The counters sho
 One rule at the member: the work that is admitted and not yet executed, over the rate at which work has lately been finished. It replaces the standing queue, the throttle and its four-way controller.
 It binds only for a second after work was really late, since a quiet member's rate says nothing of what it could do.
 
-Each layer above adds copies only at a rate that answers pay for. [gossip.md](../docs/protocol/gossip.md#overload) and [routing.md](../docs/protocol/routing.md) have the rules.
+Each layer above adds copies only at a rate that answers pay for. The manual at `fae785b` has the rules.
 
 ## Trials
 
@@ -61,3 +61,20 @@ Those were chosen on the test's own seed. **On real peers the kept pair filled u
   Short commits cost more for each action. A higher `overload_after_ms` trades that back.
 - The first second of a sudden surge is still admitted, and some of its fills abort.
 - Streams' backup senders and brokers' hedges are unchanged, and a route that is closed by mistake still sends all its requests again. Nothing here was run on 40 machines.
+
+## Taken out
+
+All of that ran on one core, at three times its limit. We then ran it on 40 two-core machines at the peak, with 2% of the peers paused for 5 s. There the hubs are close to their limit, and a pause
+is a short overload. Each row is one seed, with `bcfdb69` before and `1c2a704` after. The later build also had thin link-time optimisation and about 7% more processor time.
+
+| Takers refused, of about 67,000 | Longest wait, s | p99 of those served during the pause, ms |
+|---|---|---|
+| 368, then 2,044 | 3.3, then 15.3 | 1,280, then 774 |
+| 0, then 4,634 | 5.4, then 15.3 | 992, then 1,276 |
+| 295, then 3,749 | 2.9, then 15.3 | 1,286, then 1,219 |
+
+It also refused 2 takers in a run with no fault. With `overload_after_ms` at 1,000 it refused 1,044 on the first seed, and the p99 was 3 s after the pause. Our reading is that the rule counts time in commits, which a failover
+stretches, and that brokers then hold each client to a low rate for 1.8 s. We did not separate the two. The rule's model tests had also been loosened to fit it.
+
+Trading through a failure comes before trading through a flood, so the member's rule (`2ef825d`), the brokers' (`3bb363d`, `ae8a671`), the client's (`94f9852`, `1c04e1b`) and their tests (`b90451d`) were reverted. The fix to the
+ledger's resending (`ae8abb4`) stays. **So a long overload can still hold a lock past 10 s.** The next try should be timed under a pause at the peak from its first day.

@@ -34,7 +34,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 192 [The account, on slow machines](192-the-account-on-slow-machines.md)
 - 193 [Small gains, each by itself](193-small-gains-each-by-itself.md)
 - 210 [Cycles outside the ledger and the signatures](210-outside-the-ledger.md)
-- 215 [Overload: limit the work under way, and stop feeding it](215-one-overload-rule.md)
+- 215 [Overload: limiting the work under way, and why it was taken out](215-one-overload-rule.md)
 
 ## Load and measurement
 
