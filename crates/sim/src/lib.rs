@@ -11,8 +11,6 @@ mod fairness;
 mod forger;
 mod plan;
 mod soak;
-#[cfg(test)]
-mod surge;
 mod world;
 
 pub use command::{Args, Seeds, run};

@@ -3,7 +3,7 @@
 use super::pace::{Budget, Effort, Patience};
 use crate::Ticket;
 use harbourline_types::{
-    Account, Action, ActionId, Fetch, GroupId, Match, Micros, Millis, PeerId, Read, Reason, Select,
+    Account, Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Select,
     SignedRequest, SignedSeal,
 };
 use hashbrown::{HashMap, HashSet};
@@ -86,11 +86,6 @@ impl Work {
             }
             _ => Effort::Plain,
         }
-    }
-
-    /// Whether it is a request of which no action can be admitted at the group's `time`.
-    pub fn is_past_admission(&self, time: Millis) -> bool {
-        matches!(self, Work::Request { open, .. } if open.iter().all(|id| time > id.admit_by))
     }
 
     fn question(&self) -> Option<ActionId> {

@@ -1,7 +1,7 @@
 //! When an answer is overdue, and how many second copies may be sent.
 
 use harbourline_types::Micros;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 pub const MS: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
@@ -94,18 +94,8 @@ const MOST_CREDIT: Micros = 32 * COPY;
 /// any later if the group has been silent since for the second length.
 const OVERTAKEN: Micros = 3 * SECOND;
 const SILENCE: Micros = SECOND;
-/// For this long after two brokers have agreed that a group is overloaded, one is believed.
-const OVERLOAD_LASTS: Micros = SECOND;
-/// Meanwhile a second is still asked this often.
-const DOUBT_GAP: Micros = 20 * MS;
 /// Copies of lost jobs that may be under way to one group.
 const RESCUES: usize = 2048;
-
-/// What may be under way to one group for requests that it has refused: their copies, and questions
-/// about their actions' fates. Each answer makes room for the next, so they use the time that the
-/// group has to spare. A question is in no hurry, and must queue in front of nobody.
-const SECOND_TRIES: usize = 512;
-const QUESTIONS: usize = 48;
 
 /// The second copies that may be sent toward one group: ten a second, and one for every ten
 /// prompt answers. So slowness that all brokers share soon draws only the ten a second.
@@ -122,14 +112,6 @@ pub struct Budget {
     pub overloaded_at: Option<Micros>,
     /// Overdue jobs that wait for credit, oldest first.
     pub queue: VecDeque<u64>,
-    /// Refused requests that must still run, such as cancels.
-    pub refused: VecDeque<u64>,
-    /// Those of which only the fate is left to learn, each with its number of actions.
-    pub lapsed: VecDeque<(u64, usize)>,
-    /// Those of either kind that are under way again, each with its cost.
-    trying: BTreeMap<u64, usize>,
-    /// When a second broker was last asked about a request that the first had refused.
-    doubted_at: Micros,
 }
 
 impl Default for Budget {
@@ -145,10 +127,6 @@ impl Default for Budget {
             rescuing,
             overloaded_at,
             queue,
-            refused: VecDeque::new(),
-            lapsed: VecDeque::new(),
-            trying: BTreeMap::new(),
-            doubted_at: 0,
         }
     }
 }
@@ -170,46 +148,16 @@ impl Budget {
 
     /// Whether job `number`, last sent at `sent`, may go again for free because it is lost. Each answer
     /// makes room for another, so the backlog of an outage drains as fast as the group can take it.
-    pub fn rescue(&mut self, number: u64, sent: Micros, now: Micros) -> bool {
+    pub fn rescue(&mut self, number: u64, sent: Micros) -> bool {
         let lead = if sent < self.back_at { 1 } else { OVERTAKEN };
-        let is_free = sent + lead <= self.heard_since
-            && !self.is_overloaded(now)
-            && self.rescuing.len() < RESCUES;
+        let is_free = sent + lead <= self.heard_since && self.rescuing.len() < RESCUES;
         self.rescuing.extend(is_free.then_some(number));
         is_free
-    }
-
-    /// Whether two brokers have lately said so.
-    pub fn is_overloaded(&self, now: Micros) -> bool {
-        self.overloaded_at.is_some_and(|at| now < at + OVERLOAD_LASTS)
-    }
-
-    /// Whether to take one broker's word that the group is overloaded. Asking a second about each
-    /// request would double the load that is too much, so only a few keep the two's word fresh.
-    pub fn believes_one(&mut self, now: Micros) -> bool {
-        let is_fresh = self.overloaded_at.is_some_and(|at| now < at + COPY);
-        if !is_fresh && now >= self.doubted_at + DOUBT_GAP {
-            self.doubted_at = now;
-            return false;
-        }
-        self.is_overloaded(now)
-    }
-
-    /// The next refused request that may go again. Fates are asked one by one while the overload lasts.
-    pub fn try_again(&mut self, now: Micros) -> Option<u64> {
-        let room = if self.is_overloaded(now) { 1 } else { QUESTIONS };
-        let (number, cost) = match self.refused.pop_front_if(|_| self.trying.len() < SECOND_TRIES) {
-            Some(number) => (number, 1),
-            None => self.lapsed.pop_front_if(|_| self.trying.values().sum::<usize>() < room)?,
-        };
-        self.trying.insert(number, cost);
-        Some(number)
     }
 
     /// Job `number` has ended, or is overdue again.
     pub fn release(&mut self, number: u64) {
         self.rescuing.remove(&number);
-        self.trying.remove(&number);
     }
 
     pub fn spend(&mut self, now: Micros) -> bool {

@@ -18,6 +18,8 @@ const FREE_COPIES: u32 = 2;
 const REMEMBERED_ATTEMPTS: usize = 8;
 /// Brokers that must give an excuse before it is passed on to the caller.
 const AGREE_ON_REJECTION: usize = 2;
+/// For this long after they have agreed that a group is overloaded, one is believed.
+const OVERLOAD_LASTS: Micros = SECOND;
 const AGREE_ON_NO_HISTORY: usize = 3;
 
 impl Core {
@@ -116,7 +118,9 @@ impl Core {
         let job = &self.jobs.table[&number];
         let (group, time) = (job.group, self.group_time(self.now, job.group));
         let message = match &job.work {
-            Work::Request { open, .. } if job.sends > 0 && job.work.is_past_admission(time) => {
+            Work::Request { open, .. }
+                if job.sends > 0 && open.iter().all(|id| time > id.admit_by) =>
+            {
                 let open = open.clone();
                 let fate = |id| Read { id: self.question_id(group, None), query: Query::Fate(id) };
                 return open.into_iter().map(fate).map(ClientMessage::Read).collect();
@@ -216,13 +220,6 @@ impl Core {
         job.wait = Wait::Credit;
         let budget = self.jobs.budgets.entry(job.group).or_default();
         budget.release(number);
-        let time = self.clocks[job.group.index()].time(self.now);
-        if let (Some(_), Work::Request { open, .. }) = (job.turned_away, &job.work) {
-            return match job.work.is_past_admission(time) {
-                true => budget.lapsed.push_back((number, open.len())),
-                false => budget.refused.push_back(number),
-            };
-        }
         if budget.queue.is_empty() {
             budget.settle();
         }
@@ -230,23 +227,14 @@ impl Core {
     }
 
     fn spend_budgets(&mut self) {
-        let (jobs, now) = (&mut self.jobs, self.now.monotonic);
+        let jobs = &mut self.jobs;
         for budget in jobs.budgets.values_mut() {
-            while let Some(number) = budget.try_again(now) {
-                match jobs.table.get_mut(&number).filter(|job| job.wait == Wait::Credit) {
-                    Some(job) => {
-                        job.wait = Wait::Broker;
-                        jobs.unplaced.push_back(number);
-                    }
-                    None => budget.release(number),
-                }
-            }
             while let Some(&number) = budget.queue.front() {
                 if let Some(job) =
                     jobs.table.get_mut(&number).filter(|job| job.wait == Wait::Credit)
                 {
                     let sent = job.attempts.last().map_or(0, |last| last.at);
-                    if !budget.rescue(number, sent, now) && !budget.spend(now) {
+                    if !budget.rescue(number, sent) && !budget.spend(self.now.monotonic) {
                         break;
                     }
                     job.wait = Wait::Broker;
@@ -273,9 +261,6 @@ impl Core {
         let attempt = job.attempts.iter_mut().find(|a| a.peer == peer && a.excuse.is_none());
         let Some(attempt) = attempt else { return };
         attempt.excuse = Some(excuse);
-        if let Some(budget) = self.jobs.budgets.get_mut(&job.group).filter(|_| is_last) {
-            budget.release(number);
-        }
         let (is_young, tried) = (job.sends as usize <= AGREE_ON_NO_HISTORY, job.attempts.clone());
         let is_new = |other| tried.iter().all(|attempt| attempt.peer != other);
         let has_other = self.pool.iter().any(|(other, broker)| broker.is_ready() && is_new(other));
@@ -310,11 +295,11 @@ impl Core {
                     && undenied().any(|a| self.pool.get(a.peer).is_some_and(|b| b.is_sound()));
                 let overloads = excuses().filter(|excuse| excuse.is_overload()).count();
                 let is_agreed = agreed(AGREE_ON_REJECTION, overloads);
-                if is_under_way || overloads == 0 {
-                    return false;
-                }
-                if !is_agreed && !self.jobs.budgets.entry(job.group).or_default().believes_one(now)
-                {
+                // Asking a second broker about each would double the load that is too much.
+                let agreed_at = self.jobs.budgets.get(&job.group).and_then(|it| it.overloaded_at);
+                let is_known =
+                    overloads > 0 && agreed_at.is_some_and(|at| now < at + OVERLOAD_LASTS);
+                if is_under_way || !(is_agreed || is_known) {
                     return false;
                 }
                 let reason = excuses().rfind(|it| it.is_overload()).and_then(Excuse::reason);

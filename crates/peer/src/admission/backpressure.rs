@@ -1,146 +1,82 @@
 //! Keeps one sender from using up what all share.
 
-use super::quota::only_cancels;
 use crate::Map;
 use crate::outbox::Asker;
 use harbourline_flow::RateLimiter;
-use harbourline_types::{GroupId, Header, Height, Input, Micros, Millis, PeerId};
+use harbourline_types::{GroupId, Header, Height, Micros, Millis, PeerId};
 
-/// The rate is set anew this often, and a sender may use this much time's worth of it at once.
-const PERIOD: Micros = 200_000;
-/// It is cut once more than one request in this many is refused. Fewer cost the group little.
-const TOLERATED: u64 = 8;
-/// In actions a second. A client keeps this much, so that it learns when the group has room again.
-const LEAST_CLIENT_RATE: u64 = 20;
-/// A broker speaks for many clients, and keeps one part in this many of what a link may carry. So do
-/// a client's cancels, which are cut no further on a guess.
-const LEAST_BROKER_SHARE: u64 = 100;
-/// The limit ends once the next hop has refused nothing for this long. A slow member may refuse only
-/// once a second, and the network must be back to normal in two.
-const CALM: Micros = 1_800_000;
+/// Each sender is first held to one part in this many of what a link may carry, and at worst to
+/// one in the second.
+const FIRST_SHARE: u64 = 12;
+const LEAST_SHARE: u64 = 100;
+/// The rate halves at most this often. It doubles after each calm spell of the second length, but
+/// gains only a quarter if a sender is still pressing against it.
+const TIGHTEN_EVERY: Micros = 50_000;
+const LOOSEN_EVERY: Micros = 1_000_000;
 /// A stream sender sends no extract that is older than this beside its group's newest.
 const STREAM_AGE: Millis = 10_000;
 
-/// A member refuses each kind of input at another pressure, so each has its own rate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    Questions,
-    Orders,
-    Cancels,
-    /// All that a gateway passes on. It keeps no copies, so it cannot tell what was refused.
-    Relayed,
-}
-
-impl Lane {
-    /// The lane of a client's `input`.
-    pub fn of(input: &Input) -> Lane {
-        match input {
-            Input::Read(_) | Input::Match(_) => Lane::Questions,
-            _ if only_cancels(input) => Lane::Cancels,
-            _ => Lane::Orders,
-        }
-    }
-}
-
-/// Refusals come in runs, a turn of the member at a time. So a count is kept past its period, less
-/// a quarter for each.
-fn fade(count: &mut u64) {
-    *count = *count * 3 / 4;
-}
-
-#[derive(Default)]
-struct Sender {
-    bucket: RateLimiter,
-    /// The actions lately passed on, in hundredths.
-    used: u64,
-}
-
-#[derive(Default)]
 struct Throttle {
-    /// `None` until the next hop has refused too many.
-    rate: Option<u64>,
-    started: Micros,
-    /// The time that the counts cover.
-    span: Micros,
-    /// The requests that were lately passed on, and that the next hop refused, in hundredths.
-    passed: u64,
-    refused: u64,
-    /// When it last refused one.
-    refused_at: Micros,
-    senders: Map<Asker, Sender>,
+    rate: u64,
+    changed: Micros,
+    is_pressed: bool,
+    /// Cancels have a bucket of their own.
+    buckets: Map<(Asker, bool), RateLimiter>,
 }
 
-impl Throttle {
-    /// Sets the rate anew, if a period has ended.
-    fn adjust(&mut self, now: Micros, least_rate: u64) {
-        if now < self.started + PERIOD {
-            return;
-        }
-        self.span += now - std::mem::replace(&mut self.started, now);
-        self.rate = if self.refused * TOLERATED > self.passed && self.passed > 0 {
-            let heaviest = self.senders.values().map(|sender| sender.used).max().unwrap_or(0);
-            let percent = 100 * self.passed.saturating_sub(self.refused) / self.passed;
-            let taken = heaviest * percent * 100 / self.span;
-            Some((taken + taken / 32).max(least_rate))
-        } else {
-            self.rate.map(|rate| (rate + rate / 2).min(1_000_000))
-        };
-        [&mut self.span, &mut self.passed, &mut self.refused].into_iter().for_each(fade);
-        self.senders.values_mut().for_each(|sender| fade(&mut sender.used));
-        self.senders.retain(|_, sender| sender.used > 0 || sender.bucket.paid_off_at() > now);
-    }
-}
-
-/// A refusal costs least where the request enters, and a member sees only a gateway's traffic as a
-/// whole. So while a group turns inputs away, each peer on the way holds all its own senders to one
-/// rate toward it, at which few more are refused. That slows the heaviest and spares the rest.
+/// A member sees only a gateway's traffic as a whole, and a gateway a broker's. So while a group
+/// turns inputs away, each peer on the way holds all its own senders to one rate toward it. That
+/// slows the heaviest and spares the rest.
 pub struct Backpressure {
-    on: Map<(GroupId, Lane), Throttle>,
-    least_broker_rate: u64,
+    on: Map<GroupId, Throttle>,
+    first_rate: u64,
+    least_rate: u64,
 }
 
 impl Backpressure {
     /// `link_rate` is what one peer may send another, in actions a second.
     pub fn new(link_rate: u64) -> Backpressure {
-        let least_broker_rate = (link_rate.min(u32::MAX.into()) / LEAST_BROKER_SHARE).max(4);
-        Backpressure { on: Map::default(), least_broker_rate }
-    }
-
-    /// Notes that the next hop toward `group` has refused a request for its load.
-    pub fn refused(&mut self, now: Micros, group: GroupId, lane: Lane) {
-        let first = || Throttle { started: now, ..Throttle::default() };
-        let throttle = self.on.entry((group, lane)).or_insert_with(first);
-        (throttle.refused, throttle.refused_at) = (throttle.refused + 100, now);
-    }
-
-    /// Whether `from` may pass on `input`, of this `cost`, toward `group`.
-    pub fn allow(
-        &mut self,
-        now: Micros,
-        group: GroupId,
-        (from, input): (Asker, &Input),
-        cost: u64,
-    ) -> bool {
-        if self.on.is_empty() {
-            return true;
+        let rate = |share| u64::max(link_rate.min(u32::MAX.into()) / share, 4);
+        Backpressure {
+            on: Map::default(),
+            first_rate: rate(FIRST_SHARE),
+            least_rate: rate(LEAST_SHARE),
         }
-        let (lane, least_rate) = match from {
-            Asker::Client(_) if only_cancels(input) => (Lane::Cancels, self.least_broker_rate),
-            Asker::Client(_) => (Lane::of(input), LEAST_CLIENT_RATE),
-            Asker::Peer(_) => (Lane::Relayed, self.least_broker_rate),
+    }
+
+    /// Notes that the next hop toward `group` has had too much.
+    pub fn tighten(&mut self, now: Micros, group: GroupId) {
+        let first = || Throttle {
+            rate: self.first_rate,
+            changed: now,
+            is_pressed: false,
+            buckets: Map::default(),
         };
-        let Some(throttle) = self.on.get_mut(&(group, lane)) else { return true };
-        if now >= throttle.refused_at + CALM {
-            return self.on.remove(&(group, lane)).is_some();
+        let throttle = self.on.entry(group).or_insert_with(first);
+        if now >= throttle.changed + TIGHTEN_EVERY {
+            (throttle.rate, throttle.changed) = ((throttle.rate / 2).max(self.least_rate), now);
         }
-        throttle.adjust(now, least_rate);
-        let Sender { bucket, used } = throttle.senders.entry(from).or_default();
-        // A request that is larger than a period's worth still passes, and is paid off afterwards.
-        let allowed = bucket.paid_off_at() < now + PERIOD;
-        if allowed {
-            bucket.charge(now, throttle.rate.map_or(0, |rate| cost * 1_000_000 / rate));
-            (*used, throttle.passed) = (*used + 100 * cost, throttle.passed + 100);
+    }
+
+    /// Whether a sender may pass on `cost` more toward `group`.
+    pub fn allow(&mut self, now: Micros, group: GroupId, sender: (Asker, bool), cost: u64) -> bool {
+        let Some(throttle) = self.on.get_mut(&group) else { return true };
+        let calm_spells = (now - throttle.changed) / LOOSEN_EVERY;
+        if calm_spells > 0 {
+            let is_pressed = std::mem::take(&mut throttle.is_pressed) && calm_spells == 1;
+            let rate = if is_pressed {
+                throttle.rate * 5 / 4
+            } else {
+                throttle.rate << calm_spells.min(8)
+            };
+            (throttle.rate, throttle.changed) = (rate, now);
+            throttle.buckets.retain(|_, bucket| bucket.paid_off_at() > now);
         }
+        if throttle.rate > self.first_rate {
+            return self.on.remove(&group).is_some();
+        }
+        let allowed = throttle.buckets.entry(sender).or_default().take(now, cost, throttle.rate);
+        throttle.is_pressed |= !allowed;
         allowed
     }
 }

@@ -1,6 +1,6 @@
 //! What is let in: rates, signatures and floods.
 
-pub mod backpressure;
+mod backpressure;
 pub mod intake;
 mod passes;
 mod peer_score;

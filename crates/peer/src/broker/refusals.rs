@@ -2,7 +2,6 @@
 
 use super::Broker;
 use super::private::is_private;
-use crate::admission::backpressure::Lane;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
 use crate::outbox::Asker;
@@ -27,16 +26,11 @@ impl Broker {
         ids: &[ActionId],
     ) {
         let (now, Some(first)) = (cx.now.monotonic, ids.first()) else { return };
-        if matches!(reason, Reason::Overloaded | Reason::RateLimited)
-            && let Some(input) = self.requests.awaited(first)
-        {
-            shared.admission.backpressure.refused(now, first.group, Lane::of(input));
-        }
         // One member's word is not enough, since it may be behind or lying. But a member that
         // still answers other requests is believed when it says that it is overloaded.
         let tries = match reason {
             Reason::Overloaded if shared.routing.table.is_answering(now, first.group) => 1,
-            Reason::Overloaded => 1 + u8::from(self.requests.may_copy(now, first.group)),
+            Reason::Overloaded => 2,
             _ => ROUTES as u8,
         };
         let is_denial = matches!(reason, Reason::Private | Reason::BadPass)

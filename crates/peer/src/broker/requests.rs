@@ -6,18 +6,13 @@ use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::routing::table::RouteTable;
-use harbourline_flow::{Due, RateLimiter};
+use harbourline_flow::Due;
 use harbourline_types::{ActionId, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
 
 /// Requests of one group that are kept for sending again. Older ones are left to their clients.
 const MAX_OUTSTANDING: usize = 50_000;
-
-/// Copies a second that may go to a group on suspicion, which may only be slow.
-const COPY_RATE: u64 = 16;
-/// A slow group answers by all routes at about the same time. One that lags by this much has failed.
-const GRACE: Micros = 20_000;
 
 /// An input, and whether a fill may be waiting on it.
 pub type Outgoing = (Input, bool);
@@ -41,18 +36,6 @@ struct Outstanding {
     attempts: u8,
 }
 
-/// Silence does not tell a failed route from a slow group. So only a few of a silent route's inputs
-/// go again at once, and the rest wait to see which route answers.
-#[derive(Clone, Default)]
-struct Copies {
-    budget: RateLimiter,
-    held: Vec<ActionId>,
-    /// The route that the oldest of those took.
-    held_on: Option<Seat>,
-    /// When they go, now that another route has answered.
-    go_at: Option<Micros>,
-}
-
 pub struct Requests {
     /// By the id of the first action.
     outstanding: Map<ActionId, Outstanding>,
@@ -60,8 +43,6 @@ pub struct Requests {
     queues: Vec<VecDeque<ActionId>>,
     /// For each group and route, when the latest taker that it has answered was sent.
     takers_served: Vec<[Micros; SEATS]>,
-    /// By group.
-    copies: Vec<Copies>,
     due: Due,
 }
 
@@ -77,8 +58,7 @@ impl Requests {
     pub fn new(groups: usize) -> Requests {
         let queues = vec![VecDeque::new(); groups];
         let takers_served = vec![[0; SEATS]; groups];
-        let copies = vec![Copies::default(); groups];
-        Requests { outstanding: Map::default(), queues, takers_served, copies, due: Due::default() }
+        Requests { outstanding: Map::default(), queues, takers_served, due: Due::default() }
     }
 
     /// Notes that an input, whose first action is `id`, is on its way.
@@ -132,12 +112,6 @@ impl Requests {
         if entry.attempts > 1 && by == entry.first_route && !is_taker {
             table.take_back(id.group, by);
         }
-        let copies = &mut self.copies[id.group.index()];
-        match copies.held_on {
-            Some(seat) if seat == by => self.put_back(now, id.group),
-            Some(_) => self.due.by(*copies.go_at.get_or_insert(now + GRACE)),
-            None => {}
-        }
         let sent = if by == entry.first_route { entry.first_sent } else { entry.sent };
         if is_taker && !may_have_dropped {
             let served = &mut self.takers_served[id.group.index()][by.index()];
@@ -159,21 +133,6 @@ impl Requests {
         let entry = self.outstanding.get_mut(id)?;
         (entry.sent, entry.attempts) = (now, entry.attempts + 1);
         Some(entry.outgoing.clone())
-    }
-
-    /// Spends a copy of the budget for `group`, if one is left.
-    pub fn may_copy(&mut self, now: Micros, group: GroupId) -> bool {
-        self.copies[group.index()].budget.take(now, 1, COPY_RATE)
-    }
-
-    /// Gives the inputs that were held back their places again.
-    fn put_back(&mut self, now: Micros, group: GroupId) {
-        let Copies { held, held_on, go_at, .. } = &mut self.copies[group.index()];
-        if held_on.take().is_some() {
-            held.drain(..).rev().for_each(|id| self.queues[group.index()].push_front(id));
-            *go_at = None;
-            self.due.by(now);
-        }
     }
 
     /// The input whose first action is `id`, if it has had no answer.
@@ -205,14 +164,6 @@ impl Requests {
             return again;
         }
         for group in (0..self.queues.len() as u16).map(GroupId) {
-            match self.copies[group.index()] {
-                Copies { go_at: Some(at), .. } if at > now => self.due.by(at),
-                Copies { go_at: Some(_), .. } => {
-                    let held = self.take_held(group);
-                    again.extend(self.send_again(now, group, held));
-                }
-                _ => {}
-            }
             while let Some((front, by, sent)) = self.front(group) {
                 let deadline = routing.table.deadline(group, by, sent);
                 if deadline > now {
@@ -227,23 +178,10 @@ impl Requests {
                     self.outstanding.remove(&front);
                     continue;
                 }
-                let failures = routing.table.time_out(now, group, by);
-                if failures >= 2 {
+                if routing.table.time_out(now, group, by) >= 2 {
                     routing.health.ignore_warnings(now, group);
                 }
-                if failures >= ROUTES as u32 {
-                    // The trouble is the group's, so these are left to their clients.
-                    self.take_held(group).iter().for_each(|id| self.withdraw(id));
-                }
-                let mut lost = self.take_off(group, |seat| seat == by);
-                lost.sort_by_cached_key(|id| !self.outstanding[id].outgoing.1);
-                let paid = lost.iter().take_while(|_| self.may_copy(now, group)).count();
-                if paid < lost.len() {
-                    let copies = &mut self.copies[group.index()];
-                    copies.held.extend(lost.drain(paid..));
-                    copies.held_on.get_or_insert(by);
-                }
-                again.extend(self.send_again(now, group, lost));
+                again.extend(self.take_off(now, group, |seat| seat == by));
             }
         }
         again
@@ -265,39 +203,27 @@ impl Requests {
         health: &RouteHealth,
     ) -> Vec<Outgoing> {
         let closed = health.closed(now, group);
-        if self.copies[group.index()].held_on.is_some_and(|seat| closed[seat.index()]) {
-            self.put_back(now, group);
-        }
-        let lost = self.take_off(group, |seat| closed[seat.index()]);
-        self.send_again(now, group, lost)
+        self.take_off(now, group, |seat| closed[seat.index()])
     }
 
-    fn take_held(&mut self, group: GroupId) -> Vec<ActionId> {
-        let copies = &mut self.copies[group.index()];
-        (copies.held_on, copies.go_at) = (None, None);
-        std::mem::take(&mut copies.held)
-    }
-
-    /// Takes the inputs whose route has `failed` out of their queue.
-    fn take_off(&mut self, group: GroupId, failed: impl Fn(Seat) -> bool) -> Vec<ActionId> {
-        let mut lost = Vec::new();
-        self.queues[group.index()].retain(|id| {
-            let Some(entry) = self.outstanding.get(id) else { return false };
-            lost.extend(failed(entry.route).then_some(*id));
-            !failed(entry.route)
-        });
-        lost
-    }
-
-    /// Gives those of the inputs that may be sent again, and puts them at the back of their queue.
-    fn send_again(&mut self, now: Micros, group: GroupId, lost: Vec<ActionId>) -> Vec<Outgoing> {
+    /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back.
+    fn take_off(
+        &mut self,
+        now: Micros,
+        group: GroupId,
+        failed: impl Fn(Seat) -> bool,
+    ) -> Vec<Outgoing> {
+        let queue = std::mem::take(&mut self.queues[group.index()]);
+        let (lost, mut queue): (VecDeque<_>, _) = (queue.into_iter())
+            .partition(|id| self.outstanding.get(id).is_none_or(|entry| failed(entry.route)));
         let mut again = Vec::new();
         for id in lost {
             if let Some(outgoing) = self.turned_away(now, &id, ROUTES as u8) {
                 again.push(outgoing);
-                self.queues[group.index()].push_back(id);
+                queue.push_back(id);
             }
         }
+        self.queues[group.index()] = queue;
         again
     }
 }
@@ -360,33 +286,6 @@ mod tests {
         assert_eq!(bench.resent(100_000 + LEAST), 2);
         assert_eq!(bench.routing.seat(200_000, FAR), Seat(2));
         assert_eq!(bench.routing.seat(200_000 + SHUN_FOR, FAR), Seat(1));
-    }
-
-    /// Has 100 inputs time out, and gives their ids.
-    fn fall_silent(bench: &mut Bench) -> Vec<ActionId> {
-        let ids: Vec<_> = (1..=100).map(|number| bench.send(100_000, number)).collect();
-        assert_eq!(bench.resent(100_000 + LEAST), COPY_RATE as usize);
-        ids[..COPY_RATE as usize].iter().for_each(|id| bench.requests.went_by(id, Seat(2)));
-        ids
-    }
-
-    #[test]
-    fn a_slow_group_gets_only_a_few_copies() {
-        let mut bench = Bench::warm();
-        let ids = fall_silent(&mut bench);
-        bench.answer(160_000, &ids[0], Seat(2));
-        bench.answer(165_000, &ids[1], Seat(1));
-        assert_eq!(bench.resent(160_000 + GRACE), 0);
-        assert_eq!(bench.answer(190_000, &ids[99], Seat(1)), Some(100_000));
-    }
-
-    #[test]
-    fn the_rest_follow_once_only_the_next_route_answers() {
-        let mut bench = Bench::warm();
-        let ids = fall_silent(&mut bench);
-        bench.answer(160_000, &ids[0], Seat(2));
-        assert_eq!(bench.requests.next_wake(), Some(160_000 + GRACE));
-        assert_eq!(bench.resent(160_000 + GRACE), 100 - COPY_RATE as usize);
     }
 
     #[test]

@@ -4,7 +4,9 @@ pub mod clock;
 mod disk_health;
 mod overload;
 mod problems;
+mod throttle;
 
+use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::history::record_cache::RecordCache;
 use crate::history::repair::{Checked, Repair};
@@ -23,8 +25,9 @@ use harbourline_types::io::{DiskOp, DiskReply, JobResult};
 use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
 use harbourline_upgrade::Ledger;
 use overload::Overload;
+use throttle::Throttle;
 
-/// Nothing passes a queue that is shorter than this.
+/// A queue shorter than this is no overload, however old: the group is waiting out a fault.
 const SHORT_QUEUE: usize = 256;
 /// The pressure from which cancels pass the orders that wait.
 const CANCELS_FIRST: u64 = 60;
@@ -42,15 +45,16 @@ pub struct Member {
     pub disk: DiskHealth,
     me: Seat,
     overload: Overload,
-    /// The part of a commit's time that distance explains.
-    on_the_wire: Micros,
+    throttle: Throttle,
     /// When a turn last ended with this member caught up.
     caught_up_at: Option<Micros>,
+    /// When it last turned an input away with its queue at the limit.
+    overloaded_at: Option<Micros>,
 }
 
 impl Member {
     pub fn new(me: Seat, replica: Replica<Ledger>) -> Member {
-        let (cache, searches, disk, overload) = Default::default();
+        let (cache, searches, disk, overload, throttle) = Default::default();
         Member {
             replica,
             cache,
@@ -59,8 +63,9 @@ impl Member {
             disk,
             me,
             overload,
-            on_the_wire: 0,
+            throttle,
             caught_up_at: None,
+            overloaded_at: None,
         }
     }
 
@@ -92,7 +97,7 @@ impl Member {
     }
 
     pub fn is_overloaded(&self, now: Micros) -> bool {
-        self.overload.is_overloaded(now)
+        self.overloaded_at.is_some_and(|at| now < at + STALL)
     }
 
     /// Whether the group takes only what ends orders and fills (K6).
@@ -170,18 +175,24 @@ impl Member {
     /// This comes before the check of signatures, so that a refusal costs next to nothing.
     /// Streams finish work that is already under way, so load never turns them away.
     pub fn room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> Result<(), Reason> {
-        // A member that is not ready says so when it comes to order the input.
-        if matches!(input, Input::Stream(_)) || !self.is_ready(cx.now.monotonic) {
-            return Ok(());
-        }
         let pressure = self.pressure(cx);
         // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
         let has_funds = |owner: &_| {
             let balance = || self.replica.machine().balance(owner);
             self.replica.is_executing() || balance().free > 0 || balance().escrowed > 0
         };
-        let admits = self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds);
-        if admits { Ok(()) } else { Err(self.reason_for_queue(cx)) }
+        if matches!(input, Input::Stream(_)) {
+            return Ok(());
+        }
+        if !self.overload.admits(cx.now.monotonic, (from, input), pressure, has_funds) {
+            let reason = self.reason_for_queue(cx);
+            if reason == Reason::Overloaded && pressure >= 100 {
+                self.overloaded_at = Some(cx.now.monotonic);
+            }
+            return Err(reason);
+        }
+        self.throttle.admit(cx.now.monotonic, weight(input));
+        Ok(())
     }
 
     /// The members of an overloaded group still hear each other.
@@ -192,9 +203,13 @@ impl Member {
     }
 
     fn pressure(&mut self, cx: &Context) -> u64 {
-        let limit = cx.tuning.limits.overload_after_ms * 1000;
-        let queued = self.replica.backlog().inputs as u64;
-        self.overload.pressure(cx.now.monotonic, queued, self.on_the_wire, limit)
+        let backlog = self.replica.backlog();
+        let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
+        let (now, limit_ms) = (cx.now.monotonic, cx.tuning.limits.overload_after_ms);
+        let beyond_distance = backlog.age_micros.saturating_sub(self.replica.round_trip());
+        let over_rate =
+            self.throttle.pressure(now, self.replica.height(), beyond_distance, limit_ms * 1000);
+        self.overload.pressure(now, wait, limit_ms).max(over_rate)
     }
 
     /// A member that is only behind, or cut off, still queues stream extracts. Their sender hears
@@ -260,9 +275,6 @@ impl Member {
         for (to, tip) in self.replica.take_tips() {
             cx.send(to, Priority::Now, &PeerMessage::Input(tip));
         }
-        self.overload.finished_before(now, self.replica.unfinished_since().unwrap_or(now));
-        self.on_the_wire =
-            2 * self.replica.round_trip().saturating_sub(self.replica.queueing_delay());
         let left = self.replica.backlog().inputs;
         if left == 0 {
             cx.sampler.proposed(now);
@@ -293,7 +305,6 @@ impl Member {
             self.repair.next_wake(),
             self.disk.next_wake(now),
             self.probe_at(now),
-            self.overload.ends_at(now),
         ];
         wakes.into_iter().flatten().min()
     }

@@ -1,9 +1,8 @@
 //! Passes inputs on towards the group that must order them, as brokers and gateways both do.
 
 use super::Shared;
-use crate::admission::backpressure::Lane;
 use crate::admission::intake::ids;
-use crate::admission::quota::weight;
+use crate::admission::quota::{only_cancels, weight};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
@@ -26,7 +25,7 @@ impl Shared {
         input: &Input,
     ) -> Result<bool, Reason> {
         let (now, admission) = (cx.now.monotonic, &mut self.admission);
-        if !admission.backpressure.allow(now, group, (from, input), weight(input)) {
+        if !admission.backpressure.allow(now, group, (from, only_cancels(input)), weight(input)) {
             return Err(Reason::Overloaded);
         }
         let Input::Request { request, .. } = input else { return Ok(true) };
@@ -67,10 +66,9 @@ impl Shared {
         if !cx.exists(first.group) || ![first.group, cx.group()].contains(&by.group()) {
             return false;
         }
-        let is_relayed =
-            self.routing.watches.of_either(first).any(|asker| matches!(asker, Asker::Peer(_)));
-        if is_relayed && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
-            self.admission.backpressure.refused(now, first.group, Lane::Relayed);
+        let is_ours = self.routing.watches.of_either(first).next().is_some();
+        if is_ours && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
+            self.admission.backpressure.tighten(now, first.group);
         }
         if reason == Reason::CatchingUp && by.group() == first.group && self.routing.depends_on(by)
         {

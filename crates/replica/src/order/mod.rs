@@ -124,8 +124,6 @@ struct EpochState {
     work_seen_at: Option<Micros>,
     /// Own blocks of this run whose inputs are not yet ordered.
     own_unordered: VecDeque<BlockRef>,
-    /// The latest own blocks with inputs: the round of each, and when its first input was queued.
-    carried: VecDeque<(Round, Micros)>,
 }
 
 impl EpochState {

@@ -5,7 +5,7 @@ use harbourline_types::{Digest, Input, Micros, QUORUM, Rules, SEATS};
 
 use super::dag::unresolved_conflict;
 use super::timing::PIPELINE_ROUNDS;
-use super::{Batch, BlockRef, Demand, Downstream, EpochState, Order, Round, Seats};
+use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats};
 use crate::block::{Block, Entry, Halves, Head};
 use crate::context::Context;
 use crate::flagged::Flagged;
@@ -19,9 +19,6 @@ const LONGEST_SLOT_WAIT: Micros = 2_000_000;
 
 /// A spread group goes on running rounds for this many round trips after its last input.
 const ROLLING_ROUND_TRIPS: u64 = 12;
-
-/// More blocks than this are never under way, unless the group decides nothing.
-const MOST_CARRIED: usize = 64;
 
 type Links = [Option<BlockRef>; SEATS];
 
@@ -38,18 +35,6 @@ impl Order {
     /// Whether a block is on its way to the disk, and so about to be sent.
     pub fn is_syncing(&self) -> bool {
         self.unsynced.is_some()
-    }
-
-    /// When the oldest input was queued that is yet to be ordered, or is in a round from `executing` on.
-    pub fn unfinished_since(&self, cx: &Context, executing: Option<Round>) -> Option<Micros> {
-        let EpochState { own_unordered, carried, .. } = &self.epoch;
-        let unsynced = self.unsynced.as_ref().map(|block| block.id().round);
-        let first = [own_unordered.front().map(|id| id.round), unsynced, executing];
-        let first = first.into_iter().flatten().min().unwrap_or(Round::MAX);
-        let in_block = carried.get(carried.partition_point(|(round, _)| *round < first));
-        let queued = || Some(self.backlog(cx)).filter(|backlog| backlog.inputs > 0);
-        let queued_since = || Some(cx.now.monotonic - queued()?.age_micros);
-        in_block.map(|(_, since)| *since).or_else(queued_since)
     }
 
     /// Why this member might make its next block, if it can make one.
@@ -94,9 +79,6 @@ impl Order {
         let batch = if carries { self.queue.pop() } else { None };
         if let Some(batch) = &batch {
             cx.stages.queue.record(batch.since, now);
-            let carried = &mut self.epoch.carried;
-            carried.drain(..carried.len().saturating_sub(MOST_CARRIED));
-            carried.push_back((round, batch.since));
         }
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
         Ok(Draft { round, links, batch, has_timer })

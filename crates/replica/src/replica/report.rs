@@ -56,11 +56,6 @@ impl<M: Machine> Replica<M> {
         self.order.backlog(&self.cx)
     }
 
-    /// When this member queued the oldest of its inputs that has yet to be executed.
-    pub fn unfinished_since(&self) -> Option<Micros> {
-        self.order.unfinished_since(&self.cx, self.executor.oldest())
-    }
-
     pub fn phase(&self) -> Phase {
         self.order.phase(&self.cx)
     }

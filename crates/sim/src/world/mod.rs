@@ -7,7 +7,6 @@ mod faults;
 mod follow_ups;
 mod links;
 mod processes;
-mod processors;
 mod seats;
 mod succession;
 
@@ -100,7 +99,6 @@ pub struct World<'a> {
     held: ambush::Held,
     faults: faults::Active,
     retired: Option<succession::Retired>,
-    processors: Option<processors::Processors>,
     verbose: bool,
 }
 
@@ -126,7 +124,6 @@ impl<'a> World<'a> {
             held: BTreeMap::new(),
             faults: faults::Active::default(),
             retired: None,
-            processors: None,
             verbose,
         };
         world.schedule_faults();
@@ -148,9 +145,7 @@ impl<'a> World<'a> {
             events = if at / crate::SECOND == second { events + 1 } else { 0 };
             second = at / crate::SECOND;
             ensure!(events < MAX_EVENTS_A_SECOND, "the network spins at {at} µs");
-            if self.has_time_for(&task) {
-                self.perform(task)?;
-            }
+            self.perform(task)?;
         }
         self.now = end;
         Ok(())
