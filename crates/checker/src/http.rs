@@ -20,13 +20,30 @@ impl Default for Http {
 impl Http {
     /// Posts `body`, or gets if there is none. Any status but 200 is an error.
     pub fn text(&self, url: &str, body: Option<&str>, patience_s: u64) -> Result<String> {
+        self.text_with(url, body, None, patience_s)
+    }
+
+    /// The same. A get shows `pass`.
+    pub fn text_with(
+        &self,
+        url: &str,
+        body: Option<&str>,
+        pass: Option<&str>,
+        patience_s: u64,
+    ) -> Result<String> {
         let patience = Some(Duration::from_secs(patience_s));
         let mut response = match body {
             Some(body) => {
                 let request = self.0.post(url).content_type("application/json");
                 request.config().timeout_global(patience).build().send(body)?
             }
-            None => self.0.get(url).config().timeout_global(patience).build().call()?,
+            None => {
+                let mut request = self.0.get(url);
+                if let Some(pass) = pass {
+                    request = request.header("Authorization", format!("Harbourline {pass}"));
+                }
+                request.config().timeout_global(patience).build().call()?
+            }
         };
         let text = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
         ensure!(response.status() == 200, "{text}");

@@ -167,6 +167,27 @@ pub enum Event {
         account: Key,
         call: Call,
     },
+    /// Someone other than an owner asked in a private network. `shown` has the accounts that the reply names.
+    Pried {
+        asker: Asker,
+        path: String,
+        sent_us: u64,
+        shown: Vec<Key>,
+        error: Option<String>,
+    },
+}
+
+/// Who asked about an account that is not its own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Asker {
+    /// It showed no pass, and asked for what is served to anyone.
+    Public,
+    /// It showed no pass, or that of a key which nobody has granted.
+    Stranger,
+    /// Its grant had been acknowledged, and its revocation was not yet signed.
+    Viewer,
+    /// Its revocation had been acknowledged.
+    Revoked,
 }
 
 /// Appends events to a file, from any thread.

@@ -112,6 +112,7 @@ fn main() -> Result<()> {
         Command::Host { plan, hosts, index } => harness::host(plan, hosts, index),
         Command::Record { broker, out, load } => {
             clients::record(broker.trim_end_matches('/'), &load, &Log::create(&out)?, |_| {})
+                .map(drop)
         }
         Command::Check { record, outage } => check(&record, outage),
         Command::Show { record } => show(&record),

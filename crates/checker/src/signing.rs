@@ -3,6 +3,7 @@
 use crate::wire::{Bytes, Digest, Id, Key, Request};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::Serialize;
+use std::collections::HashMap;
 
 /// What a message is for.
 #[derive(Clone, Copy)]
@@ -12,6 +13,7 @@ pub enum Domain {
     Replacement = 5,
     Terms = 6,
     Open = 8,
+    Leave = 18,
 }
 
 /// A value's postcard bytes.
@@ -44,7 +46,11 @@ pub fn is_usable(key: Key) -> bool {
     VerificationKey::try_from(key.0).is_ok()
 }
 
+/// The key of each account.
+pub type Owners = HashMap<Key, Signer>;
+
 /// A test key. Anyone who knows its name can derive it.
+#[derive(Clone)]
 pub struct Signer {
     pub seed: Bytes<32>,
     pub key: Key,
@@ -64,6 +70,20 @@ impl Signer {
     /// The account that opens with all the money in a network that the harness founds.
     pub fn funder() -> Self {
         Self::named("funder")
+    }
+
+    /// The key that may read everything in a private network that the harness founds.
+    pub fn auditor() -> Self {
+        Self::named("auditor")
+    }
+
+    /// A pass with which one broker may read what this key may, until a time.
+    pub fn pass(&self, network: Digest, account: Option<Key>, broker: u16, until: u64) -> String {
+        const ANY_QUESTION: u8 = 1;
+        let secret: Bytes<16> = Bytes(rand::random());
+        let leave = (self.key, account, broker, until, ANY_QUESTION, hash(&secret.0));
+        let signature = self.sign(&message(Domain::Leave, network, &leave));
+        hex::encode(encode(&(leave, signature, Some(secret))))
     }
 
     pub fn sign(&self, message: &[u8]) -> Bytes<64> {

@@ -13,6 +13,7 @@ mod money;
 mod orders;
 mod outages;
 mod priority;
+mod privacy;
 mod reads;
 mod refusals;
 mod restarts;
@@ -27,7 +28,7 @@ mod timing;
 mod view;
 
 use crate::log::Event;
-use Arises::{Alone, Always, Sometimes};
+use Arises::{Alone, Always, Private, Sometimes};
 use std::fmt;
 use view::View;
 
@@ -56,17 +57,19 @@ use require;
 type Check = fn(&View, &mut Tally);
 
 /// Which sound records have something for a check. In those, having nothing is a breach.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Arises {
     Always,
     /// Not beside a replay.
     Alone,
+    /// Not in a test network.
+    Private,
     /// It needs a choice of the peers, a fault or a calm time that a run may not have.
     Sometimes,
 }
 
 /// Each check, under the name that docs/promises.md gives it.
-const CHECKS: [(&str, Check, Arises); 46] = [
+const CHECKS: [(&str, Check, Arises); 47] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -103,6 +106,7 @@ const CHECKS: [(&str, Check, Arises); 46] = [
     ("limits kept", fills::limits_kept, Always),
     ("no barred trade", fills::none_barred, Always),
     ("no stale read", reads::current, Always),
+    ("accounts are private", privacy::kept, Private),
     ("pending at most 10 s", timing::pending, Always),
     ("no lasting doubt", timing::doubt, Always),
     ("crossed books clear", timing::crosses_clear, Always),
@@ -127,7 +131,13 @@ pub fn check(events: &[Event]) -> anyhow::Result<Report> {
     let run = |(name, check, arises): (&'static str, Check, Arises)| {
         let mut tally = Tally::default();
         check(&view, &mut tally);
-        if tally.checked == 0 && (arises == Always || arises == Alone && view.alone) {
+        let must_arise = match arises {
+            Always => true,
+            Alone => view.alone,
+            Private => !view.genesis.test_network,
+            Sometimes => false,
+        };
+        if tally.checked == 0 && must_arise {
             tally.breaches.push("the record has nothing to check this on".into());
         }
         (name, tally)

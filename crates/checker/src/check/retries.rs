@@ -5,10 +5,7 @@ use super::{Tally, require};
 use crate::wire::{Id, Record};
 use std::collections::BTreeMap;
 
-/// How long an id holds after its action has ended.
-const HOLDS_MS: u64 = 60_000;
-
-/// No two of them run within a minute. A retry is told the first one's answer, and another action that the id is used.
+/// No two of them run, since an order's id holds for a day and a transfer's for good. A retry is told the first one's answer, and another action that the id is used.
 pub fn run_once(view: &View, tally: &mut Tally) {
     let mut named = BTreeMap::<_, Vec<(Id, &Act)>>::new();
     for (id, act) in &view.acts {
@@ -22,10 +19,8 @@ pub fn run_once(view: &View, tally: &mut Tally) {
             copies.iter().filter_map(|(id, act)| act.find(|it| it.answers() == Some(*id)));
         let ran = answers
             .filter(|it| !matches!(it.record, Record::Refused { .. } | Record::Duplicate { .. }));
-        let mut runs: Vec<_> = ran.map(|it| (it.time, it.at)).collect();
-        runs.sort_unstable();
-        let once = runs.windows(2).all(|pair| pair[1].0 - pair[0].0 > HOLDS_MS);
-        require!(tally, once, "one client id ran at {runs:?}");
+        let runs: Vec<_> = ran.map(|it| (it.time, it.at)).collect();
+        require!(tally, runs.len() <= 1, "one client id ran at {runs:?}");
         for (id, act) in copies {
             for (call, answer) in act.answers(*id) {
                 let Record::Duplicate { first, same, .. } = answer.record else { continue };

@@ -4,7 +4,7 @@ use super::pen::{Form, Pen};
 use crate::evidence::{Certified, Verifier};
 use crate::http::{Http, RETRY_GAP, persist};
 use crate::log::{Call, Event, Log, Reply, now_ms, now_us};
-use crate::signing::{Domain, Signer, action_id, encode, message};
+use crate::signing::{Domain, Owners, Signer, action_id, encode, message};
 use crate::wire::{
     Action, Bytes, Digest, Extract, Genesis, Id, Key, Query, Reading, Record, Request, Side,
 };
@@ -15,6 +15,7 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 const ECHO_WITHIN_MS: u64 = 60;
+const PASS_LASTS_MS: u64 = 600_000;
 const ADMIT_WITHIN_MS: u64 = 15_000;
 /// How long after its admit-by time a group still knows that an action never ran, and a little more.
 const FATE_KEPT_MS: u64 = 25_000;
@@ -28,6 +29,9 @@ pub struct Signed {
     takes_back: bool,
 }
 
+/// A key that signs a pass, and the account that the pass is narrowed to.
+pub type Reader<'a> = (&'a Signer, Option<Key>);
+
 /// Every broker of a network. Each call goes to a random one, and into the log.
 pub struct Brokers<'a> {
     pub verifier: Verifier,
@@ -37,6 +41,8 @@ pub struct Brokers<'a> {
     pen: Pen,
     /// Whether requests are sent again while they are at work.
     pub echoes: bool,
+    /// The keys with which the clients read their own accounts.
+    pub owners: Owners,
 }
 
 impl<'a> Brokers<'a> {
@@ -58,6 +64,7 @@ impl<'a> Brokers<'a> {
             urls,
             pen: Pen::default(),
             echoes: false,
+            owners: Owners::new(),
         })
     }
 
@@ -69,20 +76,46 @@ impl<'a> Brokers<'a> {
         &self.genesis().assets[usize::from(group)].symbol
     }
 
-    /// One call, and the JSON around its evidence.
+    pub fn any(&self) -> usize {
+        rand::random_range(0..self.urls.len())
+    }
+
+    /// Asks one broker. In a private network `reader` signs a pass.
+    pub fn ask(
+        &self,
+        broker: usize,
+        path: &str,
+        body: Option<&str>,
+        reader: Option<Reader>,
+        patience_s: u64,
+    ) -> Result<String> {
+        let pass = reader.filter(|_| !self.genesis().test_network).map(|(key, account)| {
+            key.pass(self.verifier.network, account, broker as u16, now_ms() + PASS_LASTS_MS)
+        });
+        let url = format!("{}{path}", self.urls[broker]);
+        self.http.text_with(&url, body, pass.as_deref(), patience_s)
+    }
+
+    /// One call with no pass, and the JSON around its evidence.
     pub fn call(&self, path: &str, body: Option<&str>, patience_s: u64) -> (Call, Value) {
-        self.call_at(rand::random_range(0..self.urls.len()), path, body, patience_s)
+        self.call_at(self.any(), None, path, body, patience_s)
+    }
+
+    /// One read, by the owner of an account if it names one.
+    pub fn get(&self, owner: Option<Key>, path: &str, patience_s: u64) -> (Call, Value) {
+        self.call_at(self.any(), owner, path, None, patience_s)
     }
 
     fn call_at(
         &self,
         broker: usize,
+        owner: Option<Key>,
         path: &str,
         body: Option<&str>,
         patience_s: u64,
     ) -> (Call, Value) {
-        let sent_us = now_us();
-        let text = self.http.text(&format!("{}{path}", self.urls[broker]), body, patience_s);
+        let (reader, sent_us) = (owner.map(|owner| (&self.owners[&owner], None)), now_us());
+        let text = self.ask(broker, path, body, reader, patience_s);
         let back_us = now_us();
         let (reply, json) = match text.and_then(|text| Ok(serde_json::from_str::<Value>(&text)?)) {
             Ok(json) => (self.judge(&json), json),
@@ -93,10 +126,10 @@ impl<'a> Brokers<'a> {
         (call, json)
     }
 
-    /// The extracts that a random broker gives, verified but not decoded, each with its header's digest.
+    /// The extracts that a random broker gives an auditor, verified but not decoded, each with its header's digest.
     pub fn extracts(&self, path: &str) -> Result<Vec<(Extract, Digest)>> {
-        let url = &self.urls[rand::random_range(0..self.urls.len())];
-        let json = serde_json::from_str(&self.http.text(&format!("{url}{path}"), None, 20)?)?;
+        let text = self.ask(self.any(), path, None, Some((&Signer::auditor(), None)), 20);
+        let json = serde_json::from_str(&text?)?;
         evidence(&json).map(|bytes| self.verifier.verify(&bytes?)).collect()
     }
 
@@ -171,7 +204,7 @@ impl<'a> Brokers<'a> {
     /// Posts through this broker first.
     pub fn post_at(&self, broker: usize, signed: &Signed) {
         let path = "/v1/requests?wait_ms=2500&early=false";
-        let (call, _) = self.call_at(broker, path, Some(&signed.body), 3);
+        let (call, _) = self.call_at(broker, None, path, Some(&signed.body), 3);
         let is_answered = call.records().iter().any(|it| it.record.answers() == Some(signed.id));
         self.log.write(&Event::Posted { id: signed.id, early: false, call });
         if !is_answered {
@@ -229,7 +262,12 @@ impl<'a> Brokers<'a> {
             }
             other => bail!("the checker does not read {other:?}"),
         };
-        let (call, _) = self.call(&format!("{path}nonce={nonce:?}"), None, 6);
+        let owner = match &query {
+            Query::Balances(keys) => Some(keys[0]),
+            Query::OpenOrders { owner, .. } => Some(*owner),
+            _ => None,
+        };
+        let (call, _) = self.get(owner, &format!("{path}nonce={nonce:?}"), 6);
         let reading = reading(&call, group).cloned();
         self.log.write(&Event::Read { group, nonce, query, call });
         reading
@@ -238,8 +276,11 @@ impl<'a> Brokers<'a> {
     /// Reads an account's balances in several groups at once.
     pub fn read_all(&self, account: Key, groups: &[u16]) {
         let assets = groups.iter().map(|group| self.symbol(*group)).collect::<Vec<_>>().join(",");
-        let (call, json) =
-            self.call(&format!("/v1/balances?assets={assets}&accounts={account:?}"), None, 12);
+        let (call, json) = self.get(
+            Some(account),
+            &format!("/v1/balances?assets={assets}&accounts={account:?}"),
+            12,
+        );
         if json["whole"] == true {
             self.log.write(&Event::Whole { account, call });
         }

@@ -99,6 +99,7 @@ fn await_release(brokers: &Brokers, account: Key, group: u16) -> Result<()> {
 /// Follows `next` down from `height`, and gives the records that `keep` wants, oldest first.
 fn pages(
     brokers: &Brokers,
+    owner: Option<Key>,
     path: &str,
     mut height: Option<u64>,
     keep: impl Fn(&Certified) -> bool,
@@ -107,7 +108,7 @@ fn pages(
     loop {
         let page = height.map_or(path.to_owned(), |height| format!("{path}&height={height}"));
         let (records, next) = persist(PATIENCE_S, || {
-            let (call, json) = brokers.call(&page, None, 20);
+            let (call, json) = brokers.get(owner, &page, 20);
             let Reply::Answer(records) = call.reply else { bail!("{:?}", call.reply) };
             Ok((records, json["next"].as_u64()))
         })
@@ -130,7 +131,7 @@ fn history(
 ) -> Result<()> {
     let path =
         format!("/v1/accounts/{account:?}/history?asset={}&limit=100", brokers.symbol(group));
-    let records = pages(brokers, &path, None, |found| {
+    let records = pages(brokers, Some(account), &path, None, |found| {
         found.at.group == group && found.record.names(account)
     })?;
     for found in &records {
@@ -144,8 +145,13 @@ fn history(
 
 fn claims(brokers: &Brokers, offer: Id, height: u64) -> Result<()> {
     let on_offer = |found: &Certified| matches!(found.record, Record::Claimed { offer: on, .. } if on == offer);
-    let records =
-        pages(brokers, &format!("/v1/offers/{offer:?}/claims?limit=1000"), Some(height), on_offer)?;
+    let records = pages(
+        brokers,
+        None,
+        &format!("/v1/offers/{offer:?}/claims?limit=1000"),
+        Some(height),
+        on_offer,
+    )?;
     brokers.log.write(&Event::Claims { offer, records });
     Ok(())
 }

@@ -9,6 +9,7 @@ mod guards;
 mod ladder;
 mod nibbles;
 mod pen;
+mod prying;
 mod repeats;
 mod scene;
 mod schedule;
@@ -19,7 +20,7 @@ mod trading;
 
 use crate::http::persist;
 use crate::log::{Event, Log, now_us};
-use crate::signing::Signer;
+use crate::signing::{Owners, Signer};
 use crate::wire::{Key, Query};
 use anyhow::Result;
 use brokers::{Brokers, Signed};
@@ -72,13 +73,19 @@ fn together<T: Sync>(items: &[T], width: usize, work: impl Fn(&T) + Sync) {
 }
 
 /// Records a whole run against the network of the broker at `url`. `trouble` runs beside the trading, and is
-/// given an account whose balances keep changing.
-pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce(Key) + Send) -> Result<()> {
+/// given an account whose balances keep changing. Gives the accounts' keys.
+pub fn record(
+    url: &str,
+    load: &Load,
+    log: &Log,
+    trouble: impl FnOnce(Key) + Send,
+) -> Result<Owners> {
     let mut brokers = Brokers::discover(url, log)?;
     brokers.echoes = !load.plain;
+    let funder = if load.beside_replay { demo_trader(&brokers, url)? } else { Signer::funder() };
+    let cast = &Cast::new(&brokers, load)?;
+    brokers.owners = cast.everyone().chain([&funder]).map(|one| (one.key, one.clone())).collect();
     let brokers = &brokers;
-    let funder = if load.beside_replay { demo_trader(brokers, url)? } else { Signer::funder() };
-    let cast = &Cast::new(brokers, load)?;
     let (genesis, accounts) =
         (brokers.genesis().clone(), cast.everyone().map(|one| one.key).collect());
     log.write(&Event::Start { genesis, accounts, funder: funder.key, alone: !load.beside_replay });
@@ -112,7 +119,7 @@ pub fn record(url: &str, load: &Load, log: &Log, trouble: impl FnOnce(Key) + Sen
     log.write(
         &read_funder().map_or_else(|error| Event::Problem(format!("{error:#}")), |()| Event::End),
     );
-    Ok(())
+    Ok(brokers.owners.clone())
 }
 
 /// Asks a group twice a second which fills are in doubt. A slow broker does not hold up the next question.

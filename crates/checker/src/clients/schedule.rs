@@ -16,6 +16,8 @@ const MOST_SCENES: usize = 600;
 const BEAT: Duration = Duration::from_millis(300);
 /// How many of the offers left resting are taken at the end, to show that they still fill.
 const LAST_TAKES: usize = 200;
+/// How many pry at once, in a private network.
+const PRIERS: usize = 6;
 
 /// Plays flips, stops and slips.
 fn play_hasty_scenes<'a>(cast: &Cast, mut scene: impl FnMut() -> Scene<'a>, until_ms: u64) {
@@ -29,7 +31,9 @@ fn play_hasty_scenes<'a>(cast: &Cast, mut scene: impl FnMut() -> Scene<'a>, unti
             threads.spawn(move || scene.keep_stopping(bot, until_ms));
         }
         while now_ms() < until_ms {
-            for play in [Scene::retry, Scene::edit, Scene::pay_nobody] {
+            let mut retrier = scene();
+            threads.spawn(move || retrier.retry(until_ms));
+            for play in [Scene::edit, Scene::pay_nobody] {
                 let mut scene = scene();
                 threads.spawn(move || play(&mut scene));
             }
@@ -79,6 +83,13 @@ pub fn trade(brokers: &Brokers, cast: &Cast, load: &Load, trouble: impl FnOnce()
         threads.spawn(move || play_hasty_scenes(cast, scenes(u64::MAX - 2), until_ms));
         for nibbler in std::iter::repeat_with(scenes(u64::MAX - 1)).take(load.nibblers.into()) {
             threads.spawn(move || nibbler.nibble(until_ms));
+        }
+        if !brokers.genesis().test_network {
+            for (prier, host) in
+                std::iter::repeat_with(scenes(u64::MAX - 4)).zip(&cast.traders).take(PRIERS)
+            {
+                threads.spawn(move || prier.keep_prying(host, until_ms));
+            }
         }
         let mut due = Instant::now();
         for _ in 0..load.seconds * u64::from(load.rate) {

@@ -2,13 +2,16 @@
 
 use super::pen::Form;
 use super::scene::{Scene, order};
+use crate::log::now_ms;
 use crate::request::Extra;
 use crate::wire::{Action, Bytes, Fee, Limit, Order, Tif};
 use rand::Rng;
+use std::{thread::sleep, time::Duration};
 
 impl Scene<'_> {
     /// An action is signed three times under one client id, twice of them at once. Then another action uses that id.
-    pub fn retry(&mut self) {
+    /// One in eight is signed once more at `until_ms`, after all the faults.
+    pub fn retry(&mut self, until_ms: u64) {
         let (trader, to, limit) = (self.trader(), self.trader().key, self.limit(-3..3));
         let pay = |amount| Action::Transfer { to, amount };
         let action = match self.rng.random_range(0..3) {
@@ -22,8 +25,12 @@ impl Scene<'_> {
             |action| brokers.sign_as(trader.key, trader, group, action, Form::with(name.clone()));
         self.post_all(&[sign(action.clone()), sign(action.clone())]);
         self.nap(8000);
-        brokers.post(&sign(action));
+        brokers.post(&sign(action.clone()));
         brokers.post(&sign(pay(6)));
+        if self.rng.random_ratio(1, 8) {
+            sleep(Duration::from_millis(until_ms.saturating_sub(now_ms())));
+            brokers.post(&sign(action));
+        }
     }
 
     /// An offer that is partly filled is edited while it is taken. Most of these edits must be refused.

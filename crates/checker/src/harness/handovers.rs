@@ -3,7 +3,6 @@
 use super::layout::{Holder, output, run};
 use super::peers::{Peers, Process};
 use crate::http::{Http, persist};
-use crate::signing::Signer;
 use crate::wire::{Key, Member};
 use anyhow::{Context, Result};
 use serde_json::Value;
@@ -62,11 +61,7 @@ impl Peers {
     /// Whether a revived member gives a certified read of its group within a few seconds.
     pub fn speaks_for_group(&self, retired: Holder) -> bool {
         let (http, group) = (Http::default(), retired.peer / 4);
-        let url = format!(
-            "{}/v1/balances?assets=A{group}&accounts={:?}",
-            self.layout.spare_url(retired),
-            Signer::funder().key
-        );
+        let url = format!("{}/v1/handovers?asset=A{group}", self.layout.spare_url(retired));
         persist(10, || http.text(&url, None, 3)).is_ok()
     }
 
@@ -84,6 +79,7 @@ impl Peers {
             "--broker",
             &self.layout.seat_name(peer)?,
         ]);
+        balances.arg("--key").arg(self.layout.auditor_key());
         balances.arg("--genesis").arg(folder.join("genesis.json"));
         let shown: Value = serde_json::from_slice(&output(&mut balances)?)?;
         let amount = |name| shown[0][name].as_str()?.parse().ok();

@@ -35,6 +35,9 @@ pub struct Plan {
     /// Draw delays for cancels, steps, timers and reserves from this seed [default for `run`: its own]
     #[arg(long, value_name = "SEED")]
     pub options: Option<u64>,
+    /// Found it as no test network, so that accounts are private. Its peers cannot be told to lie, to delay or to shift their clocks
+    #[arg(long)]
+    pub private: bool,
 }
 
 /// A plan, laid out over hosts. Peer `p` is on host `p mod hosts`.
@@ -66,6 +69,12 @@ pub fn output(command: &mut Command) -> Result<Vec<u8>> {
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim()
     );
     Ok(output.stdout)
+}
+
+pub fn write_key(path: &Path, signer: &Signer) -> Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+    fs::write(path, format!("{:?}\n", signer.seed))?;
+    Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o600))?)
 }
 
 /// Adds settings to a table of a peer's config.
@@ -124,11 +133,13 @@ impl Layout {
         let descriptors =
             (0..self.plan.peers()).map(|peer| self.describe(peer)).collect::<Result<Vec<_>>>()?;
         let (spec, balances) = self.spec_and_balances();
+        write_key(&self.auditor_key(), &Signer::auditor())?;
         fs::write(dir.join("network.toml"), spec)?;
         fs::write(dir.join("balances.csv"), balances)?;
         for stale in ["genesis.json", "opening.bin"] {
             let _ = fs::remove_file(dir.join(stale));
         }
+        let _ = fs::remove_dir_all(dir.join("custodians"));
         let mut assemble = Command::new(&self.plan.binary);
         assemble
             .args(["genesis", "assemble", "--out"])
@@ -152,16 +163,20 @@ impl Layout {
     pub fn audit(&self) -> Result<()> {
         let mut audit = Command::new(&self.plan.binary);
         audit.args(["audit", "--from", &self.url(0), "--genesis"]);
-        run(audit.arg(self.plan.dir.join("genesis.json")))
+        audit.arg(self.plan.dir.join("genesis.json"));
+        run(audit.arg("--key").arg(self.auditor_key()))
+    }
+
+    /// The key file with which the command line reads others' accounts.
+    pub fn auditor_key(&self) -> PathBuf {
+        self.plan.dir.join("auditor.key")
     }
 
     /// Stands in for `member new`, whose keys are random.
     fn describe(&self, peer: usize) -> Result<PathBuf> {
-        use std::os::unix::fs::PermissionsExt;
         let (folder, signer) = (self.folder(peer), Signer::named(&format!("peer {peer}")));
         fs::create_dir_all(&folder)?;
-        fs::write(folder.join("peer.key"), format!("{:?}\n", signer.seed))?;
-        fs::set_permissions(folder.join("peer.key"), fs::Permissions::from_mode(0o600))?;
+        write_key(&folder.join("peer.key"), &signer)?;
         let member = json!({
             "firm": format!("firm {}", peer % 4),
             "asset": format!("A{}", peer / 4),
@@ -174,7 +189,7 @@ impl Layout {
 
     /// Every asset trades against the first, and against its neighbour. The last two markets are for ladders and sieges.
     fn spec_and_balances(&self) -> (String, String) {
-        let mut spec = String::from("name = \"check\"\ntest_network = true\n");
+        let mut spec = format!("name = \"check\"\ntest_network = {}\n", !self.plan.private);
         let mut balances = String::from("account,asset,amount\n");
         let mut options = Options::new(self.plan.options);
         spec += &options.timings();
@@ -205,6 +220,9 @@ impl Layout {
             .arg(&folder)
             .arg("--genesis")
             .arg(folder.join("genesis.json"));
+        if self.plan.private {
+            config.args(["--auditor", &format!("{:?}", Signer::auditor().key)]);
+        }
         if holder.generation > 0 {
             config.args(["--seat", &self.seat_name(holder.peer)?]);
         }
@@ -235,7 +253,9 @@ impl Layout {
         command
             .args(prefix)
             .arg(&self.plan.binary)
-            .args(["node", "--allow-faults", "--config"])
+            .arg("node")
+            .args((!self.plan.private).then_some("--allow-faults"))
+            .arg("--config")
             .arg(folder.join("node.toml"));
         let log = fs::File::options().create(true).append(true).open(folder.join("node.log"))?;
         command.stdin(std::process::Stdio::null()).stdout(log.try_clone()?).stderr(log);

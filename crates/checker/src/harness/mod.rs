@@ -47,7 +47,7 @@ pub fn run(
         "{} holds a network already",
         plan.dir.display()
     );
-    severity.prepare(&mut load, wired)?;
+    severity.prepare(&mut load, wired, plan.private)?;
     let count = plan.peers();
     let hosts = if wired {
         ensure!(std::process::id() == 1, "--wired is only for the checker's own namespaces");
@@ -58,7 +58,7 @@ pub fn run(
     };
     let peers = &peers::Peers::launch(Layout::new(plan, hosts), wired, severity.delay_ms)?;
     let log = &Log::create(record)?;
-    clients::record(&peers.layout.url(0), &load, log, |busy_account| {
+    let owners = clients::record(&peers.layout.url(0), &load, log, |busy_account| {
         if !severity.calm {
             faults::Trouble {
                 peers,
@@ -71,7 +71,7 @@ pub fn run(
             .make();
         }
     })?;
-    disputes::prove(&peers.layout, &crate::log::read(record)?, log)?;
+    disputes::prove(&peers.layout, &owners, &crate::log::read(record)?, log)?;
     let audit = peers.layout.audit().err();
     for error in audit.into_iter().chain((0..count).filter_map(|peer| peers.kill(peer).err())) {
         log.write(&Event::Problem(error.to_string()));

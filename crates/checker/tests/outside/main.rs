@@ -9,6 +9,7 @@ mod gone;
 mod haste;
 mod liveness;
 mod orders;
+mod privacy;
 mod runs;
 mod succession;
 mod timing;

@@ -37,6 +37,11 @@ impl OfGroup {
         matches!(self, GroupCut | OneWayGroupCut | GroupHalved | TwoGroupsParted)
     }
 
+    /// Whether the peers themselves must play along.
+    pub fn is_injected(self) -> bool {
+        matches!(self, Self::GroupFaded) || self.step().is_some()
+    }
+
     fn hits_all(self) -> bool {
         use OfGroup::*;
         matches!(self, AllKilled | AllClocksBack | AllClocksAhead | AllClocksAheadForGood)
@@ -58,6 +63,7 @@ impl Trouble<'_> {
     pub(super) fn harry_groups(&self) {
         let mut kinds = <OfGroup as clap::ValueEnum>::value_variants().to_vec();
         kinds.retain(|kind| kind.step().is_none() && (self.peers.wired || !kind.cuts_routes()));
+        kinds.retain(|kind| !(self.peers.layout.plan.private && kind.is_injected()));
         let kinds = self.severity.group_fault.map_or(kinds, |kind| vec![kind]);
         let mut rng = self.rng(1);
         for kind in deal(kinds, self.rng(2)) {

@@ -30,6 +30,11 @@ pub enum OfMember {
 }
 
 impl OfMember {
+    /// Whether the peer itself must play along.
+    pub fn is_injected(self) -> bool {
+        matches!(self, Self::ClockJump | Self::Lie(_))
+    }
+
     /// Every kind that can be applied, with kills twice.
     pub fn deck(wired: bool, operators: bool) -> Vec<Self> {
         use OfMember::*;

@@ -52,7 +52,9 @@ pub struct Severity {
 
 impl Severity {
     /// Fails if these faults cannot be applied or judged, and adds to the load what they need.
-    pub fn prepare(self, load: &mut Load, wired: bool) -> Result<()> {
+    pub fn prepare(self, load: &mut Load, wired: bool, private: bool) -> Result<()> {
+        let is_injected = self.delay_ms > 0 || self.group_fault.is_some_and(OfGroup::is_injected);
+        ensure!(!(private && is_injected), "only a test network's peers take that fault or delay");
         let Some(kind) = self.group_fault else { return Ok(()) };
         ensure!(wired || !kind.cuts_routes(), "that fault needs root's right to make namespaces");
         if kind.step().is_some() {
@@ -86,10 +88,9 @@ impl Trouble<'_> {
         {
             return self.harry_clocks(kind, step);
         }
-        let deck = &Mutex::new(deal(
-            OfMember::deck(self.peers.wired, self.severity.operators),
-            self.rng(0),
-        ));
+        let mut kinds = OfMember::deck(self.peers.wired, self.severity.operators);
+        kinds.retain(|kind| !(self.peers.layout.plan.private && kind.is_injected()));
+        let deck = &Mutex::new(deal(kinds, self.rng(0)));
         thread::scope(|threads| {
             for group in 0..self.groups() {
                 threads.spawn(move || {

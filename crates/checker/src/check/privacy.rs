@@ -1,0 +1,38 @@
+//! An account is served to its owner and to the keys that it has granted, and to nobody else (A1, A2).
+
+use super::view::View;
+use super::{Tally, require};
+use crate::log::{Asker, Event, Reply};
+
+fn is_refusal(error: &str) -> bool {
+    error.contains("\"private\"") || error.contains("\"bad_pass\"")
+}
+
+/// No outsider is shown an account, and nobody with a right to an answer is refused it.
+pub fn kept(view: &View, tally: &mut Tally) {
+    if view.genesis.test_network {
+        return;
+    }
+    for event in view.events {
+        match event {
+            Event::Pried { asker, path, sent_us, shown, error } => {
+                let leaks = *asker != Asker::Viewer && !shown.is_empty();
+                require!(
+                    tally,
+                    !leaks,
+                    "{asker:?} asked for {path} at {sent_us}, and saw {shown:?}"
+                );
+                if let (Asker::Viewer | Asker::Public, Some(error)) = (asker, error) {
+                    let refused = is_refusal(error);
+                    require!(tally, !refused, "{asker:?} asked for {path} at {sent_us}: {error}");
+                }
+            }
+            Event::Posted { call, .. } | Event::Read { call, .. } => {
+                if let Reply::Unknown(error) = &call.reply {
+                    require!(tally, !is_refusal(error), "an owner was refused: {call:?}");
+                }
+            }
+            _ => {}
+        }
+    }
+}
