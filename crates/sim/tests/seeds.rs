@@ -49,10 +49,13 @@ fn a_stop_is_judged_by_its_commit_and_by_the_copy_of_an_order_that_ran() {
     }
 }
 
-/// The ledger forgets an order that a key with no grant signed, and history is private.
+/// The ledger forgets an order that a key with no grant signed, and history is private. In the second
+/// seed the same client also searches for the owner.
 #[test]
-fn a_key_that_may_not_search_history_is_told_so() {
-    simulate(7_001_009, &[], false).unwrap();
+fn a_key_that_may_not_search_history_is_told_so_and_holds_up_nobody() {
+    for seed in [7_001_009, 8_009_830] {
+        simulate(seed, &[], false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
 }
 
 #[test]

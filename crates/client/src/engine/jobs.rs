@@ -3,8 +3,8 @@
 use super::pace::{Budget, Effort, Patience};
 use crate::Ticket;
 use harbourline_types::{
-    Account, Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Select,
-    SignedRequest, SignedSeal,
+    Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Select, SignedRequest,
+    SignedSeal,
 };
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -23,8 +23,8 @@ pub enum Purpose {
     Answer(ActionId),
     /// The proof of a late fill.
     LateFill(u64),
-    /// A search of this account's history.
-    Search(Account),
+    /// A search of an account's history.
+    Search(super::search::Searcher),
     /// The handovers that another group has pinned.
     Survey,
     /// The true header at this height.

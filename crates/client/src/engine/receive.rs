@@ -260,7 +260,7 @@ impl Core {
             (Purpose::LateFill(late), Reply::Records(proven)) => {
                 self.back_fill(peer, late, proven, at_hand)
             }
-            (Purpose::Search(owner), reply) => self.search_on((owner, group), reply),
+            (Purpose::Search(by), reply) => self.search_on((by, group), reply),
             (Purpose::Locks, Reply::Reading(reading, _)) => self.take_locks(group, reading),
             (Purpose::Survey, Reply::Reading(reading, _)) => self.take_testimony(group, &reading),
             (Purpose::Vouch(height), Reply::Reading(reading, _)) => {
