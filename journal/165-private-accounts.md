@@ -40,4 +40,4 @@ other's accounts, because the fill's terms are what both groups sign. Hiding tho
 
 When the simulator first drew private networks, seed 7001009 failed. Its group had forgotten an order, whose key had no grant. The client searched the owner's history, was refused, and asked for ever,
 so a caller heard only of a timeout. Ending as `forgotten` passes the seed, but says that nothing filled, which a revoked key cannot know. And a refusal is only brokers' word, so it cannot be an outcome.
-It is now a named delay, `private`, as pruned history is. The simulator accepts that only for an action that a key other than the owner's signed.
+It is now a named delay, `private`, as pruned history is. The simulator accepts that only in a private network, for an action of a key with no standing grant.

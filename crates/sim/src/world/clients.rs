@@ -79,11 +79,37 @@ impl World<'_> {
         Ok(core.read(now, group, query, Options::default())?)
     }
 
-    /// Whether a key other than the owner's signed it, and has been told that it may not read the answer.
+    /// Whether a key with no standing grant signed it in a private network, and has been told that it may not read the answer.
     pub fn is_barred(&self, sent: &Sent) -> bool {
         let now = self.clock(0, self.client_clock_error(sent.act.client));
-        sent.act.signer.is_some()
+        !self.plan.network.genesis.test_network
+            && sent.act.signer.is_some_and(|key| !self.is_granted(sent, key))
             && self.clients[sent.act.client].core.delay(now, sent.id) == Some(Delay::Private)
+    }
+
+    /// Whether, of the acknowledged changes to `key` in the account and group of `of`, the last is a grant.
+    /// A revocation with no answer may have run.
+    fn is_granted(&self, of: &Sent, key: u64) -> bool {
+        let (key, mut last) = (trader_key(key).public(), None);
+        for sent in &self.sent {
+            let (Action::GrantKey { key: its } | Action::RevokeKey { key: its }) = sent.act.action
+            else {
+                continue;
+            };
+            if (its, sent.act.owner, sent.id.group) != (key, of.act.owner, of.id.group) {
+                continue;
+            }
+            let is_grant = matches!(sent.act.action, Action::GrantKey { .. });
+            match &sent.ended {
+                Some((_, Outcome::Answered(answer))) if answer.refusal().is_none() => {
+                    last = last.max(Some((answer.at, is_grant)));
+                }
+                Some((_, Outcome::Answered(_) | Outcome::NeverRan { .. })) => {}
+                _ if is_grant => {}
+                _ => return false,
+            }
+        }
+        last.is_some_and(|(_, is_grant)| is_grant)
     }
 
     /// Drops the record of the oldest actions, as far as they have ended.
