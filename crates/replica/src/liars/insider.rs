@@ -8,8 +8,8 @@ use harbourline_seal::Sealer;
 use harbourline_types::io::Lie;
 use harbourline_types::{
     Action, ActionId, Digest, Envelope, GroupId, Input, Limit, Machine, MarketId, Message, Micros,
-    PeerId, Query, Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Step,
-    TimeInForce, Unsealing, codec, fixture, limits,
+    PeerId, Query, Read, Record, Request, SEATS, Seat, Signature, SignedRequest, SignedSeal, Stamp,
+    Step, TimeInForce, Unsealing, codec, fixture, limits,
 };
 
 use super::{Inside, Scheme};
@@ -28,6 +28,8 @@ const HOLD: Micros = 8_000;
 const BURYING: usize = 70;
 /// Seals from new sealers that it orders for each seal that it sees.
 const STRANGERS: u64 = 16;
+/// The session of its own requests.
+const SESSION: u32 = u32::MAX;
 /// Orders that it remembers having answered.
 const MEMORY: usize = 4096;
 
@@ -246,7 +248,10 @@ impl<M: Machine> Inside<'_, M> {
         let (key, first) = (fixture::trader_key(0), 1 << 62 | insider.signed << 8);
         insider.signed += 1;
         let actions = (first..).zip(actions).collect();
-        let request = Request::new(key.public(), group, self.cx.now.wall + 10_000, actions);
+        let time = self.cx.now.wall;
+        let stamp = Some(Stamp { time, session: SESSION, sequence: insider.signed });
+        let request =
+            Request { stamp, ..Request::new(key.public(), group, time + 10_000, actions) };
         insider.is_new(request.action_id(first));
         request.sign(&self.cx.network, &key)
     }

@@ -127,3 +127,8 @@ pub fn print_state(world: &World) {
         println!("{:?}", harbourline_peer::Status { stages: BTreeMap::new(), ..peer.status() });
     }
 }
+
+/// Whether any group has refused an action for this `cause`.
+pub fn has_refused(world: &World, cause: harbourline_types::Reason) -> bool {
+    Histories::of(world).records().any(|(.., it)| matches!(it, harbourline_types::Record::Refused { reason, .. } if reason == cause))
+}

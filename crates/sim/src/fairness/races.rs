@@ -3,11 +3,11 @@
 use super::{Place, Row, Score};
 use crate::plan::{Act, Call, Conditions, Fault, Plan, order, pick};
 use crate::{MILLISECOND as MS, Rng, SECOND, check, world::World};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use harbourline_client::Outcome;
 use harbourline_types::{
-    Action, ActionId, GroupId, Limit, MarketId, Micros, PeerId, Seat, Side, SweepLeg, TimeInForce,
-    fixture::trader_key, io::Lie, remembering_signatures,
+    Action, ActionId, GroupId, Limit, MarketId, Micros, PeerId, Reason, Seat, Side, SweepLeg,
+    TimeInForce, fixture::trader_key, io::Lie, remembering_signatures,
 };
 use rand::{Rng as _, SeedableRng};
 
@@ -97,6 +97,11 @@ impl Races {
             // What a race leaves must not be there for the next.
             order.expires_at = Some(crate::plan::EPOCH + (start + SECOND) / MS);
         }
+        if maker == INSIDER && start > SECOND {
+            // Its client must have heard of its last cancel-all, or that would end this offer too (O8).
+            let transfer = Action::Transfer { to: trader_key(MAKER).public(), amount: 1 };
+            self.call(start - 200 * MS, (maker, 0), transfer, OFFERING, self.broker(2));
+        }
         let offer = self.call(start, (maker, 0), bid, OFFERING, self.broker(2));
         let (at, limit) =
             (start + OFFER_TO_ORDER + self.rng.random_range(0..20 * MS), limit(Side::Sell));
@@ -153,6 +158,10 @@ impl Races {
                 check::print_state(&world);
             }
             check::safety(&world, false)?;
+            ensure!(
+                !check::has_refused(&world, Reason::Unstamped),
+                "the liar's requests do not run"
+            );
             let mut score = Score::default();
             for sent in world.sent.iter().filter(|sent| self.victims.contains(&sent.id)) {
                 let (ended, outcome) = sent.ended.as_ref().context("an order has no answer")?;
