@@ -1,6 +1,6 @@
 //! Unsealing: a commit waits here until the keys of its seals are known (J2, J3, J5).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use harbourline_seal::{Keyholder, Opening, Sealing};
 use harbourline_types::{
@@ -16,6 +16,9 @@ use crate::order::{Commit, Order};
 
 /// Seals whose parts go in one block.
 const MOST_PARTS: usize = 16 * MAX_SEALS;
+/// Commits whose seals a member can still help to open, after it has opened them itself. One that is
+/// stuck gives no parts past the next commit, so the spare is called within that many.
+const UNSPOKEN_COMMITS: usize = 4;
 
 pub struct Unsealer<M> {
     /// Where the machine keeps its seals, if it has any.
@@ -26,6 +29,9 @@ pub struct Unsealer<M> {
     dealt: Option<u32>,
     /// The last decided round. No later one is decided while it is here.
     pending: Option<Commit>,
+    /// The seals of the last commits that were opened without this member's parts. One of the three
+    /// who gave theirs may have shown them to only some, so the rest need these (J5).
+    unspoken: VecDeque<Vec<Input>>,
 }
 
 /// This member's parts of the keys.
@@ -51,7 +57,8 @@ impl Parts {
 
 impl<M: Machine> Unsealer<M> {
     pub fn new(sealing: Option<fn(&M) -> &Sealing>) -> Self {
-        Unsealer { sealing, parts: Parts::default(), seen: None, dealt: None, pending: None }
+        let (parts, seen, dealt, pending, unspoken) = Default::default();
+        Unsealer { sealing, parts, seen, dealt, pending, unspoken }
     }
 
     /// Own blocks may have been ordered unseen, so the ledger must say again what is owed.
@@ -96,7 +103,17 @@ impl<M: Machine> Unsealer<M> {
     pub fn pop(&mut self, cx: &Context, order: &Order, executor: &Executor<M>) -> Option<Commit> {
         let has_seals = self.pending.as_ref()?.inputs.iter().any(|(_, input)| input.is_sealed());
         let keys = match has_seals && self.has_locks(order, executor)? {
-            true => Some(opening(order, self.pending.as_ref()?).keys()?),
+            true => {
+                let commit = self.pending.as_ref()?;
+                let opening = opening(order, commit);
+                let keys = opening.keys()?;
+                if opening.is_silent(cx.me) {
+                    let sealed = commit.inputs.iter().filter(|(_, input)| input.is_sealed());
+                    self.unspoken.truncate(UNSPOKEN_COMMITS - 1);
+                    self.unspoken.push_front(sealed.map(|(_, input)| input.clone()).collect());
+                }
+                Some(keys)
+            }
             false => None,
         };
         let mut commit = self.pending.take()?;
@@ -129,7 +146,12 @@ impl<M: Machine> Unsealer<M> {
         if !executor.is_busy() && std::mem::replace(&mut self.seen, at) != at {
             self.follow_dealing(cx, order, sealing(&executor.ledger()));
         }
-        let Some(pending) = self.pending.as_ref().filter(|_| !order.is_resting(cx)) else { return };
+        if order.is_resting(cx) {
+            return;
+        }
+        let unspoken = std::mem::take(&mut self.unspoken);
+        self.release(unspoken.iter().flatten());
+        let Some(pending) = self.pending.as_ref() else { return };
         let opening = opening(order, pending);
         for seal in pending.inputs.iter().filter_map(|(_, input)| seal_in(input)) {
             let name = seal.name();
