@@ -305,6 +305,8 @@ impl Member {
             self.repair.next_wake(),
             self.disk.next_wake(now),
             self.probe_at(now),
+            // The status is as of the last turn, so there must be one when an overload ends.
+            self.overloaded_at.map(|at| at + STALL).filter(|ends| now < *ends),
         ];
         wakes.into_iter().flatten().min()
     }
