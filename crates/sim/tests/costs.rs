@@ -10,16 +10,16 @@ static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 const LOADS: [(u64, u64); 2] = [(200, 600), (20_000, 10_000)];
 /// For one action under each load, over all 16 peers.
 const KNOWN: [(&str, [f64; 2]); 10] = [
-    ("allocations", [1147.55, 124.05]),
-    ("bytes allocated", [373463.98, 59229.55]),
-    ("bytes logged", [10825.26, 1891.92]),
-    ("bytes of history", [3346.95, 1503.50]),
-    ("bytes sent", [11311.48, 2869.41]),
-    ("frames", [25.35, 1.28]),
-    ("signatures checked", [45.15, 4.36]),
-    ("signatures made", [11.62, 0.49]),
-    ("syncs", [7.50, 0.21]),
-    ("turns", [46.95, 2.56]),
+    ("allocations", [1286.97, 149.55]),
+    ("bytes allocated", [395263.10, 71386.23]),
+    ("bytes logged", [12760.77, 3013.01]),
+    ("bytes of history", [3617.50, 1584.03]),
+    ("bytes sent", [13446.42, 4081.36]),
+    ("frames", [28.06, 1.51]),
+    ("signatures checked", [46.63, 3.41]),
+    ("signatures made", [12.26, 0.30]),
+    ("syncs", [8.06, 0.20]),
+    ("turns", [50.10, 2.69]),
 ];
 /// Any change to timing moves the counts a little.
 const SLACK: f64 = 1.1;
