@@ -9,7 +9,6 @@ use crate::wire::{Claim, Record};
 const OWED_FOR_EACH_MS: u64 = 10;
 const MOST_OWED_MS: u64 = 12_000;
 const SHELTERED_ABOVE_MS: u64 = 2_000;
-const LONGEST_WAIT_MS: u64 = 1_500;
 /// A longer tie may be the network's failure, which is not charged.
 const LONGEST_TIE_MS: u64 = 500;
 
@@ -42,6 +41,7 @@ fn least_owed(claims: &[Certified], now: u64) -> u64 {
 
 /// In a sheltered market, an ioc gets the besieged offer unless it has waited its full time.
 pub fn sheltered(view: &View, tally: &mut Tally) {
+    let longest_wait = view.genesis.timings.claim_wait_ms * 3 / 2;
     for event in view.events {
         let Event::Siege { offer, ioc } = event else { continue };
         let (Some(claims), Some(act)) = (view.claims.get(offer), view.acts.get(ioc)) else {
@@ -51,7 +51,7 @@ pub fn sheltered(view: &View, tally: &mut Tally) {
         let Record::Completed { filled, .. } = answer.record else { continue };
         let sent = act.sent_us() / 1000;
         let waited = call.back_us / 1000 - sent;
-        if waited < LONGEST_WAIT_MS && least_owed(claims, sent) > SHELTERED_ABOVE_MS + waited {
+        if waited < longest_wait && least_owed(claims, sent) > SHELTERED_ABOVE_MS + waited {
             require!(tally, filled > 0, "failing sweeps kept {offer:?} from {ioc:?}");
         }
     }
