@@ -1,7 +1,7 @@
 # Runs from outside
 
 Every run of the [extended checker](140-a-checker-that-acts-at-once.md) outside its own tests and two short trials of countersigning. All were on one shared machine,
-whose load average was mostly 40 to 90 on 32 cores. The last nine, at 9140e97, are in [the manual](../docs/promises.md#results).
+whose load average was mostly 40 to 90 on 32 cores. The last nine, at 9140e97, are [below](#the-nine-runs-at-9140e97).
 
 | Commit | Seeds | Kind | Broken |
 |---|---|---|---|
@@ -31,6 +31,75 @@ whose load average was mostly 40 to 90 on 32 cores. The last nine, at 9140e97, a
 Two checks were made to allow what the manual came to allow, so their passing is no sign of a fix. "Whole means whole" holds a maker to each
 leg, and no longer to the whole sweep. "Stop means stop" allows the two cases above, only in a sweep's other payers, and only where the record shows that the clocks
 disagreed. The failing records of 7041, 7044 and 7055 pass under them.
+
+## The nine runs at 9140e97
+
+**Every check passes at commit 9140e97**, in nine runs of `harbourline-check run` with 282,474 actions and 126,408 fills. They ran three at a time on one
+shared machine with 32 cores, built with `--profile quick`, and none was repeated.
+**That version was not checked on separate machines, with power cuts or packet loss, or at peak load.**
+
+| Seed | Options | Peers | Actions | Fills |
+|---|---|---|---|---|
+| 7101 | `--operators --one-liar --seconds 100 --rate 30` | 20 | 23,533 | 4,135 |
+| 7102 | `--operators --seconds 100 --rate 20 --delay-ms 30 --spread --checkpoint-kib 256` | 20 | 16,332 | 2,449 |
+| 7103 | `--calm --seconds 80 --rate 40 --delay-ms 40` | 20 | 21,298 | 3,458 |
+| 7104 | `--operators --seconds 100 --rate 15 --assets 10` | 40 | 17,509 | 2,938 |
+| 7105 | `--seconds 80 --rate 6 --group-fault group-clocks-back --spread` | 20 | 57,151 | 36,894 |
+| 7106 | `--seconds 80 --rate 6 --assets 4 --group-fault all-clocks-back` | 16 | 52,366 | 32,457 |
+| 7107 | `--seconds 80 --rate 6 --assets 4 --group-fault all-clocks-ahead` | 16 | 59,763 | 38,252 |
+| 7108 | `--one-liar --seconds 80 --rate 30 --checkpoint-kib 64` | 20 | 20,085 | 3,598 |
+| 7109 | `--operators --one-liar --seconds 80 --rate 20 --delay-ms 10 --spread` | 20 | 14,437 | 2,227 |
+
+Among their faults were 84 handovers, and 34 times that each disk of a group was emptied in turn. Four groups were replaced whole, and
+each time the retired members gave a certified read before the command line was tried against them.
+
+| Check | Operations checked | Result |
+|---|---|---|
+| answers are proven | 990,585 | ok |
+| one history | 2,261,701 | ok |
+| once, as signed | 1,739,189 | ok |
+| answers outlive restarts | 367 | ok |
+| a retry runs once | 10,240 | ok |
+| refusals change nothing | 60,226 | ok |
+| answers tell all | 3,893 | ok |
+| nobody pays nobody | 5,198 | ok |
+| true at once | 23,843 | ok |
+| whole means whole | 3,503 | ok |
+| no receipt lost | 263,356 | ok |
+| offers stay fillable | 10,234 | ok |
+| gone means gone | 29,058 | ok |
+| markets are sheltered | 55 | ok |
+| assets conserved | 768,540 | ok |
+| no double spend | 765,900 | ok |
+| no overfill | 264,111 | ok |
+| all legs or none | 352,201 | ok |
+| no fill undone | 438,896 | ok |
+| nothing after a cancel | 30,325 | ok |
+| cancel-all closes all | 125,670 | ok |
+| stop means stop | 209,642 | ok |
+| offers expire | 519 | ok |
+| revoked means revoked | 360 | ok |
+| the switch fires | 360 | ok |
+| claims in order | 308,071 | ok |
+| queues end | 13,610 | ok |
+| best offer first | 8,153 | ok |
+| one rival wins | 2,601 | ok |
+| sweeps are retried | 7 | ok |
+| groups are in reach | 129,771 | ok |
+| no deadlock | 1,738 | ok |
+| limits kept | 431,449 | ok |
+| no barred trade | 270,930 | ok |
+| no stale read | 55,273 | ok |
+| pending at most 10 s | 469,238 | ok |
+| no lasting doubt | 8,827 | ok |
+| crossed books clear | 48,288 | ok |
+| time is not ahead | 541,724 | ok |
+| history is whole | 1,794,787 | ok |
+| disputes can be proved | 171 | ok |
+| handovers as approved | 25 | ok |
+| retired keys mislead none | 16 | ok |
+| groups keep working | 134,517 | ok |
+| the network recovers | 3,114 | ok |
 
 ## The last release
 

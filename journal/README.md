@@ -182,3 +182,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 73 [The last check](73-the-last-check.md)
 - 140 [A checker that acts at once, and changes members](140-a-checker-that-acts-at-once.md)
 - 141 [Runs from outside](141-runs-from-outside.md)
+- 195 [The outside check of format 3](195-the-outside-check-of-format-3.md)
