@@ -117,8 +117,7 @@ impl<M: Machine> Unsealer<M> {
             false => None,
         };
         let mut commit = self.pending.take()?;
-        // Which members' parts came first differs from member to member. The keys do not.
-        commit.inputs.retain(|(_, it)| !matches!(it, Input::Unsealing(Unsealing::Parts(_))));
+        drop_parts(&mut commit);
         commit.inputs.extend(keys.map(|keys| (cx.me, Input::Unsealing(keys))));
         self.seen = None;
         Some(commit)
@@ -191,6 +190,11 @@ impl<M: Machine> Unsealer<M> {
     ) -> Option<SignedRequest> {
         self.parts.keyholder.as_mut()?.peek(seal, other)
     }
+}
+
+/// No ledger sees the parts. Whose came first differs from member to member, and the keys do not.
+pub fn drop_parts(commit: &mut Commit) {
+    commit.inputs.retain(|(_, it)| !matches!(it, Input::Unsealing(Unsealing::Parts(_))));
 }
 
 /// What the blocks at hand say of the seals in `commit`.

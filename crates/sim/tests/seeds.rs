@@ -58,6 +58,12 @@ fn a_key_that_may_not_search_history_is_told_so_and_holds_up_nobody() {
     }
 }
 
+/// A void block leaves nothing but parts of seals in a round that a member executes early.
+#[test]
+fn both_copies_of_a_ledger_pass_over_a_commit_of_parts() {
+    simulate(9_032_399, &[], false).unwrap();
+}
+
 #[test]
 fn one_seed_gives_one_run() {
     for seed in 1_000..1_040 {

@@ -18,7 +18,7 @@ use self::speculation::{Signed, Speculation};
 use crate::context::Context;
 use crate::message::Speculative;
 use crate::order::{Commit, Order, Round};
-use crate::unseal::parts_in;
+use crate::unseal::{drop_parts, parts_in};
 
 pub use ledger::{Applied, has_inputs};
 pub use speculation::Returned;
@@ -147,7 +147,8 @@ impl<M: Machine> Executor<M> {
         }));
     }
 
-    fn guess(&mut self, cx: &mut Context, order: &Order, commit: Commit) {
+    fn guess(&mut self, cx: &mut Context, order: &Order, mut commit: Commit) {
+        drop_parts(&mut commit);
         let is_large = commit.bytes >= cx.settings.large_commit_bytes
             || self.speculation.inputs_behind() > FEW_INPUTS;
         let Some(work) = self.speculation.run(Some(commit)) else { return };
