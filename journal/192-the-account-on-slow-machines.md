@@ -69,3 +69,19 @@ One pair gave 639 / 882 against 602 / 845. Each of the three commits took 116 ms
 shadow ledger helps only a quiet network. Letting only seals wait, and acknowledgements in place of the third commit, are still to be built.
 
 [Entry 193](193-small-gains-each-by-itself.md) has what was tried.
+
+## Where it ended
+
+Release builds in one room, each beside `bc3b83e` on its seed. The middle column has the small gains. The last adds the cheaper ledger and history, cancels that wait for claims, seals by default, and both copies of a claim.
+
+| | `b46d470` | `bcfdb69` | `2459407` |
+|---|---|---|---|
+| Taker's p99, over `bc3b83e` | 1.87, 2.08, 1.43 | 1.59, 1.13, 1.79 | 2.53, 1.97, 1.29, 1.78, 1.72 |
+| Cancel's p99 | 1.62, 1.89, 1.47 | 1.67, 1.07, 1.53 | 2.91, 2.19, 1.76, 1.69, 1.82 |
+| Processor time | 1.26 | 1.26 | 1.27 |
+| Disk | 1.68 | 0.97 | 1.37 |
+| The largest peer's memory | 1.9 | 1.2 | 1.19 |
+| Between sites, taker's p99 | | 1.04, in one pair | 1.11, 2.61, 1.92 |
+
+The target was 0.6, so it is missed by three times. What the small gains saved, no jumping spent. By count in the simulator, a cancel's wait added 9% to a quiet network's frames and syncs, and sealing every gtc order 59% to a busy one's bytes logged and 18% to its frames.
+On the machines, seals by default took the disk from 1,790 MB to 2,330, partly since the opening book is sealed too. Between sites the two bad runs refused takers; in the one that we looked into, a hub's member had a machine half as quick as its mates'.

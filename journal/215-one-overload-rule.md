@@ -72,6 +72,9 @@ is a short overload. Each row is one seed, with `bcfdb69` before and `1c2a704` a
 | 368, then 2,044 | 3.3, then 15.3 | 1,280, then 774 |
 | 0, then 4,634 | 5.4, then 15.3 | 992, then 1,276 |
 | 295, then 3,749 | 2.9, then 15.3 | 1,286, then 1,219 |
+| 215, then 3,885 | 5.5, then 15.4 | 1,292, then 972 |
+
+Two release builds that differed in little but this rule then ran the first seed. With it 2,071 takers were refused, and without it none.
 
 It also refused 2 takers in a run with no fault. With `overload_after_ms` at 1,000 it refused 1,044 on the first seed, and the p99 was 3 s after the pause. Our reading is that the rule counts time in commits, which a failover
 stretches, and that brokers then hold each client to a low rate for 1.8 s. We did not separate the two. The rule's model tests had also been loosened to fit it.

@@ -35,6 +35,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 193 [Small gains, each by itself](193-small-gains-each-by-itself.md)
 - 210 [Cycles outside the ledger and the signatures](210-outside-the-ledger.md)
 - 215 [Overload: limiting the work under way, and why it was taken out](215-one-overload-rule.md)
+- 194 [Two faults that sealing by default showed](194-two-faults-that-default-seals-showed.md)
 
 ## Load and measurement
 
@@ -61,6 +62,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 135 [Sealed orders](135-sealed-orders.md)
 - 190 [Splitting the replica](190-splitting-the-replica.md)
 - 191 [Empty rounds and the second thread](191-empty-rounds-and-the-second-thread.md)
+- 200 [Cancels wait for claims](200-cancels-wait-for-claims.md)
+- 201 [One signature for a seal](201-one-signature-for-a-seal.md)
 
 ## Fills and the ledger
 
