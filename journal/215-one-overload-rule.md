@@ -74,7 +74,8 @@ is a short overload. Each row is one seed, with `bcfdb69` before and `1c2a704` a
 | 295, then 3,749 | 2.9, then 15.3 | 1,286, then 1,219 |
 | 215, then 3,885 | 5.5, then 15.4 | 1,292, then 972 |
 
-Two release builds that differed in little but this rule then ran the first seed. With it 2,071 takers were refused, and without it none.
+Two release builds that differed in little but this rule then ran the first seed. With it 2,071 takers were refused, and without it none. But half an hour later, on more restless machines and with seals by default,
+the build without the rule refused 3,630 to 6,877 and also had waits of 15 s. So the rule is not the only cause of either.
 
 It also refused 2 takers in a run with no fault. With `overload_after_ms` at 1,000 it refused 1,044 on the first seed, and the p99 was 3 s after the pause. Our reading is that the rule counts time in commits, which a failover
 stretches, and that brokers then hold each client to a low rate for 1.8 s. We did not separate the two. The rule's model tests had also been loosened to fit it.
