@@ -21,6 +21,8 @@ could not certify without that member.
 After it 40 runs of 40 finished, against 37 of 40 before. That is thin evidence, and **there is no seeded test**: 10,000 simulator seeds and a search of liars alone did not reach the stall. The list is in memory and holds four commits. A member
 that restarts from a checkpoint just then has lost it, and asking for the key would close that.
 
+It cost nothing that we could see. With 2% of peers paused, on overloaded machines, 560 and 12,953 takers were refused with it, and 16,175 and 11,848 without.
+
 ## Two ledgers that differed
 
 Seed 9032399, one of about 35,000, halted a member since its [two ledgers](122-signing-with-the-vote.md) gave different records. The real ledger never sees parts of seals, and passes over a commit that has nothing else. The copy that runs ahead
