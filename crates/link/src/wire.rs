@@ -36,7 +36,7 @@ pub struct Notice {
 /// Why the peer at an address cannot be talked to.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
-    #[error("it runs an older Harbourline (wire {0}, and this one needs {need}); its operator must upgrade it", need = WIRE.start())]
+    #[error("it runs an older Harbourline (wire {0}, and this one needs {need}); its operator must upgrade it", need = WIRE.end())]
     Older(u16),
     #[error("it runs a newer Harbourline (wire {0}, and this one has {have}); upgrade this program", have = WIRE.end())]
     Newer(u16),
@@ -66,9 +66,10 @@ impl Agreement {
         }
     }
 
-    /// For a dialler: why it cannot go on, if the handshake alone shows that.
+    /// Why the peer at the other end is of no use, if the handshake alone shows that.
     pub fn mismatch(self) -> Option<Mismatch> {
         match self {
+            Agreement::Wire(version) if version < *WIRE.end() => Some(Mismatch::Older(version)),
             Agreement::Wire(_) | Agreement::Notice => None,
             Agreement::Outdated => Some(Mismatch::Older(FIRST)),
             Agreement::None => Some(Mismatch::Alien),

@@ -9,7 +9,7 @@ use crate::orders::prefetch::Ahead;
 use crate::waits::{ForClaims, Timer};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Seat};
+use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rules, Seat};
 use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
@@ -39,6 +39,11 @@ impl Exchange {
     /// The seals that wait to be opened, and the locks.
     pub fn sealing(&self) -> &Sealing {
         &self.sealing
+    }
+
+    /// The rules of the last commit.
+    pub fn rules(&self) -> Rules {
+        self.rules
     }
 
     /// The inputs that run in this commit, in their order (J4).

@@ -4,10 +4,11 @@
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
-/// The versions of the messages between peers, and with clients, that this build speaks.
-pub const WIRE: RangeInclusive<u16> = 3..=3;
+/// The versions of the messages in which this build serves clients. With a peer it speaks only the
+/// last, since an older member would not follow its group's rules.
+pub const WIRE: RangeInclusive<u16> = 3..=4;
 /// The layouts of a data directory that this build opens. It writes the last.
-pub const DISK: RangeInclusive<u16> = 1..=3;
+pub const DISK: RangeInclusive<u16> = 1..=4;
 
 /// This build's release and versions, as `--version` shows them.
 pub fn summary() -> String {
@@ -27,7 +28,9 @@ impl Rules {
     /// Every group starts under these. They are kept only to replay stored logs.
     pub const FIRST: Rules = Rules(1);
     /// The rules that this build states in its blocks.
-    pub const NEWEST: Rules = Rules(3);
+    pub const NEWEST: Rules = Rules(4);
+    /// The last that a group takes up on the word of one block (V1).
+    pub const LAST_BY_ONE_BLOCK: Rules = Rules(3);
 
     pub fn has(self, rule: Rule) -> bool {
         self >= rule.since()
@@ -97,7 +100,24 @@ impl Rule {
     fn since(self) -> Rules {
         match self {
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
-            _ => Rules(2),
+            Rule::Revised
+            | Rule::FreshClocks
+            | Rule::Stops
+            | Rule::PromptExpiry
+            | Rule::WholeAnswers
+            | Rule::UsableAccounts
+            | Rule::OwnFills
+            | Rule::Countersigning
+            | Rule::SafeHandovers
+            | Rule::FullStatements
+            | Rule::CommitBudget
+            | Rule::NamedRounds
+            | Rule::FittedLegs
+            | Rule::PaidRoom
+            | Rule::LastingFates
+            | Rule::Sealing
+            | Rule::Stars
+            | Rule::FullPanel => Rules(2),
         }
     }
 }

@@ -16,6 +16,8 @@ use harbourline_types::{
 };
 use std::sync::OnceLock;
 
+const FIRST_LIVE_RULES: Rules = Rules(LAST_RULES.0 + 1);
+
 /// A group's ledger, under whichever rules its log has reached.
 pub struct Ledger(Stage);
 
@@ -142,22 +144,23 @@ impl Machine for Ledger {
         self.live().is_some_and(Exchange::awaits_commit)
     }
 
-    /// Every checkpoint since rules 2 starts with a chunk that names the rules of its layout.
+    /// Every checkpoint since rules 2 starts with a chunk that names the rules that it was taken under.
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
         match &self.0 {
             Stage::Old(old) => old.exchange.snapshot(),
             Stage::Live(exchange) => {
-                Box::new(frozen::market::version_chunk(Rules::NEWEST).chain(exchange.snapshot()))
+                let rules = exchange.rules().max(FIRST_LIVE_RULES);
+                Box::new(frozen::market::version_chunk(rules).chain(exchange.snapshot()))
             }
         }
     }
 
     fn restore(origin: &Origin, chunks: &[Bytes]) -> Result<Ledger, DecodeError> {
         match frozen::market::saved_by(chunks)? {
-            Rules::NEWEST => Ok(Exchange::restore(origin, &chunks[1..])?.into()),
             rules if rules <= LAST_RULES => {
                 Ok(Ledger::old(origin, Machine::restore(origin, chunks)?))
             }
+            rules if rules <= Rules::NEWEST => Ok(Exchange::restore(origin, &chunks[1..])?.into()),
             _ => Err(postcard::Error::DeserializeBadEncoding.into()),
         }
     }

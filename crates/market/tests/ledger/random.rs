@@ -190,6 +190,7 @@ fn no_seed_of_a_table_reaches_a_record_or_a_checkpoint() {
 #[test]
 fn every_promise_holds_through_upgrades_of_busy_ledgers() {
     for_each_seed("0..12", |seed| drop(run(seed, Rules(1 + (seed / 2 % 2) as u8), true)));
+    for_each_seed("12..18", |seed| drop(run(seed, Rules(3), true)));
 }
 
 /// Members replay their logs, so these headers are already certified somewhere. Each digest is
@@ -212,5 +213,21 @@ fn logs_under_old_rules_give_what_their_releases_gave() {
     assert_eq!(
         digest(Rules(2)),
         "97c1c35e9bcb2e72f785b1f34f4e0b484e4e765f67e6c7e9a7a0e3eeb6b92551"
+    );
+}
+
+/// Rules 3 run on the live ledger. Members that replay them must also agree on its checkpoints.
+#[test]
+fn logs_under_rules_3_give_the_headers_and_checkpoints_that_dd38be1_gave() {
+    let mut all = Vec::new();
+    for seed in 0..14 {
+        for group in &run(seed, Rules(3), false).groups {
+            all.extend(group.history.last().map(|last| codec::encode(&last.header.header)));
+            all.extend(group.exchange.snapshot().map(Vec::from));
+        }
+    }
+    assert_eq!(
+        Digest::of(&all.concat()).to_string(),
+        "e85832d48b37277156c87c9618a8970656ef2d2b91a03298fe97e396c968e36e"
     );
 }

@@ -87,7 +87,8 @@ impl Script {
             session,
             sequence,
         });
-        let cites = stamp.is_some() && self.groups.iter().all(|it| it.rules == Rules::NEWEST);
+        let cites =
+            stamp.is_some() && self.groups.iter().all(|it| it.rules.has(Rule::CitedHeights));
         let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.height));
         let plain = Request::new(account(trader), group, time + 10_000, actions);
         Request { stamp, seen: seen.collect(), ..plain }

@@ -2,7 +2,7 @@
 //! handshake, so a full house of clients never keeps a peer out.
 
 use super::{HANDSHAKE_TIME, Id, Network, Role, Stream, Timer};
-use harbourline_link::wire::{Agreement, Mismatch, Notice};
+use harbourline_link::wire::{Agreement, Notice};
 use harbourline_link::{address::subscriber, rustls::ServerConnection, tls};
 use hashbrown::HashMap;
 use mio::net::{TcpListener, TcpStream};
@@ -82,13 +82,12 @@ impl Network {
         }
         match (Agreement::of(tls, &network), tls::remote_key(tls)) {
             (Agreement::Wire(_), None) => self.open_session(id, connection.source),
-            (Agreement::Wire(_), Some(_)) => {}
             (Agreement::Outdated, None) => {
                 self.set_role(id, Role::Outdated);
                 self.welcome_outdated(id);
             }
-            (Agreement::Outdated, Some(key)) => {
-                let mismatch = Mismatch::Older(1);
+            (agreed @ (Agreement::Wire(_) | Agreement::Outdated), Some(key)) => {
+                let Some(mismatch) = agreed.mismatch() else { return };
                 self.close(id, &mismatch);
                 let holder = self.settings.genesis.peers().find(|p| self.member(*p).key == key);
                 holder.into_iter().for_each(|peer| self.note_mismatch(peer, mismatch.clone()));

@@ -309,6 +309,28 @@ fn a_caller_of_the_first_version_is_refused_as_a_peer_and_told_to_upgrade_as_a_c
 }
 
 #[test]
+fn the_last_release_is_served_as_a_client_and_refused_as_a_peer_whichever_dials() {
+    let names = vec![Vec::from(format!("harbourline/3/{}", genesis().id()))];
+    let (mut new, mut old) = pair();
+    Arc::make_mut(&mut old.net.server).alpn_protocols = names.clone();
+    Arc::make_mut(&mut old.net.dialler).alpn_protocols = names.clone();
+    new.send(1, b"to the old");
+    old.send(0, b"to the new");
+    let start = Instant::now();
+    until(&mut [&mut new, &mut old], |_| start.elapsed() > Duration::from_millis(500));
+    assert!(!new.heard.contains(&Up(1)) && !old.heard.contains(&Up(0)));
+
+    let mut config = ClientConfig::clone(&tls::client_config(genesis().id()));
+    config.alpn_protocols = names;
+    let tls = rustls::ClientConnection::new(config.into(), tls::server_name()).unwrap();
+    let mut stream =
+        rustls::StreamOwned::new(tls, std::net::TcpStream::connect(new.address()).unwrap());
+    let caller = thread::spawn(move || stream.write_all(&[0; 4]).map(|()| stream));
+    until(&mut [&mut new], |hosts| hosts[0].heard.iter().any(|it| matches!(it, Opened(_))));
+    caller.join().unwrap().unwrap();
+}
+
+#[test]
 fn a_client_of_another_network_is_told_which_one_this_is() {
     let mut host = Host::new(0);
     let (address, other) = (host.address(), harbourline_types::Digest::ZERO);

@@ -1,6 +1,6 @@
 //! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
 
-use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules, SEATS};
+use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules, SEATS, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::dag::{BlockRef, Dag, Frontier, GroupTime, Schedule, Seats};
@@ -37,6 +37,18 @@ fn rank(rules: Rules, id: &BlockRef) -> u64 {
     }
     let lot = Digest::of([id.round, id.author as u64].map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
+}
+
+/// The rules that a commit's blocks call for (V1). Of two authors one is honest, and links with no
+/// older program. One alone may have stated rules that did not yet exist, in a log that is now replayed.
+fn taken_up(stated: impl Iterator<Item = (Seat, Rules)>) -> Rules {
+    let mut by_seat = [Rules::FIRST; SEATS];
+    for (author, rules) in stated {
+        by_seat[author.index()] = by_seat[author.index()].max(rules);
+    }
+    by_seat.sort_unstable();
+    let [.., by_two, by_one] = by_seat;
+    by_one.min(Rules::LAST_BY_ONE_BLOCK).max(by_two).min(Rules::NEWEST)
 }
 
 impl Position {
@@ -100,11 +112,8 @@ impl Position {
         let timely: Vec<_> =
             committed.iter().filter(|_| !deferred).filter(is_timely).copied().collect();
         let ordered = self.frontier.advance(dag, &timely, |id| rank(rules, id));
-        // V1: a build that knows only the first rules can neither read such a block nor connect, so
-        // one statement that a quorum has built on is enough.
-        let stated = ordered.iter().filter_map(head).map(|head| head.work.rules());
-        self.deferred =
-            Flagged::new(deferred, stated.fold(self.rules(), Rules::max).min(Rules::NEWEST));
+        let stated = ordered.iter().filter_map(head).map(|head| (head.author, head.work.rules()));
+        self.deferred = Flagged::new(deferred, taken_up(stated).max(rules));
         for head in ordered.iter().filter_map(head) {
             self.schedule.record(head.author.index(), head.complaints);
             if head.wants_checkpoint == self.checkpoint + 1 {

@@ -177,6 +177,28 @@ fn g3_a_block_is_neither_sent_nor_counted_before_it_is_on_disk() {
 }
 
 #[test]
+fn v1_newer_rules_take_the_word_of_two_authors() {
+    for (stating, expected) in [(1, Rules(3)), (2, Rules(4))] {
+        // Its own blocks never reach the disk, so only these count.
+        let mut alone = Alone::new();
+        alone.disk_works = false;
+        alone.join();
+        let mut last: Vec<Made> = Vec::new();
+        for round in 1..6 {
+            let make = |author| {
+                let Made { mut head, .. } = block(round, author, &Vec::from_iter(&last), &[]);
+                head.work =
+                    crate::Flagged::new(false, Rules(if author <= stating { 4 } else { 3 }));
+                sign(head, &[])
+            };
+            last = (1..4).map(make).collect();
+            alone.give(1, &Vec::from_iter(&last));
+        }
+        assert_eq!(alone.replica.rules(), expected);
+    }
+}
+
+#[test]
 fn k2_a_member_believes_a_block_that_another_has_dropped_only_if_it_signed_it() {
     for (signer, signs_round_one) in [(0, false), (1, true)] {
         let key = fixture::peer_key(PeerId(signer));

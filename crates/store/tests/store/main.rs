@@ -315,13 +315,13 @@ fn an_older_disk_is_relabelled_and_a_newer_one_is_refused_untouched() {
         let line = format!("format {version}, network {}, peer {}", Digest::ZERO, PeerId(0));
         format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))
     };
-    fs::write(&path, label(4)).unwrap();
+    fs::write(&path, label(5)).unwrap();
     let refusal = try_open(directory.path(), 0).err().unwrap().to_string();
-    assert!(refusal.contains("has disk version 4, and this program reads up to 3"), "{refusal}");
-    assert_eq!(fs::read_to_string(&path).unwrap(), label(4));
+    assert!(refusal.contains("has disk version 5, and this program reads up to 4"), "{refusal}");
+    assert_eq!(fs::read_to_string(&path).unwrap(), label(5));
     fs::write(&path, label(1)).unwrap();
     assert!(!open(&directory).1.damaged);
-    assert_eq!(fs::read_to_string(&path).unwrap(), label(3));
+    assert_eq!(fs::read_to_string(&path).unwrap(), label(4));
 }
 
 #[test]

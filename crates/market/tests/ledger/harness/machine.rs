@@ -17,7 +17,7 @@ impl std::ops::Deref for Tested {
 
 impl Tested {
     pub fn new(origin: &Origin, rules: Rules) -> Tested {
-        let is_live = rules == Rules::NEWEST;
+        let is_live = rules >= Rules(3);
         Tested(if is_live { Exchange::new(origin).into() } else { Ledger::new(origin) })
     }
 
