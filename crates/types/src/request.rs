@@ -156,6 +156,14 @@ impl Action {
         matches!(self, GrantKey { .. } | GrantViewingKey { .. } | CancelAllAfter { after_ms: None })
     }
 
+    /// Whether it only takes something back, or tends the switch that would: a cancel, a stop, a
+    /// revocation or a setting of the switch. Whatever sheds load refuses these last, since an offer
+    /// binds its owner until it is cancelled, and a switch fires unless it is renewed.
+    pub fn is_protective(&self) -> bool {
+        use Action::{Cancel, CancelAll, CancelAllAfter, RevokeKey};
+        matches!(self, Cancel { .. } | CancelAll { .. } | CancelAllAfter { .. } | RevokeKey { .. })
+    }
+
     /// The key that it grants or revokes.
     pub fn changed_key(&self) -> Option<&PublicKey> {
         use Action::{GrantKey, GrantViewingKey, RevokeKey};
@@ -262,6 +270,11 @@ impl Request {
     /// The actions with their ids.
     pub fn identified(&self) -> impl Iterator<Item = (ActionId, &Action)> {
         self.actions.iter().map(|(number, action)| (self.action_id(*number), action))
+    }
+
+    /// Whether all its actions [are protective](Action::is_protective).
+    pub fn is_protective(&self) -> bool {
+        self.actions.iter().all(|(_, action)| action.is_protective())
     }
 
     /// Whether the request's shape is within [`limits`].
