@@ -94,11 +94,21 @@ pub enum Rule {
     LastingIds,
     /// A delayed cancel that is resent is not admitted again (V2).
     OneAdmission,
+    /// Witnesses carry one handover, and are judged by the pins (P7).
+    PinnedWitnesses,
+    /// A group applies all that it acknowledges, and two full streams drain (R2, F6).
+    DrainingStreams,
+    /// A fill with too many trades in all is refused as such, whichever groups grant them.
+    WideRefusal,
+    /// A handover waits until half of the other groups have pinned the last (T5).
+    HeardHandovers,
 }
 
 impl Rule {
     fn since(self) -> Rules {
         match self {
+            Rule::PinnedWitnesses | Rule::DrainingStreams => Rules(4),
+            Rule::WideRefusal | Rule::HeardHandovers => Rules(4),
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             Rule::Revised
             | Rule::FreshClocks
