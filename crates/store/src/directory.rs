@@ -6,7 +6,7 @@ use harbourline_types::{Digest, NetworkId, PeerId, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,23 @@ pub struct Claim {
     /// The status time of `identity`, and what that was before this start.
     pub labelled_at: (i64, i64),
     pub first_labelled_at: (i64, i64),
+    /// The path and the text of `identity`, if that has yet to be written.
+    label: Option<(PathBuf, String)>,
+}
+
+impl Claim {
+    /// Keeps older programs from what this one will store. A start that is refused before this leaves
+    /// the directory as it was, so the next is judged alike.
+    pub fn label(&mut self) -> Result<()> {
+        let Some((path, text)) = self.label.take() else { return Ok(()) };
+        files::replace(&path, [Ok(text)])?;
+        self.labelled_at = status_time(&path);
+        Ok(())
+    }
+}
+
+fn status_time(path: &Path) -> (i64, i64) {
+    fs::metadata(path).map_or((0, 0), |it| (it.ctime(), it.ctime_nsec()))
 }
 
 impl Drop for Claim {
@@ -49,14 +66,13 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
 
     let (newest, owner) = (*version::DISK.end(), format!("network {network}, peer {peer}"));
     let path = directory.join(IDENTITY);
-    let status_time = || fs::metadata(&path).map_or((0, 0), |it| (it.ctime(), it.ctime_nsec()));
-    let first_labelled_at = status_time();
+    let labelled_at = status_time(&path);
     let text = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         Err(error) if files::is_unreadable(&error) => Vec::new(),
         text => text.at(&path)?,
     };
-    match checked_line(&text).and_then(version_and_owner) {
+    let label = match checked_line(&text).and_then(version_and_owner) {
         Some((found, _)) if found > newest => {
             return Err(StoreError::Newer { path: directory.into(), found });
         }
@@ -64,17 +80,15 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
             let (path, found) = (directory.into(), found.into());
             return Err(StoreError::Foreign { path, found, expected: owner });
         }
-        Some((found, _)) if found == newest => {}
-        // An older program must not open what this one will store. And a damaged label must not keep
-        // a peer down: all else here is signed for its network.
+        Some((found, _)) if found == newest => None,
+        // A damaged label must not keep a peer down: all else here is signed for its network.
         _ => {
             let line = format!("format {newest}, {owner}");
-            let text = format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()));
-            files::replace(&path, [Ok(text)])?;
+            Some((path, format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))))
         }
-    }
+    };
     let owner = Digest::of(owner.as_bytes());
-    Ok(Claim { lock, owner, labelled_at: status_time(), first_labelled_at })
+    Ok(Claim { lock, owner, labelled_at, first_labelled_at: labelled_at, label })
 }
 
 fn version_and_owner(line: &str) -> Option<(u16, &str)> {

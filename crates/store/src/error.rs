@@ -24,6 +24,17 @@ pub enum StoreError {
     )]
     TwoLogs([PathBuf; 2]),
     #[error(
+        "{} and {} mark two logs of this peer, and neither holds all of the other, as when one data \
+         directory is copied over another; copy the one that ran last into an empty directory",
+        .0[0].display(), .0[1].display()
+    )]
+    TwoMarks([PathBuf; 2]),
+    #[error(
+        "{0} may be a later part of this peer's log, or another's; copy the data directory that ran \
+         last, whole, into an empty one, or move the file away if this peer did not write it"
+    )]
+    Unplaced(PathBuf),
+    #[error(
         "history_archive does not seem to be mounted. Mount it, or, if it is and this peer's history \
          is to start afresh there, make the directory {0}"
     )]

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 /// Bulk writes are synced in pieces of this size, so that a log sync never queues behind much.
 pub const WRITE_BACK: usize = 1 << 20;
+/// Added to the name of a file that is set aside.
+pub const ASIDE: &str = "foreign";
 
 /// Makes the names in `directory` durable.
 pub fn sync_directory(directory: &Path) -> Result<()> {
@@ -57,7 +59,7 @@ pub fn names(directory: &Path, extension: &str) -> Result<Vec<Name>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(directory).at(directory)? {
         let path = entry.at(directory)?.path();
-        let name = path.file_stem().and_then(|stem| Name::parse(stem.to_str()?));
+        let name = path.file_prefix().and_then(|stem| Name::parse(stem.to_str()?));
         names.extend(name.filter(|name| path == name.path(directory, extension)));
     }
     names.sort_unstable();
@@ -150,7 +152,11 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
 pub fn set_aside(path: &Path) -> Result<()> {
     let file = path.display();
     tracing::warn!(%file, "a file is not this peer's, and has been renamed to .foreign");
-    rename(path, &path.with_added_extension("foreign"))
+    rename(path, &aside(path))
+}
+
+pub fn aside(path: &Path) -> PathBuf {
+    path.with_added_extension(ASIDE)
 }
 
 /// Whether the disk or its file system has lost the bytes that were asked for.

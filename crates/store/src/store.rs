@@ -68,8 +68,8 @@ impl Store {
         notify: impl Fn(std::result::Result<DiskReply, StoreError>) + Send + Sync + 'static,
     ) -> std::result::Result<(Store, Recovered), StoreError> {
         let data = &options.directory;
-        let claim = directory::claim(data, &options.network, options.peer)?;
-        let (checkpoints, log, recovered) = recover(data, &claim)?;
+        let mut claim = directory::claim(data, &options.network, options.peer)?;
+        let (checkpoints, log, recovered) = recover(data, &mut claim)?;
         let owner = format!("{}-{}", options.network, options.peer);
         Archive::link(options.history_archive.as_ref(), data, &owner)?;
         let history = History::open(data, options.history_retention)?;
@@ -174,9 +174,10 @@ impl Store {
 }
 
 /// Opens the checkpoints and the log, and says what they hold.
-fn recover(data: &Path, claim: &Claim) -> Result<(Checkpoints, Log, Recovered)> {
+fn recover(data: &Path, claim: &mut Claim) -> Result<(Checkpoints, Log, Recovered)> {
     let (checkpoints, checkpoint, is_damaged) = Checkpoints::open(data, claim.owner)?;
     let log = log::Stored::read(data, claim, checkpoint.as_ref().map(|saved| saved.log_from))?;
+    claim.label()?;
     let causes = [
         (is_damaged, "the newest checkpoint is damaged"),
         (log.is_damaged, "the log is damaged, or lacks its end"),

@@ -10,7 +10,7 @@ use crate::error::{At, Result};
 use crate::files::{self, Draft, Name};
 use harbourline_types::{Digest, codec};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -34,9 +34,33 @@ pub struct Label {
     pub inherited: BTreeSet<u64>,
     /// Batches that are missing below this number are known of.
     pub accepted: u64,
+    /// The numbers that the log had before, each with the batches that it had when it lost that one.
+    pub earlier: BTreeMap<u64, u64>,
 }
 
 impl Label {
+    pub fn new(owner: Owner) -> Label {
+        let (inherited, earlier) = Default::default();
+        Label { owner, log: 0, inherited, accepted: 0, earlier }
+    }
+
+    /// The labels of disk version 3 end before `earlier`.
+    fn decode(bytes: &[u8]) -> Option<Label> {
+        let ends = [Vec::new(), codec::encode(&BTreeMap::<u64, u64>::new())];
+        ends.iter().find_map(|end| codec::decode(&[bytes, end].concat()).ok())
+    }
+
+    /// Whether this log took over all that `other`'s had. Under disk version 3 only the files that it
+    /// inherited show that.
+    pub fn goes_on_from(&self, other: &Mark, files: &[FileName]) -> bool {
+        let is_taken_over = |file: &FileName| {
+            file.name.1 == Some(other.label.log) && self.inherited.contains(&file.name.0)
+        };
+        let parted_at = (self.earlier.get(&other.label.log).copied())
+            .or_else(|| files.iter().any(is_taken_over).then_some(self.accepted));
+        self.log == other.label.log || parted_at.is_some_and(|batches| other.name.0 <= batches)
+    }
+
     pub fn covers(&self, file: FileName) -> bool {
         file.name.1 == Some(self.log) || self.inherited.contains(&file.name.0)
     }
@@ -60,8 +84,8 @@ impl Mark {
                 bytes => bytes.at(&path)?,
             };
             let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
-            if let Some(label) = whole.and_then(|(_, body)| codec::decode(body).ok()) {
-                let is_copy = name.1 != Some(own_fingerprint(&path, claim)?);
+            if let Some(label) = whole.and_then(|(_, body)| Label::decode(body)) {
+                let is_copy = name.1 != Some(own_fingerprint(&path, claim.first_labelled_at)?);
                 marks.push(Mark { label, name, is_copy });
             }
         }
@@ -74,7 +98,7 @@ impl Mark {
         fs::remove_file(&path).or_else(files::unless_gone).at(&path)?;
         let (mut draft, body) = (Draft::create(path.clone(), 0)?, codec::encode(label));
         draft.append(&[&Digest::of(&body).0, &body[..]].concat())?;
-        let name = Name(reached, Some(own_fingerprint(&path, claim)?));
+        let name = Name(reached, Some(own_fingerprint(&path, claim.labelled_at)?));
         draft.publish(&name.path(directory, EXTENSION))?;
         for other in others.into_iter().filter(|other| *other != name) {
             let path = other.path(directory, EXTENSION);
@@ -86,9 +110,9 @@ impl Mark {
 
 /// An inode's number may be used again. So where a file system keeps no birth times, the status
 /// time of `identity` stands in, though `chown` and the like change it too.
-fn own_fingerprint(path: &Path, claim: &Claim) -> Result<u64> {
+fn own_fingerprint(path: &Path, labelled_at: (i64, i64)) -> Result<u64> {
     let has_birth = fs::metadata(path).at(path)?.created().is_ok();
-    fingerprint(path, if has_birth { (0, 0) } else { claim.labelled_at })
+    fingerprint(path, if has_birth { (0, 0) } else { labelled_at })
 }
 
 /// A hash of what no copying tool can carry over, and of a time. Renaming keeps it.

@@ -12,6 +12,7 @@ mod pool;
 mod shared_log;
 mod survey;
 mod tail;
+mod unmarked;
 mod writer;
 
 pub use shared_log::{Reading, SharedLog};
@@ -22,7 +23,7 @@ use crate::files;
 use batch::{Batch, Found};
 use bytes::Bytes;
 use index::{Excerpt, Index};
-use mark::Marker;
+use mark::{Mark, Marker};
 use origin::Origin;
 use pool::{Kind, LogFile, Pool};
 use std::fs;
@@ -64,22 +65,25 @@ impl Stored {
     pub fn read(data: &Path, claim: &Claim, from: Option<u64>) -> Result<Stored> {
         let directory = data.join("log");
         files::make_directory(&directory)?;
-        let origin = Origin::of(&directory, claim)?;
-        let Survey { full, mut batches, skipped_below } =
-            Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
-        let next = batches.last().map_or_else(Batch::default, |Found { batch: last, .. }| Batch {
-            sequence: last.sequence + 1,
-            floor: last.floor,
-            segment: last.segment,
-            entries: Vec::new(),
-        });
-        batches.retain(|found| found.batch.sequence >= next.floor);
-        let checked_from = next.floor.max(skipped_below).max(origin.label.accepted);
-        let checked = batches.iter().filter(|found| found.batch.sequence >= checked_from).count();
+        let (mut origin, mut strays) = Origin::of(&directory, claim, from.unwrap_or(0))?;
+        let mut survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
+        let next = survey.next();
+        unmarked::check_none_goes_on(&directory, &strays.unclaimed, next.sequence)?;
+        let back =
+            unmarked::take_back(&directory, &strays.unclaimed, survey.floor(), &survey.gaps())?;
+        if !back.is_empty() {
+            strays.unclaimed.retain(|file| !back.contains(file));
+            origin.files.extend(back);
+            origin.is_restored = true;
+            survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
+        }
+        strays.set_aside(&directory)?;
         // A checkpoint never comes without a log.
         let reached = origin.mark.map_or(from.is_some().into(), |name| name.0);
-        let is_damaged = next.sequence < reached
-            || next.sequence.checked_sub(checked_from) != Some(checked as u64);
+        let is_damaged = next.sequence < reached.max(origin.label.accepted)
+            || survey.gaps().iter().any(|gap| gap.end > origin.label.accepted);
+        let Survey { full, mut batches, .. } = survey;
+        batches.retain(|found| found.batch.sequence >= next.floor);
         Ok(Stored { directory, origin, full, batches, next, is_damaged })
     }
 
@@ -96,7 +100,9 @@ impl Stored {
             origin.label.accepted = next.sequence;
         }
         let mark = match origin.mark {
-            Some(name) if !is_in_doubt => name,
+            Some(name) if !is_in_doubt && claim.labelled_at == claim.first_labelled_at => name,
+            // Its fingerprint may rest on the `identity` that an upgrade has just replaced.
+            Some(name) if !is_in_doubt => Mark::replace(&directory, claim, &origin.label, name.0)?,
             _ => origin.mark_anew(&directory, claim, next.sequence)?,
         };
         for file in full.extract_if(.., |file| file.end <= next.floor) {

@@ -1,16 +1,12 @@
 //! Decides at the start which files in `log/` are this peer's log, and whether they may be old (K2).
 
-use super::batch;
 use super::mark::{self, Label, Mark};
 use super::pool::FileName;
+use super::unmarked;
 use crate::directory::Claim;
-use crate::error::{At, Result};
+use crate::error::{Result, StoreError};
 use crate::files::{self, Name};
-use std::fs::{self, File};
-use std::path::Path;
-
-/// Disk version 2 kept [`Label::accepted`] in this file.
-const ACCEPTED: &str = "accepted";
+use std::path::{Path, PathBuf};
 
 pub struct Origin {
     pub label: Label,
@@ -21,14 +17,22 @@ pub struct Origin {
     pub is_restored: bool,
 }
 
+/// What else is in `log/`.
+pub struct Strays {
+    /// The files that no mark covers.
+    pub unclaimed: Vec<FileName>,
+    /// Other peers' marks and their files, and what is left of the logs that this one went on from.
+    claimed: Vec<PathBuf>,
+}
+
 impl Origin {
-    /// It sets aside the files of other logs.
-    pub fn of(directory: &Path, claim: &Claim) -> Result<Origin> {
+    /// It changes nothing. The checkpoint needs the segments `from` this one.
+    pub fn of(directory: &Path, claim: &Claim, from: u64) -> Result<(Origin, Strays)> {
         let (mut own, foreign): (Vec<_>, Vec<_>) =
             Mark::all(directory, claim)?.into_iter().partition(|m| m.label.owner == claim.owner);
-        own.sort_by_key(|mark| (!mark.is_copy, mark.name));
         let all = FileName::all(directory)?;
-        let mut origin = match own.pop() {
+        let is_covered = |marks: &[Mark], file| marks.iter().any(|mark| mark.label.covers(file));
+        let mut origin = match take_newest(directory, &mut own, &all)? {
             Some(Mark { label, name, is_copy }) => Origin {
                 files: all.iter().copied().filter(|file| label.covers(*file)).collect(),
                 is_restored: is_copy || !own.is_empty(),
@@ -36,50 +40,46 @@ impl Origin {
                 label,
             },
             None => {
-                let is_free = |file: &FileName| !foreign.iter().any(|m| m.label.covers(*file));
-                adopt(directory, claim, all.iter().copied().filter(is_free).collect())?
+                let free = all.iter().copied().filter(|file| !is_covered(&foreign, *file));
+                unmarked::adopt(directory, claim, free.collect(), from)?
             }
         };
         origin.is_restored |= origin.mark.is_none() && !foreign.is_empty();
-        let strays = all.iter().filter(|file| !origin.files.contains(file));
+        let (claimed, unclaimed): (Vec<_>, Vec<_>) = (all.into_iter())
+            .filter(|file| !origin.files.contains(file))
+            .partition(|file| is_covered(&foreign, *file) || is_covered(&own, *file));
         let marks = foreign.iter().map(|mark| mark.name.path(directory, mark::EXTENSION));
-        for path in strays.map(|file| file.path(directory)).chain(marks) {
-            files::set_aside(&path)?;
-        }
-        Ok(origin)
+        let claimed = claimed.iter().map(|file| file.path(directory)).chain(marks).collect();
+        Ok((origin, Strays { unclaimed, claimed }))
     }
 
     /// Gives the log a new mark, as that of a log which has `reached` this many batches. It gets a new
     /// number too, since another copy may go on from here with other batches.
     pub fn mark_anew(&mut self, directory: &Path, claim: &Claim, reached: u64) -> Result<Name> {
-        self.label.log = rand::random();
+        let before = std::mem::replace(&mut self.label.log, rand::random());
+        self.label.earlier.extend(self.mark.map(|_| (before, reached)));
         self.label.inherited = self.files.iter().map(|file| file.name.0).collect();
         let name = Mark::replace(directory, claim, &self.label, reached)?;
-        let path = directory.join(ACCEPTED);
-        fs::remove_file(&path).or_else(files::unless_gone).at(&path).map(|()| name)
+        unmarked::tidy(directory).map(|()| name)
     }
 }
 
-/// A log with no mark is new, or of an earlier disk version, or has lost it. Version 2 put a
-/// fingerprint in each file's name, and version 1 nothing. A later file's name passes for no fingerprint.
-fn adopt(directory: &Path, claim: &Claim, mut files: Vec<FileName>) -> Result<Origin> {
-    let path = directory.join(ACCEPTED);
-    let text = fs::read(&path).or_else(|error| files::unless_gone(error).map(|()| Vec::new()));
-    let accepted = String::from_utf8_lossy(&text.at(&path)?).trim().parse().unwrap_or(0);
-    let (mut copies, mut has_original) = (Vec::new(), false);
-    for &file in &files {
-        let (Some(expected), path) = (file.name.1, file.path(directory)) else { continue };
-        let first = File::open(&path).and_then(|open| batch::first(file, &open)).at(&path)?;
-        if first.is_none_or(|batch| batch.sequence < accepted) {
-            continue;
-        }
-        if mark::fingerprint(&path, claim.first_labelled_at)? == expected {
-            has_original = true;
-        } else {
-            copies.push(file);
-        }
+impl Strays {
+    pub fn set_aside(self, directory: &Path) -> Result<()> {
+        let unclaimed = self.unclaimed.iter().map(|file| file.path(directory));
+        unclaimed.chain(self.claimed).try_for_each(|path| files::set_aside(&path))
     }
-    files.retain(|file| !has_original || !copies.contains(file));
-    let label = Label { owner: claim.owner, log: 0, inherited: Default::default(), accepted };
-    Ok(Origin { label, mark: None, files, is_restored: !copies.is_empty() })
+}
+
+/// Of a peer's own marks, takes the one whose log holds all that the others' did. Which of them is
+/// a copy says nothing, since the newer directory may have been copied over the older.
+fn take_newest(directory: &Path, own: &mut Vec<Mark>, all: &[FileName]) -> Result<Option<Mark>> {
+    own.sort_by_key(|mark| (mark.name.0, mark.label.earlier.len(), mark.label.accepted));
+    let Some(newest) = own.pop() else { return Ok(None) };
+    match own.iter().find(|other| !newest.label.goes_on_from(other, all)) {
+        None => Ok(Some(newest)),
+        Some(other) => Err(StoreError::TwoMarks(
+            [other, &newest].map(|mark| mark.name.path(directory, mark::EXTENSION)),
+        )),
+    }
 }

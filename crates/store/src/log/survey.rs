@@ -1,7 +1,7 @@
 //! Finds the batches in a log's files at the start. One file is in memory at a time.
 
 use super::Full;
-use super::batch::{self, Found};
+use super::batch::{self, Batch, Found};
 use super::pool::{FileName, Kind};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
@@ -9,13 +9,14 @@ use crate::files::{self, ReadAt};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::Path;
 
 pub struct Survey {
     pub full: Vec<Full>,
     /// Every whole batch that was looked for, once and in order.
     pub batches: Vec<Found>,
-    pub skipped_below: u64,
+    skipped_below: u64,
 }
 
 impl Survey {
@@ -60,6 +61,37 @@ impl Survey {
         batches.dedup_by_key(|found| found.batch.sequence);
         Ok(Survey { full, batches, skipped_below })
     }
+
+    /// The batch that follows the last.
+    pub fn next(&self) -> Batch {
+        self.batches.last().map_or_else(Batch::default, |Found { batch: last, .. }| Batch {
+            sequence: last.sequence + 1,
+            floor: last.floor,
+            segment: last.segment,
+            entries: Vec::new(),
+        })
+    }
+
+    /// The first batch that is neither pruned nor skipped.
+    pub fn floor(&self) -> u64 {
+        self.next().floor.max(self.skipped_below)
+    }
+
+    /// The batches between the floor and the last that were not found.
+    pub fn gaps(&self) -> Vec<Range<u64>> {
+        let (mut gaps, mut expected) = (Vec::new(), self.floor());
+        for found in self.batches.iter().map(|found| found.batch.sequence) {
+            gaps.extend((expected < found).then_some(expected..found));
+            expected = expected.max(found + 1);
+        }
+        gaps
+    }
+}
+
+/// The whole batches in the file at `path`, which was written as `name`.
+pub fn batches_in(path: &Path, name: FileName) -> Result<Vec<Found>> {
+    let mut contents = Vec::new();
+    read_whole(path, &mut contents).at(path).map(|()| batch::scan(name, &contents))
 }
 
 /// What the disk holds, with zeros for what it cannot read. It stays in the cache for the replay.

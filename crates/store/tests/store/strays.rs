@@ -97,9 +97,14 @@ fn make_version_2(data: &Path, peer: u16) {
     let line = format!("format 2, network {}, peer {}", Digest::ZERO, PeerId(peer));
     let label = format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()));
     fs::write(data.join("identity"), label).unwrap();
-    let (log, label) = (data.join("log"), fs::metadata(data.join("identity")).unwrap());
+    let log = data.join("log");
     with_extension(&log, "mark").iter().for_each(|mark| fs::remove_file(mark).unwrap());
-    for path in with_extension(&log, "log") {
+    fingerprint_as_version_2(data, with_extension(&log, "log"));
+}
+
+fn fingerprint_as_version_2(data: &Path, paths: Vec<PathBuf>) {
+    let (log, label) = (data.join("log"), fs::metadata(data.join("identity")).unwrap());
+    for path in paths {
         let file = fs::metadata(&path).unwrap();
         let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let facts = codec::encode(&(file.ino(), born, label.ctime(), label.ctime_nsec()));
@@ -131,5 +136,135 @@ fn an_upgrade_casts_no_doubt_unless_the_old_log_is_a_copy_or_has_a_stray() {
                 "{change}"
             );
         }
+    }
+}
+
+/// Runs a peer on `data`, and writes the entries with these names. Returns whether it was in doubt.
+fn run(data: &Path, names: std::ops::Range<u64>) -> bool {
+    let (mut disk, recovered) = try_open(data, 0).unwrap();
+    disk.store.submit(DiskOp::Doubt(false));
+    names.for_each(|name| disk.write(item(name, 100)));
+    disk.store.close();
+    recovered.damaged
+}
+
+fn entries(data: &Path) -> u32 {
+    let (disk, recovered) = try_open(data, 0).unwrap();
+    disk.store.close();
+    recovered.log.iter().map(|(_, entries)| entries).sum()
+}
+
+fn file_with(data: &Path, name: u64) -> PathBuf {
+    let holds =
+        |path: &PathBuf| fs::read(path).unwrap().windows(100).any(|it| it == item(name, 100));
+    with_extension(&data.join("log"), "log").into_iter().find(holds).unwrap()
+}
+
+#[test]
+fn an_upgrade_keeps_the_files_from_before_a_backup_or_chmod() {
+    for change in ["cp -al data backup", "chmod -R g+r data"] {
+        let root = tempdir().unwrap();
+        let data = root.path().join("data");
+        [0..3, 3..5].into_iter().for_each(|names| _ = run(&data, names));
+        make_version_2(&data, 0);
+        // File times move in steps of a few milliseconds.
+        std::thread::sleep(Duration::from_millis(20));
+        shell(root.path(), change);
+        fingerprint_as_version_2(&data, vec![file_with(&data, 4)]);
+        assert!(!run(&data, 5..6), "{change}");
+        assert_eq!(entries(&data), 6, "{change}");
+    }
+}
+
+#[test]
+fn files_that_the_last_release_set_aside_come_back_if_they_close_the_logs_gap() {
+    for (is_renamed_back, is_own) in [(false, true), (true, true), (false, false)] {
+        let root = tempdir().unwrap();
+        let (data, other) = (root.path().join("data"), root.path().join("other"));
+        [0..3, 3..5, 5..6].into_iter().for_each(|names| _ = run(&data, names));
+        run(&other, 100..104);
+        make_version_2(&data, 0);
+        let early = [0, 3].map(|name| file_with(&data, name));
+        let held = |path: &PathBuf| root.path().join(path.file_name().unwrap());
+        early.iter().for_each(|path| fs::rename(path, held(path)).unwrap());
+        assert!(run(&data, 6..7));
+        if is_own {
+            for path in &early {
+                let aside = path.with_added_extension("foreign");
+                fs::rename(held(path), if is_renamed_back { path } else { &aside }).unwrap();
+            }
+        } else {
+            shell(
+                root.path(),
+                "for f in other/log/*.log; do cp $f data/log/${f##*/}.foreign; done",
+            );
+        }
+        let expected = if is_own { 7 } else { 2 };
+        assert_eq!([entries(&data), entries(&data)], [expected; 2]);
+    }
+}
+
+#[test]
+fn a_directory_that_ran_as_a_copy_and_is_copied_back_keeps_all_that_it_wrote() {
+    for (moves, copy_back) in [
+        (1, "cp -a standby/. data"),
+        (3, "cp -a standby/. data"),
+        (1, "tar cC standby . | tar xC data"),
+    ] {
+        let root = tempdir().unwrap();
+        let (data, standby) = (root.path().join("data"), root.path().join("standby"));
+        run(&data, 0..3);
+        shell(root.path(), "cp -a data standby");
+        for step in 0..moves {
+            shell(root.path(), "cp -a standby next; rm -r standby; mv next standby");
+            run(&standby, 3 + step..4 + step);
+        }
+        shell(root.path(), copy_back);
+        assert!(run(&data, 0..0), "a copy may be old");
+        assert_eq!(u64::from(entries(&data)), 3 + moves, "{copy_back}");
+    }
+}
+
+#[test]
+fn logs_that_cannot_be_put_in_order_are_refused_by_name_and_left_as_they_are() {
+    for (is_wiped, runs_on, copy_back) in [
+        (true, false, "cp -a standby/. data"),
+        (false, true, "cp -a standby/. data"),
+        (false, false, "cp -a standby/log/*.log data/log"),
+    ] {
+        let root = tempdir().unwrap();
+        let (data, standby) = (root.path().join("data"), root.path().join("standby"));
+        run(&data, 0..3);
+        shell(root.path(), if is_wiped { "true" } else { "cp -a data standby" });
+        run(&standby, 3..5);
+        if runs_on {
+            run(&data, 10..11);
+        }
+        shell(root.path(), copy_back);
+        let before = contents(&data.join("log"));
+        let refusal = try_open(&data, 0).err().expect(copy_back).to_string();
+        let is_named = |path: &PathBuf| refusal.contains(path.to_str().unwrap());
+        assert!(files(&data.join("log")).iter().any(is_named), "{refusal}");
+        assert!(contents(&data.join("log")) == before);
+    }
+}
+
+#[test]
+fn an_upgrade_is_refused_each_time_if_the_checkpoint_may_need_files_beyond_a_gap() {
+    let root = tempdir().unwrap();
+    let data = root.path().join("data");
+    fill(&data, 0, 0, 3);
+    fill(&root.path().join("standby"), 0, 0, 30);
+    let mut standby = try_open(&root.path().join("standby"), 0).unwrap().0;
+    let (manifest, chunks) = (item(31, 9), Vec::new());
+    standby.ask(DiskOp::SaveCheckpoint(SavedCheckpoint { id: 31, manifest, chunks, log_from: 30 }));
+    standby.store.close();
+    make_version_2(&data, 0);
+    let later = file_with(&root.path().join("standby"), 30);
+    let name = later.file_name().unwrap();
+    fs::copy(&later, data.join("log").join(name)).unwrap();
+    shell(root.path(), "cp standby/checkpoints/* data/checkpoints");
+    for _ in 0..2 {
+        assert!(try_open(&data, 0).err().unwrap().to_string().contains(name.to_str().unwrap()));
     }
 }
