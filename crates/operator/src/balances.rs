@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 const COLUMNS: [&str; 3] = ["account", "asset", "amount"];
 const SEPARATORS: [u8; 4] = *b",;\t|";
-/// Rows of titles and notes that may come before the header.
-const MAX_PREAMBLE: usize = 50;
+/// A cell with this many hex digits in a row is taken for an account, though perhaps a mistyped one.
+const ACCOUNT_DIGITS: usize = 48;
 
 /// What parts an amount's whole units from its fraction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -26,6 +26,9 @@ pub fn read(text: &str, genesis: &Genesis, mark: Option<DecimalMark>) -> Result<
         .into_iter()
         .find_map(|separator| Table::find(text, separator))
         .context("no header row names the columns account, asset and amount, each once")?;
+    if let Some(start) = table.stray {
+        bail!("line {} has an account, but is above the header row", line(text, start));
+    }
     let scales: Vec<_> = genesis.assets.iter().map(Asset::scale).collect();
     let mut balances = BTreeMap::<(Account, GroupId), (Atoms, usize)>::new();
     let mut row = StringRecord::new();
@@ -33,7 +36,7 @@ pub fn read(text: &str, genesis: &Genesis, mark: Option<DecimalMark>) -> Result<
         if row.iter().all(str::is_empty) {
             continue;
         }
-        let start = row.position().map_or(0, |position| position.byte() as usize);
+        let start = start_of(&row);
         let at = || format!("line {}", line(text, start));
         let (key, amount) = table.balance(&row, genesis, &scales, mark).with_context(at)?;
         if let Some((_, first)) = balances.insert(key, (amount, start)) {
@@ -51,6 +54,14 @@ pub fn read(text: &str, genesis: &Genesis, mark: Option<DecimalMark>) -> Result<
     Ok(opening)
 }
 
+fn start_of(row: &StringRecord) -> usize {
+    row.position().map_or(0, |position| position.byte() as usize)
+}
+
+fn is_like_an_account(cell: &str) -> bool {
+    cell.split(|it: char| !it.is_ascii_hexdigit()).any(|digits| digits.len() >= ACCOUNT_DIGITS)
+}
+
 /// The line of the row at byte `start`, which may point at the line ends before it.
 fn line(text: &str, start: usize) -> usize {
     let rest = text[start..].trim_start_matches(['\r', '\n']);
@@ -65,6 +76,8 @@ struct Table<'a> {
     header: StringRecord,
     /// Where each of [`COLUMNS`] is.
     columns: [usize; 3],
+    /// Where the first row above the header starts that is no title, as after sorting the whole file.
+    stray: Option<usize>,
 }
 
 impl<'a> Table<'a> {
@@ -72,14 +85,18 @@ impl<'a> Table<'a> {
         let mut builder = ReaderBuilder::new();
         builder.delimiter(separator).has_headers(false).flexible(true).trim(csv::Trim::All);
         let mut reader = builder.from_reader(text.as_bytes());
-        let (header, columns) = reader.records().take(MAX_PREAMBLE).flatten().find_map(|row| {
+        let mut stray = None;
+        let (header, columns) = reader.records().flatten().find_map(|row| {
+            if stray.is_none() && row.iter().any(is_like_an_account) {
+                stray = Some(start_of(&row));
+            }
             let [account, asset, amount] = COLUMNS.map(|name| {
                 let mut found = (0..row.len()).filter(|&i| row[i].eq_ignore_ascii_case(name));
                 found.next().filter(|_| found.next().is_none())
             });
             Some((row, [account?, asset?, amount?]))
         })?;
-        Some(Table { reader, separator, header, columns })
+        Some(Table { reader, separator, header, columns, stray })
     }
 
     fn balance(
@@ -92,11 +109,14 @@ impl<'a> Table<'a> {
         // An unquoted 1,250 would otherwise read as 1.
         let headed = |column| self.header.get(column).is_some_and(|name| !name.is_empty());
         let spills = (self.columns[2] + 1..row.len()).any(|i| !headed(i) && !row[i].is_empty());
+        let goes_on = |cell: &str| cell.starts_with(|first: char| first.is_ascii_digit());
+        let is_long = row.len() > self.header.len();
+        let spills = spills || is_long && row.get(self.columns[2] + 1).is_some_and(goes_on);
         ensure!(!spills, "a cell has no column; an amount with a comma in it must be quoted");
         let [account, asset, amount] = self.columns.map(|column| row.get(column).unwrap_or(""));
         let key: Account =
             account.parse().map_err(|why| anyhow!("the account {account:?}: {why}"))?;
-        ensure!(!key.has_small_order(), "nobody can sign for the account {key}");
+        ensure!(key.is_usable(), "nobody can sign for the account {key}");
         let group = genesis.find_asset(asset)?.0;
         let amount = plain_decimal(amount, mark, self.separator == b',')?;
         Ok(((key, group), scales[group.index()].parse(&amount)?))
@@ -167,9 +187,25 @@ mod tests {
     }
 
     #[test]
+    fn a_balance_above_the_header_is_refused_however_many_there_are() {
+        for rows in [1, 200] {
+            let text =
+                format!("Opening\n{}account,asset,amount\n@b,A1,3", "@a,A0,1\n".repeat(rows));
+            assert!(balances(&text, None).unwrap_err().contains("line 2 has an account"));
+        }
+    }
+
+    #[test]
+    fn an_account_that_is_no_point_of_the_curve_is_refused() {
+        let text = format!("account,asset,amount\n02{},A0,1", "00".repeat(31));
+        assert!(balances(&text, None).unwrap_err().contains("nobody can sign"));
+    }
+
+    #[test]
     fn what_could_be_misread_is_refused_with_its_line() {
         for (rows, mark, cause) in [
             (",asset,amount\r\n\r\n@a,A0,1,250", None, "line 3: a cell has no column"),
+            (",asset,amount,note\n@a,A0,1,250,", None, "line 2: a cell has no column"),
             (",asset,amount\n@a,A0,\"1,250\"", None, "--decimal-mark"),
             (";asset;amount\n@a;A0;1.250", None, "--decimal-mark"),
             (";asset;amount\n@a;A0;1.25", Some(DecimalMark::Comma), "not a decimal with ','"),

@@ -41,7 +41,7 @@ impl Descriptor {
             "the address {address:?} should be a host and port that others can dial, \
              such as peer.example.com:7400"
         );
-        ensure!(!key.has_small_order(), "{key} is not a usable key");
+        ensure!(key.is_usable(), "{key} is not a usable key");
         Ok(())
     }
 
