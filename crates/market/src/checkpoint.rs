@@ -136,7 +136,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
     let (offers, offer_tables) = ledger.offers.save();
     let head = Head {
         now: ledger.cx.now,
-        rules: ledger.rules,
+        rules: ledger.cx.rules,
         engine: ledger.cx.engine.state().clone(),
         waits: ledger.cx.waits.save(),
         tidied,
@@ -198,6 +198,7 @@ impl Parts {
             group: *group,
             room: Room::of(genesis),
             now: head.now,
+            rules: head.rules,
             engine: Engine::restore(genesis.clone(), *group, head.engine),
             waits: Waits::restore(head.waits),
         };
@@ -212,7 +213,6 @@ impl Parts {
             feeds: head.feeds,
             members: head.members,
             sealing: head.sealing,
-            rules: head.rules,
             exposures: None,
             cx,
         }

@@ -15,7 +15,7 @@ use crate::settlement::Settlement;
 use crate::takers::Takers;
 use crate::waiting::exposure::Exposures;
 use harbourline_seal::Sealing;
-use harbourline_types::{Account, Genesis, GroupId, Opening, Party, PublicKey, Rules};
+use harbourline_types::{Account, Genesis, GroupId, Opening, Party, PublicKey};
 use std::sync::Arc;
 
 /// What a group's ledger starts from.
@@ -40,8 +40,6 @@ pub struct Exchange {
     pub(crate) feeds: Feeds,
     pub(crate) members: Members,
     pub(crate) sealing: Sealing,
-    /// The rules of the last commit.
-    pub(crate) rules: Rules,
     /// As of when this commit first wanted them.
     pub(crate) exposures: Option<Exposures>,
 }

@@ -43,7 +43,7 @@ impl Exchange {
 
     /// The rules of the last commit.
     pub fn rules(&self) -> Rules {
-        self.rules
+        self.cx.rules
     }
 
     /// The inputs that run in this commit, in their order (J4).
@@ -54,7 +54,7 @@ impl Exchange {
 
     /// Marks in the history where newer rules start (V1).
     fn adopt_rules(&mut self, out: &mut Output) {
-        if std::mem::replace(&mut self.rules, out.rules()) != out.rules() {
+        if std::mem::replace(&mut self.cx.rules, out.rules()) != out.rules() {
             out.push(Record::Rules(out.rules()));
         }
     }

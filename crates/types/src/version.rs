@@ -102,6 +102,36 @@ pub enum Rule {
     WideRefusal,
     /// A handover waits until half of the other groups have pinned the last (T5).
     HeardHandovers,
+    /// A switch that is due counts as fired, however many are (O8).
+    PromptSwitches,
+    /// An order whose cancel came first is refused on admission, and not when its turn comes (O5).
+    EarlyBars,
+    /// A first try that is dated in the future proves nothing (O9).
+    PastTries,
+    /// No switch or order is refused for what other accounts' switches did (O8).
+    SharedHaste,
+    /// History need not keep the renewals and firings of a switch that guards no funds (K9).
+    PassingSwitches,
+    /// An action that is short of funds waits for its owner's sweeps and takes (S1).
+    StakedSweeps,
+    /// An order that is granted trades cancels its owner's offers only if it settles (O6).
+    OwnOffersAside,
+    /// Resting offers that cross claim before a new order of either group (M3).
+    OlderFirst,
+    /// A match that has cancelled offers is followed by the next at once (M2).
+    SteadyMatching,
+    /// A cancel-all counts the orders under way when it starts, in whichever phase (O8).
+    CountedStops,
+    /// Sweeps that lose to an older one leave it time to win (C5, C7, C8).
+    RivalsYield,
+    /// Only an owner's own delayed actions wait, and they have room of their own (J7).
+    OwnDelays,
+    /// A claim that would cancel its owner's offer waits out the market's delay (J7).
+    DelayedSelfTrades,
+    /// A stop visits only its market's offers, and holds up only that book (O11).
+    MarketPurges,
+    /// Dead offers leave the books faster while a claim waits behind them (O11).
+    UrgentWithdrawals,
 }
 
 impl Rule {
@@ -109,6 +139,21 @@ impl Rule {
         match self {
             Rule::PinnedWitnesses | Rule::DrainingStreams => Rules(4),
             Rule::WideRefusal | Rule::HeardHandovers => Rules(4),
+            Rule::PromptSwitches
+            | Rule::EarlyBars
+            | Rule::PastTries
+            | Rule::SharedHaste
+            | Rule::PassingSwitches
+            | Rule::StakedSweeps
+            | Rule::OwnOffersAside
+            | Rule::OlderFirst
+            | Rule::SteadyMatching
+            | Rule::CountedStops
+            | Rule::RivalsYield
+            | Rule::OwnDelays
+            | Rule::DelayedSelfTrades
+            | Rule::MarketPurges
+            | Rule::UrgentWithdrawals => Rules(4),
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             Rule::Revised
             | Rule::FreshClocks
