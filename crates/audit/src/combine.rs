@@ -41,7 +41,7 @@ pub fn combine(
     if scope.distrusted.is_empty() {
         violations.extend(groups.values().filter_map(|group| group.evidence.irregular.clone()));
     }
-    violations.extend(groups.values().filter_map(|group| group.evidence.readmitted.clone()));
+    violations.extend(groups.values().filter_map(|group| group.evidence.outdated.clone()));
     violations.extend(whole.check(witnesses));
     drop(whole);
     let groups: Vec<_> = groups.into_values().map(|summary| summary.report).collect();

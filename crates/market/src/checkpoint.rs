@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
+use crate::haste::Haste;
 use crate::members::Members;
 use crate::purges::Purges;
 use crate::tables::{Expiring, Keyed, Paged};
@@ -47,6 +48,7 @@ pub enum Section {
     Pools(Millis),
     InheritedIds(Millis),
     IdsKnownFrom,
+    Hasty,
 }
 
 /// The chunks of a section that holds one value.
@@ -154,7 +156,8 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         whole(Section::Head, Some(head))
             .chain(account_tables)
             .chain(offer_tables)
-            .chain(action_tables),
+            .chain(action_tables)
+            .chain(ledger.purges.haste.save()),
     )
 }
 
@@ -176,6 +179,7 @@ impl Parts {
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
         let (mut parts, mut head) = (Parts::new(origin), Vec::new());
+        let mut haste = Haste::default();
         for chunk in chunks {
             let (section, bytes) = postcard::take_from_bytes(chunk)?;
             if let Section::Head = section {
@@ -184,8 +188,10 @@ impl Parts {
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
             parts.offers.load(section, bytes)?;
+            haste.load(section, bytes)?;
         }
         parts.head = codec::decode(&head)?;
+        parts.head.purges.haste.restore(haste);
         let is_sound = parts.offers.can_be_indexed(&origin.genesis, &parts.head.offers);
         is_sound.then_some(parts).ok_or(postcard::Error::DeserializeBadEncoding.into())
     }
@@ -206,7 +212,7 @@ impl Parts {
             accounts: accounts.restored(head.tidied),
             actions: actions.restored(head.actions),
             offers: Offers::new(&cx, offers, head.offers),
-            takers: head.takers,
+            takers: head.takers.restored(),
             purges: head.purges,
             claims: head.claims,
             tops: head.tops,

@@ -71,6 +71,6 @@ impl Exchange {
     }
 
     pub(crate) fn is_live(&self, offer: &Offer) -> bool {
-        self.purges.is_live(&self.cx, offer)
+        self.purges.is_live(&self.cx, &self.accounts, offer)
     }
 }

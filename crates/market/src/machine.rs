@@ -98,8 +98,9 @@ impl Exchange {
 
     /// Phase 2. No input may use an order whose time has passed, or pass a claim that was held up.
     fn clear_overdue(&mut self, out: &mut Output) {
-        if self.accounts.next_switch().is_some_and(|due| due <= self.cx.now) {
+        if self.accounts.first_due_switch(&self.cx).is_some() {
             self.fire_switches(out);
+            self.fire_busy_switches(out);
             self.give_up_stopped_fills(out);
         }
         self.expire(out);

@@ -1,14 +1,15 @@
 //! How far each cancel-all or fired switch has come, and which orders it is to end (O8).
 
-use crate::accounts::AccountNo;
 use crate::accounts::stops::{Serial, Signing};
+use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Offer;
 use crate::book::offers::Offers;
 use crate::context::Context;
+use crate::haste::Haste;
 use crate::tables::{Key, Mark};
 use crate::takers::{Taker, Takers};
 use harbourline_types::limits::MAX_FINISHED;
-use harbourline_types::{ActionId, CloseCause, FillId, Lots, MarketId, Millis, Output, Terms};
+use harbourline_types::{ActionId, CloseCause, FillId, Lots, MarketId, Output, Rule, Terms};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -60,7 +61,7 @@ impl Purge {
             closing: Vec::new(),
             withdrawing: true,
             withdrawn_through: None,
-            // Until they are counted, at the end of the commit.
+            // Until they are counted.
             takers: 1,
             signed: Signing::default(),
             earlier: Vec::new(),
@@ -81,6 +82,13 @@ impl Purge {
             && !self.earlier.contains(&order.key)
     }
 
+    /// Counts its owner's orders that never rest among those that it ends.
+    pub fn count_takers<'a>(&mut self, own: impl Iterator<Item = &'a Taker>) {
+        let ends = |it: &&Taker| !it.answered && self.covers(it.placed(), |at| it.is_in(at));
+        self.takers = own.filter(ends).count() as u32;
+        self.closed += self.takers;
+    }
+
     pub fn cause(&self) -> CloseCause {
         self.id.map_or(CloseCause::DeadMansSwitch, |_| CloseCause::CancelAll)
     }
@@ -90,8 +98,7 @@ impl Purge {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Purges {
     by_owner: BTreeMap<AccountNo, Vec<Purge>>,
-    /// When the group will have paid for the young fills that switches ended (O8).
-    pub haste_debt: Millis,
+    pub haste: Haste,
     /// How many more orders they may close in this commit.
     #[serde(skip)]
     pub closes_left: usize,
@@ -147,8 +154,10 @@ impl Purges {
     }
 
     /// Whether a book may still list an offer that has expired or been stopped.
-    pub fn leave_dead_offers(&self, cx: &Context, offers: &Offers) -> bool {
-        offers.expired(cx.now).next().is_some() || self.all().any(|purge| purge.withdrawing)
+    pub fn leave_dead_offers(&self, cx: &Context, accounts: &Accounts, offers: &Offers) -> bool {
+        offers.expired(cx.now).next().is_some()
+            || accounts.has_overdue_switches(cx)
+            || self.all().any(|purge| purge.withdrawing)
     }
 
     /// The purges that are to end this order, which is in the markets that `is_in` picks.
@@ -162,9 +171,9 @@ impl Purges {
     }
 
     /// Whether an offer may still trade. It may be some commits until one that may not is closed.
-    pub fn is_live(&self, cx: &Context, offer: &Offer) -> bool {
+    pub fn is_live(&self, cx: &Context, accounts: &Accounts, offer: &Offer) -> bool {
         let mut purges = self.purges_of((offer.owner, offer.placed()), |it| it == offer.market);
-        offer.is_live(cx.now) && purges.next().is_none()
+        offer.is_live(cx.now) && purges.next().is_none() && !accounts.is_overdue(cx, offer.owner)
     }
 
     /// Lists what stopped orders trade in a fill, for the cancel-alls that wait for it.
@@ -207,18 +216,20 @@ impl Purges {
         }
     }
 
-    /// Notes which purges must wait for an order that never rests. Each counts those that it finds.
-    pub fn note_stopped_takers(&mut self, takers: &Takers, out: &Output) {
+    /// Notes which purges must wait for an order that never rests. Under rules 3, those that
+    /// began in this commit count what they find.
+    pub fn note_stopped_takers(&mut self, cx: &Context, takers: &Takers, out: &Output) {
         if self.is_empty() {
             return;
         }
+        let counts = !cx.has(Rule::CountedStops);
         self.by_owner.values_mut().flatten().for_each(|purge| purge.takers = 0);
         for taker in takers.iter().map(|(_, taker)| taker).filter(|taker| !taker.answered) {
             let purges = self.by_owner.get_mut(&taker.owner).into_iter().flatten();
             for purge in purges.filter(|it| it.covers(taker.placed(), |market| taker.is_in(market)))
             {
                 purge.takers += 1;
-                purge.closed += u32::from(purge.began.height() == out.height());
+                purge.closed += u32::from(counts && purge.began.height() == out.height());
             }
         }
     }

@@ -6,13 +6,13 @@ use crate::bounds::MAX_OWN_OFFERS;
 use crate::context::Context;
 use crate::money;
 use crate::purges::Placed;
-use crate::tables::Mark;
+use crate::tables::{Key, Mark};
 use harbourline_types::{
-    ActionId, Atoms, Effects, Fee, FillId, Limit, Lots, MarketId, Open, Output, Party, Record,
-    RecordRef, Replaced, Side, Totals, Trade, limits,
+    ActionId, Atoms, Effects, Fee, FillId, GroupId, Limit, Lots, MarketId, Open, Output, Party,
+    Record, RecordRef, Replaced, Side, Totals, Trade, limits,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +88,8 @@ pub struct Takers {
     /// What their escrow has gained in this commit (I2).
     #[serde(skip)]
     escrow_change: Atoms,
+    #[serde(skip)]
+    by_owner: BTreeSet<(AccountNo, ActionId)>,
 }
 
 impl std::ops::Index<&ActionId> for Takers {
@@ -111,7 +113,19 @@ impl Takers {
         self.open.iter().map(|(id, taker)| (id, &**taker))
     }
 
+    pub fn of_owner(&self, owner: AccountNo) -> impl Iterator<Item = &Taker> {
+        let own = self.by_owner.range((owner, Key::FIRST.id(GroupId(0)))..);
+        own.take_while(move |(other, _)| *other == owner).map(|(_, order)| &self[order])
+    }
+
+    /// Indexes those of a checkpoint.
+    pub fn restored(self) -> Takers {
+        let by_owner = self.iter().map(|(order, taker)| (taker.owner, *order)).collect();
+        Takers { by_owner, ..self }
+    }
+
     pub fn insert(&mut self, cx: &Context, taker: Taker) -> &mut Taker {
+        self.by_owner.insert((taker.owner, taker.party().order));
         self.escrow_change = self.escrow_change.wrapping_add(taker.escrow(cx));
         let btree_map::Entry::Vacant(place) = self.open.entry(taker.party().order) else {
             panic!("{} is staked twice", taker.party().order);
@@ -122,6 +136,7 @@ impl Takers {
     /// Gives the taker, and the escrow that it still had.
     pub fn remove(&mut self, cx: &Context, order: &ActionId) -> (Box<Taker>, Atoms) {
         let taker = self.open.remove(order).expect("the taker has escrow");
+        self.by_owner.remove(&(taker.owner, *order));
         let escrow = taker.escrow(cx);
         self.escrow_change = self.escrow_change.wrapping_sub(escrow);
         (taker, escrow)

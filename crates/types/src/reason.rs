@@ -92,7 +92,7 @@ pub enum Reason {
     #[error("the named offer is on the same side, or in another market")]
     WrongOffer,
     #[error(
-        "the first try is too old for the ledger to know whether it ran; see the account's history"
+        "the first try is too old, or dated too far ahead, for the ledger to know whether it ran; see the account's history"
     )]
     RetryTooOld,
     /// Only peers say this and the next.

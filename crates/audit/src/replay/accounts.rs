@@ -16,6 +16,8 @@ pub(super) struct Accounts {
     owed: Map<Account, u32>,
     /// The number and sum of the payments that each account's history has yet to show (O15).
     pools: Map<Account, (u64, Atoms)>,
+    /// How often each account has paid out all that it had.
+    emptied: Map<Account, u32>,
 }
 
 impl Accounts {
@@ -24,11 +26,16 @@ impl Accounts {
         for (account, amount) in opening.grants(group) {
             balances.entry(*account).or_default().free += amount;
         }
-        Accounts { balances, owed: Map::default(), pools: Map::default() }
+        Accounts { balances, owed: Map::default(), pools: Map::default(), emptied: Map::default() }
     }
 
     pub fn is_empty(&self, account: &Account) -> bool {
         self.balances.get(account).is_none_or(|it| it.free == 0 && it.escrowed == 0)
+    }
+
+    /// Tells apart the spans of time through which an account has had funds. It has none now if `None`.
+    pub fn spell(&self, account: &Account) -> Option<u32> {
+        (!self.is_empty(account)).then(|| self.emptied.get(account).copied().unwrap_or(0))
     }
 
     fn touch(&mut self, account: &Account) -> &mut Balance {
@@ -61,6 +68,9 @@ impl Accounts {
         let payer = self.touch(from);
         let short = || fault!(Conserved, "{from} pays {amount}, more than it has");
         payer.free = payer.free.checked_sub(amount).ok_or_else(short)?;
+        if payer.free == 0 && payer.escrowed == 0 {
+            *self.emptied.entry(*from).or_default() += 1;
+        }
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Millis, PublicKey, Reason, Rule,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Millis, PublicKey, Reason, Rule, Rules,
     SignedRequest, Stamp,
 };
 use std::sync::Arc;
@@ -25,6 +25,8 @@ enum End {
 pub(super) struct Signed {
     owner: Account,
     pub action: Action,
+    /// Those under which it was admitted.
+    pub rules: Rules,
     pub stamp: Option<Stamp>,
     /// The height of this group that it cites.
     pub seen: u64,
@@ -47,11 +49,8 @@ pub(super) struct Actions {
     repeats: Map<ActionId, u32>,
     cancelled_first: Set<(ActionId, Account)>,
     keys: Set<(Account, PublicKey)>,
-    /// When each armed dead man's switch is due.
-    switches: Map<Account, Millis>,
-    /// For a switch that was set again once it was due, the last arrival before that. It may have
-    /// fired, and closing those orders may take several more commits.
-    fired_through: Map<Account, u64>,
+    /// Actions of a key that was not granted when they were admitted. They may wait until it is.
+    ungranted: Map<ActionId, (PublicKey, Signed)>,
     /// The cancel-alls at work, which may take several commits.
     clearing: Map<Account, Vec<ActionId>>,
     usable: Set<Account>,
@@ -65,10 +64,6 @@ impl Actions {
         require!(!self.ended.contains_key(&id), AtMostOnce, "{id} has already ended");
         let signed = self.admitted.remove(&id).filter(|signed| signed.owner == *owner);
         let signed = signed.ok_or_else(|| fault!(Signed, "{owner} did not sign {id} in time"))?;
-        let is_order =
-            matches!(signed.action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. });
-        let barred = is_order && self.cancelled_first.contains(&(id, *owner));
-        require!(!barred, CancelIsFinal, "{id} runs after its cancel was acknowledged");
         if self.take_repeat(id) {
             self.admitted.insert(id, signed.clone());
             return Ok(signed);
@@ -97,6 +92,7 @@ impl Actions {
             return Ok(());
         }
         self.admitted.remove(&id);
+        self.ungranted.remove(&id);
         let end = self.ended.insert(id, End::Refused);
         require!(end != Some(End::Ran), TrueRecords, "{id} ran, and is now refused");
         Ok(())
@@ -136,14 +132,27 @@ impl Actions {
         }
     }
 
-    pub fn switch_is_due(&self, owner: &Account, time: Millis) -> bool {
-        self.switches.get(owner).is_some_and(|due| *due <= time)
+    fn admit(&mut self, id: ActionId, signed: Signed) {
+        let (owner, is_stop) = (signed.owner, matches!(signed.action, Action::CancelAll { .. }));
+        self.admitted.entry(id).or_insert(signed);
+        if is_stop {
+            let ids = self.clearing.entry(owner).or_default();
+            ids.retain(|id| self.admitted.contains_key(id));
+            ids.push(id);
+        }
     }
 
-    /// Whether the owner's dead man's switch may close the order with this `arrival`.
-    pub fn switch_covers(&self, owner: &Account, arrival: u64, time: Millis) -> bool {
-        self.switch_is_due(owner, time)
-            || self.fired_through.get(owner).is_some_and(|last| arrival <= *last)
+    fn grant(&mut self, owner: Account, key: PublicKey) {
+        self.keys.insert((owner, key));
+        let its = self.ungranted.extract_if(|_, (signer, it)| (it.owner, *signer) == (owner, key));
+        for (id, (_, signed)) in its.collect::<Vec<_>>() {
+            self.admit(id, signed);
+        }
+    }
+
+    /// Whether the order's cancel was answered before the order came.
+    pub fn is_barred(&self, order: ActionId, owner: Account) -> bool {
+        self.cancelled_first.contains(&(order, owner))
     }
 
     pub fn forget_old(&mut self, time: Millis) {
@@ -167,12 +176,11 @@ impl Replay {
         let grace = if signed.request.group == self.group { 0 } else { self.grace() };
         let (request, actions) = (&signed.request, &mut self.actions);
         let delegate = request.signer.filter(|key| *key != request.owner);
-        let stranger = delegate.is_some_and(|key| !actions.keys.contains(&(request.owner, key)));
-
-        if stranger || request.admit_by.saturating_add(grace) < self.time {
+        let stranger = delegate.filter(|key| !actions.keys.contains(&(request.owner, *key)));
+        let is_exact = self.rules.has(Rule::WholeAnswers) && request.group == self.group;
+        if stranger.is_some() && !is_exact || request.admit_by.saturating_add(grace) < self.time {
             return Ok(());
         }
-        let is_exact = self.rules.has(Rule::WholeAnswers) && request.group == self.group;
         for (position, (id, action)) in request.identified().enumerate() {
             if skipped.contains(&(position as u8)) {
                 continue;
@@ -188,7 +196,7 @@ impl Replay {
                 {
                     return Err(fault);
                 }
-                self.evidence.readmitted.get_or_insert(fault.at(self.at));
+                self.evidence.outdated.get_or_insert(fault.at(self.at));
                 *actions.repeats.entry(id).or_default() += 1;
             }
             let owner_only =
@@ -199,24 +207,26 @@ impl Replay {
                     if matches!(action, Action::CancelAll { .. }) { position } else { 0 };
                 let extras = request.extras_of(position);
                 let name = extras.client_id().filter(|_| is_exact);
-                actions.admitted.entry(id).or_insert_with(|| Signed {
+                let admitted = Signed {
                     owner: request.owner,
                     action: action.clone(),
+                    rules: self.rules,
                     stamp: request.stamp,
                     seen: request.seen.of(self.group),
                     earlier: request.identified().take(before_stop).map(|(id, _)| id).collect(),
                     full_size: extras.is_full_size(),
                     term: name.map(|_| client_ids::term(self.rules, action, extras)),
                     name: name.map(|name| Box::new((request.namer(), *name))),
-                });
-                if matches!(action, Action::CancelAll { .. }) {
-                    let ids = actions.clearing.entry(request.owner).or_default();
-                    ids.retain(|id| actions.admitted.contains_key(id));
-                    ids.push(id);
+                };
+                match stranger {
+                    Some(key) => _ = actions.ungranted.insert(id, (key, admitted)),
+                    None => actions.admit(id, admitted),
                 }
             }
         }
-        actions.latest = Some(signed);
+        if stranger.is_none() {
+            actions.latest = Some(signed);
+        }
         Ok(())
     }
 
@@ -255,18 +265,10 @@ impl Replay {
     pub(super) fn acknowledged(&mut self, id: ActionId, owner: Account) -> Check {
         let actions = &mut self.actions;
         match actions.run(id, &owner, self.time)?.action {
-            Action::GrantKey { key } => _ = actions.keys.insert((owner, key)),
+            Action::GrantKey { key } => actions.grant(owner, key),
             Action::GrantViewingKey { .. } => {}
             Action::RevokeKey { key } => _ = actions.keys.remove(&(owner, key)),
-            Action::CancelAllAfter { after_ms } => {
-                if actions.switch_is_due(&owner, self.time) {
-                    actions.fired_through.insert(owner, self.orders.arrivals);
-                }
-                match after_ms.and_then(|after| self.time.checked_add(after)) {
-                    Some(due) => actions.switches.insert(owner, due),
-                    None => actions.switches.remove(&owner),
-                };
-            }
+            Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms)?,
             Action::CancelAll { .. } => self.stops.acknowledge(&owner, id),
             _ => return Err(fault!(TrueRecords, "{id} is acknowledged, but was not carried out")),
         }

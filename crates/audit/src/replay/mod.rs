@@ -12,6 +12,7 @@ mod replacing;
 mod settling;
 mod stops;
 mod streams;
+mod switches;
 mod tape;
 
 use crate::{
@@ -40,6 +41,7 @@ pub(crate) struct Replay {
     orders: orders::Orders,
     bonds: crate::Map<ActionId, bonds::Bond>,
     stops: stops::Stops,
+    switches: switches::Switches,
     vacated: Option<replacing::Vacated>,
     fills: fills::Fills,
     awaited: answers::Awaited,
@@ -64,6 +66,7 @@ impl Replay {
             orders: Default::default(),
             bonds: Default::default(),
             stops: Default::default(),
+            switches: Default::default(),
             vacated: None,
             fills: Default::default(),
             awaited: Default::default(),
@@ -184,6 +187,11 @@ impl Replay {
     /// Notes a fault that another group could have caused, if it is over-faulted.
     fn irregular(&mut self, fault: Fault) {
         self.evidence.irregular.get_or_insert(fault.at(self.at));
+    }
+
+    /// Notes a fault that old rules are known to have had. What follows it is still audited.
+    fn outdated(&mut self, fault: Fault) {
+        self.evidence.outdated.get_or_insert(fault.at(self.at));
     }
 
     pub fn finish(mut self, stop: Option<Stop>) -> GroupSummary {

@@ -42,6 +42,8 @@ pub(super) struct Order {
     pub number: u64,
     pub origin: Origin,
     pub replaced: Option<Box<Replaced>>,
+    /// Whether it replaced an order under rules by which it can then no longer be refused.
+    pub must_complete: bool,
     /// Of its trades so far, if it is an ioc.
     pub totals: Option<Box<Totals>>,
     /// Whether its answer must yet say what the order that it replaced had filled.
@@ -107,6 +109,7 @@ impl Order {
             number: 0,
             origin,
             replaced: None,
+            must_complete: false,
             totals: None,
             owes_effects: false,
             arrival: None,
@@ -191,21 +194,28 @@ impl Replay {
     /// An offer that a book claim should be served from before the order `id`. Dead ones that it
     /// passes are dropped from the book, so that no claim passes them again.
     pub(super) fn ahead_of(&mut self, id: &ActionId) -> Option<ActionId> {
-        let Orders { open, servable, .. } = &mut self.orders;
-        let rank = open.get(id)?.rank()?;
+        let rank = self.orders.get(id)?.rank()?;
         loop {
-            let (&first, &other) = servable.range((rank.0, 0, 0)..rank).next()?;
-            if open[&other].expires_at > self.time && !self.stops.cover(&open[&other]) {
+            let (&first, &other) = self.orders.servable.range((rank.0, 0, 0)..rank).next()?;
+            let order = &self.orders.open[&other];
+            if !self.is_dead(order) && !self.switch_may_be_overdue(&order.owner) {
                 return Some(other);
             }
-            servable.remove(&first);
+            self.orders.servable.remove(&first);
         }
+    }
+
+    /// Whether the order has expired or been stopped. It may be some commits until it is closed.
+    fn is_dead(&self, order: &Order) -> bool {
+        order.expires_at <= self.time || self.stops.cover(order)
     }
 
     /// Checks that the order may take on another fill.
     pub(super) fn check_live(&self, id: &ActionId) -> Check {
-        let is_stopped = self.orders.get(id).is_some_and(|order| self.stops.cover(order));
+        let Some(order) = self.orders.get(id) else { return Ok(()) };
+        let (is_stopped, is_due) = (self.stops.cover(order), self.switch_is_overdue(&order.owner));
         require!(!is_stopped, CancelIsFinal, "{id} takes on a fill after its owner's stop");
+        require!(!is_due, CancelIsFinal, "{id} takes on a fill after its owner's switch was due");
         Ok(())
     }
 
@@ -234,18 +244,27 @@ impl Replay {
     pub(super) fn escrowed(&mut self, receipt: &Escrowed) -> Check {
         let Escrowed { id, owner, amount, .. } = *receipt;
         let mut signed = self.actions.run(id, &owner, self.time)?;
+        if self.actions.is_barred(id, owner) {
+            let fault = fault!(CancelIsFinal, "{id} runs after its cancel was acknowledged");
+            // Earlier rules forgot the cancel while the order waited for its turn.
+            if signed.rules.has(Rule::EarlyBars) || self.time <= id.admit_by {
+                return Err(fault);
+            }
+            self.outdated(fault);
+        }
         let replaced = self.replace(id, &mut signed)?;
         let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
         let (origin, seen) = (Origin { id, stamp: signed.stamp, height }, signed.seen);
         let order = Order::new((owner, origin), signed.action, &self.genesis, self.group);
         let mut order = order.ok_or_else(|| fault!(Signed, "{id} is no order for this group"))?;
-        let is_barred = self.is_barred(&order, seen);
+        let is_barred = self.is_barred(&order, seen) || self.switch_is_overdue(&owner);
         require!(!is_barred, CancelIsFinal, "{id} runs, though it was signed before a stop");
         order.fee.iter().try_for_each(|fee| self.check_payee(id, &fee.to))?;
         order.owes_effects =
             signed.stamp.is_some() && replaced.is_some_and(|old| !old.was_untouched());
         require!(receipt.claiming || !order.owes_effects, TrueRecords, "{id} hides earlier fills");
         order.replaced = replaced.map(Box::new);
+        order.must_complete = replaced.is_some() && self.rules.has(Rule::WholeAnswers);
         self.actions.client_ids.opened(&id);
         let rests = matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let offer = rests.then_some(order.parts[0].limit);
@@ -277,12 +296,17 @@ impl Replay {
         if resting == 0 {
             self.actions.client_ids.ended(&id, self.time);
         }
+        let is_dead = self.orders.get(&id).is_some_and(|order| self.is_dead(order));
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
             require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
             let counted = order.is_sweep || order.filled() == filled.into();
             require!(counted, TrueRecords, "{id} filled {}, not {filled}", order.filled());
             let left = order.arrival.map_or(0, |_| order.parts[0].limit.lots - filled);
+            // A dead offer whose fill ends before it is closed has no Closing. Its Closed must follow.
+            if is_dead && order.open && resting == 0 && left > 0 {
+                (order.open, order.closing) = (false, true);
+            }
             let stays = resting == left || (resting == 0 && !order.open);
             require!(stays, StaysFillable, "{id} has {left} left, not {resting}");
             order.claiming = false;
@@ -335,7 +359,7 @@ impl Replay {
             _ if order.closing => true,
             CloseCause::Expired => order.expires_at <= self.time,
             CloseCause::DeadMansSwitch => {
-                order.arrival.is_some_and(|at| self.actions.switch_covers(owner, at, self.time))
+                order.arrival.is_some_and(|at| self.switch_covers(owner, at))
             }
             CloseCause::CancelAll if self.stops.spare(order) => false,
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,

@@ -53,9 +53,9 @@ impl Replay {
     }
 
     pub(super) fn check_refusal(&self, id: ActionId) -> Check {
-        let has_replaced = self.orders.get(&id).is_some_and(|order| order.replaced.is_some());
-        let is_clean =
-            !self.rules.has(Rule::WholeAnswers) || !has_replaced && self.vacated.is_none();
+        let has_replaced = self.orders.get(&id).is_some_and(|order| order.must_complete);
+        let has_vacated = self.vacated.is_some() && self.rules.has(Rule::WholeAnswers);
+        let is_clean = !has_replaced && !has_vacated;
         require!(
             is_clean,
             TrueRecords,

@@ -122,11 +122,9 @@ impl Replay {
         market: Option<MarketId>,
         by: Option<ActionId>,
     ) -> Check {
+        let has_fired = by.is_none() && market.is_none() && self.switch_fired(&owner);
         let signed = by.and_then(|id| self.actions.pending(&id, &owner));
-        let asked = match by {
-            Some(_) => signed.is_some_and(|it| it.action == Action::CancelAll { market }),
-            None => market.is_none() && self.actions.switch_is_due(&owner, self.time),
-        };
+        let asked = has_fired || signed.is_some_and(|it| it.action == Action::CancelAll { market });
         require!(asked, StaysFillable, "{owner}'s orders are stopped without cause");
         let (time, stamp, through) =
             (self.time, signed.and_then(|it| it.stamp), self.orders.arrivals);

@@ -348,3 +348,44 @@ fn a_panel_certifies_only_with_a_quorum_in_one_ballot() {
     assert_eq!(story.audit(&story.sign()).verdict(), "ok");
     rejects(&with_ballots([1, 2]), FillCertificate, at(1, 2, 1));
 }
+
+#[test]
+fn an_offer_is_claimed_or_a_switch_set_again_though_that_is_due() {
+    let mut story = Story::trade();
+    let set = |client_id, after_ms| {
+        let Party { order: id, owner } = party(0, 0, client_id);
+        let admitted = story.admitted(0, 0, client_id, Action::CancelAllAfter { after_ms });
+        vec![admitted, Record::Acknowledged { id, owner, closed: 0 }]
+    };
+    let due = [vec![Record::Rules(Rules::NEWEST)], set(5, Some(0))].concat();
+    let claim = vec![claimed(party(0, 0, 2), 1, LATER, ClaimResult::Reserved(1))];
+    for then in [claim.clone(), set(6, Some(9))] {
+        rejects_addition([due.clone(), then].concat(), CancelIsFinal);
+    }
+    story.groups[0].push([vec![Record::Rules(Rules::NEWEST)], set(5, Some(1)), claim].concat());
+    assert_eq!(story.audit(&story.sign()).verdict(), "ok");
+}
+
+#[test]
+fn a_switch_fires_that_was_never_set_or_is_not_due() {
+    let Party { order: id, owner } = party(0, 0, 5);
+    let set = Story::trade().admitted(0, 0, 5, Action::CancelAllAfter { after_ms: Some(1) });
+    let (rules, fired) =
+        (Record::Rules(Rules::NEWEST), Record::Stopped { owner, market: None, by: None });
+    rejects_addition(vec![rules.clone(), fired.clone()], StaysFillable);
+    rejects_addition(
+        vec![rules, set, Record::Acknowledged { id, owner, closed: 0 }, fired],
+        StaysFillable,
+    );
+}
+
+#[test]
+fn an_arriving_offer_that_is_neither_stopped_nor_expired_does_not_rest() {
+    let Party { order: id, owner } = party(0, 0, 7);
+    let mut records = Story::trade().offer(party(0, 0, 7), 7, limit(0, Side::Sell, 9, 5));
+    let Record::Escrowed(receipt) = &mut records[1] else { panic!() };
+    receipt.claiming = true;
+    let (receipt, fills) = (at(0, 5, 1), Vec::new());
+    records.push(Record::Completed(Completed { id, owner, receipt, fills, filled: 0, resting: 0 }));
+    rejects_addition(records, StaysFillable);
+}

@@ -8,6 +8,7 @@ use crate::bounds::MAX_KEYS;
 use crate::context::Context;
 use harbourline_types::{
     Account, Action, Height, MarketId, Millis, Output, Party, PublicKey, Reason, Record, Request,
+    Rule,
 };
 
 impl Accounts {
@@ -140,13 +141,11 @@ impl Accounts {
         // A disarming's stamp may trail, and an arming from before it must not seem later.
         let time = if due.is_none() { time.max(out.time()) } else { time };
         let new = SwitchSet { by: signed.serial, height: out.height(), time };
-        let settings = self.settings_mut(account);
-        if !settings.order_switch(due.is_some(), signed, new) {
+        if !self.settings_mut(account).order_switch(due.is_some(), signed, new) {
             return Err(Reason::Superseded);
         }
-        if let Some(old) = std::mem::replace(&mut settings.switch, due) {
-            self.switches.remove(&(old, account));
-        }
+        self.disarm_switch(account);
+        self.settings_mut(account).switch = due;
         self.switches.extend(due.map(|due| (due, account)));
         Ok(())
     }
@@ -156,12 +155,31 @@ impl Accounts {
         self.switches.first().map(|(due, _)| *due)
     }
 
-    /// Disarms a switch that is due, and gives its account.
-    pub fn pop_switch(&mut self, cx: &Context) -> Option<AccountNo> {
-        self.next_switch().filter(|due| *due <= cx.now)?;
-        let (_, account) = self.switches.pop_first()?;
-        self.settings_mut(account).switch = None;
-        Some(account)
+    /// The account whose switch has been due for longest.
+    pub fn first_due_switch(&self, cx: &Context) -> Option<AccountNo> {
+        self.switches.first().filter(|(due, _)| *due <= cx.now).map(|(_, account)| *account)
+    }
+
+    /// Whether some switches are due that no commit has had room to fire. They count as fired.
+    pub fn has_overdue_switches(&self, cx: &Context) -> bool {
+        cx.has(Rule::PromptSwitches) && self.first_due_switch(cx).is_some()
+    }
+
+    pub fn is_overdue(&self, cx: &Context, account: AccountNo) -> bool {
+        self.has_overdue_switches(cx)
+            && self.settings(account).and_then(|it| it.switch).is_some_and(|due| due <= cx.now)
+    }
+
+    /// The number of `owner`, if its switch is overdue.
+    pub fn find_overdue(&self, cx: &Context, owner: &Account) -> Option<AccountNo> {
+        let account = self.has_overdue_switches(cx).then(|| self.find(owner))?;
+        account.filter(|account| self.is_overdue(cx, *account))
+    }
+
+    pub fn disarm_switch(&mut self, account: AccountNo) {
+        if let Some(due) = self.settings_mut(account).switch.take() {
+            self.switches.remove(&(due, account));
+        }
     }
 
     pub fn note_stop(

@@ -66,6 +66,10 @@ impl Settings {
         self.keys.contains(key) || self.viewers.contains(key)
     }
 
+    pub fn has_set_switch(&self) -> bool {
+        self.switch_set.height > 0
+    }
+
     /// Notes a setting of the switch, unless it may have been signed before the last. Disarming is
     /// not safe, so it must be later for certain. Anything else need only seem so by its time.
     pub fn order_switch(&mut self, arms: bool, signed: Signing, new: SwitchSet) -> bool {

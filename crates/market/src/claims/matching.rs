@@ -17,7 +17,7 @@ impl Desk<'_> {
     /// The rank of the best price that a claim could get now. Behind many dead offers it is unknown
     /// until they are withdrawn.
     fn best_live(&self, market: MarketId) -> Option<u64> {
-        if !self.purges.leave_dead_offers(self.cx, self.offers) {
+        if !self.purges.leave_dead_offers(self.cx, self.accounts, self.offers) {
             return self.offers.book(market).best();
         }
         let mut first = self.offers.free(market).take(MAX_DEAD).map(|slot| &self.offers[slot]);

@@ -95,7 +95,7 @@ impl Desk<'_> {
     }
 
     fn is_live(&self, offer: &Offer) -> bool {
-        self.purges.is_live(self.cx, offer)
+        self.purges.is_live(self.cx, self.accounts, offer)
     }
 
     /// Frees what a fill held for the legs shared `with` one group, which are about to settle.

@@ -74,6 +74,9 @@ impl Exchange {
         let account = self.enter_for_setting(party, false, out)?;
         self.accounts.arm_switch(&self.cx, account, due, request, out)?;
         self.acknowledge(party, 0, out);
+        if self.accounts.is_overdue(&self.cx, account) {
+            self.fire(account, out);
+        }
         Ok(())
     }
 

@@ -6,12 +6,16 @@ use crate::orders::placing::Manner;
 use crate::orders::prefetch::Ahead;
 use crate::tables::{Key, Lookup};
 use harbourline_types::{
-    Action, ActionId, Fate, Millis, Output, Party, Reason, Record, Request, SignedRequest,
+    Action, ActionId, Fate, Millis, Output, Party, Reason, Record, Request, Rule, SignedRequest,
 };
 use std::sync::Arc;
 
 /// How long after the ledger has forgotten an action its answer may still be on its way.
 const FETCHED_WITHIN_MS: Millis = 10_000;
+
+fn is_acknowledgement(record: &Record) -> bool {
+    matches!(record, Record::Acknowledged { .. })
+}
 
 impl Exchange {
     pub(crate) fn admit(
@@ -25,6 +29,8 @@ impl Exchange {
         if request.group != self.cx.group {
             return;
         }
+        self.fire_if_overdue(&request.owner, out);
+        let sets_lasting_switch = self.sets_lasting_switch(request);
         let timely = self.cx.is_in_window(request.admit_by);
         let (mut admitted, first_record) = (false, out.records().len());
         for position in 0..request.actions.len() {
@@ -48,7 +54,9 @@ impl Exchange {
             }
             self.follow_through(out);
         }
-        self.pass_if_idle(request, first_record, out);
+        if !sets_lasting_switch || !out.records()[first_record..].iter().any(is_acknowledgement) {
+            self.pass_if_idle(request, first_record, out);
+        }
     }
 
     /// The record of a request whose first new action is at `first`. `ids` start with that one's.
@@ -166,30 +174,46 @@ impl Exchange {
         holders.chain(own).any(|fill| self.cx.engine.is_in_doubt(*fill))
     }
 
+    /// Whether an audit will need `request` if it is acknowledged. It must know that an account
+    /// uses its switch, but not how that was set while there were no funds.
+    fn sets_lasting_switch(&self, request: &Request) -> bool {
+        let is_renewal = || {
+            self.cx.has(Rule::PassingSwitches)
+                && self.accounts.settings_of(&request.owner).is_some_and(|it| it.has_set_switch())
+        };
+        request.actions.iter().any(|(_, it)| matches!(it, Action::CancelAllAfter { .. }))
+            && !is_renewal()
+    }
+
     /// Lets history drop the records of `request`, which start at `first`, if they answer all of
-    /// it and no audit needs them. One needs the setting of a switch that later closes an order.
+    /// it and change nothing.
     fn pass_if_idle(&self, request: &Request, first: usize, out: &mut Output) {
         let records = &out.records()[first..];
-        let changes_nothing = |record: &Record| match record {
-            Record::Admitted(_)
-            | Record::PartlyAdmitted { .. }
-            | Record::Refused { .. }
-            | Record::NothingToCancel { .. }
-            | Record::Duplicate(_)
-            | Record::Skipped { .. }
-            | Record::Stopped { .. } => true,
-            Record::Acknowledged { .. } => {
-                !request.actions.iter().any(|(_, it)| matches!(it, Action::CancelAllAfter { .. }))
-            }
-            _ => false,
+        let changes_nothing = |record: &Record| {
+            matches!(
+                record,
+                Record::Admitted(_)
+                    | Record::PartlyAdmitted { .. }
+                    | Record::Refused { .. }
+                    | Record::NothingToCancel { .. }
+                    | Record::Duplicate(_)
+                    | Record::Skipped { .. }
+                    | Record::Stopped { .. }
+                    | Record::Acknowledged { .. }
+            )
         };
         if records.iter().all(changes_nothing)
             && records.iter().any(|record| !matches!(record, Record::Skipped { .. }))
             && !self.accounts.has_funds(&request.owner)
             && records.iter().filter_map(Record::subject).eq(request.identified().map(|it| it.0))
         {
-            let retention = self.cx.genesis.timings.fate_retention_ms + FETCHED_WITHIN_MS;
-            out.pass_from(first, request.admit_by.saturating_add(retention));
+            self.let_pass(first, request.admit_by, out);
         }
+    }
+
+    /// Lets history drop the records from `first` on, once nobody can ask what happened by `time`.
+    pub(super) fn let_pass(&self, first: usize, time: Millis, out: &mut Output) {
+        let retention = self.cx.genesis.timings.fate_retention_ms + FETCHED_WITHIN_MS;
+        out.pass_from(first, time.saturating_add(retention));
     }
 }

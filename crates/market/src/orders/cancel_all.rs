@@ -3,10 +3,11 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
-use crate::bounds::{CLOSES_PER_COMMIT, MAX_WAITING, WITHDRAWALS_PER_COMMIT};
+use crate::bounds::{MAX_WAITING, WITHDRAWALS_PER_COMMIT};
 use crate::exchange::Exchange;
 use crate::purges::Purge;
-use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Request};
+use crate::tables::Mark;
+use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Request, Rule};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
@@ -42,7 +43,10 @@ impl Exchange {
         Ok(())
     }
 
-    fn start_purge(&mut self, owner: AccountNo, purge: Purge, out: &mut Output) {
+    pub(super) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
+        if self.cx.has(Rule::CountedStops) {
+            purge.count_takers(self.takers.of_owner(owner));
+        }
         let at = self.purges.start(owner, purge);
         self.advance_purge(owner, at, (self.purges.closes_left, 0), out);
     }
@@ -50,13 +54,21 @@ impl Exchange {
     /// Shares what is left of the commit's allowance among the purges under way.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
         self.give_up_stopped_fills(out);
-        self.purges.note_stopped_takers(&self.takers, out);
+        self.purges.note_stopped_takers(&self.cx, &self.takers, out);
         let scanning = self.purges.all().filter(|purge| purge.scanning).count();
         let share = |all: usize| (all / scanning.max(1)).max(LEAST_STEPS);
         let shares = (share(self.purges.closes_left), share(WITHDRAWALS_PER_COMMIT));
         for owner in self.purges.owners() {
             (0..self.purges.of(owner).len())
                 .fold(0, |at, _| at + usize::from(self.advance_purge(owner, at, shares, out)));
+        }
+    }
+
+    /// Catches up with the purges that have begun at `since` or later, after the others had their turn.
+    pub(crate) fn follow_late_purges(&mut self, since: Mark, out: &mut Output) {
+        if self.cx.has(Rule::CountedStops) && self.purges.all().any(|purge| purge.began >= since) {
+            self.give_up_stopped_fills(out);
+            self.cx.waits.wake_by(self.cx.now);
         }
     }
 
@@ -139,15 +151,6 @@ impl Exchange {
                 purge.closed += u32::from(offer.standing().held);
                 self.withdraw_offer(slot, purge.cause(), out);
             }
-        }
-    }
-
-    pub(crate) fn fire_switches(&mut self, out: &mut Output) {
-        for _ in 0..CLOSES_PER_COMMIT {
-            let Some(account) = self.accounts.pop_switch(&self.cx) else { return };
-            let purge = Purge::of_switch(out);
-            self.stop(*self.accounts.key(account), &purge, out);
-            self.start_purge(account, purge, out);
         }
     }
 }

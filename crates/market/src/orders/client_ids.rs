@@ -4,7 +4,7 @@ use crate::actions::Ended;
 use crate::actions::names::{Fingerprint, Name, Named, Term};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request};
+use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule};
 
 /// How far ahead of the group's time a signer may have dated its first try.
 const DATED_AHEAD_MS: Millis = 15_000;
@@ -85,7 +85,9 @@ impl Exchange {
     /// Whether an action that was first tried at `time` could have run, and lost its id since.
     fn may_have_forgotten(&self, term: Term, time: Millis) -> bool {
         let earliest = time.saturating_sub(DATED_AHEAD_MS);
-        if self.actions.names.known_from.is_some_and(|from| earliest < from) {
+        // A clock that is further ahead says nothing of when the try was made.
+        let is_undated = self.cx.has(Rule::PastTries) && earliest > self.cx.now;
+        if is_undated || self.actions.names.known_from.is_some_and(|from| earliest < from) {
             return true;
         }
         let is_cut_short = self.actions.names.cut_short_at.is_some_and(|at| at >= earliest);

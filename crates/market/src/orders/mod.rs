@@ -11,5 +11,6 @@ pub mod prefetch;
 mod room;
 mod stopping;
 mod sweep;
+mod switches;
 mod taker;
 mod turns;

@@ -1,6 +1,7 @@
 //! A cancel-all or a fired switch ends every order that was signed before it, wherever that order
 //! is: on its way here, waiting, in a fill or in the book (O8).
 
+use crate::accounts::AccountNo;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
 use crate::book::offer::Offer;
@@ -10,15 +11,13 @@ use crate::purges::Purge;
 use crate::waits::Timer;
 use harbourline_types::{
     Account, Action, ActionId, CloseCause, FillId, Leg, Millis, Output, Reason, Record, Request,
+    Rule,
 };
+use std::iter::repeat;
 
 /// How long a stop lets a fill run from its start. A trader who could end any fill at once could
 /// keep a book reserved for nothing.
 const GRACE_MS: Millis = 250;
-/// A switch has nobody to wait for, so it allows no grace. Each time costs the group this much
-/// debt, which drains in real time. Past the limit, no switch may be aimed at a young fill.
-const HASTE_MS: Millis = 1_000;
-const HASTE_LIMIT_MS: Millis = 30_000;
 
 impl Exchange {
     /// Bars the owner's earlier orders that have yet to be escrowed.
@@ -34,10 +33,10 @@ impl Exchange {
         self.end_waiting(&owner, is_meant, Reason::Stopped, out);
     }
 
-    /// Refuses a switch that would fire `after_ms` from now, or an order that it would then end, if
-    /// that is within the grace and the group can afford no more of those.
+    /// Rules 3 refuse a switch that would fire `after_ms` from now, or an order that it would then
+    /// end, if that is within the grace and the group can afford no more of those.
     pub(super) fn check_haste(&self, after_ms: impl FnOnce() -> Option<Millis>) -> Verdict {
-        let is_spent = self.purges.haste_debt >= self.cx.now + HASTE_LIMIT_MS;
+        let is_spent = !self.cx.has(Rule::SharedHaste) && self.purges.haste.is_spent(self.cx.now);
         let is_hasty = is_spent && after_ms().is_some_and(|after| after < GRACE_MS);
         if is_hasty { Err(Reason::Overloaded) } else { Ok(()) }
     }
@@ -45,23 +44,29 @@ impl Exchange {
     /// Refuses an order that a stop has ended, or that its owner's switch is about to.
     pub(super) fn check_stops(&self, owner: &Account, order: &Action, signed: Signing) -> Verdict {
         self.accounts.check_stops(owner, order, signed)?;
+        if self.accounts.find_overdue(&self.cx, owner).is_some() {
+            return Err(Reason::Stopped);
+        }
         self.check_haste(|| {
             Some(self.accounts.settings_of(owner)?.switch?.saturating_sub(self.cx.now))
         })
     }
 
-    /// The purges that are to end an order which claims in this fill with funds of this group.
+    /// The purges that are to end an order which claims in this fill with funds of this group, each
+    /// with its owner.
     fn purges_of_fill<'a>(
         &'a self,
         fill: FillId,
         hold: &'a Hold,
-    ) -> impl Iterator<Item = &'a Purge> {
+    ) -> impl Iterator<Item = (AccountNo, &'a Purge)> {
         let may_rest = fill.home == self.cx.group && hold.open.kind.sweep().is_none();
         let legs = if may_rest { &hold.open.legs[..] } else { &[] };
         let offer = |leg: &Leg| Some(&self.offers[self.offers.slot_of(&leg.claimant.order)?]);
-        let of_offer =
-            |it: &'a Offer| self.purges.purges_of((it.owner, it.placed()), |m| m == it.market);
-        let of_taker = self.purges.of_taker(self.takers.get(&hold.first_leg().claimant.order));
+        let of_offer = |it: &'a Offer| {
+            repeat(it.owner).zip(self.purges.purges_of((it.owner, it.placed()), |m| m == it.market))
+        };
+        let taker = self.takers.get(&hold.first_leg().claimant.order).into_iter();
+        let of_taker = taker.flat_map(|it| repeat(it.owner).zip(self.purges.of_taker(Some(it))));
         legs.iter().filter_map(offer).flat_map(of_offer).chain(of_taker)
     }
 
@@ -70,29 +75,28 @@ impl Exchange {
         if self.purges.is_empty() {
             return;
         }
-        let (now, debt_until) = (self.cx.now, self.purges.haste_debt.max(self.cx.now));
         let stopped = |fill: &FillId, hold: &Hold| {
-            let by_switch =
-                self.purges_of_fill(*fill, hold).map(|purge| purge.id.is_none()).max()?;
+            let mut purges = self.purges_of_fill(*fill, hold).peekable();
+            purges.peek()?;
             let due = self.cx.engine.undecided_since(*fill)? + GRACE_MS;
-            Some((*fill, due, by_switch))
+            let switches = purges.filter(|(_, purge)| purge.id.is_none()).map(|(owner, _)| owner);
+            let hasty = { switches }.find(|owner| self.purges.haste.allows(&self.cx, *owner));
+            Some((*fill, due, hasty))
         };
-        for (fill, due, by_switch) in self
-            .claims
-            .holds()
-            .iter()
-            .filter_map(|(fill, hold)| stopped(fill, hold))
-            .collect::<Vec<_>>()
-        {
-            if now < due && by_switch {
-                self.purges.haste_debt = debt_until.min(now + HASTE_LIMIT_MS) + HASTE_MS;
-            } else if now < due {
-                self.cx.waits.set_timer(due, Timer::Stop);
-                continue;
+        let mut users = Vec::new();
+        let fills = self.claims.holds().iter().filter_map(|(fill, hold)| stopped(fill, hold));
+        for (fill, due, hasty) in fills.collect::<Vec<_>>() {
+            if self.cx.now < due {
+                let Some(owner) = hasty else {
+                    self.cx.waits.set_timer(due, Timer::Stop);
+                    continue;
+                };
+                users.push(owner);
             }
             self.cx.engine.give_up(fill, out);
             self.follow_through(out);
         }
+        self.purges.haste.charge(&self.cx, users);
     }
 
     /// The same for offers that have expired while they claim, with the same grace (O11).

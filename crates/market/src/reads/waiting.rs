@@ -69,7 +69,7 @@ impl Exchange {
     fn answer_due_reads(&mut self, out: &mut Output) {
         let (mut held, mut allowance) = ([0; SEATS], ReadAllowance::default());
         let (lists_dead, mut undecideds) =
-            (self.purges.leave_dead_offers(&self.cx, &self.offers), None);
+            (self.purges.leave_dead_offers(&self.cx, &self.accounts, &self.offers), None);
         for (seat, arrival, read) in self.cx.waits.take(ForFills) {
             let (work, held) = (self.work_of_read(&read.query), &mut held[seat.index() % SEATS]);
             let would_show_dead = lists_dead && matches!(read.query, Query::Book { .. });

@@ -6,11 +6,12 @@ use crate::accounts::AccountNo;
 use crate::actions::Stage;
 use crate::bounds::MAX_WAITING_ACTIONS;
 use crate::exchange::Exchange;
+use crate::tables::Mark;
 use crate::waiting::arrival;
 use crate::waits::{Arrival, ForFunds, ForOwner, Ticket, UnfundedSweep, WaitingRequest};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, FillId, MarketId, Millis, Open, Order, Output, Party, Reason,
-    Request, SignedRequest,
+    Request, Rule, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -51,6 +52,13 @@ impl Exchange {
             self.resume_oldest(&party.owner, out);
         }
         let action = &signed.request.actions[position].1;
+        // The bar lasts only until the admit-by time, and the order's wait could outlast that.
+        if self.cx.has(Rule::EarlyBars)
+            && is_order(action)
+            && self.actions.is_barred(signed.request.admit_by, &party)
+        {
+            return self.refuse(party, Reason::CancelledFirst, out);
+        }
         let keeps_turn = spends(action) || self.delay_of(&party.owner, action) > 0;
         let latest = self.cx.waits.last_mut(ForOwner(party.owner));
         if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
@@ -290,7 +298,9 @@ impl Exchange {
     pub(crate) fn resume_actions(&mut self, out: &mut Output) {
         self.exposures = None;
         self.cx.waits.forget_wake();
+        let since = Mark::next(out);
         self.resume_sweeps(out);
         self.resume_requests(out);
+        self.follow_late_purges(since, out);
     }
 }

@@ -170,3 +170,21 @@ fn an_action_from_just_before_an_upgrade_runs_once_however_long_the_upgrade_take
     assert_eq!([holder(&mut s, "pay", &pay), holder(&mut s, "ioc", &ioc)], [Some(first[0]), None]);
     s.finish();
 }
+
+#[test]
+fn a_first_try_that_is_dated_in_the_future_is_not_taken_for_a_recent_one() {
+    let trades = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 2), 0);
+        s.rest(1, buy(9, 5));
+        let ioc = Action::Place(Order::new(sell(9, 1), Ioc));
+        let (slightly, far) = (s.now + 10_000, s.now + 2 * limits::ORDER_ID_MS);
+        let sound = dated(&mut s, 0, ("sound", Some(slightly)), &ioc);
+        assert_eq!(s.outcome(sound), Ok(1));
+        let first = dated(&mut s, 0, ("fast", Some(far)), &ioc);
+        wait(&mut s, limits::ORDER_ID_MS + 60_000);
+        let retry = dated(&mut s, 0, ("fast", Some(far)), &ioc);
+        s.finish();
+        [first, retry].map(|order| s.outcome(order))
+    });
+    assert_eq!(trades, [[Ok(1); 2], [Err(Reason::RetryTooOld); 2]]);
+}

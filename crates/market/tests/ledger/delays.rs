@@ -1,6 +1,5 @@
 //! J7: in a market that has chosen a delay, nothing takes an offer back from a claim on its way.
 
-use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_types::*;
 
@@ -12,11 +11,7 @@ fn script() -> Script {
 }
 
 fn script_under(rules: Rules) -> Script {
-    let (genesis, opening) = fixture::small_network(3, 2, FUNDS);
-    let cancel_delays = [("A0/A1".to_owned(), DELAY)].into();
-    let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
-    let conditions = Conditions { repeats: 1.0, restores: 0.2, rules, ..Conditions::CALM };
-    Script::on((genesis.unwrap().into(), opening), conditions, 1)
+    Script::under(rules, (3, 2), DELAY)
 }
 
 fn ways_back(order: ActionId) -> [Action; 5] {
@@ -134,4 +129,60 @@ fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
     let delayed = Genesis::from_json(&with("A0/A1", 50).unwrap().to_json()).unwrap();
     assert!(delayed.cancel_delay(MarketId(0)) == 50 && delayed.id() != plain.id());
     assert!(!plain.to_json().contains("cancel_delays"));
+}
+
+#[test]
+fn an_order_that_waits_past_its_admit_by_time_is_still_barred_by_its_cancel() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = script_under(rules);
+        let old = s.rest(0, sell(100, 1));
+        let requote =
+            vec![Action::Cancel { order: old }, Action::Place(Order::new(sell(99, 1), Gtc))];
+        let admit_by = (s.now + 2_000).next_multiple_of(1_024) - 1;
+        let held = Request { admit_by, ..s.request(0, BASE, requote) };
+        let new = held.action_id(held.actions[1].0);
+        let cancel = s.cancel(0, new);
+        assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
+        s.run_until(admit_by - 20);
+        s.submit(0, &held);
+        s.run_for(50);
+        s.read(BASE, Query::Health);
+        let outcome = s.outcome(new);
+        s.place(1, buy(99, 1), Ioc);
+        // The audit names what rules 3 did, and still follows the trade after it.
+        (outcome, s.end_and_audit().violations.len(), s.trades)
+    });
+    assert_eq!(outcomes, [(Ok(0), 1, 1), (Err(Reason::CancelledFirst), 0, 0)]);
+}
+
+#[test]
+fn a_delayed_cancel_all_counts_the_iocs_that_it_ends() {
+    let counts = before_and_now(|rules| {
+        let mut s = script_under(rules);
+        s.rest(1, buy(1, 1));
+        s.cut.insert(BASE);
+        let iocs = [(); 3].map(|()| s.place(1, buy(100, 1), Ioc));
+        s.run_for(20);
+        let stop = s.act(1, QUOTE, Action::CancelAll { market: None });
+        s.run_for(600);
+        s.finish();
+        assert_eq!(iocs.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped); 3]);
+        let Record::Acknowledged { closed, .. } = s.answer(stop) else { panic!() };
+        closed
+    });
+    assert_eq!(counts, [1, 4]);
+}
+
+#[test]
+fn a_delayed_cancel_all_is_answered_in_a_silent_group() {
+    let is_prompt = before_and_now(|rules| {
+        let mut s = script_under(rules);
+        s.conditions.repeats = 0.0;
+        s.rest(0, on(1, sell(100, 1)));
+        s.run_for(2_000);
+        let stop = s.act(0, BASE, Action::CancelAll { market: Some(MarketId(0)) });
+        s.run_for(DELAY + 10);
+        s.answers.contains_key(&stop)
+    });
+    assert_eq!(is_prompt, [false, true]);
 }

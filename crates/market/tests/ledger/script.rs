@@ -15,6 +15,11 @@ pub const FUNDS: Atoms = 1_000_000_000;
 pub const BASE: GroupId = GroupId(0);
 pub const QUOTE: GroupId = GroupId(1);
 
+/// What a scene comes to under the rules of format 3, and under the newest.
+pub fn before_and_now<T>(scene: impl Fn(Rules) -> T) -> [T; 2] {
+    [Rules(3), Rules::NEWEST].map(scene)
+}
+
 pub fn buy(price: Ticks, lots: Lots) -> Limit {
     Limit { market: MarketId(0), side: Side::Buy, price, lots }
 }
@@ -65,6 +70,15 @@ impl Script {
     pub fn new(groups: u16, traders: u32) -> Script {
         let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
         Script::with(groups, traders, conditions, 1)
+    }
+
+    /// As [`Script::new`] under any rules, with a delay for cancels in market 0 unless that is 0.
+    pub fn under(rules: Rules, (groups, traders): (u16, u32), delay: Millis) -> Script {
+        let (genesis, opening) = fixture::small_network(groups, traders, FUNDS);
+        let cancel_delays = (delay > 0).then(|| ("A0/A1".to_owned(), delay)).into_iter().collect();
+        let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
+        let conditions = Conditions { repeats: 1.0, restores: 0.2, rules, ..Conditions::CALM };
+        Script::on((genesis.unwrap().into(), opening), conditions, 1)
     }
 
     pub fn with(groups: u16, traders: u32, conditions: Conditions, seed: u64) -> Script {

@@ -53,34 +53,6 @@ fn an_escrowed_taker_never_fills_after_a_cancel_all_or_the_switch() {
 }
 
 #[test]
-fn strangers_switches_cannot_make_a_taker_outlive_its_own() {
-    let mut s = Script::new(2, 3);
-    s.rest(0, sell(100, 100));
-    let victim = s.act(2, QUOTE, switch(1_000));
-    assert_eq!(s.outcome(victim), Ok(0));
-    let due = s.now + 1_000;
-    s.cut.insert(BASE);
-    let mut refusals = 0;
-    for _ in 0..36 {
-        s.place(1, buy(100, 1), Fok);
-        let aimed = s.act(1, QUOTE, switch(0));
-        refusals += u32::from(s.outcome(aimed) == Err(Reason::Overloaded));
-    }
-    assert!(s.now < due - 100, "the burst took too long");
-    let left = due - 100 - s.now;
-    s.run_for(left);
-    let late = s.place(2, buy(100, 1), Fok);
-    s.run_for(110);
-    s.cut.clear();
-    assert_eq!((s.outcome(late), refusals > 0), (Err(Reason::Overloaded), true));
-    let heartbeat = s.act(2, QUOTE, switch(5_000));
-    assert_eq!(s.outcome(heartbeat), Ok(0));
-    let fresh = s.place(2, buy(100, 1), Fok);
-    assert_eq!(s.outcome(fresh), Ok(1));
-    s.finish();
-}
-
-#[test]
 fn a_cancel_all_waits_for_a_fill_that_is_about_to_be_made() {
     let mut s = Script::new(2, 2);
     s.rest(0, sell(100, 1));

@@ -1,0 +1,89 @@
+//! A dead man's switch fires when it is due, and not before (O8).
+//!
+//! History may drop the settings and firings of a switch while its account has no funds (K9). So
+//! what is known of one holds only until the account is next empty.
+
+use super::Replay;
+use crate::{
+    Map,
+    violation::{Check, require},
+};
+use harbourline_types::{Account, Millis, Rule};
+
+/// A ledger fires this many switches at the start of a commit before it leaves any for later.
+const FIRED_FIRST: u32 = 1_024;
+
+#[derive(Default)]
+struct Switch {
+    /// As last set, even if it has fired since.
+    due: Option<Millis>,
+    /// Whether a record must yet say that it has fired.
+    is_armed: bool,
+    /// The last arrival before it fired, or may have. Closing those orders may take several commits.
+    fired_through: Option<u64>,
+    /// The spell of funds in which it was last set or fired.
+    spell: Option<u32>,
+}
+
+/// Those of the accounts that have ever set one.
+#[derive(Default)]
+pub(super) struct Switches(Map<Account, Switch>);
+
+impl Replay {
+    fn switch_is_due(&self, owner: &Account) -> bool {
+        self.switches.0.get(owner).and_then(|it| it.due).is_some_and(|due| due <= self.time)
+    }
+
+    /// Whether the switch may have been set or have fired in records that history has dropped.
+    fn switch_is_unknown(&self, owner: &Account) -> bool {
+        let is_stale = |it: &Switch| it.spell.is_none() || it.spell != self.accounts.spell(owner);
+        self.rules.has(Rule::PassingSwitches) && self.switches.0.get(owner).is_some_and(is_stale)
+    }
+
+    /// Whether the switch is certain to be due, and has yet to fire. It counts as fired.
+    pub(super) fn switch_is_overdue(&self, owner: &Account) -> bool {
+        self.rules.has(Rule::PromptSwitches)
+            && self.switch_is_due(owner)
+            && self.switches.0[owner].is_armed
+            && !self.switch_is_unknown(owner)
+    }
+
+    /// Whether the ledger may have counted the switch as fired, though no record says so yet.
+    pub(super) fn switch_may_be_overdue(&self, owner: &Account) -> bool {
+        self.switch_is_overdue(owner)
+            || self.at.index >= FIRED_FIRST && self.switch_is_unknown(owner)
+    }
+
+    /// Whether the owner's switch may close the order with this `arrival`.
+    pub(super) fn switch_covers(&self, owner: &Account, arrival: u64) -> bool {
+        let through = self.switches.0.get(owner).and_then(|it| it.fired_through);
+        self.switch_is_due(owner) || through.is_some_and(|last| arrival <= last)
+    }
+
+    pub(super) fn switch_set(&mut self, owner: Account, after_ms: Option<Millis>) -> Check {
+        let is_overdue = self.switch_is_overdue(&owner);
+        require!(!is_overdue, CancelIsFinal, "{owner}'s switch was due, and never fired");
+        let was_due = self.switch_is_due(&owner);
+        let switch = self.switches.0.entry(owner).or_default();
+        if was_due {
+            switch.fired_through = Some(self.orders.arrivals);
+        }
+        switch.due = after_ms.and_then(|after| self.time.checked_add(after));
+        // The first rules fired switches with no record.
+        switch.is_armed = self.rules.has(Rule::Stops);
+        switch.spell = self.accounts.spell(&owner);
+        Ok(())
+    }
+
+    /// Notes that the switch has fired, and says whether it could.
+    pub(super) fn switch_fired(&mut self, owner: &Account) -> bool {
+        let is_unknown = self.switch_is_unknown(owner);
+        let could = is_unknown || self.switch_is_due(owner);
+        if let Some(switch) = self.switches.0.get_mut(owner) {
+            switch.due = switch.due.filter(|_| !is_unknown);
+            (switch.is_armed, switch.spell) = (false, self.accounts.spell(owner));
+            switch.fired_through = Some(self.orders.arrivals);
+        }
+        could
+    }
+}

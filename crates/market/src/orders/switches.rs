@@ -1,0 +1,60 @@
+//! Fires the dead man's switches that are due (O8).
+//!
+//! A commit has room for only so many. The rest are *overdue*: their offers are dead already, and
+//! each fires before anything else happens to its account.
+
+use crate::accounts::AccountNo;
+use crate::bounds::CLOSES_PER_COMMIT;
+use crate::exchange::Exchange;
+use crate::purges::Purge;
+use crate::waits::ForOwner;
+use harbourline_types::{Account, Output, Rule};
+
+impl Exchange {
+    pub(crate) fn fire_switches(&mut self, out: &mut Output) {
+        for _ in 0..CLOSES_PER_COMMIT {
+            let Some(account) = self.accounts.first_due_switch(&self.cx) else { return };
+            self.fire_apart(account, out);
+        }
+    }
+
+    /// Fires the overdue switches of accounts with an order that waits or claims, which could
+    /// otherwise go on with no input of theirs.
+    pub(crate) fn fire_busy_switches(&mut self, out: &mut Output) {
+        if !self.accounts.has_overdue_switches(&self.cx) {
+            return;
+        }
+        let opened = self.claims.holds().iter().filter(|(fill, _)| fill.home == self.cx.group);
+        let claimants = opened.flat_map(|(_, hold)| &hold.open.legs).map(|leg| leg.claimant.owner);
+        let takers = self.takers.iter().map(|(_, taker)| taker.party().owner);
+        let waiting = self.cx.waits.causes().map(|ForOwner(owner)| owner);
+        for owner in claimants.chain(takers).chain(waiting).collect::<Vec<_>>() {
+            self.fire_if_overdue(&owner, out);
+        }
+    }
+
+    pub(super) fn fire_if_overdue(&mut self, owner: &Account, out: &mut Output) {
+        if let Some(account) = self.accounts.find_overdue(&self.cx, owner) {
+            self.fire_apart(account, out);
+        }
+    }
+
+    /// Fires a switch outside any request. One that guards no funds leaves nothing in history (K9).
+    fn fire_apart(&mut self, account: AccountNo, out: &mut Output) {
+        let first = out.records().len();
+        self.fire(account, out);
+        if self.cx.has(Rule::PassingSwitches)
+            && out.records().len() == first + 1
+            && !self.accounts.has_funds(self.accounts.key(account))
+        {
+            self.let_pass(first, self.cx.now, out);
+        }
+    }
+
+    pub(super) fn fire(&mut self, account: AccountNo, out: &mut Output) {
+        self.accounts.disarm_switch(account);
+        let purge = Purge::of_switch(out);
+        self.stop(*self.accounts.key(account), &purge, out);
+        self.start_purge(account, purge, out);
+    }
+}

@@ -1,0 +1,63 @@
+//! Sound histories of rare shapes, which the audit must pass under old rules and new.
+
+use crate::script::*;
+use harbourline_types::*;
+
+#[test]
+fn a_key_is_granted_while_its_request_waits_out_the_delay() {
+    for way in 0..3 {
+        let [ran, _] = before_and_now(|rules| {
+            let mut s = Script::under(rules, (2, 2), 200);
+            let order = s.rest(0, sell(100, 1));
+            let replacement = Order { replaces: Some(order), ..Order::new(sell(101, 1), Gtc) };
+            let ways = [
+                Action::Cancel { order },
+                Action::CancelAll { market: None },
+                Action::Place(replacement),
+            ];
+            let actions = vec![ways[way].clone(), Action::Place(Order::new(sell(102, 1), Gtc))];
+            let early = Request { signer: Some(account(1)), ..s.request(0, BASE, actions) };
+            s.submit(1, &early);
+            s.run_for(100);
+            s.act(0, BASE, Action::GrantKey { key: account(1) });
+            s.finish();
+            s.closed(order).is_some()
+        });
+        assert!(ran, "{way}");
+    }
+}
+
+#[test]
+fn an_arriving_offers_fill_ends_before_a_long_stop_has_reached_it() {
+    before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 2), 0);
+        s.conditions.restores = 0.02;
+        s.rest(0, sell(100, 1));
+        // More than one commit withdraws, so the stop meets the last of them late.
+        s.flood(1, Order::new(buy(5, 1), Gtc), 70_000);
+        let order = s.place(1, buy(100, 2), Gtc);
+        s.run_for(8);
+        s.act(1, QUOTE, Action::CancelAll { market: None });
+        s.finish();
+        let is_closing = |it: &Record| matches!(it, Record::Closing { .. });
+        assert!(!s.records(QUOTE).any(is_closing));
+        assert!(
+            matches!(s.answer(order), Record::Completed(it) if (it.filled, it.resting) == (1, 0))
+        );
+    });
+}
+
+#[test]
+fn an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade() {
+    for tif in [Ioc, Fok] {
+        let mut s = Script::under(Rules::FIRST, (2, 1), 0);
+        let old = s.rest(0, sell(100, 1));
+        s.cut.insert(QUOTE);
+        let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(99, 1), tif) });
+        s.run_for(100);
+        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+        s.run_for(4_000);
+        s.finish();
+        assert!(s.closed(old).is_some() && s.outcome(new).is_err());
+    }
+}

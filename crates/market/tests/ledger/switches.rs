@@ -1,0 +1,167 @@
+//! O8: a switch holds however many others fire, and whatever their owners do.
+
+use crate::script::*;
+use harbourline_types::*;
+
+fn switch(after_ms: Millis) -> Action {
+    Action::CancelAllAfter { after_ms: Some(after_ms) }
+}
+
+/// More accounts than one commit has room to fire for.
+const MANY: u64 = 2_300;
+const LAST: u64 = MANY - 1;
+const BUYER: u64 = MANY;
+
+/// Each of `MANY` accounts has an offer at 9, and a switch that is due a second later.
+fn armed(rules: Rules) -> Script {
+    let mut s = Script::under(rules, (2, MANY as u32 + 1), 0);
+    (s.conditions.repeats, s.conditions.restores, s.conditions.seats) = (0.0, 0.05, 4);
+    for trader in 0..MANY {
+        let request = s.request(
+            trader,
+            BASE,
+            vec![Action::Place(Order::new(sell(9, 1), Gtc)), switch(1_000)],
+        );
+        s.submit(trader, &request);
+    }
+    s.run_for(100);
+    s
+}
+
+/// Runs until the inputs that were sent for the millisecond in which the switches are due.
+fn until_due(s: &mut Script, less: Millis) {
+    s.run_until(crate::harness::START + 1_005 - less);
+}
+
+#[test]
+fn no_offer_trades_or_is_listed_once_its_switch_is_due() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = armed(rules);
+        until_due(&mut s, 10);
+        let ioc = s.place(BUYER, buy(9, 100), Ioc);
+        until_due(&mut s, 5);
+        let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 });
+        let Reading::Book { levels, .. } = book else { panic!() };
+        let filled = s.outcome(ioc);
+        s.finish();
+        (filled, levels.len())
+    });
+    assert_eq!((outcomes[0].0, outcomes[1]), (Ok(100), (Ok(0), 0)));
+}
+
+#[test]
+fn a_switch_that_is_due_fires_before_its_accounts_next_request() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = armed(rules);
+        until_due(&mut s, 5);
+        s.act(LAST, BASE, switch(60_000));
+        let order = s.place(LAST - 1, sell(20, 1), Gtc);
+        s.finish();
+        (s.holds(LAST, BASE).1, s.outcome(order))
+    });
+    assert_eq!(outcomes, [(10, Ok(0)), (0, Err(Reason::Stopped))]);
+}
+
+#[test]
+fn a_switch_that_is_due_ends_its_accounts_claim_before_the_grant_is_heard() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = armed(rules);
+        s.rest(BUYER, buy(5, 1));
+        until_due(&mut s, 15);
+        let ioc = s.place(LAST, sell(5, 1), Ioc);
+        s.finish();
+        s.outcome(ioc)
+    });
+    assert_eq!(outcomes, [Ok(1), Err(Reason::Stopped)]);
+}
+
+/// Each of `strangers` in turn aims a switch at a fill of its own. Then trader 1's switch fires 100 ms
+/// into a fill, whose grant comes 10 ms later. Gives the refusals, and what became of that order.
+fn after_hasty(rules: Rules, strangers: [u64; 36]) -> (usize, Result<Lots, Reason>) {
+    let mut s = Script::under(rules, (2, 40), 0);
+    s.rest(0, sell(100, 100));
+    s.cut.insert(BASE);
+    let mut settings = Vec::new();
+    for stranger in strangers {
+        s.place(stranger, buy(100, 1), Fok);
+        settings.push(s.act(stranger, QUOTE, switch(0)));
+        s.run_for(7);
+    }
+    settings.push(s.act(1, QUOTE, switch(100)));
+    s.run_for(7);
+    let late = s.place(1, buy(100, 1), Fok);
+    s.run_for(110);
+    let is_given_up = |s: &Script| {
+        s.groups[1]
+            .exchange
+            .engine()
+            .undecided_since(FillId { home: QUOTE, sequence: 37 })
+            .is_none()
+    };
+    let was_given_up = is_given_up(&s);
+    s.finish();
+    let refusals = settings.into_iter().filter(|id| s.outcome(*id).is_err()).count();
+    (refusals, if was_given_up { s.outcome(late) } else { Ok(0) })
+}
+
+#[test]
+fn a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own() {
+    assert!(after_hasty(Rules(3), [2; 36]).0 > 0);
+    assert_eq!(after_hasty(Rules::NEWEST, [2; 36]), (0, Err(Reason::Stopped)));
+}
+
+#[test]
+fn once_many_accounts_have_spent_the_ration_a_switch_lets_a_fill_have_its_grace() {
+    assert_eq!(after_hasty(Rules::NEWEST, std::array::from_fn(|n| 2 + n as u64)), (0, Ok(0)));
+}
+
+/// Drops what history need not keep, and counts the records of `owner`'s switch that are left.
+fn thin(s: &mut Script, owner: Account) -> usize {
+    let mut kept = 0;
+    for commit in &mut s.groups[0].history {
+        let thinned = Thinned::new(codec::encode(commit).into(), Millis::MAX);
+        *commit = codec::decode(&thinned.commit).unwrap();
+        let is_its = |(_, record): &(_, Record)| matches!(record, Record::Acknowledged { owner: it, .. } | Record::Stopped { owner: it, .. } if *it == owner);
+        kept += commit.clone().into_whole().decoded().filter(is_its).count();
+    }
+    kept
+}
+
+#[test]
+fn history_keeps_only_the_first_setting_of_a_switch_that_guards_no_funds() {
+    let kept = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 2), 0);
+        for after_ms in [60_000, 0, 1, 60_000, 1] {
+            s.act(9, BASE, switch(after_ms));
+            s.run_for(20);
+        }
+        let kept = thin(&mut s, account(9));
+        s.finish();
+        kept
+    });
+    assert_eq!(kept, [8, 1]);
+}
+
+#[test]
+fn a_switch_that_was_last_set_with_no_funds_holds_and_audits_once_there_are_some() {
+    for (lasting, passing, fills) in [(60_000, 300, 0), (300, 60_000, 1)] {
+        let mut s = Script::new(2, 2);
+        let pay = |s: &mut Script, from, to| {
+            s.act(from, BASE, Action::Transfer { to: account(to), amount: 10 });
+            s.run_for(20);
+        };
+        pay(&mut s, 0, 9);
+        s.act(9, BASE, switch(lasting));
+        s.run_for(20);
+        pay(&mut s, 9, 0);
+        s.act(9, BASE, switch(passing));
+        s.run_for(20);
+        pay(&mut s, 0, 9);
+        s.rest(9, sell(9, 1));
+        s.run_for(500);
+        let ioc = s.place(1, buy(9, 1), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(fills));
+        assert_eq!(thin(&mut s, account(9)), 2 - fills as usize);
+        s.finish();
+    }
+}
