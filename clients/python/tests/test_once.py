@@ -2,7 +2,7 @@
 
 import asyncio
 import subprocess
-from collections.abc import Sequence
+import time
 from decimal import Decimal as D
 from functools import partial
 
@@ -14,7 +14,7 @@ from liar import Liar
 import harbourline as hl
 from harbourline import wire
 from harbourline.answers import Outcome
-from harbourline.sending import Item
+from harbourline.submitting import Submission
 
 MARKET = "BTC/EUR"
 
@@ -240,22 +240,67 @@ async def test_a_revoke_says_whether_the_key_had_been_granted(trader: NewTrader)
 
 
 async def test_a_transfer_from_before_an_upgrade_is_paid_once(
-    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+    trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    payer, payee = await trader(), await trader()
-    to = payee._owner.hex()
+    payer, payee = await trader([liar.url]), await trader()
+    to, now = payee._owner.hex(), time.time_ns() // 1_000_000
     # As format 2 left it: numbered by its client id, which the ledger does not hold.
     with monkeypatch.context() as patch:
         patch.setattr("secrets.randbits", lambda _: 77)
         first = await payer.transfer("EUR", 5, to)
-    batch = payer.batch
+    run = Submission.run
 
-    async def upgraded(actions: Sequence[Item]) -> list[Outcome]:
-        is_dated = any(isinstance(extra, wire.FirstTried) for extra in actions[0])
-        return [hl.Refused("", wire.Reason.RETRY_TOO_OLD)] if is_dated else await batch(actions)
+    async def upgraded(submission: Submission) -> list[Outcome]:
+        extras = (extra for _, extra in submission._signed.request.extras)
+        if any(isinstance(it, wire.FirstTried) and it.time < now - 60_000 for it in extras):
+            return [hl.Refused("", wire.Reason.RETRY_TOO_OLD)]
+        return await run(submission)
 
-    monkeypatch.setattr(payer, "batch", upgraded)
-    assert await payer.transfer("EUR", 5, to, client_id="77") == first
+    monkeypatch.setattr(Submission, "run", upgraded)
+    with monkeypatch.context() as patch:
+        patch.setattr("time.time_ns", lambda: (now + 30 * 86_400_000) * 1_000_000)
+        assert await payer.transfer("EUR", 5, to, client_id="77") == first
     with pytest.raises(hl.DuplicateId):
         await payer.transfer("EUR", 6, to, client_id="77")
     assert await payer.transfer("EUR", 5, to, client_id="78") != first
+
+    liar.prune(time.time_ns() // 1_000_000)
+    with pytest.raises(hl.Refused, match="retry_too_old"):
+        await payer.transfer("EUR", 5, to, client_id="77")
+    await payer.transfer("EUR", 5, to, client_id="79", first_tried=now)
+    assert (await payee.fetch_balance(["EUR"]))["EUR"].total == 100_015
+
+
+async def test_closing_a_client_never_says_that_a_sent_order_was_not_sent(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client, has_run = await trader([liar.url]), asyncio.Event()
+
+    async def keep_the_answer(request: web.Request) -> web.Response:
+        await liar.relay(request)
+        has_run.set()
+        await asyncio.wait([order])
+        return web.Response()
+
+    liar.instead["/requests"] = keep_the_answer
+    order = asyncio.create_task(client.create_order(MARKET, "limit", "buy", "0.01", 10))
+    await has_run.wait()
+    await client.close()
+    with pytest.raises(hl.OutcomeUnknown):
+        await order
+    with pytest.raises(hl.BadRequest, match="closed"):
+        await client.create_order(MARKET, "limit", "buy", "0.01", 10)
+
+
+async def test_a_repeated_edit_is_known_as_such_once_the_old_order_is_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    old = await client.create_order(MARKET, "limit", "buy", "0.01", 10, time_in_force="PO")
+    await asyncio.sleep(0.05)
+    edit = partial(client.edit_order, old.id, MARKET, "limit", "buy", client_id="edit")
+    first = await edit(price=20)
+    liar.prune(old.timestamp + 1)
+    assert (await edit(price=20)).id == first.id
+    with pytest.raises(hl.DuplicateId):
+        await edit(price=30)

@@ -1,7 +1,6 @@
 """Signs actions on this machine, and runs each at most once."""
 
 import asyncio
-import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -17,10 +16,11 @@ from .errors import (
     CancelFailed,
     DuplicateId,
     HarbourlineError,
+    MayHaveRun,
+    NotKept,
     OrderNotFound,
     OutcomeUnknown,
     Refused,
-    Unavailable,
 )
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
@@ -134,7 +134,7 @@ class Client(Reader):
         """
         _check_type(type)
         order, market = self._action_id(id), self.network.market(symbol)
-        old = await self._to_edit(order, may_be_repeat=changes.get("client_id") is not None)
+        old = await self._to_edit(order, changes.get("client_id"), market.symbol)
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = old.amount if amount is None else amount
@@ -144,17 +144,27 @@ class Client(Reader):
         (result,) = await self.create_orders([new])
         if old.status != "open" and isinstance(result, Refused):
             raise OrderNotFound(f"{id} is not an open order of this account")
+        # Without the old order's request, a repeat may sign other terms than its first try did.
+        is_guess = old.status != "open" and old.time_in_force is None
+        if is_guess and isinstance(result, DuplicateId) and not isinstance(result, AlreadyRan):
+            raise MayHaveRun(result.first)
         return _raising(result)
 
-    async def _to_edit(self, order: wire.Id, may_be_repeat: bool) -> Order:
+    async def _to_edit(self, order: wire.Id, client_id: str | None, symbol: str) -> Order:
         """A repeat signs what its first try did, though that has closed the order (O9)."""
         asset = self.network.assets[order.group]
         async with self._brokers.before_signing(f"the {asset.symbol} group"):
             for found in await read_orders(self._brokers, self._owner, asset, order):
                 return found
-        if may_be_repeat:
+        if client_id is None:
+            raise OrderNotFound(f"{order} is not an open order of this account")
+        try:
             return await self.fetch_order(str(order))
-        raise OrderNotFound(f"{order} is not an open order of this account")
+        except NotKept:
+            # A first try that is still open has kept the terms, and the ledger compares the rest.
+            with suppress(OrderNotFound):
+                return await self.fetch_open_order(client_id, symbol)
+            raise
 
     async def create_orders(self, orders: Sequence[OrderRequest]) -> list[Order | HarbourlineError]:
         """Places a batch. Each order has its own result, so errors are returned, not raised."""
@@ -176,7 +186,7 @@ class Client(Reader):
     async def _if_still_open(self, error: HarbourlineError) -> Order | HarbourlineError:
         """A retry whose first answer is no longer kept gets the order as it is now."""
         if isinstance(error, AlreadyRan):
-            with suppress(Unavailable):
+            with suppress(Exception):
                 return next(iter(await self.fetch_open_orders_by_id([error.first])), error)
         return error
 
@@ -278,7 +288,13 @@ class Client(Reader):
         return Swept(trades, str(answer.id), answer.own_offers)
 
     async def transfer(
-        self, asset: str, amount: Amount, to: str, *, client_id: str | None = None
+        self,
+        asset: str,
+        amount: Amount,
+        to: str,
+        *,
+        client_id: str | None = None,
+        first_tried: int | None = None,
     ) -> str:
         """Moves free balance to another account, and returns the transfer's id.
 
@@ -287,23 +303,32 @@ class Client(Reader):
         held = self.network.asset(asset)
         transfer = wire.Transfer(parse_key(to), held.amount.count(amount))
         try:
-            if client_id is not None and (paid := await self._named_try(held, transfer, client_id)):
-                return paid
-            return str((await self._one(held.group, transfer, client_id)).id)
-        except AlreadyRan as paid_before:
-            return paid_before.first
-
-    async def _named_try(self, held: Asset, transfer: wire.Transfer, name: str) -> str | None:
-        """Dates it seven days back, which a ledger refuses only if it was upgraded since. History
-        is then searched, and `None` says that it has not been paid."""
-        since = max(0, time.time_ns() // 1_000_000 - SEARCHED_MS)
-        (result,) = await self.batch([(held.group, transfer, _named(name), wire.FirstTried(since))])
-        if not (isinstance(result, Refused) and result.reason is wire.Reason.RETRY_TOO_OLD):
-            return str(_raising(result).id)
-        paid = await old_transfer(self._brokers, held, (self._owner, transfer.to), name, since)
-        if paid and paid.amount != transfer.amount:
+            return await self._pay(held, transfer, client_id, first_tried)
+        except Refused as refusal:
+            if client_id is None or refusal.reason is not wire.Reason.RETRY_TOO_OLD:
+                raise
+            # The ledger may have lost the id in an upgrade, so only history can tell.
+            now = await self._sender.group_time(held.group)
+            dated = now - SEARCHED_MS - self.network.genesis.timings.admit_window_ms
+            since = dated if first_tried is None else first_tried
+            between = self._owner, transfer.to
+            try:
+                paid = await old_transfer(self._brokers, held, between, client_id, since)
+            except NotKept:
+                raise refusal from None
+            if paid is None and first_tried is not None:
+                raise
+        if paid is None:
+            return await self._pay(held, transfer, client_id, now)
+        if paid.amount != transfer.amount:
             raise DuplicateId(str(paid.id))
-        return str(paid.id) if paid else None
+        return str(paid.id)
+
+    async def _pay(
+        self, held: Asset, transfer: wire.Transfer, client_id: str | None, first_tried: int | None
+    ) -> str:
+        (result,) = await self.batch([(held.group, transfer, *_extras(client_id, first_tried))])
+        return result.first if isinstance(result, AlreadyRan) else str(_raising(result).id)
 
     async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
         """Runs any actions, each as `(group, action, *extras)`, with one signature for 256."""
@@ -385,15 +410,15 @@ def _named(client_id: str) -> wire.ClientId:
     return wire.ClientId(client_id)
 
 
-def _extras(client_id: str | None) -> list[Extra]:
-    return [] if client_id is None else [_named(client_id)]
+def _extras(client_id: str | None, first_tried: int | None = None) -> list[Extra]:
+    if client_id is None and first_tried is not None:
+        raise BadRequest("first_tried dates a client_id, so it needs one")
+    dated = [] if first_tried is None else [wire.FirstTried(first_tried)]
+    return [] if client_id is None else [_named(client_id), *dated]
 
 
 def _order_extras(order: OrderRequest) -> list[Extra]:
-    if order.first_tried is not None and order.client_id is None:
-        raise BadRequest("first_tried dates a client_id, so it needs one")
-    dated = [] if order.first_tried is None else [wire.FirstTried(order.first_tried)]
-    return [*_extras(order.client_id), *[wire.FullSize()] * order.full_size, *dated]
+    return [*_extras(order.client_id, order.first_tried), *[wire.FullSize()] * order.full_size]
 
 
 def _cancellation(answer: Answer) -> Cancellation:

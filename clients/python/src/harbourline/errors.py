@@ -80,6 +80,14 @@ class AlreadyRan(DuplicateId):
         self.first, self.filled_lots = first, filled_lots
 
 
+class MayHaveRun(HarbourlineError):
+    """The action `first` holds its client id, and may be its first try. Do not sign it anew."""
+
+    def __init__(self, first: str) -> None:
+        super().__init__(f"{first} holds that client id, and may be this action's first try")
+        self.first = first
+
+
 class CancelFailed(HarbourlineError):
     """Some cancels of a batch failed. `failures` has them by order, and `results` has all."""
 

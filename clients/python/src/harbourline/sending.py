@@ -12,9 +12,10 @@ from .answers import Outcome
 from .balances import read_balances
 from .brokers import Brokers
 from .clock import Instant
-from .errors import BadRequest, Forgotten, NeverRan, Refused, Unavailable
+from .errors import BadRequest, Forgotten, HarbourlineError, NeverRan, Refused, Unavailable
 from .keys import Key, is_usable
 from .network import Domain
+from .old_transfers import dated
 from .postcard import encode
 from .sealing import Sealers
 from .submitting import Submission
@@ -72,7 +73,10 @@ class Sender:
     async def _run(self, items: Sequence[Item], sequence: int, retry: bool = True) -> list[Outcome]:
         try:
             signed = await self._sign(items, sequence)
-        except (Unavailable, BadRequest) as unsent:
+            # From here on, no error may say that nothing was sent.
+            self._brokers.transport.check_home()
+            self._brokers.transport.check_open()
+        except HarbourlineError as unsent:
             return [unsent] * len(items)
         signed_at = Instant.now()
         outcomes = await Submission(self._brokers, signed, self.sealers, signed_at).run()
@@ -102,11 +106,12 @@ class Sender:
         clocks, others = self._brokers.clocks, self._other_payers(group, actions[0])
         if any(map(_reverses, actions)):
             clocks.forget(group)
-        reads = [self._group_time(group), *map(self._hear_from, others)]
+        reads = [self.group_time(group), *map(self._hear_from, others)]
         if self.sealers.want(actions):
             reads.append(self._learn_locks(group))
         await asyncio.gather(*reads)
-        now = await self._group_time(group)
+        now = await self.group_time(group)
+        items = [(group, it[1], *dated(it[1], it[2:], now)) for it in items]
         request = wire.Request(
             self._owner,
             self.signer,
@@ -131,7 +136,7 @@ class Sender:
     async def _hear_from(self, payer: int) -> None:
         """If it is out of reach, the sweep's home will say so."""
         with suppress(TimeoutError, Unavailable):
-            await asyncio.wait_for(self._group_time(payer), _OTHER_PAYERS_WITHIN)
+            await asyncio.wait_for(self.group_time(payer), _OTHER_PAYERS_WITHIN)
 
     async def _learn_locks(self, group: int) -> None:
         assets = self._brokers.network.assets
@@ -139,7 +144,7 @@ class Sender:
             async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
                 await self.sealers.of(group)
 
-    async def _group_time(self, group: int) -> int:
+    async def group_time(self, group: int) -> int:
         assets = self._brokers.network.assets
         if not 0 <= group < len(assets):
             raise BadRequest(f"there is no group {group}")

@@ -65,7 +65,8 @@ class Submission:
             await asyncio.gather(*map(self._fetch_first, self._unanswered.keys() - self._found))
             if sought := self._forgotten - self._found.keys():
                 await self._search_history(sought)
-        except Unavailable as error:
+        except Exception as error:
+            # Whatever went wrong, such as the client's being closed, a copy may have been sent.
             self._brokers.clocks.forget(self._group)
             why = "; ".join(filter(None, (self._causes.refusal(), str(error))))
         found = (self._found.get(id) or unknown(str(id), self._signed, why) for id in self._ids)

@@ -14,7 +14,7 @@ from . import records as r
 from . import views
 from .brokers import Brokers
 from .chains import AccountChain, DepthChain, Link
-from .errors import Forged, NotKept, Unavailable
+from .errors import Forged, NotKept
 from .facts import Answer
 from .network import Market
 from .paging import while_kept
@@ -100,7 +100,8 @@ async def placed_at(brokers: Brokers, answers: Sequence[Answer]) -> list[int]:
             read.evidence.get(at, r.Escrowed)
             return read.evidence.time(at)
 
-        with suppress(Unavailable):
+        # The order has run, so no error may take the place of its answer.
+        with suppress(Exception):
             return await brokers.read(f"/v1/records/{at}", {}, use)
         return None
 
@@ -126,7 +127,8 @@ async def with_trade_times(brokers: Brokers, owner: bytes, orders: Iterable[Orde
     async def search(group: int, trades: list[tuple[Trade, int]]) -> None:
         base = OtherLeg(AccountChain(brokers, brokers.network.assets[group], owner))
         base.expected = len(trades)
-        with suppress(Unavailable):
+        # The orders may have just run, so no error may take the place of their answers.
+        with suppress(Exception):
             for trade, since in reversed(trades):
                 dated[trade] = replace(trade, timestamp=(await base.of(trade, since)).timestamp)
 

@@ -81,13 +81,16 @@ class Transport:
         if self._home != here:
             raise BadRequest("a client serves one process and one event loop, so make another")
 
+    def check_open(self) -> None:
+        if self._session is not None and self._session.closed:
+            raise BadRequest("the client is closed")
+
     @property
     def session(self) -> aiohttp.ClientSession:
         if self._session is None:
             connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=5)
             self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
-        if self._session.closed:
-            raise BadRequest("the client is closed")
+        self.check_open()
         return self._session
 
     async def close(self) -> None:

@@ -9,7 +9,16 @@ from typing import Any
 
 import ccxt
 
-from ..errors import DuplicateId, HarbourlineError, OutcomeUnknown, Refused, Unavailable
+from ..errors import (
+    AlreadyRan,
+    DuplicateId,
+    HarbourlineError,
+    MayHaveRun,
+    OrderNotFound,
+    OutcomeUnknown,
+    Refused,
+    Unavailable,
+)
 from ..keys import parse_key
 from ..network import Market
 from ..results import Cancellation, Order, OrderRequest
@@ -192,7 +201,8 @@ class Calls(Connection):
         def shown(result: Order | HarbourlineError, order: Json) -> Any:
             if isinstance(result, Order):
                 return self._orders([result], order["type"])[0]
-            return self._show.rejection(translated(result), not isinstance(result, OutcomeUnknown))
+            may_have_run = isinstance(result, OutcomeUnknown | AlreadyRan | MayHaveRun)
+            return self._show.rejection(translated(result), not may_have_run)
 
         accept(params)
         for number, order in enumerate(orders, 1):
@@ -223,8 +233,10 @@ class Calls(Connection):
                     if first.status != "open":
                         return first
                     await asyncio.sleep(_BETWEEN_LOOKS)
-        except (HarbourlineError, TimeoutError):
+        except OrderNotFound:
             return used
+        except (HarbourlineError, TimeoutError):
+            return used if isinstance(used, AlreadyRan) else MayHaveRun(used.first)
 
     async def _request(
         self,
@@ -325,11 +337,14 @@ class Calls(Connection):
         """To any account, for good. `fromAccount` is this one, by its key or as "spot"."""
         if fromAccount != "spot" and parse_key(fromAccount).hex() != self._signer.account:
             raise ccxt.BadRequest("harbourline transfers only from this account")
-        atoms, name = self._network.asset(code).amount, accept(params, "clientId").get("clientId")
+        atoms, given = self._network.asset(code).amount, accept(params, "clientId", "firstTried")
         sum = atoms.show(
             atoms.count(meant(atoms, amount) if isinstance(amount, float) else decimal(amount))
         )
-        id = await self._signer.transfer(code, sum, toAccount, client_id=name)
+        name, first_tried = given.get("clientId"), given.get("firstTried")
+        id = await self._signer.transfer(
+            code, sum, toAccount, client_id=name, first_tried=first_tried
+        )
         return (
             {"id": id, "currency": code, "amount": self._show.number(sum), "status": "ok"}
             | {"fromAccount": self._signer.account, "toAccount": toAccount}

@@ -29,6 +29,7 @@ _REASONS = {
 # A CCXT program takes `RequestTimeout` to mean that an order may have been placed.
 _KINDS = {
     errors.OutcomeUnknown: ccxt.RequestTimeout,
+    errors.MayHaveRun: ccxt.RequestTimeout,
     errors.BadRequest: ccxt.BadRequest,
     errors.OrderNotFound: ccxt.OrderNotFound,
     errors.DuplicateId: ccxt.DuplicateOrderId,

@@ -122,7 +122,7 @@ class Structures:
         return shown | {"info": shown["info"] | exact(done) | {"timestamp": known.timestamp}}
 
     def rejection(self, error: Exception, is_certain: bool) -> Any:
-        """An order of a batch that failed. It has no status if it may yet run."""
+        """An order of a batch that failed. It has no status if it may have run, or may yet."""
         info = {"error": type(error).__name__, "message": str(error)}
         return self._exchange.safe_order(
             {"status": "rejected" if is_certain else None, "info": info}
