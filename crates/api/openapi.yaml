@@ -808,6 +808,14 @@ components:
         signer: {$ref: "#/components/schemas/Account", description: A trading key that signs in the owner's place.}
         asset: {type: string, description: "The group. Needed unless an action implies it, as a place, take, sweep or cancel does. A transfer always needs it."}
         admit_by: {$ref: "#/components/schemas/Time", description: The default is 30 s past the group's time.}
+        session:
+          type: object
+          additionalProperties: false
+          required: [id, sequence]
+          description: "Orders this request among one program's others, so that its cancel-all spares its later quotes. Without it, each request counts as a program of its own."
+          properties:
+            id: {type: integer, minimum: 0, maximum: 4294967295, description: "Drawn at random when the program starts, and shared with no other."}
+            sequence: {type: integer, minimum: 0, description: Greater in each later request.}
         actions: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Action"}}
     Action:
       description: A field that the type does not list is refused.
@@ -815,7 +823,7 @@ components:
       required: [type]
       properties:
         client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order, for good after a transfer, and otherwise for a minute."}
-        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond."}
+        first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond. A named transfer with none is dated seven days back."}
       oneOf:
         - title: place
           allOf: [$ref: "#/components/schemas/Limit"]

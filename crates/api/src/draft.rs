@@ -4,10 +4,10 @@ use crate::call::{malformed, parse};
 use crate::error::{Code, Result};
 use crate::render::text;
 use base64::prelude::*;
-use harbourline_client::admitting_group;
+use harbourline_client::{Options, admitting_group};
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Extra, Fee, Genesis, GroupId, Millis, Order, PublicKey,
-    Request, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
+    Account, Action, ActionId, ClientId, Fee, Genesis, GroupId, Millis, Order, PublicKey, Request,
+    Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,7 +23,16 @@ pub struct Draft {
     signer: Option<PublicKey>,
     asset: Option<String>,
     admit_by: Option<Millis>,
+    session: Option<Session>,
     actions: Vec<Numbered>,
+}
+
+/// One program's name for itself, and the draft's place among its calls (O5).
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Session {
+    id: u32,
+    sequence: u64,
 }
 
 #[derive(Deserialize)]
@@ -130,13 +139,12 @@ impl DraftAction {
         )
     }
 
-    fn extra(&self) -> Result<Option<Extra>> {
+    fn is_full_size(&self) -> Result<bool> {
         match self {
             Self::Place { full_size: true, replaces: None, .. } => {
                 Err(malformed("full_size needs replaces"))
             }
-            Self::Place { full_size: true, .. } => Ok(Some(Extra::FullSize)),
-            _ => Ok(None),
+            _ => Ok(matches!(self, Self::Place { full_size: true, .. })),
         }
     }
 
@@ -204,11 +212,14 @@ impl Draft {
         })
     }
 
-    /// The request, which has yet to cite any height.
-    pub fn build(&self, genesis: &Genesis, stamp: Stamp) -> Result<Request> {
+    /// The request as made at the group's `time`. It has yet to cite any height.
+    pub fn build(&self, genesis: &Genesis, time: Millis) -> Result<Request> {
         let group = self.group(genesis)?;
+        // Nothing shows that two drafts are one program's, unless they say so.
+        let session = self.session.unwrap_or_else(|| Session { id: rand::random(), sequence: 0 });
+        let stamp = Stamp { time, session: session.id, sequence: session.sequence };
         let ahead = VALID_FOR_MS.min(genesis.timings.admit_window_ms / 2);
-        let admit_by = self.admit_by.unwrap_or(stamp.time.saturating_add(ahead));
+        let admit_by = self.admit_by.unwrap_or(time.saturating_add(ahead));
         let signer = self.signer.filter(|signer| *signer != self.owner);
         let empty = Request::new(self.owner, group, admit_by, Vec::new());
         let (mut request, mut named) =
@@ -225,18 +236,15 @@ impl Draft {
                 return Err(malformed("two actions have the same client id"));
             }
             named.extend(*client_id);
-            // A caller who fixes both the admit-by time and the client id has fixed the action's id.
-            let is_fixed = self.admit_by.is_some();
-            let number = client_id.filter(|_| is_fixed).map_or_else(rand::random, |id| id.number());
-            request.push(
-                number,
-                action,
-                client_id
-                    .map(Extra::ClientId)
-                    .into_iter()
-                    .chain(draft.extra()?)
-                    .chain(first_tried.map(Extra::FirstTried)),
-            );
+            let options = Options {
+                client_id: *client_id,
+                first_tried: *first_tried,
+                full_size: draft.is_full_size()?,
+                admit_by: self.admit_by,
+                ..Options::default()
+            };
+            let options = options.completed(&action, time);
+            request.push(options.number.unwrap_or_else(rand::random), action, options.extras());
         }
         let fits = request.within_limits();
         fits.then_some(request).ok_or_else(|| malformed("a sweep must be a request's only action"))
@@ -246,16 +254,18 @@ impl Draft {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbourline_types::{Limit, MarketId, fixture};
+    use harbourline_types::{Extra, Limit, MarketId, fixture};
     use serde_json::{Value, json};
 
-    fn build(asset: Option<&str>, actions: Value) -> std::result::Result<Request, Code> {
+    fn build_at(time: Millis, fields: Value) -> std::result::Result<Request, Code> {
         let (genesis, opening) = fixture::small_network(3, 1, 0);
-        let draft = json!({ "owner": opening.accounts[0], "asset": asset, "actions": actions });
+        let draft = crate::render::merge(json!({ "owner": opening.accounts[0] }), fields);
         let draft: Draft = serde_json::from_value(draft).map_err(|_| Code::Malformed)?;
-        draft
-            .build(&genesis, Stamp { time: 1000, session: 0, sequence: 0 })
-            .map_err(|error| error.code)
+        draft.build(&genesis, time).map_err(|error| error.code)
+    }
+
+    fn build(asset: Option<&str>, actions: Value) -> std::result::Result<Request, Code> {
+        build_at(1000, json!({ "asset": asset, "actions": actions }))
     }
 
     fn place(changes: Value) -> Value {
@@ -272,6 +282,42 @@ mod tests {
         let symbol = fixture::small_network(3, 1, 0).0.assets[0].symbol.clone();
         let [first, second] = [(); 2].map(|()| build(Some(&symbol), transfer.clone()).unwrap());
         assert_ne!(first.actions[0].0, second.actions[0].0);
+    }
+
+    #[test]
+    fn under_a_fixed_time_and_client_id_only_the_same_action_has_the_same_id() {
+        let [first, again, other] =
+            ["cancel_all_after", "cancel_all_after", "cancel_all"].map(|it| {
+                let actions = json!([{ "type": it, "client_id": "stop" }]);
+                let draft = json!({ "asset": "A0", "admit_by": 9000, "actions": actions });
+                build_at(1000, draft).unwrap().actions[0].0
+            });
+        assert_eq!(first, again);
+        assert_ne!(first, other);
+    }
+
+    #[test]
+    fn a_named_transfer_is_dated_a_week_back_unless_it_has_a_date() {
+        const DAY: Millis = 86_400_000;
+        let to = fixture::trader_key(1).public();
+        for (given, signed) in [(None, 3 * DAY), (Some(5), 5)] {
+            let pay = json!({
+                "type": "transfer", "to": to, "amount": "1", "client_id": "wire", "first_tried": given,
+            });
+            let request = build_at(10 * DAY, json!({ "asset": "A0", "actions": [pay] })).unwrap();
+            assert_eq!(request.extras_of(0).first_tried(), Some(signed));
+        }
+    }
+
+    #[test]
+    fn drafts_share_a_session_only_if_they_name_it() {
+        let stamp = |session: Value| {
+            let draft = json!({ "session": session, "actions": [place(json!({}))] });
+            build_at(1000, draft).unwrap().stamp.unwrap()
+        };
+        assert_ne!(stamp(Value::Null).session, stamp(Value::Null).session);
+        let named = stamp(json!({ "id": 7, "sequence": 3 }));
+        assert_eq!(named, Stamp { time: 1000, session: 7, sequence: 3 });
     }
 
     #[test]

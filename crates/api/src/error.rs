@@ -114,7 +114,10 @@ impl From<SubmitError> for Error {
             SubmitError::TooManyPending => Code::Overloaded,
             SubmitError::Malformed => Code::Malformed,
             SubmitError::StaleLocks => Code::StaleLocks,
-            SubmitError::Duplicate => Code::Conflict,
+            // Either of the two may be the one that runs, so this is no `conflict`.
+            SubmitError::Duplicate => {
+                return Code::Unavailable.because(format!("{error}; post this request again"));
+            }
         };
         code.because(error)
     }

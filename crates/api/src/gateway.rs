@@ -10,7 +10,7 @@ use harbourline_client::{
 use harbourline_types::{
     Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Mention,
     Millis, Pass, PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest,
-    SignedSeal, Stamp, Tag, Topic,
+    SignedSeal, Tag, Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -210,9 +210,9 @@ impl Gateway {
         Ok(self.sender()?.send_sealed(Arc::new(signed), options).await?)
     }
 
-    /// The stamp for a request to `group` that is made now.
-    pub async fn stamp(&self, group: GroupId) -> Result<Stamp> {
-        Ok(self.client()?.stamp(group).await?)
+    /// The time of `group`, from its certified headers.
+    pub async fn time(&self, group: GroupId) -> Result<Millis> {
+        Ok(self.client()?.time(group).await?)
     }
 
     /// The heights that `request` should cite, from a fresh read.

@@ -5,8 +5,8 @@ use crate::{
     disk::load_genesis,
     remote::{Broker, audit_url},
 };
-use anstream::{eprintln, println};
 use anyhow::Context;
+use harbourline_console::{eprintln, println};
 use harbourline_link::{keyfile, roster_file};
 use harbourline_types::{Genesis, OPENING_FILE};
 use std::path::{Path, PathBuf};

@@ -1,9 +1,9 @@
 //! A live network's history, through a broker's HTTP API. The broker is not trusted.
 
 use crate::{Commits, History, Network, Report, Scope, Witness, audit};
-use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::*;
+use harbourline_console::eprintln;
 use harbourline_link::tls;
 use harbourline_types::{
     CONFIRMING_GROUPS, Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship,

@@ -2,8 +2,8 @@
 
 mod trader;
 
-use anstream::eprintln;
 use clap::{Parser, Subcommand};
+use harbourline_console::eprintln;
 use harbourline_types::version;
 use std::process::ExitCode;
 

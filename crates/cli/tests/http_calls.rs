@@ -7,7 +7,7 @@ mod door;
 use base64::prelude::*;
 use calling::{Api, account, column, items, once, order};
 use harbourline_client::Sealer;
-use harbourline_types::{GroupId, Locks, SignedRequest, SignedSeal, codec};
+use harbourline_types::{GroupId, Locks, Request, SignedRequest, SignedSeal, codec, fixture};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -225,7 +225,16 @@ fn bad_calls_get_stable_codes() {
         api.sign(0, json!({ "owner": who, "admit_by": admit_by, "actions": actions }))
     });
     assert_eq!(api.submit(0, &first)[0]["status"], "answered");
-    let conflict = api.submit(0, &second)[0].take();
+    assert_eq!(api.submit(0, &second)[0]["result"]["status"], "duplicate");
+    let [first, mut second] = [first, second].map(|posted| {
+        codec::decode::<Request>(&BASE64_STANDARD.decode(text(&posted["request"])).unwrap())
+            .unwrap()
+    });
+    second.actions[0].0 = first.actions[0].0;
+    let signed = second.sign(api.genesis.id(), &fixture::trader_key(0));
+    let request = BASE64_STANDARD.encode(codec::encode(&signed.request));
+    let conflict = json!({ "request": request, "signature": signed.signature });
+    let conflict = api.submit(0, &conflict)[0].take();
     assert_eq!(
         [&conflict["error"]["code"], &conflict["might_run"]],
         [&json!("conflict"), &json!(false)]

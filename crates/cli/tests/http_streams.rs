@@ -286,6 +286,16 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     };
     let paid = run(&api, &pay(5));
     assert!(paid.0, "{paid:?}");
+    let bob = |api: &Api, line: &str| {
+        let (_, said) = run(api, &format!("{line} --key net/setup/bob.key --json"));
+        serde_json::from_str::<Value>(said.lines().next().unwrap()).unwrap()
+    };
+    let id = |answer: Value| answer["id"].as_str().unwrap().to_owned();
+    let [expiring, ended] =
+        ["open", "ended"].map(|it| format!("buy BTC/EUR 1 40000 --expires-in 1h --client-id {it}"));
+    let first = bob(&api, &expiring);
+    bob(&api, &format!("cancel {}", id(bob(&api, &ended))));
+    let [edited, replaced] = [(); 2].map(|()| id(bob(&api, "buy BTC/EUR 1 40000 --tif post-only")));
     let taken = api.act(2, order("buy", "1", "50010", json!({})));
     let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
     sell();
@@ -303,6 +313,19 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
         rest_bids(&api, 2500);
         (!(4..8).any(keeps_orders)).then_some(())
     });
+    // Each command takes part of its action from what is now pruned.
+    let again = bob(&api, &expiring);
+    assert_eq!([&again["first"], &again["repeat"]], [&first["id"], &json!(true)], "{again}");
+    assert_eq!(bob(&api, &expiring.replace("40000", "40010"))["status"], "client_id_used");
+    assert_eq!(bob(&api, &ended)["status"], "pruned");
+    for line in [
+        format!("edit {edited} --price 40010 --client-id edit"),
+        format!("buy BTC/EUR 1 40010 --replaces {replaced} --client-id replacement"),
+    ] {
+        let [first, again] = [(); 2].map(|()| bob(&api, &line));
+        assert_eq!([&again["id"], &again["repeat"]], [&first["id"], &json!(true)], "{again}");
+        assert_eq!(bob(&api, &line.replace("40010", "40020"))["status"], "client_id_used");
+    }
     let fate = api.get(&format!("/v1/actions/{}", open["id"].as_str().unwrap()));
     assert_eq!([&fate["fate"]["open"]["price"], &fate["record"]], [&json!("50000"), &Value::Null]);
     let claims = || api.get(&format!("/v1/offers/{}/claims", taken["id"].as_str().unwrap()));

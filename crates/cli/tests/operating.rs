@@ -7,6 +7,7 @@ mod gateway;
 mod handing_over;
 mod privacy;
 mod released;
+mod repeating;
 mod sickness;
 
 use serde_json::{Value, json};

@@ -362,11 +362,17 @@ fn an_interrupted_order_and_an_unwritable_result_still_give_their_ids() {
         );
         command
     };
-    let full = std::fs::File::create("/dev/full").unwrap();
-    let paid =
-        command(&format!("transfer EUR 1 {}", calling::account(0))).stdout(full).output().unwrap();
+    let full = || std::fs::File::create("/dev/full").unwrap();
+    let paid = command(&format!("transfer EUR 1 {}", calling::account(0)))
+        .stdout(full())
+        .output()
+        .unwrap();
     let said = String::from_utf8(paid.stderr).unwrap();
     assert!(paid.status.success() && said.contains(r#""id":"1-"#), "{said}");
+    let mut pay = command(&format!("transfer EUR 1 {}", calling::account(0)));
+    assert_eq!(pay.stdout(full()).stderr(full()).status().unwrap().code(), Some(0));
+    assert_eq!(command("cancel nonsense").stderr(full()).status().unwrap().code(), Some(2));
+    assert_eq!(command("book NO/SUCH").stderr(full()).status().unwrap().code(), Some(1));
 
     // With BTC and GOLD stopped, the order's fill can neither settle nor abort.
     (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::STOP));

@@ -153,7 +153,13 @@ fn a_fixed_id_gets_the_first_answer_again_but_not_for_another_action() {
     world.send(&trader, order(Gtc), options);
     world.run(50);
     assert_eq!(answer(&world, id).at, first);
-    world.send(&trader, Action::Place(Order::new(Limit { lots: 5, ..LIMIT }, Gtc)), options);
+    let other = Action::Place(Order::new(Limit { lots: 5, ..LIMIT }, Gtc));
+    assert_ne!(world.send(&trader, other.clone(), options), id);
+
+    let options = Options { number: Some(5), ..options };
+    let id = world.send(&trader, order(Gtc), options);
+    world.run(50);
+    world.send(&trader, other, options);
     world.run(50);
     assert!(matches!(world.outcomes[&id], Outcome::Conflict));
 }

@@ -3,8 +3,8 @@
 use crate::descriptor::Descriptor;
 use crate::network::Network;
 use crate::{check, files, remote, witnesses};
-use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
+use harbourline_console::eprintln;
 use harbourline_link::keyfile;
 use harbourline_node::{Config, parse_seat, seat_name};
 use harbourline_types::{

@@ -1,8 +1,8 @@
 //! A network as this machine knows it: its genesis file, and the roster beside that.
 
 use crate::remote::{self, Report};
-use anstream::eprintln;
 use anyhow::{Result, ensure};
+use harbourline_console::eprintln;
 use harbourline_link::roster_file;
 use harbourline_node::{Config, load_genesis};
 use harbourline_peer::Status;

@@ -1,8 +1,8 @@
 //! `harbourline sim`.
 
 use crate::{Fairness, Kind, simulate, simulate_plain};
-use anstream::println;
 use anyhow::{bail, ensure};
+use harbourline_console::println;
 use std::{
     cell::Cell,
     collections::BTreeMap,

@@ -19,7 +19,7 @@ pub use fairness::Fairness;
 pub use plan::Kind;
 pub use soak::{Away, Footprint, soak};
 
-use anstream::println;
+use harbourline_console::println;
 use harbourline_types::Micros;
 use std::collections::BTreeMap;
 

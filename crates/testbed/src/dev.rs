@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anstream::println;
 use anyhow::Context;
 use harbourline_client::{SavedCertificate, Trader};
+use harbourline_console::{eprintln, println};
 use harbourline_fix::{Gateway, SessionConfig};
 use harbourline_link::keyfile;
 use harbourline_trace::Reader;

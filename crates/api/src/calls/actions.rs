@@ -60,8 +60,8 @@ struct Hint {
 
 pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     let (app, draft) = (&*call.app, json_body::<Draft>(body).await?);
-    let stamp = app.gateway.stamp(draft.group(&app.genesis)?).await?;
-    let mut request = draft.build(&app.genesis, stamp)?;
+    let time = app.gateway.time(draft.group(&app.genesis)?).await?;
+    let mut request = draft.build(&app.genesis, time)?;
     request.seen = app.gateway.seen(&request).await?;
     call.plain(Draft::to_sign(&app.genesis, &request))
 }

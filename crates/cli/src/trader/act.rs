@@ -2,17 +2,19 @@
 
 use super::files::Save;
 use super::options::{Online, duration};
+use super::repeat::{Rebuild, Try};
 use super::report::Report;
 use super::show;
-use anstream::eprintln;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::{Answer, Client, Edit, Effect, Error, Options, Trader};
+use harbourline_client::{Client, Edit, Effect, Error, Options};
+use harbourline_console::eprintln;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, Genesis, Limit, Order, Side, SweepLeg, TimeInForce,
-    limits,
+    Account, Action, ActionId, ClientId, Fee, Genesis, GroupId, Limit, Order, Side, SweepLeg,
+    TimeInForce, limits,
 };
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What every single action needs.
@@ -38,52 +40,53 @@ struct Acting {
     online: Online,
 }
 
-/// As [`Client::act`], for an action as it was typed.
-async fn send(
-    client: &Client,
-    trader: &Trader,
-    action: Action,
-    options: Options,
-) -> Result<Answer, Error> {
-    let result = client.act(trader, action.clone(), options).await;
-    // An expiry is typed as a duration, so a repeat must take the first try's to be the same.
-    if let (Action::Place(order), Err(Error::ClientIdUsed { first, .. })) = (action, &result)
-        && order.expires_at.is_some()
-        && let Ok(Some(first)) = client.order_as_signed(*first).await
-        && first.expires_at.is_some()
-        && first == (Order { expires_at: first.expires_at, ..order })
-    {
-        return client.act(trader, Action::Place(first), options).await;
-    }
-    result
+/// What a command asks of the ledger.
+enum Intent<'a> {
+    /// With the way to a first try's action, unless that was certainly this one.
+    Sign(Action, Option<Rebuild<'a>>),
+    /// It names an order that is no longer open. That is the `error`, unless a first try in one of
+    /// `groups` ended it.
+    Recall { groups: BTreeSet<GroupId>, rebuild: Rebuild<'a>, error: anyhow::Error },
 }
 
 impl Acting {
-    /// An order that is no longer open, if it may be this command's first try that ended it. The
-    /// repeat then signs what that did, and the ledger tells whether it is one.
-    async fn ended_order(&self, client: &Client, id: ActionId) -> Result<Option<Order>> {
-        match self.client_id {
-            Some(_) => Ok(client.order_as_signed(id).await?),
-            None => Ok(None),
-        }
+    /// An order that is no longer open, if it may be this command's first try that ended it, and
+    /// history shows it to this key. The repeat then signs what that did.
+    async fn ended_order(&self, client: &Client, id: ActionId) -> Option<Order> {
+        self.client_id?;
+        client.order_as_signed(id).await.ok()?
     }
 
     /// The order that would replace `id` and change nothing.
     async fn replacement(&self, client: &Client, id: ActionId) -> Result<Option<Order>> {
         Ok(match client.order_detail(self.online.signer.account()?, id).await? {
             Some(open) => Some(Edit::default().of(&open)),
-            None => self.ended_order(client, id).await?.map(|old| Edit::default().to(id, old)),
+            None => self.ended_order(client, id).await.map(|old| Edit::default().to(id, old)),
         })
     }
 
     async fn act(&self, client: &Client, action: Action, options: Options) -> Result<()> {
+        self.carry_out(client, Intent::Sign(action, None), options).await
+    }
+
+    async fn carry_out(&self, client: &Client, intent: Intent<'_>, options: Options) -> Result<()> {
         let (trader, file) = (self.online.signer.trader()?, self.save.prepare()?);
         // What is shown and saved should name this action, so a stale claim too goes to its group.
         let Acting { client_id, first_tried, seal, quote, .. } = *self;
         let options =
             Options { client_id, first_tried, seal, quote, always_order: true, ..options };
-        let act = |options| send(client, &trader, action.clone(), options);
-        let result = client.unless_paid_before(&trader, (&action, options), act).await;
+        let this = Try { client, trader, options };
+        let cancelled = match intent {
+            Intent::Sign(Action::Cancel { order }, _) => Some(order),
+            _ => None,
+        };
+        let result = match intent {
+            Intent::Sign(action, rebuild) => this.send(action, rebuild).await,
+            Intent::Recall { error, .. } if client_id.is_none() => return Err(error),
+            Intent::Recall { groups, rebuild, error } => {
+                this.recall(groups, rebuild).await.ok_or(error)?
+            }
+        };
         let mut answer = match &result {
             Ok(answer) => answer.clone(),
             Err(Error::Refused { answer, .. }) => (**answer).clone(),
@@ -93,9 +96,9 @@ impl Acting {
             }
         };
         // The market only gives the sizes their unit, so the cancel has not waited for it.
-        let market = match action {
-            Action::Cancel { order } => client.market_of(order).await.ok().flatten(),
-            _ => None,
+        let market = match cancelled {
+            Some(order) => client.market_of(order).await.ok().flatten(),
+            None => None,
         };
         let mut report = show::answer(client.genesis(), &answer.facts, market);
         if answer.is_repeat {
@@ -187,23 +190,38 @@ impl Place {
             Tif::Fok => TimeInForce::Fok,
             Tif::PostOnly => TimeInForce::PostOnly,
         });
-        let mut order = Order::new(limit, TimeInForce::Gtc);
-        if let Some(old) = self.replaces {
+        let mut old = None;
+        if let Some(id) = self.replaces {
             ensure!(
                 tif != Some(TimeInForce::Fok),
                 "a fok cannot replace an order, which would be gone even if the fok did not fill"
             );
-            let same = self.acting.replacement(&client, old).await?;
-            order = same.map_or(order, |same| Order { limit, ..same });
+            old = self.acting.replacement(&client, id).await?;
         }
-        (order.tif, order.replaces, order.fee) =
-            (tif.unwrap_or(order.tif), self.replaces, self.fee.fee());
+        let mut expires_at = None;
         if let Some(lifetime) = self.expires_in {
             let now = client.time(genesis.markets[limit.market.index()].paying_group(side)).await?;
-            order.expires_at = Some(now.saturating_add(lifetime.as_millis() as u64));
+            expires_at = Some(now.saturating_add(lifetime.as_millis() as u64));
         }
+        let (replaces, fee) = (self.replaces, self.fee.fee());
+        let build = |old: Option<&Order>, expires_at: Option<_>| {
+            let is_post_only = old.is_some_and(|old| old.tif == TimeInForce::PostOnly);
+            let kept = if is_post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
+            let expires_at = expires_at.or(old.and_then(|old| old.expires_at));
+            Action::Place(Order { limit, tif: tif.unwrap_or(kept), expires_at, replaces, fee })
+        };
+        // An expiry is typed as a duration, and the old order's terms may be known no longer.
+        let lacks_old = replaces.is_some() && old.is_none();
+        let rebuild = |first: &Action| {
+            let Action::Place(first) = first else { return None };
+            let expires_at = if expires_at.is_some() { Some(first.expires_at?) } else { None };
+            Some(build(if lacks_old { Some(first) } else { old.as_ref() }, expires_at))
+        };
+        let rebuild = (lacks_old || expires_at.is_some()).then_some(&rebuild as Rebuild);
         let options = Options { full_size: self.full_size, ..Options::default() };
-        self.acting.act(&client, Action::Place(order), options).await
+        self.acting
+            .carry_out(&client, Intent::Sign(build(old.as_ref(), expires_at), rebuild), options)
+            .await
     }
 }
 
@@ -225,24 +243,30 @@ pub struct EditOrder {
 impl EditOrder {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect()?;
-        let same = self.acting.replacement(&client, self.order).await?;
-        let same = same.ok_or(Error::NotOpen(self.order))?;
-        let scales = genesis.scales(genesis.market(same.limit.market).ok_or(Error::Nonsense)?);
-        let price = self.price.map(|price| scales.price.parse(&price)).transpose()?;
-        let lots = self.size.map(|size| scales.size.parse(&size)).transpose()?;
-        let order = Edit { price, lots }.to(self.order, same);
-        self.acting.act(&client, Action::Place(order), Options::default()).await
+        let change = |same: Order| {
+            let scales = genesis.scales(genesis.market(same.limit.market).ok_or(Error::Nonsense)?);
+            let price = self.price.as_ref().map(|price| scales.price.parse(price)).transpose()?;
+            let lots = self.size.as_ref().map(|size| scales.size.parse(size)).transpose()?;
+            anyhow::Ok(Action::Place(Edit { price, lots }.to(self.order, same)))
+        };
+        let rebuild = |first: &Action| match first {
+            Action::Place(first) => change(first.clone()).ok(),
+            _ => None,
+        };
+        let intent = match self.acting.replacement(&client, self.order).await? {
+            Some(same) => Intent::Sign(change(same)?, None),
+            None => Intent::Recall {
+                groups: [self.order.group].into(),
+                rebuild: &rebuild,
+                error: Error::NotOpen(self.order).into(),
+            },
+        };
+        self.acting.carry_out(&client, intent, Options::default()).await
     }
 }
 
-/// The limit of an offer that is open, or that the first try of `acting` may have taken.
-async fn offered(client: &Client, offer: ActionId, acting: Option<&Acting>) -> Result<Limit> {
-    let limit = match (client.open_order(offer).await?, acting) {
-        (None, Some(acting)) => acting.ended_order(client, offer).await?.map(|order| order.limit),
-        (open, _) => open.map(|order| order.limit),
-    };
-    let limit = limit.filter(|limit| client.genesis().market(limit.market).is_some());
-    limit.with_context(|| format!("the offer {offer} is filled, cancelled, expired or unknown"))
+fn gone(offer: ActionId) -> anyhow::Error {
+    anyhow!("the offer {offer} is filled, cancelled, expired or unknown")
 }
 
 #[derive(Args)]
@@ -260,12 +284,32 @@ pub struct Take {
 impl Take {
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect()?;
-        let offered = offered(&client, self.offer, Some(&self.acting)).await?;
-        let lots =
-            genesis.scales(&genesis.markets[offered.market.index()]).size.parse(&self.size)?;
-        let limit = Limit { side: offered.side.opposite(), lots, ..offered };
-        let action = Action::Take { limit, offer: self.offer, fee: self.fee.fee() };
-        self.acting.act(&client, action, Options::default()).await
+        let take = |limit: Limit| {
+            let market = genesis.market(limit.market).ok_or(Error::Nonsense)?;
+            let limit = Limit { lots: genesis.scales(market).size.parse(&self.size)?, ..limit };
+            anyhow::Ok(Action::Take { limit, offer: self.offer, fee: self.fee.fee() })
+        };
+        let rebuild = |first: &Action| match *first {
+            Action::Take { limit, .. } => take(limit).ok(),
+            _ => None,
+        };
+        let offered = match client.open_order(self.offer).await? {
+            Some(open) => Some(open.limit),
+            None => self.acting.ended_order(&client, self.offer).await.map(|order| order.limit),
+        };
+        let intent = match offered {
+            Some(limit) => {
+                Intent::Sign(take(Limit { side: limit.side.opposite(), ..limit })?, None)
+            }
+            None => {
+                // The offer's market is not known, so any asset that buys the offered one may have paid.
+                let pairs = genesis.markets.iter().map(|market| [market.base, market.quote]);
+                let payers = pairs.filter(|pair| pair.contains(&self.offer.group)).flatten();
+                let groups = payers.filter(|group| *group != self.offer.group).collect();
+                Intent::Recall { groups, rebuild: &rebuild, error: gone(self.offer) }
+            }
+        };
+        self.acting.carry_out(&client, intent, Options::default()).await
     }
 }
 
@@ -322,17 +366,17 @@ pub struct Match {
 impl Match {
     pub async fn run(self) -> Result<()> {
         let (client, _) = self.online.connect()?;
-        let market = offered(&client, self.buy, None).await?.market;
+        let market = client.open_order(self.buy).await?.ok_or_else(|| gone(self.buy))?.limit.market;
         let opened = client.match_offers(market, self.buy, self.sell).await?;
         if !opened {
             let (buy, sell) =
-                tokio::join!(client.open_order(self.buy), client.open_order(self.sell));
-            let still_cross =
-                buy.ok().flatten().zip(sell.ok().flatten()).is_some_and(|(buy, sell)| {
-                    let (buy, sell) = (buy.limit, sell.limit);
-                    (buy.market, buy.side, sell.side) == (sell.market, Side::Buy, Side::Sell)
-                        && buy.price >= sell.price
-                });
+                tokio::try_join!(client.open_order(self.buy), client.open_order(self.sell))
+                    .context("no fill was opened, and the offers could not be read again")?;
+            let still_cross = buy.zip(sell).is_some_and(|(buy, sell)| {
+                let (buy, sell) = (buy.limit, sell.limit);
+                (buy.market, buy.side, sell.side) == (sell.market, Side::Buy, Side::Sell)
+                    && buy.price >= sell.price
+            });
             ensure!(
                 !still_cross,
                 "these offers cross, but no fill was opened: their groups cannot reach each other, or are matching already"

@@ -38,7 +38,7 @@ impl NewFile {
         if let Err(error) =
             signers::check(file, (&online.offline, Some(client)), Vouch::Retired).await
         {
-            anstream::eprintln!(
+            harbourline_console::eprintln!(
                 "warning: {} may not verify offline: {error:#}",
                 self.path.display()
             );
@@ -167,7 +167,7 @@ impl Statement {
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
             let (symbol, omitted) = (&genesis.assets[part.asset.index()].symbol, part.omitted());
-            anstream::eprintln!(
+            harbourline_console::eprintln!(
                 "warning: {symbol}'s custodians no longer keep the account's first {omitted} changes"
             );
         }

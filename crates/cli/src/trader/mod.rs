@@ -8,6 +8,7 @@ mod options;
 mod pass;
 mod prepare;
 mod prove;
+mod repeat;
 mod report;
 mod sent;
 mod show;

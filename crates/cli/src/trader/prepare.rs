@@ -4,7 +4,7 @@ use super::{options::Online, report::Report};
 use anyhow::{Context, Result};
 use clap::Args;
 use harbourline_api::Draft;
-use harbourline_types::{Height, Millis, Request, Stamp};
+use harbourline_types::{Height, Millis, Request};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -36,15 +36,14 @@ impl Prepare {
         let genesis = self.online.offline.genesis()?;
         let request = match self.time {
             Some(time) => {
-                let stamp = Stamp { time, session: rand::random(), sequence: 0 };
                 let cite =
                     |(asset, height): &(String, _)| Ok((genesis.find_asset(asset)?.0, *height));
                 let seen = self.seen.iter().map(cite).collect::<Result<_>>()?;
-                Request { seen, ..draft.build(&genesis, stamp)? }
+                Request { seen, ..draft.build(&genesis, time)? }
             }
             None => {
                 let client = self.online.connect()?.0;
-                let request = draft.build(&genesis, client.stamp(draft.group(&genesis)?).await?)?;
+                let request = draft.build(&genesis, client.time(draft.group(&genesis)?).await?)?;
                 Request { seen: client.seen(&request).await?, ..request }
             }
         };

@@ -1,7 +1,7 @@
 //! The actions that this process has sent. Whatever ends it, the trader learns their ids.
 
 use super::report::Report;
-use anstream::eprintln;
+use harbourline_console::eprintln;
 use harbourline_types::ActionId;
 use serde_json::json;
 use std::sync::Mutex;

@@ -260,9 +260,10 @@ pub fn unanswered(error: &Error) -> Report {
         Error::Forgotten(id) => ("forgotten", Some(id), false),
         Error::Delayed { id, delay: Delay::Pruned } => ("pruned", Some(id), true),
         Error::Delayed { id, delay: Delay::Private } => ("private", Some(id), true),
-        Error::Conflict(id) => ("conflict", Some(id), false),
+        // The id was drawn at random, so the answer that does not fit is this action's.
+        Error::Conflict(id) => ("conflict", Some(id), true),
         Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
-        Error::Unresolved(id) => ("unresolved", Some(id), true),
+        Error::Unresolved(id) | Error::Overloaded { id, .. } => ("unresolved", Some(id), true),
         Error::Delayed { id, delay: Delay::InDoubt } => ("in_doubt", Some(id), true),
         Error::Delayed { id, .. } => ("unreachable", Some(id), true),
         _ => ("not_sent", None, false),

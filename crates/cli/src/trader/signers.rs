@@ -76,7 +76,9 @@ pub async fn check(
     let (list, fingerprint) = (local.verified_list(), file.grounds.fingerprint(&genesis));
     if retired.is_empty() && unseen.is_empty() {
         if let Err(error) = verified_list::add(&list, fingerprint) {
-            anstream::eprintln!("warning: this check will not outlast its signers: {error}");
+            harbourline_console::eprintln!(
+                "warning: this check will not outlast its signers: {error}"
+            );
         }
     } else if vouch == Vouch::Retired && verified_list::has(&list, fingerprint)? {
         unseen.clear();

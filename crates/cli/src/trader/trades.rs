@@ -3,10 +3,10 @@
 use super::options::{Assets, Online, time};
 use super::report::Report;
 use super::show::Names;
-use anstream::eprintln;
 use anyhow::Result;
 use clap::Args;
 use harbourline_client::{Bookmark, SettledTrade, Start, time_text};
+use harbourline_console::eprintln;
 use harbourline_types::{Genesis, Limit, Millis};
 use serde_json::json;
 

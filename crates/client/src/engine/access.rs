@@ -57,8 +57,11 @@ impl Core {
 
     /// Has `reader` ask for whatever else the outcome of an action needs, such as its owner's history.
     pub fn show_for(&mut self, id: &ActionId, reader: Option<&Reader>) {
-        if let Some(pending) = self.actions.get_mut(id).filter(|_| self.genesis.guards_accounts()) {
-            pending.reader = reader.cloned().or(pending.reader.take());
+        let pending = self.actions.get_mut(id).filter(|_| self.genesis.guards_accounts());
+        let Some((pending, reader)) = pending.zip(reader) else { return };
+        let earlier = pending.reader.replace(reader.clone());
+        if pending.search().is_some() && earlier.is_none_or(|it| it.name() != reader.name()) {
+            self.search_anew(*id);
         }
     }
 

@@ -21,14 +21,14 @@ impl Core {
         let backs_it =
             |job: &&Job| matches!(job.work, Work::Fetch(_, Purpose::Answer(of)) if of == id);
         let fetches = || self.jobs.table.values().filter(backs_it);
-        let searches = self.jobs.table.values().filter(|job| self.searches_for(job, id));
+        let searches = || self.jobs.table.values().filter(|job| self.searches_for(job, id));
         let is_barred = |job: &Job| {
             let refusal = Some(Excuse::Rejected(Reason::Private));
             job.attempts.iter().any(|attempt| attempt.excuse == refusal)
                 && job.attempts.iter().all(|it| it.excuse == refusal || it.excuse.is_none())
         };
         match pending.job() {
-            None if fetches().chain(searches).any(is_barred) => Some(Delay::Private),
+            None if fetches().chain(searches()).any(is_barred) => Some(Delay::Private),
             None if fetches().any(|job| self.is_pruned(job)) => Some(Delay::Pruned),
             None => fetches().any(is_silent).then_some(Delay::Unproven),
             Some(_) if pending.is_in_doubt => Some(Delay::InDoubt),

@@ -216,6 +216,15 @@ impl Jobs {
         Some(job)
     }
 
+    /// Fetches that no broker serves are sent for as long as they are here.
+    pub fn remove_fetches(&mut self, purpose: Purpose) {
+        let serves = |job: &Job| matches!(job.work, Work::Fetch(_, its) if its == purpose);
+        let found = self.table.iter().filter(|(_, job)| serves(job)).map(|(number, _)| *number);
+        for number in found.collect::<Vec<_>>() {
+            self.remove(number);
+        }
+    }
+
     pub fn is_waiting(&self, number: u64, wait: Wait) -> bool {
         self.table.get(&number).is_some_and(|job| job.wait == wait)
     }

@@ -33,8 +33,9 @@ enum Stage {
     /// This job is after its answer.
     Asking(u64),
     Gathering(Box<Gathering>),
-    /// The ledger has forgotten it, so the owner's history is being searched.
-    Searching,
+    /// The ledger has forgotten it, so the owner's history is being searched. The number tells this
+    /// wait from an earlier one for the same id.
+    Searching(u64),
     /// On its way to another stage, or to its outcome. No action stays here.
     Between,
 }
@@ -79,8 +80,8 @@ impl Pending {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
     }
 
-    pub fn is_searched_for(&self) -> bool {
-        matches!(self.stage, Stage::Searching)
+    pub fn search(&self) -> Option<u64> {
+        if let Stage::Searching(wait) = self.stage { Some(wait) } else { None }
     }
 
     pub fn job(&self) -> Option<u64> {
@@ -103,11 +104,27 @@ impl Core {
     /// Gives up on an action. No event follows, though it may still run.
     pub fn abandon(&mut self, id: ActionId) {
         self.sign();
-        if let Some(number) = self.actions.remove(&id).and_then(|pending| pending.job())
-            && self.close_in_job(number, id, false)
-        {
-            self.jobs.remove(number);
+        let Some(pending) = self.actions.remove(&id) else { return };
+        match pending.stage {
+            Stage::Asking(number) if self.close_in_job(number, id, false) => {
+                self.jobs.remove(number);
+            }
+            Stage::Gathering(_) => self.jobs.remove_fetches(Purpose::Answer(id)),
+            Stage::Searching(_) => self.end_idle_searches(),
+            _ => {}
         }
+    }
+
+    /// Moves `id` to a search by its present reader, since the last one may have been refused.
+    pub(super) fn search_anew(&mut self, id: ActionId) {
+        let Some(Pending { stage, request: Some((signed, _)), .. }) = self.actions.get_mut(&id)
+        else {
+            return;
+        };
+        let (owner, wait) = (signed.request.owner, self.jobs.take_number());
+        *stage = Stage::Searching(wait);
+        self.end_idle_searches();
+        self.search_for(owner, (id, wait));
     }
 
     /// Returns whether `id` was the job's last open action.
@@ -152,8 +169,8 @@ impl Core {
             Fate::Forgotten => {
                 // A seal names no owner whose history could be searched, so its caller's wait ends it.
                 let Some(owner) = owner else { return };
-                self.advance(peer, id, Stage::Searching, false);
-                self.search_for(owner, id);
+                self.advance(peer, id, Stage::Searching(number), false);
+                self.search_for(owner, (id, number));
             }
             // We think the group's time is later than it is.
             Fate::NotYet => self.sync_clock(id.group),

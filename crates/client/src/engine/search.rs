@@ -9,12 +9,18 @@ use harbourline_types::{
 };
 use hashbrown::HashMap;
 
+/// An action and the number of its wait. A walk can speak only for a wait that was there from its
+/// start: it may have passed the answer before the same request was sent again.
+type Sought = (ActionId, u64);
+
 /// One walk back through an account's history serves all its forgotten actions. Those that are
 /// found forgotten meanwhile need a later starting point, and wait for the next walk.
 #[derive(Default)]
 pub struct Search {
-    sought: Vec<ActionId>,
-    next: Vec<ActionId>,
+    sought: Vec<Sought>,
+    next: Vec<Sought>,
+    /// The job of the walk's present step.
+    step: Option<Ticket>,
 }
 
 /// Whose history is walked, and for whom. A reader that is refused must hold up no other.
@@ -26,19 +32,29 @@ pub struct Searcher {
 
 pub type Searches = HashMap<(Searcher, GroupId), Search>;
 
-fn name(reader: &Reader) -> Digest {
-    Digest::of(&match reader {
-        Reader::Key(trader) => codec::encode(&trader.key.public()),
-        Reader::Pass(pass) => codec::encode(&**pass),
-    })
+impl Reader {
+    pub(super) fn name(&self) -> Digest {
+        Digest::of(&match self {
+            Reader::Key(trader) => codec::encode(&trader.key.public()),
+            Reader::Pass(pass) => codec::encode(&**pass),
+        })
+    }
+}
+
+fn still_waits(actions: &HashMap<ActionId, Pending>, (id, wait): &Sought) -> bool {
+    actions.get(id).and_then(Pending::search) == Some(*wait)
 }
 
 impl Core {
-    pub(super) fn search_for(&mut self, owner: Account, id: ActionId) {
-        let reader = self.actions.get(&id).and_then(|pending| pending.reader.as_ref()).map(name);
+    pub(super) fn search_for(&mut self, owner: Account, sought @ (id, _): Sought) {
+        let reader =
+            self.actions.get(&id).and_then(|pending| pending.reader.as_ref()).map(Reader::name);
         let key = (Searcher { owner, reader }, id.group);
-        self.searches.entry(key).or_default().next.push(id);
-        self.start_search(key);
+        let search = self.searches.entry(key).or_default();
+        search.next.push(sought);
+        if search.step.is_none() {
+            self.start_walk(key);
+        }
     }
 
     /// Whether `job` is a step of the search that `id` waits for.
@@ -47,37 +63,51 @@ impl Core {
         else {
             return false;
         };
-        let search = self.searches.get(&(*by, job.group));
-        search.is_some_and(|search| search.sought.contains(&id) || search.next.contains(&id))
+        let search = self.searches.get(&(*by, job.group)).into_iter();
+        let mut all = search.flat_map(|search| search.sought.iter().chain(&search.next));
+        all.any(|sought| sought.0 == id && still_waits(&self.actions, sought))
     }
 
-    fn start_search(&mut self, key: (Searcher, GroupId)) {
-        let Some(search) = self.searches.get_mut(&key).filter(|s| s.sought.is_empty()) else {
-            return;
-        };
+    /// Ends the walks that nobody waits for. One that is refused would otherwise go on for ever.
+    pub(super) fn end_idle_searches(&mut self) {
+        let is_idle =
+            |search: &Search| !search.sought.iter().any(|it| still_waits(&self.actions, it));
+        let idle = self.searches.iter().filter(|(_, search)| is_idle(search));
+        let mut idle: Vec<_> = idle.filter_map(|(key, it)| Some((it.step?, *key))).collect();
+        idle.sort_unstable_by_key(|(step, _)| *step);
+        for (step, key) in idle {
+            self.forget(step);
+            self.start_walk(key);
+        }
+    }
+
+    fn start_walk(&mut self, key: (Searcher, GroupId)) {
+        let Some(search) = self.searches.get_mut(&key) else { return };
         search.sought = std::mem::take(&mut search.next);
+        search.sought.retain(|sought| still_waits(&self.actions, sought));
         if search.sought.is_empty() {
             self.searches.remove(&key);
         } else {
             let ticket =
                 self.ask(key.1, Query::Balances(vec![key.0.owner]), Purpose::Search(key.0), None);
-            self.show_searcher(key, ticket);
+            self.take_step(key, ticket);
         }
     }
 
-    fn show_searcher(&mut self, key: (Searcher, GroupId), ticket: Ticket) {
-        let mut sought = self.searches.get(&key).into_iter().flat_map(|search| &search.sought);
-        let reader = sought.find_map(|id| self.actions.get(id)?.reader.clone());
+    fn take_step(&mut self, key: (Searcher, GroupId), ticket: Ticket) {
+        let Some(search) = self.searches.get_mut(&key) else { return };
+        search.step = Some(ticket);
+        let mut sought = search.sought.iter().filter(|it| still_waits(&self.actions, it));
+        let reader = sought.find_map(|(id, _)| self.actions.get(id)?.reader.clone());
         self.show(ticket, &Access { reader, ..Access::default() });
     }
 
     /// Takes a step of a search. The answers in a page have already been seen, like any others.
     pub(super) fn search_on(&mut self, key: (Searcher, GroupId), reply: Reply) {
         let Some(search) = self.searches.get_mut(&key) else { return };
-        let is_sought = |id: &ActionId| self.actions.get(id).is_some_and(Pending::is_searched_for);
+        search.sought.retain(|sought| still_waits(&self.actions, sought));
         let window = self.genesis.timings.admit_window_ms;
-        let sought = search.sought.iter().filter(|id| is_sought(id));
-        let earliest = sought.map(|id| id.admit_by.saturating_sub(window)).min();
+        let earliest = search.sought.iter().map(|(id, _)| id.admit_by.saturating_sub(window)).min();
         let height: Height = match (reply, earliest) {
             (Reply::Reading(Reading::Balances(balances), _), Some(_)) => {
                 balances.first().map_or(0, |balance| balance.height)
@@ -92,10 +122,11 @@ impl Core {
             let select = Select::Account { account: key.0.owner, commits: ACCOUNT_PAGE };
             let fetch = Fetch { group: key.1, height, select };
             let ticket = self.jobs.add(key.1, Work::Fetch(fetch, Purpose::Search(key.0)), None);
-            return self.show_searcher(key, ticket);
+            return self.take_step(key, ticket);
         }
-        let unfound: Vec<_> = search.sought.drain(..).filter(is_sought).collect();
-        unfound.into_iter().for_each(|id| self.finish(id, Outcome::Forgotten));
-        self.start_search(key);
+        for (id, _) in std::mem::take(&mut search.sought) {
+            self.finish(id, Outcome::Forgotten);
+        }
+        self.start_walk(key);
     }
 }

@@ -1,7 +1,7 @@
 //! Who a handle reads as (A2).
 
 use super::{Client, Error, PerGroup};
-use crate::{Access, Answer, Certified, Options, Reader, Trader, Unserved};
+use crate::{Access, Answer, Certified, Reader, Trader, Unserved};
 use harbourline_types::{
     Account, Action, Extract, GroupId, Pass, PublicKey, Query, Reading, Reason,
 };
@@ -52,11 +52,7 @@ impl Client {
         groups: &[GroupId],
         key: PublicKey,
     ) -> PerGroup {
-        self.in_each(groups, |client, group| {
-            let (trader, grant) = (trader.clone(), Action::GrantViewingKey { key });
-            async move { client.act(&trader, grant, Options::in_group(group)).await }
-        })
-        .await
+        self.act_in_each(trader, Action::GrantViewingKey { key }, groups).await
     }
 
     /// The keys that may only read `owner`'s account in each of `assets`.

@@ -2,43 +2,51 @@
 //! of history for it. So for seven days after an upgrade, a retry still needs that search (O9).
 
 use super::{Client, Error};
-use crate::{AccountCommit, Answer, Effect, Options, Trader};
+use crate::{AccountCommit, Answer, Effect, Options, SEARCHED_MS, Trader};
 use harbourline_types::{
     Account, Action, ActionId, ClientId, GroupId, Millis, Reason, Record, RecordRef, Request,
 };
 
-const SEARCHED_MS: Millis = 7 * 86_400_000;
+/// What history says of a transfer.
+enum Past {
+    Paid(ActionId, RecordRef),
+    Unpaid,
+    /// The part that would show it is no longer kept.
+    Unknown,
+}
 
 impl Client {
-    /// Runs `action` through `act`, unless it is a transfer that was made under its client id
-    /// before the group's upgrade. That one's answer is then given.
-    ///
-    /// One with no date is dated seven days back, which a ledger refuses only if it was upgraded since.
-    pub async fn unless_paid_before<F: Future<Output = Result<Answer, Error>>>(
+    /// Runs `action`, unless it is a transfer that was made under its client id before the group's
+    /// upgrade. That one's answer is then given. If history cannot tell, the refusal stands.
+    pub(super) async fn unless_paid_before(
         &self,
         trader: &Trader,
-        (action, options): (&Action, Options),
-        act: impl Fn(Options) -> F,
+        action: Action,
+        options: Options,
     ) -> Result<Answer, Error> {
         let (&Action::Transfer { to, amount }, Some(name), Some(asset), None) =
-            (action, options.client_id, options.group, options.number)
+            (&action, options.client_id, options.group, options.number)
         else {
-            return act(options).await;
+            return self.act_in_time(trader, action, options).await;
         };
-        let since = match options.first_tried {
-            Some(time) => time,
-            None => self.time(asset).await?.saturating_sub(SEARCHED_MS),
-        };
-        let result = act(Options { first_tried: Some(since), ..options }).await;
-        if !matches!(result, Err(Error::Refused { reason: Reason::RetryTooOld, .. })) {
+        let result = self.act_in_time(trader, action.clone(), options).await;
+        let Err(Error::Refused { reason: Reason::RetryTooOld, answer: refusal }) = &result else {
             return result;
-        }
-        let own = self.reading_as(trader);
-        let found = own.old_transfer((asset, trader.account(), to), name, since).await?;
-        let Some((first, at)) = found else {
-            return if options.first_tried.is_some() { result } else { act(options).await };
         };
-        let answer = Answer { is_repeat: true, ..own.answer_at(first, at).await? };
+        let dated = SEARCHED_MS + self.genesis.timings.admit_window_ms;
+        let since = options.first_tried.unwrap_or(refusal.time.saturating_sub(dated));
+        let own = self.reading_as(trader);
+        let (first, at) = match own.old_transfer((asset, trader.account(), to), name, since).await?
+        {
+            Past::Paid(first, at) => (first, at),
+            Past::Unpaid if options.first_tried.is_none() => {
+                let anew = Options { first_tried: Some(refusal.time), ..options };
+                return self.act_in_time(trader, action, anew).await;
+            }
+            Past::Unpaid | Past::Unknown => return result,
+        };
+        let answer = own.answer_at(first, at).await.map_err(|_| Error::Unresolved(first))?;
+        let answer = Answer { is_repeat: true, ..answer };
         match answer.facts.effect == (Effect::Transferred { to, amount }) {
             true => Ok(answer),
             false => Err(Error::ClientIdUsed { first, answer: Box::new(answer) }),
@@ -51,20 +59,20 @@ impl Client {
         (asset, from, to): (GroupId, Account, Account),
         name: ClientId,
         since: Millis,
-    ) -> Result<Option<(ActionId, RecordRef)>, Error> {
+    ) -> Result<Past, Error> {
         let tag = Request::new(from, asset, 0, Vec::new()).action_id(name.number()).tag;
         let mut found = None;
         let search = |commit: AccountCommit| {
             found = commit.records().find_map(|(at, record)| match record {
                 Record::Transferred { id, to: paid, .. } if (id.tag, *paid) == (tag, to) => {
-                    Some((*id, *at))
+                    Some(Past::Paid(*id, *at))
                 }
                 _ => None,
             });
             found.is_none() && commit.proven.header().time >= since
         };
         let head = self.balance(asset, from).await?.value.height;
-        self.walk_back((asset, from), head, search).await?;
-        Ok(found)
+        let is_pruned = self.walk_back((asset, from), head, search).await?;
+        Ok(found.unwrap_or(if is_pruned { Past::Unknown } else { Past::Unpaid }))
     }
 }

@@ -37,7 +37,11 @@ impl Client {
     /// The heights that `request` should cite. Its groups are read first, so it follows every stop
     /// and setting that has been answered, whichever program made it.
     pub async fn seen(&self, request: &Request) -> Result<Seen, Error> {
-        let is_ordered = |action: &Action| action.reverses() || action.limits().next().is_some();
+        let is_ordered = |action: &Action| {
+            matches!(action, Action::CancelAllAfter { .. })
+                || action.reverses()
+                || action.limits().next().is_some()
+        };
         if request.actions.iter().any(|(_, action)| is_ordered(action)) {
             self.try_to_read(request.payers(&self.genesis).collect()).await;
         }

@@ -190,6 +190,15 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
+        self.unless_paid_before(trader, action, options).await
+    }
+
+    pub(super) async fn act_in_time(
+        &self,
+        trader: &Trader,
+        action: Action,
+        options: Options,
+    ) -> Result<Answer, Error> {
         let actions = self.line_up(vec![(action, options)]).await?;
         let once = async || {
             let sent = self.dispatch(trader, actions.clone()).await?.pop();
@@ -258,9 +267,7 @@ impl Client {
         client_id: harbourline_types::ClientId,
     ) -> Result<Answer, Error> {
         let options = Options { client_id: Some(client_id), ..Options::in_group(asset) };
-        let action = Action::Transfer { to, amount };
-        let act = |options| self.act(trader, action.clone(), options);
-        self.unless_paid_before(trader, (&action, options), act).await
+        self.act(trader, Action::Transfer { to, amount }, options).await
     }
 
     /// Cancels the trader's orders in one market, or in all. Gives each group's result.
@@ -303,10 +310,19 @@ impl Client {
     }
 
     /// A group that is out of reach holds up no other.
-    async fn act_in_each(&self, trader: &Trader, action: Action, groups: &[GroupId]) -> PerGroup {
+    pub(super) async fn act_in_each(
+        &self,
+        trader: &Trader,
+        action: Action,
+        groups: &[GroupId],
+    ) -> PerGroup {
+        // Its place among this client's calls is fixed now, and not when the groups' tasks start.
+        let placed = action.clone();
+        let sequence = self.call(move |hub| hub.driver.core().sequence(&placed)).await.ok();
         self.in_each(groups, |client, group| {
             let (trader, action) = (trader.clone(), action.clone());
-            async move { client.act(&trader, action, Options::in_group(group)).await }
+            let options = Options { sequence, ..Options::in_group(group) };
+            async move { client.act(&trader, action, options).await }
         })
         .await
     }

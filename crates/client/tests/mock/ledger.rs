@@ -15,6 +15,10 @@ pub struct Ledger {
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
     pub late_fills: bool,
+    /// It was upgraded then, and refuses a transfer that is dated earlier.
+    pub knows_ids_from: Millis,
+    /// Every request that has come.
+    pub requests: Vec<Request>,
     balances: HashMap<(GroupId, Account), Balance>,
     /// The asks of market 0, and the last delta of them.
     pub asks: BTreeMap<Ticks, Lots>,
@@ -38,6 +42,8 @@ impl Ledger {
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
             late_fills: false,
+            knows_ids_from: 0,
+            requests: Vec::new(),
             balances: HashMap::new(),
             asks: BTreeMap::new(),
             depth: (0, None),
@@ -124,7 +130,9 @@ impl Ledger {
     /// Returns the records that the sender waits for.
     pub fn submit(&mut self, request: &Request) -> Vec<RecordRef> {
         let (owner, mut said) = (request.owner, Vec::new());
-        for (id, action) in request.identified() {
+        self.requests.push(request.clone());
+        for (position, (id, action)) in request.identified().enumerate() {
+            let first_tried = request.extras_of(position).first_tried();
             let fate = self.fate(id);
             if fate != Fate::NotYet
                 || id.admit_by > self.time + self.genesis.timings.admit_window_ms
@@ -133,6 +141,9 @@ impl Ledger {
                 continue;
             }
             let record = match action {
+                _ if first_tried.is_some_and(|time| time < self.knows_ids_from) => {
+                    Record::Refused { id, owner, reason: Reason::RetryTooOld }
+                }
                 Action::Place(order) if order.tif == TimeInForce::Ioc => {
                     let fill = self.fill(Party { order: id, owner }, order.limit);
                     let (filled, fills) = (order.limit.lots, vec![fill]);

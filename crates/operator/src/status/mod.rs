@@ -104,7 +104,7 @@ pub fn run(args: Args) -> Result<()> {
     try_groups(&network, &mut rows, timeout);
     let offset = findings::common_offset(rows.iter());
     if let Some(by) = offset.map(findings::ahead_or_behind) {
-        anstream::eprintln!(
+        harbourline_console::eprintln!(
             "warning: by this machine's clock, most peers are {by}; their time is taken to be right"
         );
     }

@@ -16,9 +16,9 @@ pub use signatures::Signatures;
 pub use witnesses::Past;
 
 use crate::world::World;
-use anstream::println;
 use anyhow::{Result, ensure};
 use harbourline_audit::{Commits, History, Scope, audit};
+use harbourline_console::println;
 use harbourline_types::{
     Bytes, GroupId, Height, Message, Millis, Record, RecordRef, Step, StoredCommit, codec,
 };

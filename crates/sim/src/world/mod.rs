@@ -19,8 +19,8 @@ use crate::{
     costs::Meter,
     plan::{CLIENTS, Call, EPOCH, Plan},
 };
-use anstream::println;
 use anyhow::{Result, ensure};
+use harbourline_console::println;
 use harbourline_types::{
     Bytes, Micros, PeerId, fixture,
     io::{DiskOp, Event, Job, Now},

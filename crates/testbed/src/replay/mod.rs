@@ -20,9 +20,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anstream::{eprintln, println};
 use anyhow::{Context, anyhow, bail};
 use harbourline_audit::{self as audit, Scope};
+use harbourline_console::{eprintln, println};
 use harbourline_trace::Source;
 use harbourline_types::{Opening, PeerId};
 use serde::Serialize;

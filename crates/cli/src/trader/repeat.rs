@@ -1,0 +1,113 @@
+//! Tells a repeat of a command from another action under its client id (O9).
+//!
+//! A ledger compares signed actions. Some commands take part of theirs from the clock, or from an
+//! order that their first try has since ended. For those, its word that two differ proves nothing.
+
+use harbourline_client::{Answer, Client, Delay, Edit, Error, Options, Trader, Unserved};
+use harbourline_types::{
+    Action, ActionId, Genesis, GroupId, Limit, MarketId, Order, Reason, Record, Side, TimeInForce,
+};
+use tokio::task::JoinSet;
+
+/// What a command would sign if it took all that was not typed from this action. `None` if it can
+/// sign nothing of that kind.
+pub type Rebuild<'a> = &'a dyn Fn(&Action) -> Option<Action>;
+
+/// One run of a command.
+pub struct Try<'a> {
+    pub client: &'a Client,
+    pub trader: Trader,
+    pub options: Options,
+}
+
+impl Try<'_> {
+    /// `rebuild` is for an action that a first try may have signed otherwise.
+    pub async fn send(
+        &self,
+        action: Action,
+        rebuild: Option<Rebuild<'_>>,
+    ) -> Result<Answer, Error> {
+        match (self.client.act(&self.trader, action, self.options).await, rebuild) {
+            (Err(Error::ClientIdUsed { first, answer }), Some(rebuild)) => {
+                self.judge(first, answer, rebuild).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// For a command that has nothing left to sign: asks each of `groups` what holds the client id.
+    /// `None` if nothing does.
+    pub async fn recall(
+        &self,
+        groups: impl IntoIterator<Item = GroupId>,
+        rebuild: Rebuild<'_>,
+    ) -> Option<Result<Answer, Error>> {
+        let mut asked = JoinSet::new();
+        for action in groups.into_iter().filter_map(|it| expired_order(self.client.genesis(), it)) {
+            let (client, trader, options) =
+                (self.client.clone(), self.trader.clone(), self.options);
+            asked.spawn(async move { client.act(&trader, action, options).await });
+        }
+        let (mut unknown, mut other) = (None, None);
+        while let Some(joined) = asked.join_next().await {
+            let result = match joined.unwrap_or(Err(Error::Closed)) {
+                Err(Error::Refused { reason, .. }) if reason != Reason::RetryTooOld => continue,
+                Err(Error::ClientIdUsed { first, answer }) => {
+                    self.judge(first, answer, rebuild).await
+                }
+                result => result,
+            };
+            match result {
+                Ok(_) => return Some(result),
+                Err(Error::ClientIdUsed { .. }) => other = Some(result),
+                Err(_) => unknown = Some(result),
+            }
+        }
+        unknown.or(other)
+    }
+
+    /// The answer to `first`, if that was this command. `used` is the ledger's word that it holds the id.
+    async fn judge(
+        &self,
+        first: ActionId,
+        used: Box<Answer>,
+        rebuild: Rebuild<'_>,
+    ) -> Result<Answer, Error> {
+        let Record::Duplicate(duplicate) = &used.record else { return Err(Error::Nonsense) };
+        let holder = self.client.holding_duplicate(&used);
+        let found = holder.first_answer(first, duplicate.fate.clone()).await;
+        let different = Err(Error::ClientIdUsed { first, answer: used });
+        let signed = match &found {
+            Ok(answer) => answer.facts.signed.as_ref(),
+            Err(Error::Refused { answer, .. }) => answer.facts.signed.as_ref(),
+            Err(_) => None,
+        };
+        if let Some(action) = signed.map(|signed| &signed.action) {
+            return if rebuild(action).as_ref() == Some(action) { found } else { different };
+        }
+        // History lacks its request. If it is open, the ledger has its terms, and can compare again.
+        let open = self.client.order_detail(self.trader.account(), first).await;
+        let Ok(Some(open)) = open else {
+            return Err(match found {
+                Ok(_) | Err(Error::Unserved(Unserved::NoSuchHistory)) => {
+                    Error::Delayed { id: first, delay: Delay::Pruned }
+                }
+                Err(_) => Error::Unresolved(first),
+            });
+        };
+        match rebuild(&Action::Place(Edit::default().of(&open))) {
+            Some(action) => self.client.act(&self.trader, action, self.options).await,
+            None => different,
+        }
+    }
+}
+
+/// An order for `group` that is refused if its client id is free, and so leaves that free.
+fn expired_order(genesis: &Genesis, group: GroupId) -> Option<Action> {
+    let (market, side) = (0..).zip(&genesis.markets).find_map(|(number, market)| {
+        let side = [Side::Buy, Side::Sell].into_iter().find(|it| market.paying_group(*it) == group);
+        Some((MarketId(number), side?))
+    })?;
+    let order = Order::new(Limit { market, side, price: 1, lots: 1 }, TimeInForce::PostOnly);
+    Some(Action::Place(Order { expires_at: Some(1), ..order }))
+}

@@ -1,0 +1,102 @@
+//! What is sent again is never told, without proof, that it did not run.
+
+mod mock;
+
+use harbourline_client::{Error, Options, Outcome, Trader};
+use harbourline_types::{TimeInForce::*, *};
+use mock::*;
+
+fn fixed(number: u64) -> Options {
+    Options { number: Some(number), admit_by: Some(START + 9000), ..Options::default() }
+}
+
+/// Action 1 has filled, in the middle of a history of many pages. The ledger has forgotten it.
+fn after_a_forgotten_fill() -> World {
+    let mut world = World::new(&[0], 10 * MS);
+    for step in 0..70 {
+        match step {
+            60 => world.send(&world.trader.clone(), order(Ioc), fixed(1)),
+            _ => world.place(Gtc),
+        };
+        world.run(10);
+    }
+    world.run(200_000);
+    world.outcomes.clear();
+    world
+}
+
+#[test]
+fn a_walk_that_has_passed_an_answer_does_not_call_its_repeat_forgotten() {
+    let mut world = after_a_forgotten_fill();
+    let trader = world.trader.clone();
+    // A recent one that never ran starts a short walk, so that the next two share the one after it.
+    world.send(&trader, order(Ioc), Options { admit_by: Some(START + 170_000), ..fixed(2) });
+    let [filled, never] = [1, 3].map(|it| world.send(&trader, order(Ioc), fixed(it)));
+    while world.outcomes.remove(&filled).is_none() {
+        world.run(1);
+    }
+    assert!(!world.outcomes.contains_key(&never), "the walk goes on");
+    world.send(&trader, order(Ioc), fixed(1));
+    world.run(5000);
+    assert!(matches!(world.outcomes[&never], Outcome::Forgotten));
+    assert!(matches!(&world.outcomes[&filled], Outcome::Answered(it) if it.fills.len() == 1));
+}
+
+#[test]
+fn a_search_that_is_not_served_says_nothing_and_ends_with_its_last_caller() {
+    let mut world = after_a_forgotten_fill();
+    world.brokers.kept_from = Height::MAX;
+    let id = world.send(&world.trader.clone(), order(Ioc), fixed(1));
+    world.run(10_000);
+    assert!(world.outcomes.is_empty());
+    world.core.abandon(id);
+    let copies = world.core.resent();
+    world.run(20_000);
+    assert_eq!(world.core.resent(), copies);
+}
+
+#[test]
+fn a_stop_does_not_run_after_an_order_that_was_called_for_later() {
+    let mut world = World::new(&[0], 10 * MS);
+    let (trader, stop) = (world.trader.clone(), Action::CancelAll { market: None });
+    let sequence = Some(world.core.sequence(&stop));
+    let quote = world.place(Gtc);
+    world.send(&trader, stop, Options { sequence, ..Options::in_group(quote.group) });
+    world.run(50);
+    assert_eq!(world.brokers.submitted[&PeerId(0)], 2, "one request would run in its own order");
+}
+
+#[tokio::test]
+async fn a_cancel_all_has_its_place_before_a_quote_that_is_called_for_after_it() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, trader) = (&served.client, Trader::new(fixture::trader_key(0)));
+    let quote = client.place(&trader, Order::new(LIMIT, PostOnly));
+    let _ = tokio::join!(biased; client.cancel_all(&trader, None), quote);
+    let brokers = served.brokers();
+    assert!(brokers.ledger.requests.len() >= 2);
+    // An order has the number of the last stop before it.
+    assert!(brokers.ledger.requests.iter().all(|it| it.stamp.unwrap().sequence == 1));
+}
+
+#[tokio::test]
+async fn a_transfer_from_before_an_upgrade_is_not_paid_again_even_if_history_is_pruned() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, trader) = (&served.client, Trader::new(fixture::trader_key(0)));
+    let pay =
+        |options| client.act(&trader, Action::Transfer { to: rival().owner, amount: 5 }, options);
+    let named = |id: u64| Options { client_id: Some(id.into()), ..Options::in_group(GroupId(0)) };
+    // As format 2 left it: numbered by its client id, which the ledger does not hold.
+    let first = pay(Options { number: Some(77), ..Options::in_group(GroupId(0)) }).await.unwrap();
+    served.brokers().ledger.knows_ids_from = START - 60_000;
+
+    let again = pay(named(77)).await.unwrap();
+    assert_eq!((again.id, again.is_repeat), (first.id, true));
+    assert!(!pay(named(78)).await.unwrap().is_repeat);
+    served.brokers().kept_from = first.at.height + 1;
+    let unknown = pay(named(77)).await;
+    assert!(
+        matches!(unknown, Err(Error::Refused { reason: Reason::RetryTooOld, .. })),
+        "{unknown:?}"
+    );
+    pay(Options { first_tried: Some(START), ..named(79) }).await.unwrap();
+}
