@@ -9,6 +9,7 @@ struct Stored {
     network: Network,
     peers: Vec<String>,
     ready_at: Instant,
+    has_tape: bool,
     /// The archive fixes the peers' addresses, so runs on one machine take turns.
     _turn: UdpSocket,
 }
@@ -30,7 +31,7 @@ impl Stored {
             let groups: Value = serde_json::from_str(&network.run("status --json").ok()?).ok()?;
             groups.as_array()?.iter().all(|group| group["ready"] == 4).then_some(())
         });
-        Stored { network, peers, ready_at: Instant::now(), _turn: turn }
+        Stored { network, peers, ready_at: Instant::now(), has_tape: false, _turn: turn }
     }
 
     fn ok(&self, arguments: &str) -> String {
@@ -93,11 +94,15 @@ impl Stored {
         self.has("buyer", json!([btc("0.25000000", "0.00000000"), eur("87398.90", "0.00")]));
         self.assert_whole_statement("seller");
 
-        // The offer traded before there was a tape, so only its owner can prove it.
+        // If the offer traded before there was a tape, only its owner can prove it.
         let prove = format!("prove limit {}", self.saved("offer-60000"));
         self.ok(&format!("{prove} --key seller"));
-        let refusal = self.network.run(&prove).unwrap_err();
-        assert!(refusal.contains("its owner's key can prove more"), "{refusal}");
+        match self.network.run(&prove) {
+            Ok(proof) => assert!(self.has_tape, "{proof}"),
+            Err(why) => {
+                assert!(!self.has_tape && why.contains("its owner's key can prove more"), "{why}");
+            }
+        }
         let ioc = self.network.json("sell BTC/EUR 0.01 90000 --tif ioc --key seller --json");
         let fate = self.ok(&format!("fate {}", ioc["id"].as_str().unwrap()));
         assert!(fate.contains("private to its owner"), "{fate}");
@@ -130,7 +135,15 @@ fn what_bc3b83e_stored_opens_whole_and_trading_goes_on() {
 
 #[test]
 fn what_b46d470_stored_opens_whole_and_trading_goes_on() {
-    let stored = Stored::start("b46d470", 17407);
+    trade_on_with_three_assets(Stored::start("b46d470", 17407));
+}
+
+#[test]
+fn what_dd38be1_stored_opens_whole_and_trading_goes_on() {
+    trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("dd38be1", 17409) });
+}
+
+fn trade_on_with_three_assets(stored: Stored) {
     let has_filled = the_open_fills_end_on_all_legs_or_none(&stored);
     keys_switches_and_client_ids_hold(&stored);
     stored.trade_on();
