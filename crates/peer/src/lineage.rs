@@ -30,17 +30,14 @@ impl Peer {
         self.announce_lineage(lineage);
     }
 
-    /// Tells the driver whom to link with in `lineage`'s group. A liar can show a handover before
-    /// its epoch's last commit is certified, which may take the outgoing member. So that one stays
-    /// until this member has itself left the epoch.
+    /// Tells the driver whom to link with in `lineage`'s group. In its own group the replica does.
     fn reseat(&mut self, lineage: &[Handover]) {
         let Some(group) = group_of(lineage) else { return };
-        let (known, own) = (self.roster.lineage(group), self.member.replica.committee().clone());
-        let committee = match group == own.group() && known.len() == own.lineage().len() + 1 {
-            true => Some(own),
-            false => self.member.replica.verifier().committee(group, known),
-        };
-        self.cx.effects.extend(committee.map(Effect::Reseat));
+        let replica = &mut self.member.replica;
+        match replica.verifier().committee(group, self.roster.lineage(group)) {
+            Some(mates) if group == self.cx.group() => replica.hear_of(mates),
+            others => self.cx.effects.extend(others.map(Effect::Reseat)),
+        }
     }
 
     /// Each member tells its counterparts in the other groups, who tell their own groups.
@@ -89,6 +86,6 @@ mod tests {
                 _ => None,
             })
         });
-        assert_eq!(linked_epochs, [Some(1), Some(0), Some(2)]);
+        assert_eq!(linked_epochs, [Some(1), None, Some(2)]);
     }
 }

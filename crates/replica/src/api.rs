@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use harbourline_types::io::{DiskOp, Job};
-use harbourline_types::{CertifiedCommit, Genesis, Input, Member, PeerId, Record, Seat, SecretKey};
+use harbourline_types::{
+    CertifiedCommit, Committee, Genesis, Input, Member, PeerId, Record, Seat, SecretKey,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Pacing};
@@ -136,6 +138,8 @@ pub enum Event {
         seat: Seat,
         member: Member,
     },
+    /// From now on, messages go to these members and come only from them.
+    Link(Arc<Committee>),
     /// Ask a few peers of other groups for their wall clocks, and give the answers to
     /// [`crate::Replica::handle_time`].
     AskTime,

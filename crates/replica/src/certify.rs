@@ -87,6 +87,18 @@ impl Certifier {
         self.open.front().map(|open| &open.commit.header)
     }
 
+    /// Those who are to sign it.
+    pub fn next_committee(&self) -> Option<&Arc<Committee>> {
+        self.open.front().map(|open| &open.commit.committee)
+    }
+
+    /// The seat has a new holder, who is not to answer for the last one's signatures.
+    pub fn forget(&mut self, seat: usize) {
+        self.unchecked[seat].clear();
+        self.offered.retain(|(from, ..)| *from != seat);
+        self.open.iter_mut().for_each(|open| open.dissent = open.dissent.without(seat));
+    }
+
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
     }

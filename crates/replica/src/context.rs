@@ -9,6 +9,7 @@ use harbourline_types::{Micros, NetworkId, SEATS, Seat, SecretKey, Verifier};
 use crate::fetch::Fetcher;
 use crate::liars::Distortion;
 use crate::log::{Log, Logged};
+use crate::mates::Mates;
 use crate::message::Body;
 use crate::order::Seats;
 use crate::work_budget::WorkBudget;
@@ -23,6 +24,7 @@ pub struct Context {
     pub now: Now,
     pub log: Log,
     pub fetcher: Fetcher,
+    pub mates: Mates,
     pub events: VecDeque<Event>,
     pub counters: Counters,
     pub stages: Stages,
@@ -39,7 +41,7 @@ impl Context {
         (me, key): (Seat, SecretKey),
         settings: Settings,
         verifier: Verifier,
-        log: Log,
+        (log, mates): (Log, Mates),
         now: Now,
     ) -> Context {
         let (fetcher, events, counters, stages, budgets) = Default::default();
@@ -56,6 +58,7 @@ impl Context {
             now,
             log,
             fetcher,
+            mates,
             events,
             counters,
             stages,
@@ -116,6 +119,11 @@ impl Context {
     pub fn refuse(&mut self, seat: usize) {
         self.counters.entries_refused += 1;
         self.budgets[seat].charge(self.now.monotonic);
+    }
+
+    /// The seat has a new holder, who owes nothing.
+    pub fn forgive(&mut self, seat: usize) {
+        self.budgets[seat] = WorkBudget::default();
     }
 
     pub fn is_ignored(&self, seat: usize) -> bool {

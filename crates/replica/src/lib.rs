@@ -19,6 +19,7 @@ mod fetch;
 mod flagged;
 mod liars;
 mod log;
+mod mates;
 mod message;
 mod order;
 mod replica;

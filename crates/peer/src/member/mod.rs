@@ -76,7 +76,7 @@ impl Member {
 
     /// Whether it counts toward its group's quorum.
     pub fn is_working(&self, now: Micros) -> bool {
-        self.replica.is_caught_up()
+        self.replica.phase() == Phase::Active
             && !self.is_cut_off(now)
             && !self.disk.is_stuck(now)
             && self.replica.disagreement().is_none()

@@ -63,8 +63,7 @@ impl<M: Machine> Catchup<M> {
     pub fn on_offer(
         &mut self,
         cx: &mut Context,
-        order: &Order,
-        certified: Height,
+        (order, checkpoints, certified): (&Order, &Checkpoints, Height),
         from: usize,
         offer: Offer,
     ) -> Option<Height> {
@@ -81,9 +80,12 @@ impl<M: Machine> Catchup<M> {
             cx.refuse(from);
             return None;
         };
-        let sources = cx.others();
+        let (sources, is_trusted) = (cx.others(), checkpoints.offers.is_trusted(&cx.mates, &offer));
         *self = match std::mem::take(self) {
             Catchup::Offered(first, at) if first == from && now < at + OFFER_WAIT => {
+                Catchup::Offered(first, at)
+            }
+            Catchup::Offered(first, at) if now < at + 2 * (OFFER_WAIT + RETRY) && !is_trusted => {
                 Catchup::Offered(first, at)
             }
             Catchup::Offered(_, at) if now < at + 2 * (OFFER_WAIT + RETRY) && !ahead => {
@@ -97,7 +99,9 @@ impl<M: Machine> Catchup<M> {
                 Catchup::Offered(from, now)
             }
             Catchup::Fetching(earlier)
-                if offer.manifest.number() > earlier.number() && !earlier.has_sources() =>
+                if is_trusted
+                    && offer.manifest.number() > earlier.number()
+                    && !earlier.has_sources() =>
             {
                 Catchup::Fetching(Box::new(Transfer::new(
                     offer,
@@ -125,11 +129,19 @@ impl<M: Machine> Catchup<M> {
         }
     }
 
-    /// Asks for chunks, and decodes them once it has all, unless the member at `position` is past them.
-    pub fn advance(&mut self, cx: &mut Context, position: &Position, origin: &M::Origin) {
+    /// Asks for chunks, and decodes them once it has all, unless the member at `position` is past them,
+    /// or has since heard of a handover that spoils them.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        (position, checkpoints): (&Position, &Checkpoints),
+        origin: &M::Origin,
+    ) {
         let now = cx.now.monotonic;
         let Catchup::Fetching(transfer) = self else { return };
-        if !transfer.offer.manifest.position.is_beyond(position) {
+        if !transfer.offer.manifest.position.is_beyond(position)
+            || !checkpoints.offers.is_trusted(&cx.mates, &transfer.offer)
+        {
             *self = Catchup::Idle;
         } else if let Some(chunks) = transfer.chunks() {
             let (offer, committee) = (transfer.offer.clone(), transfer.committee.clone());
@@ -159,6 +171,7 @@ impl<M: Machine> Catchup<M> {
         Restored(fetched, chunks, machine): Restored<M>,
     ) {
         match machine {
+            _ if !checkpoints.offers.is_trusted(&cx.mates, &fetched.offer) => *self = Catchup::Idle,
             Ok(machine) => {
                 order.find_own_block_in(cx, &fetched.offer.manifest.position, &fetched.committee);
                 checkpoints.save_fetched(cx, &fetched.offer, chunks);

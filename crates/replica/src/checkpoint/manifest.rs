@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use harbourline_types::{Committee, Digest, Domain, GroupId, NetworkId, Seat, Signature, Verifier};
+use harbourline_types::{
+    Committee, Digest, Domain, GroupId, NetworkId, SEATS, Seat, Signature, Verifier,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::order::Position;
+use crate::mates::Mates;
+use crate::order::{Position, Seats};
 
 /// Names a whole state: the ordering's position and the hash of each chunk of the machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +44,13 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// Those of its signers who still hold their seats.
+    pub fn present_signers(&self, mates: &Mates) -> Seats {
+        let changed = mates.changed_since(self.manifest.position.epoch());
+        let signers = self.signatures.iter().map(|(seat, _)| seat.index());
+        signers.filter(|seat| *seat < SEATS && !changed.contains(*seat)).collect()
+    }
+
     /// The committee at the checkpoint, if this is a certified checkpoint of `group`.
     pub fn verify(&self, group: GroupId, verifier: &mut Verifier) -> Option<Arc<Committee>> {
         let committee = verifier.committee(group, &self.manifest.position.lineage)?;

@@ -3,6 +3,7 @@
 mod catchup;
 mod encoder;
 mod manifest;
+mod offers;
 mod transfer;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use harbourline_types::io::{DiskOp, SavedCheckpoint};
 use harbourline_types::{Height, Micros, SEATS, Seat, codec};
 
 use self::encoder::{Draft, Encoder};
+use self::offers::Offers;
 use crate::context::Context;
 use crate::message::Body;
 use crate::order::{Order, Position};
@@ -51,6 +53,9 @@ pub struct Checkpoints {
     own_vote: Option<CheckpointVote>,
     /// The others' latest votes, until they are checked.
     votes: [Option<CheckpointVote>; SEATS],
+    pub offers: Offers,
+    /// The epoch of the last checkpoint that began.
+    epoch: u32,
     /// Bytes of blocks ordered since the last checkpoint began.
     ordered_bytes: u64,
     /// The size of the last checkpoint.
@@ -66,7 +71,8 @@ fn total_size(chunks: &[Bytes]) -> u64 {
 impl Checkpoints {
     /// For a member that starts from the checkpoint of `offer`.
     pub fn starting_from(offer: Offer, chunks: &[Bytes]) -> Checkpoints {
-        Checkpoints { saved: Some(offer), state_bytes: total_size(chunks), ..Default::default() }
+        let (epoch, state_bytes) = (offer.manifest.position.epoch(), total_size(chunks));
+        Checkpoints { saved: Some(offer), epoch, state_bytes, ..Default::default() }
     }
 
     pub fn saved(&self) -> Option<&Offer> {
@@ -90,11 +96,12 @@ impl Checkpoints {
         self.ordered_bytes += bytes;
     }
 
+    /// One follows each handover, so that nobody need catch up on the word of retired keys (T7).
     pub fn is_wanted(&self, cx: &Context, position: &Position) -> bool {
         let due = cx.settings.checkpoint_after(self.state_bytes);
         let is_early = self.early.is_some_and(|(last, _)| last == position.checkpoint);
         matches!(self.progress, Progress::Idle | Progress::Voting(_))
-            && (is_early || self.ordered_bytes >= due)
+            && (is_early || self.ordered_bytes >= due || self.epoch < position.epoch())
     }
 
     /// About as much log as is quicker to fetch and execute than a checkpoint is.
@@ -122,7 +129,7 @@ impl Checkpoints {
         order: &Order,
         freeze: impl FnOnce() -> Box<dyn Iterator<Item = Bytes> + Send>,
     ) {
-        self.ordered_bytes = 0;
+        (self.ordered_bytes, self.epoch) = (0, order.position().epoch());
         if !matches!(self.progress, Progress::Encoding | Progress::Saving(_)) {
             let (position, committee) = (order.position().clone(), order.committee().clone());
             self.encode(cx, Encoder::new(freeze(), position, committee).into());
@@ -242,7 +249,7 @@ impl Checkpoints {
     /// A checkpoint from the others is on disk, and this member `has_jumped` to it or was past it.
     pub fn fetched(&mut self, cx: &mut Context, offer: Offer, has_jumped: bool) {
         if has_jumped {
-            self.ordered_bytes = 0;
+            (self.ordered_bytes, self.epoch) = (0, offer.manifest.position.epoch());
             cx.counters.checkpoints_fetched += 1;
             prune_log(cx, offer.manifest.position.clone());
         }

@@ -1,6 +1,6 @@
 //! Noticing that something has not arrived, and asking for it.
 
-use harbourline_types::{Height, Micros, SEATS};
+use harbourline_types::{Digest, Height, Micros, SEATS, codec};
 
 use crate::block::EpochRound;
 use crate::certify::Certifier;
@@ -38,6 +38,18 @@ fn progress(order: &Order, certifier: &Certifier) -> (EpochRound, Height) {
 impl Asker {
     pub fn new(cx: &Context) -> Asker {
         Asker { run: cx.now.wall.rotate_left(24) ^ cx.now.monotonic, ..Asker::default() }
+    }
+
+    /// A link now leads to another member. Answers to earlier fetches may be its last holder's, so
+    /// all are asked again, under a name which that one cannot guess.
+    pub fn begin_run(&mut self, cx: &mut Context) {
+        let name = Digest::of(&codec::encode(&(cx.key.seed(), self.run)));
+        self.run = u64::from_le_bytes(*name.0.first_chunk().expect("a hash is longer"));
+        cx.others().iter().for_each(|seat| cx.fetcher.start_over(seat));
+    }
+
+    pub fn is_run(&self, run: u64) -> bool {
+        run == self.run
     }
 
     /// A round has been decided, or a commit certified.
@@ -116,9 +128,12 @@ impl Asker {
             response;
         let bytes = entries.iter().map(|entry| entry.len()).sum();
         certifier.receive(from, endorsements);
+        if self.is_run(run) && purpose != Purpose::Certificates {
+            order.answered_with_blocks(from);
+        }
         let offer = &mut |height, signatures| certifier.offer(from, height, signatures);
         let has_new_block = order.receive_answer(cx, from, (entries, complete), offer);
-        if run != self.run {
+        if !self.is_run(run) {
             return;
         }
         if let Some(asked_at) = cx.fetcher.answered(from) {

@@ -119,8 +119,14 @@ impl Server {
                 && lacks.saturating_sub(cx.log.after(position).1)
                     > held.checkpoints.worth_in_log(cx)
         };
-        if let Some(offer) = held.checkpoints.saved().filter(|o| !in_reach || saves_much(o)) {
-            return cx.send(to, Body::Offer(Box::new(offer.clone())));
+        let is_safer = |offer: &Offer| {
+            cx.mates.could_be_forged(fetch.epoch)
+                && offer.manifest.position.epoch() > fetch.epoch
+                && offer.present_signers(&cx.mates).count() == offer.signatures.len()
+        };
+        let is_better = |offer: &&Offer| !in_reach || saves_much(offer) || is_safer(offer);
+        if let Some(offer) = held.checkpoints.saved().filter(is_better) {
+            return cx.send(to, Body::Offer { run: fetch.run, offer: Box::new(offer.clone()) });
         }
         let Some(((segment, from), _)) = first else {
             return self.respond(cx, held, to, &fetch, Vec::new(), true);

@@ -129,7 +129,7 @@ impl Liar {
                 *chunk = Some(Bytes::from_static(b"forged"));
                 return body;
             }
-            Body::Offer(offer) => {
+            Body::Offer { offer, .. } => {
                 offer.manifest.position.height += 1;
                 return body;
             }

@@ -11,6 +11,7 @@ use super::{BlockRef, EpochState, Order, Position, Round, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
 use crate::context::Context;
+use crate::mates::other_keys;
 
 /// How much of the DAG stays in memory once it is of no use to this member: this many rounds,
 /// and the bytes of this many full blocks.
@@ -176,7 +177,7 @@ impl Order {
         };
         self.committee = next.into();
         let seat = handover.replacement.seat.index();
-        self.members[seat].highest = None;
+        self.forget_holder(seat);
         self.position.begin_epoch(handover);
         self.last_epoch = Some(self.clear_dag(cx));
         // The newcomer has yet to catch up, so nobody waits for it.
@@ -191,6 +192,7 @@ impl Order {
     /// Jumps to a checkpoint from the others (K3).
     pub fn jump(&mut self, cx: &mut Context, position: Position, committee: Arc<Committee>) {
         let known_epochs = self.position.lineage.len();
+        other_keys(&self.committee, &committee).iter().for_each(|seat| self.forget_holder(seat));
         (self.position, self.committee) = (position, committee);
         let before = self.clear_dag(cx);
         if self.position.lineage.len() == known_epochs {

@@ -180,6 +180,7 @@ impl Order {
             cx.fetcher.want(from, cx.now.monotonic + self.gap_wait(cx));
         }
         at.0 == self.position.epoch()
+            && !self.awaits_checkpoint(cx)
             && !self.position.frontier.is_obsolete(&id)
             && !self.holds(&id)
             && self.epoch.waiting.has_room(from, block)

@@ -46,6 +46,18 @@ impl Order {
         self.signing.saw_sign_of(seat);
     }
 
+    /// The link for `seat` now leads to another key. Its highest block is the seat's, and stays.
+    pub fn forget_link(&mut self, seat: usize) {
+        let member = &mut self.members[seat];
+        *member = Remote { highest: member.highest.take(), ..Remote::default() };
+    }
+
+    /// The seat has changed hands, and its last holder knows nothing of the epochs to come (K2).
+    pub(super) fn forget_holder(&mut self, seat: usize) {
+        self.members[seat].highest = None;
+        self.signing.forget(seat);
+    }
+
     pub fn heard_from(&mut self, cx: &Context, seat: usize) {
         self.members[seat].last_heard = Some(cx.now.monotonic);
     }

@@ -124,6 +124,8 @@ struct EpochState {
     work_seen_at: Option<Micros>,
     /// Own blocks of this run whose inputs are not yet ordered.
     own_unordered: VecDeque<BlockRef>,
+    /// Members that have answered a fetch with blocks, and so have no safer checkpoint to offer (T7).
+    without_checkpoint: Seats,
 }
 
 impl EpochState {
@@ -272,6 +274,7 @@ impl Order {
             Source::Checkpoint => Phase::Transferring,
             _ if self.is_joining() || !self.clock.wall.is_judged() => Phase::Joining,
             _ if self.is_lagging() && !(cx.is_spare() && self.lag() <= SPARE_LAG) => Phase::Lagging,
+            _ if cx.mates.present().epoch() > self.position.epoch() + 1 => Phase::Lagging,
             _ if !self.is_seated(cx) => Phase::Unseated,
             _ => Phase::Active,
         }

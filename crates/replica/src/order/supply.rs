@@ -69,6 +69,15 @@ impl Order {
         }
     }
 
+    pub fn answered_with_blocks(&mut self, from: usize) {
+        self.epoch.without_checkpoint = self.epoch.without_checkpoint.with(from);
+    }
+
+    /// T7: blocks that retired keys could have made up are taken only for want of a checkpoint.
+    pub(super) fn awaits_checkpoint(&self, cx: &Context) -> bool {
+        cx.mates.could_be_forged(self.position.epoch()) && self.epoch.without_checkpoint.count() < 2
+    }
+
     /// Takes the entries of an answer that is `complete` or not, and passes its certificates on.
     /// Returns whether it held a new block of a third member, which a liar cannot make up.
     pub fn receive_answer(

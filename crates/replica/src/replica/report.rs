@@ -57,7 +57,18 @@ impl<M: Machine> Replica<M> {
     }
 
     pub fn phase(&self) -> Phase {
-        self.order.phase(&self.cx)
+        match self.order.phase(&self.cx) {
+            Phase::Replaying => Phase::Replaying,
+            _ if self.is_replaced() => Phase::Unseated,
+            phase => phase,
+        }
+    }
+
+    /// Whether it has heard of a handover that takes its seat, which its ledger has yet to reach. It
+    /// still signs, since a liar can show a handover that the group has not finished.
+    pub fn is_replaced(&self) -> bool {
+        let Replica { cx, order, .. } = self;
+        order.is_seated(cx) && cx.mates.present().key(cx.me) != Some(cx.key.public())
     }
 
     /// Whether this member only follows, and signs no blocks or headers (G7).

@@ -4,6 +4,7 @@ mod alone;
 mod amnesia;
 mod checker;
 mod disagreement;
+mod handovers;
 mod latency;
 mod random;
 mod scenarios;

@@ -49,12 +49,16 @@ pub struct Process {
     pub disk: MemoryDisk,
     pub lie: Option<Lie>,
     pub bug: toy::Bug,
-    /// Why it has halted, which only one with a bug may do.
+    /// Whether its past may be another group's, so that what it certifies is not checked.
+    pub is_on_a_fork: bool,
+    /// Why it has halted, which only one with a bug or on a fork may do.
     pub halted: Option<String>,
     /// Added to its wall clock, in milliseconds, and to the delay of all that it sends.
     pub skew: i64,
     pub slowness: Micros,
     pub paused_until: Micros,
+    /// The members that it links with.
+    linked: Option<Arc<Committee>>,
     run: u64,
     disk_free_at: Micros,
     background_free_at: Micros,
@@ -106,6 +110,8 @@ pub struct World {
     /// When each input was first submitted, and to which process last.
     pub submitted: Vec<(Micros, usize)>,
     pub messages: u64,
+    /// Whether a link needs each end to have the key that the other expects, as real ones do.
+    pub checks_keys: bool,
     /// Jobs that have gone to an executing thread.
     pub executions: u64,
     verifier: Verifier,
@@ -128,6 +134,7 @@ impl World {
             checker: Checker::default(),
             submitted: Vec::new(),
             messages: 0,
+            checks_keys: false,
             executions: 0,
             links: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -158,7 +165,9 @@ impl World {
             disk,
             lie,
             bug: None,
+            is_on_a_fork: false,
             halted: None,
+            linked: None,
             skew,
             slowness,
             paused_until,
@@ -189,6 +198,7 @@ impl World {
 
     pub fn start(&mut self, p: usize) {
         let (now, process) = (self.clock(p), &mut self.processes[p]);
+        process.linked = self.genesis.committee(GroupId(0)).map(Arc::new);
         let (genesis, peer, key) =
             (self.genesis.clone(), PeerId::new(GroupId(0), process.seat), process.key.clone());
         let setup =
@@ -362,6 +372,7 @@ impl World {
                     self.executions += 1;
                     self.in_background(p, Background::Job(job))
                 }
+                Event::Certified(_) if self.processes[p].is_on_a_fork => {}
                 Event::Certified(certified) => {
                     self.checker.certified(&mut self.verifier, &certified);
                     let own = |number: &u64| self.submitted[*number as usize].1 == p;
@@ -369,13 +380,40 @@ impl World {
                         self.checker.answered.entry(number).or_insert(self.now);
                     }
                 }
-                Event::Halt(reason) if self.processes[p].bug.is_some() => {
+                Event::Halt(reason)
+                    if self.processes[p].bug.is_some() || self.processes[p].is_on_a_fork =>
+                {
                     self.processes[p].halted = Some(reason)
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
+                Event::Link(committee) => self.link(p, committee),
                 Event::Reseat { .. } | Event::AskTime => {}
             }
         }
+    }
+
+    fn link(&mut self, p: usize, committee: Arc<Committee>) {
+        let before = Vec::from_iter(self.live().into_iter().map(|q| (q, self.is_linked(p, q))));
+        self.processes[p].linked = Some(committee);
+        for (other, was_linked) in before {
+            if was_linked != self.is_linked(p, other) {
+                self.reconnect(p, other);
+            }
+        }
+    }
+
+    fn is_linked(&self, a: usize, b: usize) -> bool {
+        let expects = |a: &Process, b: &Process| {
+            a.linked.as_ref().is_some_and(|it| it.key(b.seat) == Some(b.key.public()))
+        };
+        let (a, b) = (&self.processes[a], &self.processes[b]);
+        !self.checks_keys || (expects(a, b) && expects(b, a))
+    }
+
+    /// Tells a process of the handovers that another has reached, as a greeting would.
+    pub fn tell(&mut self, p: usize, by: usize) {
+        let committee = self.replica(by).committee().clone();
+        self.processes[p].replica.as_mut().unwrap().hear_of(committee);
     }
 
     fn write(&mut self, p: usize, op: DiskOp) {
@@ -397,10 +435,13 @@ impl World {
 
     fn send(&mut self, from: usize, seat: Seat, message: &Message) {
         self.messages += 1;
-        self.checker.sent(self.genesis.id(), self.processes[from].seat, message);
+        if !self.processes[from].is_on_a_fork {
+            self.checker.sent(self.genesis.id(), self.processes[from].seat, message);
+        }
         for to in self.live() {
+            let is_linked = self.is_linked(from, to);
             let link = self.links.entry((from, to)).or_default();
-            if self.processes[to].seat == seat && !link.cut {
+            if self.processes[to].seat == seat && is_linked && !link.cut {
                 let delay =
                     self.conditions.delay + self.rng.random_range(0..=self.conditions.jitter);
                 link.free_at = link.free_at.max(self.now + delay + self.processes[from].slowness);

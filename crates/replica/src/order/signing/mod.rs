@@ -158,6 +158,16 @@ impl Signing {
         joining.responses[seat] = Some(response);
     }
 
+    /// The seat has changed hands. What its last holder said counts no more, nor does any floor or
+    /// wait that rests on that.
+    pub fn forget(&mut self, seat: usize) {
+        let Some(joining) = &mut self.joining else { return };
+        if joining.responses[seat].take().is_some() {
+            joining.answered = joining.answered.without(seat);
+            (joining.two_answered_at, joining.floor, joining.all_responded_at) = (None, None, None);
+        }
+    }
+
     /// Another member has heard of `block`. If it is a twin of an own block on this disk, then
     /// a run from another disk has signed, and may have gone on signing.
     pub fn shared(&mut self, host: &mut impl Host, reached: Reached, epoch: u32, block: &Vertex) {
