@@ -33,7 +33,7 @@ plant 'F7: legs settle on the first outcome' commit/src/round.rs \
         return Some(pledges.terms(world.genesis(), &self.parties).map(|t| (t, vec![])));
     }'
 plant 'F7: relayed pledges are not verified' commit/src/pledges.rs \
-    '|| !world.certified(witness)' ''
+    'worth != Worth::Genuine' 'worth == Worth::Unknown'
 plant "F8: the home's word counts for a partner's pledge" commit/src/pledges/star.rs \
     '&& !self.are_neighbours(world.genesis(), relayed.group, me)' ''
 plant 'N1: a home gives up whatever its members have signed' commit/src/fill.rs \
@@ -46,13 +46,19 @@ plant 'P2: a proposer ignores what was accepted' commit/src/proposer.rs \
     'best.map_or(stance, |(_, value)| value)' 'stance'
 plant 'P2: an acceptor ignores its promise' commit/src/acceptor.rs \
     'promised > Some(ballot)' 'false'
-plant 'P2: a reported proposal is not verified' commit/src/proposer.rs \
-    '&& world.certified(witness)' ''
-plant "P2: a proposal does not give its author's pledge" commit/src/proposer.rs \
-    'pledges.learn(world, &[witness]);' ''
+plant 'P2: a reported proposal is not verified' commit/src/reports.rs \
+    'is_of_case.then(|| world.judge(witness))?' 'is_of_case.then_some(Worth::Genuine)?'
+plant "P2: a proposal does not give its author's pledge" commit/src/reports.rs \
+    'is_unsure |= pledges.learn(world, &[witness]);' ''
 plant 'P5: the panel forgets before all are told' commit/src/round.rs \
     'let mut decision =' 'for to in &panel {
         crate::proposer::send(world, *to, &proposer.case, PanelStep::Forget);
     }
     let mut decision ='
+plant 'P7: retired signers can pledge' commit/src/pledges.rs \
+    'worth != Worth::Genuine' 'worth == Worth::Forged'
+plant 'P7: a proposal that cannot be checked counts as none' commit/src/reports.rs \
+    'is_unsure.then_some(Shown::Unproven(proposal))' 'None'
+plant 'P7: one panel group vouches for a proposal' commit/src/reports.rs \
+    'nth(panel.may_be_over_faulted())' 'next()'
 exit $missed

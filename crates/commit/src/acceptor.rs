@@ -1,11 +1,13 @@
 //! A panel group's side of an appeal: the Paxos acceptor (P2, P4, P5).
 
 use crate::{
-    limits::{PANEL_BYTES, PANEL_SHARE_BYTES, weight},
+    limits::{MESSAGE_BYTES, PANEL_BYTES, PANEL_SHARE_BYTES, weight},
     proposer::send,
     world::{Origin, World},
 };
-use harbourline_types::{Ballot, Case, GroupId, Millis, PanelStep, Report, limits::MAX_LEGS};
+use harbourline_types::{
+    Ballot, Case, GroupId, Millis, PanelStep, Report, Rule, codec, limits::MAX_LEGS,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -50,6 +52,22 @@ fn share(proposer: GroupId, case: &Case) -> Share {
     (proposer, partner.copied().filter(|_| case.parties.len() == 2))
 }
 
+/// What `report` counts against its proposer's storage, which is the same at any epoch (P7).
+fn charge(world: &impl World, report: &Report, commits: bool) -> usize {
+    let bytes = weight(report);
+    match report {
+        _ if !world.has(Rule::PinnedWitnesses) => bytes,
+        // No promise could show it, so there is never room for it.
+        _ if bytes > MESSAGE_BYTES => PANEL_BYTES,
+        Report::Own(..) => bytes,
+        Report::Signed(witness) => {
+            let bytes = bytes - codec::encode(&witness.header.lineage).len();
+            // Many proposals to abort share one record (P6).
+            if commits { bytes } else { bytes / 4 }
+        }
+    }
+}
+
 impl Acceptor {
     /// Takes a Prepare, Propose or Forget. A group can speak only in cases that name it.
     pub fn hear(
@@ -68,14 +86,19 @@ impl Acceptor {
             return;
         }
         let answer = match step {
-            PanelStep::Prepare(ballot) if ballot.by == from => self
-                .promise(world, &case, ballot, 0)
-                .map(|docket| PanelStep::Promise(ballot, docket.accepted.clone())),
+            PanelStep::Prepare(ballot) if ballot.by == from => {
+                self.promise(world, &case, ballot, 0).map(|docket| match &docket.accepted {
+                    // A report can be far larger than its Prepare, so the proposer must ask again.
+                    Some(_) if world.is_crowded(from) => PanelStep::Outbid(ballot, ballot.number),
+                    report => PanelStep::Promise(ballot, report.clone()),
+                })
+            }
             PanelStep::Propose(ballot, commitment) if ballot.by == from => {
                 let terms = commitment.as_ref().map(|commitment| commitment.terms);
                 let report =
                     origin.witness().map_or(Report::Own(ballot, commitment), Report::Signed);
-                self.promise(world, &case, ballot, weight(&report)).map(|docket| {
+                let charge = charge(world, &report, terms.is_some());
+                self.promise(world, &case, ballot, charge).map(|docket| {
                     docket.accepted = Some(report);
                     PanelStep::Accepted(ballot, terms)
                 })

@@ -5,6 +5,7 @@
 mod acceptor;
 mod bundles;
 mod early;
+mod enclosures;
 mod engine;
 mod event;
 mod fill;
@@ -18,6 +19,7 @@ mod places;
 mod pledges;
 mod proposer;
 mod protocol;
+mod reports;
 mod round;
 pub mod samples;
 mod shape;

@@ -12,9 +12,14 @@ pub const UNREACHABLE_MS: Millis = 2_000;
 pub const PROBE_MESSAGES: usize = 8;
 /// The most messages said again in one commit, to one destination.
 pub const REPAIR_MESSAGES: usize = 8_192;
-/// Bytes in a message. A larger one is acknowledged and ignored. It also caps one repair.
+/// Bytes in a proposal. A larger one is refused. It also caps one repair.
 pub const MESSAGE_BYTES: usize = 2 << 20;
-/// Unacknowledged bytes to a group at which its own messages are no longer applied.
+/// Bytes of the witnesses in one message (P7). The pledges of the widest fill take under 1 MiB.
+pub const ENCLOSED_BYTES: usize = 3 << 19;
+/// Unacknowledged bytes to a group at which new fills with it are refused, and it is shown no
+/// proposals (F6).
+pub const CROWDED_BYTES: usize = 16 << 20;
+/// Unacknowledged bytes of short answers to a group at which its own messages are no longer applied.
 pub const BACKLOG_BYTES: usize = 32 << 20;
 /// Bytes held from a group that arrived out of order. More are dropped, and come again.
 pub const REORDER_BYTES: usize = 8 << 20;
@@ -26,7 +31,8 @@ pub const EARLY_BYTES: usize = 512 << 10;
 /// Bytes that a panel group stores for one proposer (P4). Past it, its new ballots are refused.
 pub const PANEL_BYTES: usize = 128 << 20;
 /// The share of that for its cases with one partner, or for all its cases of three or more groups.
-/// So a partner that never lets its cases close cannot block appeals about other pairs.
+/// So a partner that never lets its cases close cannot block appeals about other pairs. It holds
+/// a full window of small fills in each direction.
 pub const PANEL_SHARE_BYTES: usize = 40 << 20;
 /// Fills whose timers fire in one commit. The rest wait for the next.
 pub const TIMERS_PER_COMMIT: usize = 1_024;

@@ -1,9 +1,16 @@
 //! The streams to and from all other groups (R2), and the protocol's view of them in a commit.
 
-use crate::{Event, bundles::Bundles, inbox::Inbox, outbox::Outbox, world::World};
+use crate::{
+    Event,
+    bundles::Bundles,
+    enclosures::{self, Worth},
+    inbox::Inbox,
+    outbox::Outbox,
+    world::World,
+};
 use harbourline_types::{
     Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
-    Record, RecordRef, SignedRequest, Ticks, Verifier,
+    Record, RecordRef, Roster, Rule, SignedRequest, Ticks, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -36,7 +43,11 @@ impl Link {
                 self.send(to, message, out);
             }
         }
-        for (sequence, message) in self.outbox.overdue(now) {
+        for (sequence, mut message) in self.outbox.overdue(now) {
+            // Earlier rules may have left one that is too large to be ordered.
+            if out.rules().has(Rule::PinnedWitnesses) {
+                enclosures::fit(&mut message);
+            }
             self.say(to, sequence, message, out);
         }
         while self.outbox.flows(now)
@@ -80,8 +91,23 @@ impl Links {
         self.with(to).tops.remove(&market);
     }
 
+    pub fn flush_top(&mut self, to: GroupId, market: MarketId, out: &mut Output) {
+        let is_due = |link: &Link| link.tops.contains_key(&market) && link.outbox.flows(out.time());
+        if self.each.get(&to).is_some_and(is_due)
+            && let Some(price) = self.with(to).tops.remove(&market)
+        {
+            self.send(to, Message::Top { market, price }, out);
+        }
+    }
+
     pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {
         self.with(to).send(to, message, out);
+    }
+
+    /// Sends `message`, and gives its sequence number.
+    pub fn send_numbered(&mut self, to: GroupId, message: Message, out: &mut Output) -> u64 {
+        self.send(to, message, out);
+        self.with(to).outbox.last()
     }
 
     pub fn flush(&mut self, out: &mut Output) {
@@ -103,6 +129,7 @@ impl Links {
 pub(crate) struct Live<'a> {
     pub me: GroupId,
     pub verifier: &'a mut Verifier,
+    pub pins: &'a Roster,
     pub links: &'a mut Links,
     pub events: &'a mut VecDeque<Event>,
     pub out: &'a mut Output,
@@ -117,6 +144,10 @@ impl World for Live<'_> {
 
     fn now(&self) -> Millis {
         self.out.time()
+    }
+
+    fn has(&self, rule: Rule) -> bool {
+        self.out.rules().has(rule)
     }
 
     fn genesis(&self) -> &Genesis {
@@ -135,7 +166,10 @@ impl World for Live<'_> {
         }
     }
 
-    fn send(&mut self, to: GroupId, message: Message) -> RecordRef {
+    fn send(&mut self, to: GroupId, mut message: Message) -> RecordRef {
+        if self.has(Rule::PinnedWitnesses) {
+            enclosures::fit(&mut message);
+        }
         if to != self.me {
             return self.links.with(to).send(to, message, self.out);
         }
@@ -149,12 +183,23 @@ impl World for Live<'_> {
         self.links.reach(to, self.now())
     }
 
+    fn is_crowded(&self, to: GroupId) -> bool {
+        let link = self.links.each.get(&to);
+        self.has(Rule::DrainingStreams) && link.is_some_and(|link| link.outbox.is_crowded())
+    }
+
     fn emit(&mut self, event: Event) {
         self.events.push_back(event);
     }
 
-    fn certified(&mut self, extract: &Extract) -> bool {
-        self.verifier.all_valid([extract])
+    fn judge(&mut self, witness: &Extract) -> Worth {
+        if self.has(Rule::PinnedWitnesses) {
+            enclosures::judge(self.verifier, self.pins, witness)
+        } else if self.verifier.all_valid([witness]) {
+            Worth::Genuine
+        } else {
+            Worth::Forged
+        }
     }
 
     fn signed(&mut self, request: &SignedRequest) -> bool {

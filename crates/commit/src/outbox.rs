@@ -1,10 +1,10 @@
 //! The sending end of the stream to one group (R2).
 
 use crate::limits::{
-    BACKLOG_BYTES, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES, RESEND_MS, UNREACHABLE_MS,
-    weight,
+    BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES, RESEND_MS,
+    UNREACHABLE_MS, weight,
 };
-use harbourline_types::{Message, Millis};
+use harbourline_types::{Message, Millis, PanelStep, Rule, Rules, Step};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -13,6 +13,19 @@ struct Unacked {
     message: Message,
     sent_at: Millis,
     weight: usize,
+}
+
+impl Unacked {
+    /// Its weight, if it is an answer that the destination can ask for without end.
+    fn as_answer(&self) -> usize {
+        use PanelStep::{Accepted, Outbid, Promise};
+        let is_answer = matches!(
+            (&self.message, self.message.panel_step()),
+            (Message::Fill(_, Step::Refused(_)) | Message::FreshTop { .. }, _)
+                | (_, Some(Promise(_, None) | Accepted(..) | Outbid(..)))
+        );
+        if is_answer { self.weight } else { 0 }
+    }
 }
 
 /// A batch that was said again.
@@ -30,6 +43,9 @@ pub(crate) struct Outbox {
     bytes: usize,
     resend_at: Option<Millis>,
     repair: Option<Repair>,
+    /// The part of `bytes` that is short answers, once that has been needed.
+    #[serde(skip)]
+    answers: Option<usize>,
 }
 
 impl Outbox {
@@ -41,8 +57,15 @@ impl Outbox {
     pub fn push(&mut self, message: Message, now: Millis) -> u64 {
         let weight = weight(&message);
         self.bytes += weight;
-        self.unacked.push_back(Unacked { message, sent_at: now, weight });
+        let unacked = Unacked { message, sent_at: now, weight };
+        self.answers = self.answers.map(|bytes| bytes + unacked.as_answer());
+        self.unacked.push_back(unacked);
         self.resend_at.get_or_insert(now + RESEND_MS);
+        self.last()
+    }
+
+    /// The sequence number of the last message.
+    pub fn last(&self) -> u64 {
         self.acked + self.unacked.len() as u64
     }
 
@@ -52,9 +75,10 @@ impl Outbox {
         if count == 0 {
             return;
         }
-        for Unacked { message, weight, .. } in self.unacked.drain(..count as usize) {
-            self.bytes -= weight;
-            delivered(message);
+        for unacked in self.unacked.drain(..count as usize) {
+            self.bytes -= unacked.weight;
+            self.answers = self.answers.map(|bytes| bytes - unacked.as_answer());
+            delivered(unacked.message);
         }
         self.acked += count;
         let Some(oldest) = self.unacked.front() else {
@@ -80,8 +104,17 @@ impl Outbox {
         self.unacked.front().is_none_or(|oldest| now < oldest.sent_at + UNREACHABLE_MS)
     }
 
-    pub fn is_full(&self) -> bool {
+    pub fn is_crowded(&self) -> bool {
+        self.bytes >= CROWDED_BYTES
+    }
+
+    /// Whether the destination may ask for no more until it takes our answers. All else that we
+    /// send is bounded by our open fills. Were that counted, two groups could wait for each other.
+    pub fn is_full(&mut self, rules: Rules) -> bool {
+        let count = || self.unacked.iter().map(Unacked::as_answer).sum();
         self.bytes >= BACKLOG_BYTES
+            && (!rules.has(Rule::DrainingStreams)
+                || *self.answers.get_or_insert_with(count) >= BACKLOG_BYTES)
     }
 
     pub fn next_timer(&self) -> Option<Millis> {

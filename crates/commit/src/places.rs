@@ -16,6 +16,10 @@ impl Places {
         self.0[place / 8] |= 1 << (place % 8);
     }
 
+    pub fn remove(&mut self, place: usize) {
+        self.0.get_mut(place / 8).into_iter().for_each(|bits| *bits &= !(1 << (place % 8)));
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|bits| bits.count_ones() as usize).sum()
     }

@@ -4,11 +4,11 @@ use crate::{
     acceptor::highest_number,
     places::{Places, Refusals},
     pledges::Pledges,
-    world::{Origin, World, sole_message},
+    reports::{self, Hearsay, Proposal, Shown},
+    world::{Origin, World},
 };
 use harbourline_types::{
-    Appeal, Ballot, Bench, Case, Digest, Extract, GroupId, Message, Millis, Panel, PanelStep,
-    RecordRef, Report,
+    Appeal, Ballot, Bench, Case, Digest, Extract, GroupId, Millis, Panel, PanelStep, RecordRef,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -19,9 +19,11 @@ pub(crate) type Value = Option<Digest>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Phase {
     /// With the highest accepted proposal shown so far.
-    Preparing(Option<(Ballot, Value)>),
+    Preparing(Option<Proposal>),
     /// With the acceptances so far.
     Proposing(Value, Vec<RecordRef>),
+    /// Preparing, while some promises show proposals that cannot be checked (P7).
+    Doubting(Option<Proposal>, Hearsay),
 }
 
 /// What a panel group's answer has led to.
@@ -128,11 +130,12 @@ impl Proposer {
                 self.outbid.note(place, number);
                 return Some(Progress::Outbid);
             }
-            (PanelStep::Promise(ballot, report), Phase::Preparing(best))
+            (PanelStep::Promise(ballot, report), Phase::Preparing(_) | Phase::Doubting(..))
                 if ballot == self.ballot =>
             {
-                let check = |report| believe(world, pledges, &self.case, origin.sender(), report);
-                *best = (*best).max(report.and_then(check));
+                let read = |it| reports::read(world, pledges, &self.case, origin.sender(), it);
+                let shown = report.and_then(read);
+                self.note_promise(place, shown);
             }
             (PanelStep::Accepted(ballot, terms), Phase::Proposing(value, proof))
                 if (ballot, terms) == (self.ballot, *value) =>
@@ -140,16 +143,17 @@ impl Proposer {
                 proof.insert(proof.partition_point(|other| *other < origin.at), origin.at);
                 self.acceptances.extend(terms.and_then(|_| origin.witness()));
                 self.acceptances.sort_by_key(|acceptance| acceptance.header.header.group);
+                self.agreed.add(place);
             }
             _ => return None,
         }
-        self.agreed.add(place);
-        if self.agreed.count() < self.panel.quorum() {
+        let harmless = self.weigh_hearsay(world, pledges, stance);
+        if self.agreed.count() + harmless < self.panel.quorum() {
             return None;
         }
         match &self.phase {
             Phase::Proposing(value, proof) => Some(Progress::Decided(*value, proof.clone())),
-            Phase::Preparing(best) => {
+            Phase::Preparing(best) | Phase::Doubting(best, _) => {
                 let value = best.map_or(stance, |(_, value)| value);
                 self.proposed_commit |= value.is_some();
                 self.enter(Phase::Proposing(value, Vec::new()));
@@ -159,47 +163,39 @@ impl Proposer {
         }
     }
 
+    /// A promise with an unproven proposal is asked for again, since more may be known by then.
+    fn note_promise(&mut self, place: usize, shown: Option<Shown>) {
+        let (proven, unproven) = match shown {
+            Some(Shown::Proven(proposal)) => (Some(proposal), None),
+            Some(Shown::Unproven(proposal)) => (None, Some(proposal)),
+            None => (None, None),
+        };
+        if let (Phase::Preparing(best), Some(_)) = (&self.phase, unproven) {
+            self.phase = Phase::Doubting(*best, Hearsay::default());
+        }
+        if let Phase::Preparing(best) | Phase::Doubting(best, _) = &mut self.phase {
+            *best = (*best).max(proven);
+        }
+        if let Phase::Doubting(_, hearsay) = &mut self.phase {
+            hearsay.note(place, unproven);
+        }
+        if unproven.is_some() { self.asked.remove(place) } else { self.agreed.add(place) }
+    }
+
+    /// Believes what enough groups show, and gives how many unproven promises then count (P7).
+    fn weigh_hearsay(&mut self, world: &impl World, pledges: &Pledges, stance: Value) -> usize {
+        let Phase::Doubting(best, hearsay) = &mut self.phase else { return 0 };
+        for value in [None, reports::terms_of(world, pledges, &self.case)] {
+            *best = (*best).max(hearsay.vouched(&self.panel, value));
+        }
+        hearsay.harmless(*best, stance)
+    }
+
     /// The panel groups that may be keeping this case for us.
     pub fn called(&self) -> Vec<GroupId> {
         let places = self.panel.groups.iter().enumerate();
         places.filter(|(place, _)| self.called.has(*place)).map(|(_, g)| *g).collect()
     }
-}
-
-/// The proposal in `report`, if a participant signed it and its terms follow from the pledges.
-fn believe(
-    world: &mut impl World,
-    pledges: &mut Pledges,
-    case: &Case,
-    reporter: GroupId,
-    report: Report,
-) -> Option<(Ballot, Value)> {
-    let (author, ballot, commitment) = match &report {
-        Report::Own(ballot, commitment) => (reporter, *ballot, commitment.clone()),
-        Report::Signed(witness) => {
-            let (at, message) = sole_message(witness)?;
-            let (step, is_of_case) = match message {
-                Message::Panel(appeal) => (appeal.step, appeal.case == *case),
-                Message::Appeals(all) if all.is_well_formed() => {
-                    (all.step, all.cases.contains(case))
-                }
-                _ => return None,
-            };
-            let PanelStep::Propose(ballot, commitment) = step else { return None };
-            (is_of_case && world.certified(witness)).then_some(())?;
-            (at.group, ballot, commitment)
-        }
-    };
-    if ballot.by != author || !case.parties.contains(&author) {
-        return None;
-    }
-    let Some(commitment) = commitment else { return Some((ballot, None)) };
-    pledges.learn(world, &commitment.pledges);
-    if let Report::Signed(witness) = report {
-        pledges.learn(world, &[witness]);
-    }
-    let terms = pledges.terms(world.genesis(), &case.parties)?.digest(world.genesis().id());
-    (terms == commitment.terms).then_some((ballot, Some(terms)))
 }
 
 /// Sends one step of an appeal.

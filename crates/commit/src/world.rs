@@ -1,15 +1,17 @@
 //! All that the protocol sees of its surroundings. The engine and the model check both supply it.
 
-use crate::Event;
+use crate::{Event, enclosures::Worth};
 use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
+    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, Rule,
+    SignedRequest,
 };
 use std::cell::OnceCell;
 
 pub(crate) trait World {
     fn me(&self) -> GroupId;
     fn now(&self) -> Millis;
+    fn has(&self, rule: Rule) -> bool;
     fn genesis(&self) -> &Genesis;
     fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel;
     /// Puts `message` on the stream to a group, which may be this one.
@@ -20,9 +22,11 @@ pub(crate) trait World {
     }
     /// Whether the stream to a group has no old unacknowledged message (F6).
     fn reaches(&self, to: GroupId) -> bool;
+    /// Whether the stream to a group has too many unacknowledged bytes to take on more (F6).
+    fn is_crowded(&self, to: GroupId) -> bool;
     fn emit(&mut self, event: Event);
     /// Checks an extract that came inside a message.
-    fn certified(&mut self, extract: &Extract) -> bool;
+    fn judge(&mut self, witness: &Extract) -> Worth;
     fn signed(&mut self, request: &SignedRequest) -> bool;
 }
 

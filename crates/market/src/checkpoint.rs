@@ -49,6 +49,7 @@ pub enum Section {
     InheritedIds(Millis),
     IdsKnownFrom,
     Hasty,
+    Tidings,
 }
 
 /// The chunks of a section that holds one value.
@@ -154,6 +155,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
     };
     Box::new(
         whole(Section::Head, Some(head))
+            .chain(whole(Section::Tidings, ledger.members.tidings.clone()))
             .chain(account_tables)
             .chain(offer_tables)
             .chain(action_tables)
@@ -179,11 +181,13 @@ impl Parts {
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
         let (mut parts, mut head) = (Parts::new(origin), Vec::new());
-        let mut haste = Haste::default();
+        let (mut haste, mut tidings) = (Haste::default(), None);
         for chunk in chunks {
             let (section, bytes) = postcard::take_from_bytes(chunk)?;
-            if let Section::Head = section {
-                head.extend_from_slice(bytes);
+            match section {
+                Section::Head => head.extend_from_slice(bytes),
+                Section::Tidings => tidings = Some(codec::decode(bytes)?),
+                _ => {}
             }
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
@@ -192,6 +196,7 @@ impl Parts {
         }
         parts.head = codec::decode(&head)?;
         parts.head.purges.haste.restore(haste);
+        parts.head.members.tidings = tidings;
         let is_sound = parts.offers.can_be_indexed(&origin.genesis, &parts.head.offers);
         is_sound.then_some(parts).ok_or(postcard::Error::DeserializeBadEncoding.into())
     }

@@ -23,7 +23,10 @@ impl Exchange {
             Input::Request { request, .. } => self.admit(request, ahead, out),
             Input::Stream(extract) if !self.members.believes(&self.cx.genesis, &extract.header) => {
             }
-            Input::Stream(extract) => self.cx.engine.receive(extract, out),
+            Input::Stream(extract) => {
+                self.members.follow(&self.cx, &extract.header);
+                self.cx.engine.receive(extract, out);
+            }
             Input::Read(read) => self.hold_read(seat, read, out),
             Input::Match(hint) => self.desk().take_hint(hint, out),
             Input::Approval(approval) => {
@@ -91,6 +94,7 @@ impl Exchange {
     fn begin(&mut self, out: &mut Output) {
         self.cx.now = out.time();
         self.adopt_rules(out);
+        self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
         self.claims.begin_commit();
         self.purges.closes_left = CLOSES_PER_COMMIT;

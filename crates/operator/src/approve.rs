@@ -2,7 +2,7 @@
 
 use crate::descriptor::Descriptor;
 use crate::network::Network;
-use crate::{check, files, remote, witnesses};
+use crate::{check, files, remote};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_console::eprintln;
 use harbourline_link::keyfile;
@@ -53,12 +53,16 @@ pub fn approve(Args { descriptor, target }: Args) -> Result<String> {
     let is_seated = |own: &OwnPeer| *own.network.member(seat) == member;
     if !is_seated(&own) {
         own.check_candidate(seat, &member)?;
-        witnesses::await_them(&own.network, group, TIMEOUT)?;
         let absence = own.probe(seat, &member).err();
         own.consent(seat.seat(), Some(&member), absence.is_none())?;
         let approvals = |own: &OwnPeer| own.candidate(seat.seat()).map(|c| c.approved_by.len());
         own.wait_until(|own| is_seated(own) || approvals(own) < Some(QUORUM))?;
         match approvals(&own).filter(|_| !is_seated(&own)) {
+            Some(QUORUM..) if own.is_unheard => bail!(
+                "the group has not handed {name} over, since under half of the other groups know \
+                 your group's last handover. Another one now could let retired keys deceive a \
+                 newcomer. The approvals stand, and take effect once it is in touch with them"
+            ),
             Some(QUORUM..) => bail!(no_quorum(&name, &member, absence)),
             Some(count) => {
                 return Ok(format!(
@@ -101,6 +105,9 @@ pub fn list(Own { config }: Own) -> Result<String> {
         let by: Vec<_> = approved_by.iter().map(|by| own.name(*by)).collect();
         let state = match (is_chosen, QUORUM.saturating_sub(by.len())) {
             (true, _) => "being handed over".to_owned(),
+            (_, 0) if own.is_unheard => {
+                "waits until half of the other groups know the last handover".to_owned()
+            }
             (_, 0) => format!("waits until {QUORUM} of the next members are running"),
             (_, more) => format!("needs {more} more"),
         };
@@ -118,6 +125,7 @@ struct OwnPeer {
     key: SecretKey,
     address: String,
     candidates: Candidates,
+    is_unheard: bool,
 }
 
 impl OwnPeer {
@@ -130,7 +138,7 @@ impl OwnPeer {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
         let (address, candidates) = (address.to_string(), Candidates::default());
-        let mut own = OwnPeer { network, id, key, address, candidates };
+        let mut own = OwnPeer { network, id, key, address, candidates, is_unheard: false };
         let is_ready = own.ask(Vec::new())?;
         ensure!(is_ready || !own.is_seated(), "your peer is catching up; try again later");
         Ok(own)
@@ -146,6 +154,7 @@ impl OwnPeer {
         // The peer's ledger may be a step ahead of the handovers that it shows, or behind.
         if report.status.epoch == self.network.roster.epoch(self.id.group()) {
             self.candidates = report.status.candidates;
+            self.is_unheard = report.status.handover_is_unheard;
         }
         Ok(report.status.ready)
     }

@@ -11,7 +11,6 @@ mod network;
 mod remote;
 mod spec;
 mod status;
-mod witnesses;
 
 use anyhow::Result;
 use clap::Subcommand;

@@ -4,10 +4,10 @@ mod passing;
 
 pub use passing::{Passing, Spans, Thinned};
 
-use crate::{Digest, Record, RecordRef, SignedHeader, codec, merkle};
+use crate::{Digest, Handover, Record, RecordRef, SignedHeader, codec, merkle};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 /// A whole commit, as history keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +105,30 @@ impl Extract {
             records: indices.iter().map(record).collect::<Option<_>>()?,
             proof: tree.prove(indices)?,
         })
+    }
+
+    /// Drops all its handovers but the last. It then verifies only for one who knows the others (P7).
+    pub fn abridge(&mut self) {
+        if !self.is_abridged() {
+            let lineage = self.header.lineage.last().cloned().into_iter().collect();
+            self.header = Arc::new(SignedHeader { lineage, ..*self.header });
+        }
+    }
+
+    pub fn is_abridged(&self) -> bool {
+        self.header.lineage.len() <= 1
+    }
+
+    /// With the handovers that it lacks taken from `known`; `None` if those do not reach so far.
+    pub fn unabridged(&self, known: &[Handover]) -> Option<Cow<'_, Extract>> {
+        let SignedHeader { header, lineage, .. } = &*self.header;
+        let lacking = (header.epoch as usize).saturating_sub(lineage.len());
+        if lacking == 0 {
+            return Some(Cow::Borrowed(self));
+        }
+        let lineage = [known.get(..lacking)?, lineage].concat();
+        let header = Arc::new(SignedHeader { lineage, ..*self.header });
+        Some(Cow::Owned(Extract { header, ..self.clone() }))
     }
 
     /// The index and hash of each record.

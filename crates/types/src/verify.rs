@@ -105,6 +105,16 @@ impl Verifier {
         items.into_iter().map(|item| self.verify(item)).collect()
     }
 
+    /// The longest lineage of `group` that it has checked.
+    pub fn lineage(&self, group: GroupId) -> &[Handover] {
+        self.latest.get(&group).map_or(&[], |committee| committee.lineage())
+    }
+
+    /// Another verifier, which knows the same lineages.
+    pub fn sibling(&self) -> Verifier {
+        Verifier { latest: self.latest.clone(), ..Verifier::new(self.genesis.clone()) }
+    }
+
     /// The committee that `lineage` leads to, if every handover in it was approved.
     pub fn committee(&mut self, group: GroupId, lineage: &[Handover]) -> Option<Arc<Committee>> {
         let known = self.latest.get(&group);

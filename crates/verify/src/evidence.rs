@@ -5,6 +5,7 @@ use harbourline_types::{
     RecordRef, Step, Verified, Verifier, participants,
 };
 use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -217,6 +218,11 @@ impl Evidence {
 
     /// Adds the extracts that verify, ahead of any other version of their records.
     fn prefer(&mut self, extracts: Vec<Extract>, verifier: &mut Verifier) {
+        // They carry only their last handover (P7). One that cannot be made whole is fetched.
+        let whole = |it: &Extract| {
+            it.unabridged(verifier.lineage(it.header.header.group)).map(Cow::into_owned)
+        };
+        let extracts = extracts.iter().filter_map(whole).collect();
         for extract in verifier.verify_each(extracts).into_iter().flatten() {
             self.0.retain(|held| *held.extract() != *extract);
             self.0.insert(0, Proven::new(extract, verifier.genesis().id()));

@@ -287,20 +287,28 @@ fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
     network.stop("BTC-1", "KILL");
     network.trade("after");
     network.ok("verify before --offline");
-    a_second_handover_waits_for_the_other_group(&mut network);
+    a_second_unheard_handover_waits_for_the_other_group(&mut network);
 }
 
-/// Handovers that no other group has heard of would leave the retired keys a quorum in a newcomer's eyes.
-fn a_second_handover_waits_for_the_other_group(network: &mut Network) {
+/// Two handovers that no other group has heard of would leave the retired keys and one liar a
+/// quorum in a newcomer's eyes. One is allowed, so that a group which is cut off can drop a liar.
+fn a_second_unheard_handover_waits_for_the_other_group(network: &mut Network) {
     let others = network.running_in("EUR");
     others.iter().for_each(|name| _ = network.stop(name, "KILL"));
     let next = network.successor("BTC-1", 12);
     network.start(&next, "true");
-    let refusal = network.approve("BTC-1", "BTC-0").unwrap_err();
+    ["BTC-0", "BTC-2", "BTC-3"].iter().for_each(|by| drop(network.approve("BTC-1", by).unwrap()));
+    let next = network.successor("BTC-2", 13);
+    network.start(&next, "true");
+    ["BTC-0", "BTC-2"].iter().for_each(|by| drop(network.approve("BTC-2", by).unwrap()));
+    let refusal = network.approve("BTC-2", "BTC-3").unwrap_err();
     assert!(refusal.contains("know your group's last handover"), "{refusal}");
     let standing = network.ok("member approvals --config BTC-0/node.toml");
-    assert_eq!(standing.trim(), "No approvals stand.");
+    assert!(standing.contains("waits until half of the other groups"), "{standing}");
     others.iter().for_each(|name| network.start(name, "true"));
-    ["BTC-0", "BTC-2", "BTC-3"].iter().for_each(|by| drop(network.approve("BTC-1", by).unwrap()));
-    assert_eq!(network.await_ready([4, 4])[0]["epoch"], 2);
+    eventually("the standing approvals to take effect", || {
+        let standing = network.run("member approvals --config BTC-0/node.toml").ok()?;
+        (standing.trim() == "No approvals stand.").then_some(())
+    });
+    assert_eq!(network.await_ready([4, 4])[0]["epoch"], 3);
 }

@@ -11,6 +11,11 @@ impl Core {
         &self.roster
     }
 
+    /// A verifier that has checked the same handovers.
+    pub(crate) fn fresh_verifier(&self) -> harbourline_types::Verifier {
+        self.verifier.sibling()
+    }
+
     /// The roster, with when other groups last confirmed it, if either has changed since the last
     /// call. A driver should then store them.
     pub fn take_roster_news(&mut self) -> Option<(&Roster, Option<Millis>)> {

@@ -68,9 +68,9 @@ impl Client {
     /// The record `root` and all that it references.
     pub(super) async fn evidence(&self, root: RecordRef) -> Result<Evidence, Error> {
         let mut evidence = Evidence::default();
+        let mut verifier = self.call(|hub| hub.driver.core().fresh_verifier()).await?;
         loop {
-            let missing =
-                evidence.gather(root, &mut Verifier::new(self.genesis().clone()), |_| None);
+            let missing = evidence.gather(root, &mut verifier, |_| None);
             if missing.is_empty() {
                 return Ok(evidence);
             }

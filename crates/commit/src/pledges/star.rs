@@ -40,11 +40,17 @@ impl Pledges {
 
     /// Takes the home's word for the pledges of groups that are not our neighbours. That bears only
     /// on all-or-none, which an over-faulted home voids anyway. Legs settle on signed pledges (F7).
-    pub fn note_gathered(&mut self, world: &mut impl World, origin: Origin<'_>, all: &Gathered) {
+    /// Returns the same as [`Pledges::learn`].
+    pub fn note_gathered(
+        &mut self,
+        world: &mut impl World,
+        origin: Origin<'_>,
+        all: &Gathered,
+    ) -> bool {
         let (me, home) = (world.me(), self.fill.home);
         let is_due = |pledge: &Pledge| pledge.owes_gathering && pledge.refused.is_none();
         if origin.sender() != home || !self.of(home).is_some_and(is_due) {
-            return;
+            return false;
         }
         for relayed in all.pledges.iter().take(self.all.len()) {
             if relayed.group != me && !self.are_neighbours(world.genesis(), relayed.group, me) {
@@ -55,7 +61,7 @@ impl Pledges {
             pledge.owes_gathering = false;
             pledge.witnesses.extend(origin.witness());
         }
-        self.learn_nested(world, &all.witnesses, 0);
+        self.learn_nested(world, &all.witnesses, 0)
     }
 
     fn note_relayed(&mut self, genesis: &Genesis, relayed: &Relayed) {

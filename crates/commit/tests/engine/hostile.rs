@@ -45,14 +45,14 @@ pub fn tamper(random: &mut ChaCha8Rng, _: &Genesis, records: &mut Vec<Record>) {
 }
 
 /// `messages` from group `from` to group 0, numbered from `first`.
-fn forged(genesis: &Genesis, from: u16, first: u64, messages: Vec<Message>) -> Extract {
+pub fn forged(genesis: &Genesis, from: u16, first: u64, messages: Vec<Message>) -> Extract {
     let envelope = |(sequence, message)| Envelope { to: GroupId(0), sequence, ack: 0, message };
     let records: Vec<_> = (first..).zip(messages).map(envelope).map(Record::Sent).collect();
     let indices: Vec<u32> = (0..records.len() as u32).collect();
     fixture::certify(genesis, (GroupId(from), 1, 0), Digest::ZERO, &records).extract(&indices)
 }
 
-fn fill(home: u16, sequence: u64) -> FillId {
+pub fn fill(home: u16, sequence: u64) -> FillId {
     FillId { home: GroupId(home), sequence }
 }
 

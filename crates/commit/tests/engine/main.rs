@@ -1,7 +1,9 @@
 //! Whole engines, with real signatures, on a seeded network that loses, repeats and reorders.
 
+mod backlogs;
 mod certificates;
 mod faults;
+mod handovers;
 mod hostile;
 mod ledger;
 mod network;

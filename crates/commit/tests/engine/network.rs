@@ -4,7 +4,9 @@ use crate::ledger::Ledger;
 use harbourline_commit::samples;
 use harbourline_types::{
     CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId, Height,
-    Message, Millis, Record, Verifier, fixture, version::Rules,
+    Message, Millis, Record, Seat, Verifier,
+    fixture::{self, Succession},
+    version::Rules,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,6 +32,8 @@ pub struct Network {
     pub cuts: BTreeSet<(u16, u16)>,
     pub over_faulted: Option<(GroupId, Tamper)>,
     pub history: BTreeMap<(GroupId, Height), CertifiedCommit>,
+    /// Who signs for each group.
+    pub members: Vec<Succession>,
     flying: Vec<(Millis, GroupId, Extract)>,
 }
 
@@ -38,6 +42,7 @@ impl Network {
         let genesis = fixture::small_network(groups, 1, 1).0;
         Network {
             ledgers: genesis.groups().map(|id| Ledger::new(&genesis, id)).collect(),
+            members: genesis.groups().map(|id| Succession::new(&genesis, id)).collect(),
             genesis,
             now: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -71,6 +76,22 @@ impl Network {
 
     pub fn set_rules(&mut self, rules: Rules) {
         self.ledgers.iter_mut().for_each(|ledger| ledger.rules = rules);
+    }
+
+    /// Replaces so many of `group`'s members, one seat after the other. No ledger pins that yet.
+    pub fn hand_over(&mut self, group: u16, count: u16) {
+        let members = &mut self.members[usize::from(group)];
+        for _ in 0..count {
+            let epoch = members.lineage().len() as u16;
+            members.replace(Seat((epoch % 4) as u8), epoch + 1);
+        }
+    }
+
+    /// Has every ledger pin every handover.
+    pub fn pin_all(&mut self) {
+        for ledger in &mut self.ledgers {
+            self.members.iter().for_each(|members| ledger.engine.pin(members.lineage()));
+        }
     }
 
     /// Cuts the groups that `is_away` picks off from the others, but not from each other.
@@ -110,9 +131,8 @@ impl Network {
             return;
         }
         let genesis = self.genesis.clone();
-        let certify = |records: &[Record]| {
-            fixture::certify(&genesis, (from, height, 0), Digest::ZERO, records)
-        };
+        let members = &self.members[from.index()];
+        let certify = |records: &[Record]| members.certify((height, 0), Digest::ZERO, records);
         let commit = certify(records);
         for to in genesis.groups().filter(|to| *to != from) {
             let addressed = |record: &Record| matches!(record, Record::Sent(sent) if sent.to == to);

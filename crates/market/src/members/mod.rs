@@ -4,17 +4,20 @@ mod disclosure;
 mod election;
 mod inquiries;
 mod succession;
+mod tidings;
 
+use crate::context::Context;
 pub use disclosure::Disclosures;
 use election::Election;
 use harbourline_types::{
     Approval, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship, Membership, Millis,
-    Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant, codec, group_of,
-    lineage_digest,
+    Output, Reading, Replacement, Roster, Rule, SEATS, Seat, SignedHeader, Warrant, codec,
+    group_of, lineage_digest,
 };
 use inquiries::Inquiries;
 use serde::{Deserialize, Serialize};
 use succession::Succession;
+use tidings::Tidings;
 
 /// Signatures that one member's inputs can make a commit check. Any more have no effect.
 const CHECKS_PER_COMMIT: u8 = 8;
@@ -30,6 +33,11 @@ pub struct Members {
     pub(crate) inquiries: Inquiries,
     revision: u64,
     disclosures: Disclosures,
+    /// Of the last handover, once they are sent. They have a section of their own.
+    #[serde(skip)]
+    pub(crate) tidings: Option<Tidings>,
+    #[serde(skip)]
+    awaits_others: bool,
     #[serde(skip)]
     checks: [u8; SEATS],
 }
@@ -52,6 +60,12 @@ impl Members {
         self.election.candidates()
     }
 
+    /// Whether the last commit could choose no replacement, since too few other groups were known to
+    /// have pinned the last handover (T5).
+    pub fn awaits_others(&self) -> bool {
+        self.awaits_others
+    }
+
     /// Whether members should say that they are present.
     pub fn calls_roll(&self) -> bool {
         self.election.calls_roll()
@@ -70,6 +84,31 @@ impl Members {
     /// Whether another group's present members stand behind a header (T2).
     pub(crate) fn believes(&self, genesis: &Genesis, header: &SignedHeader) -> bool {
         self.pinned.warrant(genesis, header) == Warrant::Present
+    }
+
+    /// Pins the handovers of a header that is believed, before anything under it is acknowledged.
+    pub(crate) fn follow(&mut self, cx: &Context, header: &SignedHeader) {
+        let is_news = header.header.epoch > self.pinned.epoch(header.header.group);
+        if is_news && cx.has(Rule::HeardHandovers) {
+            self.pin(cx.group, &header.lineage);
+        }
+    }
+
+    fn pin(&mut self, ours: GroupId, lineage: &[Handover]) {
+        if group_of(lineage) != Some(ours) && self.pinned.kinship(lineage) == Kinship::Later {
+            self.pinned.set(lineage);
+            self.revision += 1;
+        }
+    }
+
+    /// Starts a commit: gives the engine the pins (P7), and tells the others of a new epoch (T5).
+    pub(crate) fn begin_commit(&mut self, cx: &mut Context, out: &mut Output) {
+        let own = self.succession.lineage();
+        self.pinned.lineages().chain([own]).for_each(|lineage| cx.engine.pin(lineage));
+        if cx.has(Rule::HeardHandovers) && !own.is_empty() {
+            let send = || Tidings::send(&mut cx.engine, cx.group, out);
+            self.awaits_others = !self.tidings.get_or_insert_with(send).are_heard(&cx.engine);
+        }
     }
 
     /// The pinned lineages that are not among those `known`.
@@ -106,18 +145,12 @@ impl Members {
                     }
                 }
             }
+            Membership::Present if self.awaits_others => {}
             Membership::Present => {
                 let committee = self.succession.committee(genesis, group);
                 self.revision += u64::from(self.election.attend(committee, author, out.time()));
             }
-            Membership::Lineage(lineage) => {
-                if group_of(lineage) != Some(group)
-                    && self.pinned.kinship(lineage) == Kinship::Later
-                {
-                    self.pinned.set(lineage);
-                    self.revision += 1;
-                }
-            }
+            Membership::Lineage(lineage) => self.pin(group, lineage),
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
             }
@@ -145,6 +178,7 @@ impl Members {
         if let Some(replacement) = self.succession.conclude(out) {
             self.disclosures.set(replacement.seat, &Default::default());
             self.election.begin_epoch(replacement);
+            self.tidings = None;
             self.revision += 1;
         }
     }

@@ -27,6 +27,10 @@ impl Succession {
         })
     }
 
+    pub fn lineage(&self) -> &[Handover] {
+        &self.lineage
+    }
+
     pub fn has(&self, by: Seat, replacement: &Replacement) -> bool {
         self.approvals.iter().any(|a| a.by == by && a.replacement == *replacement)
     }

@@ -16,6 +16,7 @@ mod matching;
 mod members;
 mod odd;
 mod orders;
+mod partner;
 mod random;
 mod reads;
 mod room;

@@ -84,6 +84,15 @@ impl Ledger {
         Some(handover.replacement.seat.0)
     }
 
+    /// The other group acknowledges all that it has been sent.
+    fn hear_other(&mut self) {
+        self.commit(&[]);
+        let ack = Envelope { to: OURS, sequence: 0, ack: u64::MAX, message: Message::Ack };
+        let records = [Record::Sent(ack)];
+        let commit = fixture::certify(&self.origin.genesis, (OTHER, 1, 1), Digest::ZERO, &records);
+        self.commit(&[(0, Input::Stream(commit.extract(&[0])))]);
+    }
+
     fn approvers(&self) -> Vec<(u8, Vec<u8>)> {
         let row = |c: &Candidate| (c.seat.0, c.approved_by.iter().map(|by| by.0).collect());
         self.exchange.members().candidates().all.iter().map(row).collect()
@@ -172,8 +181,59 @@ fn of_two_replacements_at_once_each_keeps_the_approvals_of_those_who_stay() {
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
     assert_eq!(ledger.approvers(), [(0, vec![3]), (3, vec![0, 1, 3])]);
     ledger.keys[2] = newcomer(2, 1).0;
+    ledger.hear_other();
     assert_eq!(ledger.run(&[0, 1, 3]), None, "the first newcomer is not running yet");
     assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(3));
+}
+
+#[test]
+fn seats_that_were_approved_together_change_hands_only_as_the_other_group_hears_of_them() {
+    let mut ledger = Ledger::new();
+    ledger.approve(&[0, 1, 3], (2, 1));
+    ledger.approve(&[0, 1, 3], (3, 1));
+    assert_eq!(ledger.run(&[0, 1, 3]), Some(2));
+    ledger.keys[2] = newcomer(2, 1).0;
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), None);
+    ledger.hear_other();
+    assert_eq!(ledger.run(&[0, 1, 2, 3]), Some(3));
+}
+
+/// A group whose first handover was heard, and that has then been cut off and had a second.
+fn cut_off_after_a_handover() -> Ledger {
+    let mut ledger = Ledger::new();
+    ledger.approve(&[0, 1, 2], (3, 1));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    ledger.hear_other();
+    ledger.now += 86_400_000;
+    ledger.approve(&[0, 1, 2], (3, 2));
+    assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
+    ledger
+}
+
+#[test]
+fn a_group_that_is_cut_off_can_replace_one_member() {
+    cut_off_after_a_handover();
+}
+
+/// Two unheard handovers and one liar are three signers in a newcomer's eyes (journal/bugs/kb26-*).
+#[test]
+#[should_panic(expected = "no second handover")]
+fn known_issue_a_group_that_is_cut_off_cannot_replace_a_second_member() {
+    let mut ledger = cut_off_after_a_handover();
+    ledger.keys[3] = newcomer(3, 2).0;
+    ledger.approve(&[0, 1, 3], (2, 1));
+    assert_eq!(ledger.run(&[0, 1, 3]), Some(2), "no second handover");
+}
+
+#[test]
+fn a_group_pins_a_streams_handovers_before_it_acknowledges_them() {
+    let mut ledger = Ledger::new();
+    let mut other = Succession::new(&ledger.origin.genesis, OTHER);
+    other.replace(Seat(0), 1);
+    let sent = Record::Sent(Envelope { to: OURS, sequence: 1, ack: 0, message: Message::Ack });
+    ledger
+        .commit(&[(0, Input::Stream(other.certify((1, 1), Digest::ZERO, &[sent]).extract(&[0])))]);
+    assert_eq!(ledger.exchange.members().pinned().lineage(OTHER), other.lineage());
 }
 
 #[test]

@@ -31,6 +31,9 @@ const FIRST_DUTY: Micros = 500_000;
 const LONGEST_DUTY: Micros = 60_000_000;
 const LONGEST_OVERLAP: Micros = 1_500_000;
 
+/// An extract ends with the record that takes it to this size, since it must fit in a block.
+const EXTRACT_BYTES: usize = 2 << 20;
+
 /// One commit's records for one group.
 struct Segment {
     source: Arc<Source>,
@@ -326,11 +329,36 @@ impl Stream {
 impl Segment {
     fn send(&mut self, now: Micros, to: PeerId, links: &mut Links) {
         self.sent = true;
-        if let Some(extract) = self.source.cut(&self.indices) {
+        let size = |index: u32| self.source.get(index).map_or(0, |record| record.len());
+        for extract in parts(&self.indices, size).filter_map(|part| self.source.cut(part)) {
             links.send(now, to, self.priority, &PeerMessage::Input(Input::Stream(extract)));
             if self.priority == Priority::Pressing {
                 links.expect_answer(to);
             }
         }
+    }
+}
+
+/// Cuts a commit's records for one group into those of each extract.
+fn parts(indices: &[u32], size: impl Fn(u32) -> usize) -> impl Iterator<Item = &[u32]> {
+    let mut bytes = 0;
+    indices.split_inclusive(move |index| {
+        bytes += size(*index);
+        let is_last = bytes >= EXTRACT_BYTES;
+        bytes = if is_last { 0 } else { bytes };
+        is_last
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_commit_goes_in_extracts_that_each_fit_in_a_block() {
+        let indices: Vec<u32> = (0..2_500).collect();
+        let lengths = |size| parts(&indices, |_| size).map(<[_]>::len).collect::<Vec<_>>();
+        assert_eq!(lengths(100), [2_500]);
+        assert_eq!(lengths(4_096), [512, 512, 512, 512, 452]);
     }
 }

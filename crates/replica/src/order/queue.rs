@@ -53,7 +53,9 @@ impl InputQueue {
         settings: &Settings,
         now: Micros,
     ) -> Result<(), SubmitError> {
-        if self.bytes >= settings.max_queue_bytes {
+        // Requests cannot crowd out other groups' streams, which end fills and free their locks.
+        let shares = if matches!(input, Input::Stream(_)) { 2 } else { 1 };
+        if self.bytes >= settings.max_queue_bytes.saturating_mul(shares) {
             return Err(SubmitError::Full);
         }
         self.scratch.clear();
@@ -134,11 +136,24 @@ impl InputQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbourline_types::{ActionId, GroupId, Query, Read, Tag};
+    use harbourline_types::{ActionId, Digest, GroupId, Query, Read, Record, Tag, fixture};
 
     fn input(number: u8) -> Input {
         let id = ActionId { admit_by: 0, group: GroupId(0), tag: Tag([number; 16]) };
         Input::Read(Read { id, query: Query::Health })
+    }
+
+    #[test]
+    fn a_queue_that_is_full_of_requests_still_takes_streams_up_to_a_bound() {
+        let genesis = fixture::small_network(2, 1, 1).0;
+        let records = [Record::Gone(Vec::new())];
+        let commit = fixture::certify(&genesis, (GroupId(1), 1, 0), Digest::ZERO, &records);
+        let (mut queue, settings) =
+            (InputQueue::default(), Settings { max_queue_bytes: 10_000, ..Default::default() });
+        for (input, bound) in [(input(0), 10_000), (Input::Stream(commit.extract(&[0])), 20_000)] {
+            while queue.push(input.clone(), Urgency::Urgent, &settings, 0).is_ok() {}
+            assert!((bound..bound + 1_000).contains(&queue.bytes), "{}", queue.bytes);
+        }
     }
 
     #[test]

@@ -1,0 +1,62 @@
+//! Streams that hold many bytes (R2, F6).
+
+use crate::hostile::{fill, forged};
+use crate::network::Network;
+use harbourline_commit::{
+    limits::{BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES},
+    samples,
+};
+use harbourline_types::{
+    Decision, GroupId, Message, Open, Reason, RecordRef, Rules, Step, limits::MAX_NAMED_OFFERS,
+};
+
+/// Has `payer` open orders that each name many offers, of about so many bytes in all.
+fn burst(network: &mut Network, (payer, maker): (u16, u16), bytes: usize) {
+    let mut open: Open = samples::order(&network.genesis, payer, maker, 5);
+    let offer = samples::grant(&network.genesis, &open, GroupId(maker))[0].offer.order;
+    open.legs[0].offers = vec![offer; MAX_NAMED_OFFERS];
+    let count = bytes / harbourline_types::codec::encode(&open).len() + 1;
+    network.ledgers[usize::from(payer)].to_open.extend(vec![open; count]);
+}
+
+#[test]
+fn two_groups_that_rules_3_left_with_full_streams_drain_them() {
+    let mut network = Network::new(2, 0);
+    network.set_rules(Rules(3));
+    network.cut_off(0);
+    [(0, 1), (1, 0)].into_iter().for_each(|ends| burst(&mut network, ends, BACKLOG_BYTES));
+    network.run(1_000);
+    network.cuts.clear();
+    network.run(10_000);
+    assert!(network.ledgers.iter().all(|it| it.engine.acked(GroupId(1 - it.id.0)) == 0));
+    network.ledgers.iter_mut().for_each(|ledger| ledger.restart());
+    network.set_rules(Rules::NEWEST);
+    network.heal_and_check();
+    network.order(0, 1);
+    network.run(100);
+    assert_eq!(network.tally(0).0, 1);
+}
+
+#[test]
+fn new_fills_are_refused_long_before_a_stream_is_full() {
+    let mut network = Network::new(3, 0);
+    network.cut_off(1);
+    burst(&mut network, (0, 1), CROWDED_BYTES);
+    network.order(0, 2);
+    network.tick();
+    let [.., crowded, other] = &network.ledgers[0].opened[..] else { panic!() };
+    assert_eq!((crowded, other.is_ok()), (&Err(Reason::Overloaded), true));
+    network.heal_and_check();
+}
+
+#[test]
+fn a_message_that_is_acknowledged_is_applied_whatever_its_size() {
+    let mut network = Network::new(2, 0);
+    network.order(0, 1);
+    network.ledgers[0].commit(0, &[]);
+    let proof = vec![RecordRef { group: GroupId(1), height: 1, index: 0 }; MESSAGE_BYTES / 3 + 1];
+    let abort = Step::Decided(Box::new(Decision { terms: None, proof, pledges: Vec::new() }));
+    let abort = forged(&network.genesis, 1, 1, vec![Message::Fill(fill(0, 1), abort)]);
+    network.ledgers[0].commit(0, &[abort]);
+    assert_eq!(network.tally(0), (0, 1));
+}

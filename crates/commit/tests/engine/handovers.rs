@@ -1,0 +1,228 @@
+//! Appeals among groups whose members have been replaced, and what retired keys can do to them (P7).
+
+use crate::hostile::fill;
+use crate::network::{Network, TICK};
+use harbourline_commit::{
+    limits::{MESSAGE_BYTES, WINDOW},
+    samples,
+};
+use harbourline_types::{
+    Appeal, Ballot, Case, Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId,
+    Message, PanelStep, Record, Report, Rules, Step, Terms, codec, fixture, limits::MAX_EPOCHS,
+};
+use std::sync::Arc;
+
+const HOME: u16 = 8;
+const MAKER: u16 = 9;
+
+/// A sweep in which eight old groups each pay and make. Its home is cut off once it has gathered,
+/// and another maker just before. The home hears that one give up, and concedes.
+fn sweep_without_its_home(rules: Rules) -> Network {
+    let mut network = Network::new(10, 0);
+    network.set_rules(rules);
+    (0..8).for_each(|group| network.hand_over(group, MAX_EPOCHS as u16));
+    network.pin_all();
+    let pairs =
+        (0..8).flat_map(|a| (0..a).map(move |b| if (a + b) % 2 == 0 { (a, b) } else { (b, a) }));
+    network.sweep(&[(HOME, MAKER)].into_iter().chain(pairs).collect::<Vec<_>>());
+    network.run(2 * TICK);
+    network.cut_off(MAKER);
+    network.run(2 * TICK);
+    network.cut_off(HOME);
+    network.cuts.remove(&(MAKER, HOME));
+    // Unacknowledged prices keep the two from calling the panel until the links are back both ways.
+    for away in &mut network.ledgers[usize::from(HOME)..] {
+        (0..HOME).for_each(|to| away.engine.send_top(GroupId(to), MarketId(0), None));
+        away.commit(network.now, &[]);
+    }
+    network.run(10_000);
+    network
+}
+
+/// The decision reaches the two, their acknowledgements let the panel forget, and then they appeal.
+fn heal_one_way_at_a_time(network: &mut Network) {
+    for is_deaf in [false, true] {
+        [HOME, MAKER].into_iter().for_each(|group| network.cut_off(group));
+        network.cuts.retain(|(from, to)| *if is_deaf { to } else { from } >= HOME);
+        network.run(3_000);
+    }
+    network.heal_and_check();
+}
+
+#[test]
+fn a_sweep_settles_whole_at_the_last_epoch_and_no_message_passes_its_limit() {
+    let mut network = sweep_without_its_home(Rules::NEWEST);
+    heal_one_way_at_a_time(&mut network);
+    assert_eq!(network.tally(HOME), (1, 0));
+    let records = network.history.values().flat_map(|commit| &commit.stored.records);
+    assert!(records.into_iter().all(|record| record.len() < MESSAGE_BYTES / 16));
+}
+
+#[test]
+fn a_decision_that_rules_3_made_too_large_arrives_after_the_upgrade() {
+    let mut network = sweep_without_its_home(Rules(3));
+    let is_large = |message: &Message| codec::encode(message).len() > MESSAGE_BYTES;
+    assert!((0..HOME).any(|group| network.said(group).iter().any(is_large)));
+    network.set_rules(Rules::NEWEST);
+    heal_one_way_at_a_time(&mut network);
+    assert_eq!(network.tally(HOME), (1, 0));
+}
+
+#[test]
+fn the_panel_holds_a_full_window_in_each_direction_at_the_last_epoch() {
+    let mut network = Network::new(4, 0);
+    network.hand_over(0, MAX_EPOCHS as u16);
+    network.pin_all();
+    (0..WINDOW).for_each(|_| (network.order(0, 1), network.order(1, 0)).0);
+    network.cuts.insert((0, 1));
+    network.tick();
+    network.cut_off(1);
+    network.tick();
+    assert_eq!(network.ledgers[0].engine.open_fills(), 2 * WINDOW as usize);
+    network.run(10_000 - 2 * TICK);
+    assert_eq!(network.ledgers[0].engine.open_fills(), 0);
+}
+
+/// Group 0 misses the pledges, and comes back when the others have committed and replaced members.
+fn return_after_handovers(legs: &[(u16, u16)], handovers: u16) -> Network {
+    let mut network = Network::new(12, 0);
+    network.mesh(legs);
+    network.tick();
+    network.cut_off(0);
+    network.run(10_000);
+    (1..=legs.len() as u16).for_each(|maker| network.hand_over(maker, handovers));
+    network.pin_all();
+    network.cuts.clear();
+    network
+}
+
+#[test]
+fn a_proposal_whose_signers_have_retired_leaves_a_fill_in_doubt_and_does_not_abort_it() {
+    for (handovers, in_doubt) in [(1, 0), (2, 1)] {
+        let mut network = return_after_handovers(&[(0, 1)], handovers);
+        network.cut_off(1);
+        network.run(10_000);
+        assert_eq!(network.ledgers[0].engine.in_doubt().len(), in_doubt);
+        network.heal_and_check();
+        assert_eq!(network.tally(0), (1, 0));
+    }
+}
+
+#[test]
+fn a_decision_whose_pledges_signers_have_retired_waits_for_their_own_stream() {
+    let mut network = return_after_handovers(&[(0, 1), (0, 2)], 2);
+    network.cut_off(2);
+    network.run(10_000);
+    assert_eq!(network.ledgers[0].engine.in_doubt().len(), 1);
+    network.heal_and_check();
+    assert_eq!(network.tally(0), (1, 0));
+}
+
+#[test]
+fn a_group_that_has_missed_one_handover_needs_only_the_panel() {
+    let mut network = Network::new(12, 0);
+    network.hand_over(1, 5);
+    network.pin_all();
+    network.hand_over(1, 1);
+    network.order(0, 1);
+    network.tick();
+    network.cut_off(0);
+    network.run(10_000);
+    network.cuts.clear();
+    network.cut_off(1);
+    network.run(10_000);
+    assert_eq!(network.tally(0), (1, 0));
+}
+
+/// What the founding members of `group` would sign.
+fn by_founders(network: &Network, group: u16, message: Message) -> Extract {
+    let records = [Record::Sent(Envelope { to: GroupId(0), sequence: 1, ack: 0, message })];
+    fixture::certify(&network.genesis, (GroupId(group), 1, 0), Digest::ZERO, &records).extract(&[0])
+}
+
+/// The over-faulted home 2 tells group 0 that group 1 has granted, which knows nothing of the sweep.
+fn forge_a_grant(rules: Rules) -> Network {
+    let mut network = Network::new(5, 0);
+    network.set_rules(rules);
+    network.hand_over(1, 3);
+    network.pin_all();
+    network.cut_off(2);
+    let (id, open) = (fill(2, 1), samples::sweep(&network.genesis, &[(2, 0), (0, 1)], 5));
+    let [ours, theirs] = [0, 1].map(|it| samples::grant(&network.genesis, &open, GroupId(it)));
+    let terms = Terms { fill: id, trades: [&ours[..], &theirs].concat() };
+    let forged = vec![by_founders(&network, 1, Message::Fill(id, Step::Granted(theirs.into())))];
+    let gathered = Gathered { pledges: Vec::new(), witnesses: forged.clone() };
+    let terms = Some(terms.digest(network.genesis.id()));
+    let steps = [
+        Step::Open(Arc::new(open)),
+        Step::Gathered(Arc::new(gathered)),
+        Step::Decided(Box::new(Decision { terms, proof: Vec::new(), pledges: forged })),
+    ];
+    for (sequence, step) in (1..).zip(steps) {
+        let message = Message::Fill(id, step);
+        network.inject(GroupId(2), Envelope { to: GroupId(0), sequence, ack: 0, message });
+        network.tick();
+    }
+    network.run(10_000);
+    network
+}
+
+#[test]
+fn retired_keys_cannot_pledge_for_their_group() {
+    let pays = |rules| {
+        let network = forge_a_grant(rules);
+        let outcome = network.ledgers[0].stories[&fill(2, 1)].outcomes.get(&GroupId(1));
+        outcome.is_some_and(Option::is_some)
+    };
+    assert_eq!([Rules(3), Rules::NEWEST].map(pays), [true, false]);
+}
+
+/// Group 0 cannot tell this from a true grant whose own stream is cut (journal/bugs/kb5-*).
+#[test]
+#[should_panic(expected = "stays in doubt")]
+fn known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked()
+{
+    let network = forge_a_grant(Rules::NEWEST);
+    assert_eq!(network.ledgers[0].engine.in_doubt(), [], "the sweep stays in doubt");
+}
+
+/// Shows every proposer a later proposal to abort, signed by group 1's founders.
+fn show_a_forged_abort(network: &mut Network, sequence: u64) {
+    let case = Case { fill: fill(0, 1), parties: vec![GroupId(0), GroupId(1)] };
+    let appeal = |step| Message::Panel(Box::new(Appeal { case: case.clone(), step }));
+    let abort = appeal(PanelStep::Propose(Ballot { number: 99, by: GroupId(1) }, None));
+    let report = Report::Signed(by_founders(network, 1, abort));
+    let ballot = Ballot { number: sequence, by: GroupId(0) };
+    let message = appeal(PanelStep::Promise(ballot, Some(report)));
+    network.inject(GroupId(2), Envelope { to: GroupId(0), sequence, ack: u64::MAX, message });
+}
+
+#[test]
+fn retired_keys_cannot_propose_for_their_group() {
+    let outcome = |rules| {
+        let mut network = Network::new(12, 0);
+        network.set_rules(rules);
+        network.hand_over(1, 3);
+        network.pin_all();
+        network.order(0, 1);
+        network.tick();
+        network.cut_off(0);
+        network.run(10_000);
+        network.cuts.clear();
+        [1, 2].into_iter().for_each(|group| network.cut_off(group));
+        let mut shown = 0;
+        for _ in 0..10_000 / TICK {
+            network.tick();
+            let number = |message: &Message| match message.panel_step()? {
+                PanelStep::Prepare(ballot) => Some(ballot.number),
+                _ => None,
+            };
+            while Some(shown) < network.said(0).iter().filter_map(number).max() {
+                shown += 1;
+                show_a_forged_abort(&mut network, shown);
+            }
+        }
+        network.tally(0)
+    };
+    assert_eq!([Rules(3), Rules::NEWEST].map(outcome), [(0, 1), (1, 0)]);
+}

@@ -1,0 +1,25 @@
+//! Whether the other groups know this group's present members. Newcomers learn them there (T3, T5).
+
+use harbourline_commit::Engine;
+use harbourline_types::{GroupId, Output};
+use serde::{Deserialize, Serialize};
+
+/// One message to each other group under this epoch's header. A group pins a header's handovers
+/// before it acknowledges anything under it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tidings(Vec<(GroupId, u64)>);
+
+impl Tidings {
+    pub fn send(engine: &mut Engine, from: GroupId, out: &mut Output) -> Tidings {
+        let genesis = engine.verifier().genesis().clone();
+        let others = genesis.groups().filter(|group| *group != from);
+        Tidings(others.map(|to| (to, engine.ping(to, out))).collect())
+    }
+
+    /// Whether half of the other groups have them. All would let one dead group stop every
+    /// handover, and one could be on the same side of a cut.
+    pub fn are_heard(&self, engine: &Engine) -> bool {
+        let heard = self.0.iter().filter(|(group, sequence)| engine.acked(*group) >= *sequence);
+        2 * heard.count() >= self.0.len()
+    }
+}
