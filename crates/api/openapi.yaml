@@ -293,10 +293,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [changes, next, evidence]
+                required: [changes, next, in_doubt, evidence]
                 properties:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                   next: {type: [integer, "null"]}
+                  in_doubt: {$ref: "#/components/schemas/InDoubt"}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/fills:
@@ -312,10 +313,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [fills, next, evidence]
+                required: [fills, next, in_doubt, evidence]
                 properties:
                   fills: {type: array, items: {$ref: "#/components/schemas/OwnTrade"}}
                   next: {type: [integer, "null"]}
+                  in_doubt: {$ref: "#/components/schemas/InDoubt"}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
   /v1/depth:
@@ -361,10 +363,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [trades, next, evidence]
+                required: [trades, next, in_doubt, evidence]
                 properties:
                   trades: {type: array, items: {$ref: "#/components/schemas/Print"}}
                   next: {type: [string, "null"]}
+                  in_doubt: {$ref: "#/components/schemas/InDoubt"}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
   /v1/candles:
@@ -386,10 +389,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [candles, next, evidence]
+                required: [candles, next, in_doubt, evidence]
                 properties:
                   candles: {type: array, items: {$ref: "#/components/schemas/Candle"}}
                   next: {type: [string, "null"]}
+                  in_doubt: {$ref: "#/components/schemas/InDoubt"}
                   evidence: {$ref: "#/components/schemas/Evidence"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offers/{id}/claims:
@@ -756,7 +760,7 @@ components:
     Place: {type: string, pattern: "^[0-9]{1,4}-[0-9]{1,19}-[0-9]{1,9}$", description: "Where a record stands: GROUP-HEIGHT-INDEX."}
     Side: {type: string, enum: [buy, sell]}
     Evidence: {type: array, items: {$ref: "#/components/schemas/Base64"}, description: "Encoded Extracts, in no order. One commit may appear in several. If a referenced record cannot be had in 2 s, as when its group is cut off, or is a fill of a `paged` result, the answer lists its place in `missing`."}
-    InDoubt: {type: array, items: {type: string}, description: "Ids of undecided fills that the reading leaves out, though the group has waited for them. Nearly always empty."}
+    InDoubt: {type: array, items: {type: string}, description: "Ids of undecided fills that the reading leaves out, though the group has waited for them. Nearly always empty, and always in a page that starts at a cursor."}
     Certified:
       type: object
       required: [at, time, evidence]
@@ -1159,15 +1163,16 @@ components:
       description: |
         | type | Fields |
         |---|---|
-        | snapshot | sequence, time, complete, evidence, and `free` and `escrowed`, or `levels` (none for `trades`). The evidence is a Reading with your nonce, and a later one for each further 1,000 levels. `complete` is false if `levels` stops at the best 10,000. |
-        | resumed | sequence (your `after`), latest (the current one), evidence (a Reading) |
+        | snapshot | sequence, time, in_doubt, complete, evidence, and `free` and `escrowed`, or `levels` (none for `trades`). The evidence is a Reading with your nonce, and a later one for each further 1,000 levels. `complete` is false if `levels` stops at the best 10,000. |
+        | resumed | sequence (your `after`), latest (the current one), in_doubt, evidence (a Reading) |
         | update | sequence, time, evidence, and the fields of a Change, or `levels` (size 0 removes one) and `trades` |
-        | heartbeat | sequence (the last sent), time, evidence (a Reading): a quiet stream has missed nothing |
+        | heartbeat | sequence (the last sent), time, in_doubt, evidence (a Reading): a quiet stream has missed nothing but those fills |
         | unsubscribed | |
         | error | error. The subscription is over. `id` is null if the request had none. |
       properties:
         type: {type: string, enum: [snapshot, resumed, update, heartbeat, unsubscribed, error]}
         id: {type: [string, "null"]}
         sequence: {type: integer}
+        in_doubt: {$ref: "#/components/schemas/InDoubt"}
         evidence: {$ref: "#/components/schemas/Evidence"}
         error: {$ref: "#/components/schemas/Error"}

@@ -8,9 +8,9 @@ use harbourline_client::{
     Proven, Reply, Sent, Vigilance,
 };
 use harbourline_types::{
-    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Mention,
-    Millis, Pass, PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest,
-    SignedSeal, Tag, Topic,
+    Account, ActionId, Duplicate, Fetch, Genesis, GroupId, Height, MarketId, Member, Millis, Pass,
+    PeerId, Query, Reading, RecordRef, Request, Seen, Select, SignedRequest, SignedSeal, Tag,
+    Topic,
 };
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -235,14 +235,9 @@ impl Gateway {
         Ok(self.fetcher().await?.add_request(answer).await?)
     }
 
-    /// The first page of the records that name `order`.
-    pub async fn first_mentions(&self, order: ActionId) -> Result<Vec<Arc<Proven>>> {
-        let select = Select::Mentions { mention: Mention::Order(order), seat: None };
-        let (fetch, via) = (Fetch { group: order.group, height: 1, select }, self.fetcher().await?);
-        match via.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
-            Reply::Commits(commits) => Ok(commits),
-            _ => Err(Error::senseless()),
-        }
+    /// The record of the request that admitted `order`.
+    pub async fn admission(&self, order: ActionId) -> Result<Option<(RecordRef, Arc<Proven>)>> {
+        Ok(self.fetcher().await?.admission(order).await?)
     }
 
     /// The certificate of the fill that the record `at` lists all or part of.

@@ -3,6 +3,7 @@
 mod answers;
 mod calling;
 mod door;
+mod doubting;
 
 use base64::prelude::*;
 use calling::{Api, account, column, items, once, order};

@@ -44,8 +44,14 @@ impl std::fmt::Display for Form {
 impl Form {
     /// The kind that `bytes` come closest to, so that any fault is reported in its terms.
     pub fn of(bytes: &[u8]) -> Result<(Form, &str), SavedError> {
-        let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
-        let text = text.ok_or(SavedError::NotText)?;
+        let text = str::from_utf8(bytes).map_err(|_| SavedError::NotText)?;
+        // Below its header a statement has traders' own text, which may look like anything.
+        if statement::has_header(bytes) {
+            return Ok((Form::Statement, text));
+        }
+        if text.contains('\0') {
+            return Err(SavedError::NotText);
+        }
         if without_mark(text).trim().is_empty() {
             return Err(SavedError::Malformed("it is empty".to_owned()));
         }

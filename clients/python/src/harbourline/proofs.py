@@ -2,7 +2,7 @@
 
 import json
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import field
 from typing import Any, Literal
 
@@ -16,7 +16,7 @@ from .results import Trade
 from .steps import Declined, Fill, FillId, Granted, Leg, Stage
 from .trades import own_trades
 from .transport import Query
-from .wire import Id, Place, Ref, Sweep, Take, struct
+from .wire import Id, Limit, Place, Ref, Sweep, Take, struct
 
 ProofKind = Literal["limit", "claims", "cancel"]
 
@@ -184,12 +184,29 @@ def _attempts(evidence: Evidence, life: Course, claimant: Id) -> tuple[FillId, .
         if fill.home == claimant.group and (fill in placed or fill in answers)
         if any(leg.claimant.order == claimant and _asks_for(leg, life) for leg in opening.legs)
     }
+    if not fills and isinstance(life, PublicLife):
+        fills = {fill: None for fill in _claims_on_tape(evidence, life, claimant) if fill in placed}
     if not fills:
         raise Forged("there is no record that the other order claimed this offer")
     for answer in (answers[fill] for fill in fills if fill not in placed):
         if isinstance(answer, Granted) and any(t.offer.order == life.order for t in answer.trades):
             raise Forged("the records leave out a claim")
     return tuple(fills)
+
+
+def _claims_on_tape(evidence: Evidence, life: Course, claimant: Id) -> Iterator[FillId]:
+    """An order that rests may have shared its fill with others, so that proves nothing of it."""
+    records = in_order(evidence, claimant.group).values()
+    for it in (it for tape in records if isinstance(tape, r.Tape) for it in tape.entries):
+        is_its = it.order == claimant and not it.rests and _reaches(it.limit, life.offer)
+        if is_its and it.trade and it.trade.is_claimant:
+            yield it.trade.fill
+
+
+def _reaches(wanted: Limit, offer: Limit | None) -> bool:
+    if not offer or (wanted.market, wanted.side) != (offer.market, offer.side.opposite):
+        return False
+    return wanted.accepts(offer.price)
 
 
 def _asks_for(leg: Leg, life: Course) -> bool:

@@ -5,7 +5,7 @@ use crate::call::{Call, malformed, parse};
 use crate::chain::{Head, add_change, page_length};
 use crate::error::{Error, Result};
 use crate::gateway::Read;
-use crate::render::{Render, merge, text};
+use crate::render::{self, Render, merge, text};
 use crate::{app::App, bundle::Bundle};
 use axum::response::Response;
 use futures_util::future::try_join_all;
@@ -139,10 +139,11 @@ async fn page(
 ) -> Result<Response> {
     let (group, account, limit) = (call.asset()?, call.required("account")?, call.limit()?);
     let (app, mut bundle, mut next) = (&*call.app, Bundle::default(), call.height()?);
+    let mut in_doubt = json!([]);
     if next.is_none() {
         let topic = Topic { group, feed: Feed::Account(account) };
         let head = Head::read(app, topic, 0, call.nonce).await?;
-        bundle = Bundle::from(&head.read);
+        (bundle, in_doubt) = (Bundle::from(&head.read), render::fills(head.read.in_doubt()));
         if let Some(Cursor::Change(height)) = head.last {
             next = Some(height);
         }
@@ -166,7 +167,7 @@ async fn page(
             }
         }
     }
-    call.proven(json!({ name: rows, "next": next }), bundle).await
+    call.proven(json!({ name: rows, "next": next, "in_doubt": in_doubt }), bundle).await
 }
 
 fn add_requests(commit: &AccountCommit, bundle: &mut Bundle) {

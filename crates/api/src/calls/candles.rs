@@ -68,9 +68,11 @@ pub async fn candles(call: Call) -> Result<Response> {
     let interval = call.number("interval_ms", 1000..=86_400_000)?.unwrap_or(60_000);
     let mut chart =
         Chart { interval, limit: call.limit()? as usize, candles: Vec::new(), reached: None };
-    let (next, bundle) = walk(&call, |delta| chart.take(delta.time(), &delta.depth.trades)).await?;
+    let (next, in_doubt, bundle) =
+        walk(&call, |delta| chart.take(delta.time(), &delta.depth.trades)).await?;
     let candles = chart.show(&call.app.render, call.market()?.0, next.is_some());
-    call.proven(json!({ "candles": candles, "next": maybe(next) }), bundle).await
+    call.proven(json!({ "candles": candles, "next": maybe(next), "in_doubt": in_doubt }), bundle)
+        .await
 }
 
 #[test]

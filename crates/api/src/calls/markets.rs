@@ -4,12 +4,12 @@ use super::certified;
 use crate::call::{Call, malformed};
 use crate::chain::{Head, fetch_delta};
 use crate::error::{Code, Error, Result};
-use crate::render::maybe;
+use crate::render::{self, maybe};
 use crate::{bundle::Bundle, limits};
 use axum::response::Response;
 use harbourline_client::chain::{Cursor, Delta};
 use harbourline_types::{Feed, Query, Reading, RecordRef, Topic};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::Instant;
 
 const MOST_DELTAS: usize = 1000;
@@ -37,14 +37,14 @@ pub async fn depth(call: Call) -> Result<Response> {
 }
 
 /// Shows `take` the deltas that list a market's trades, newest first, until it declines one or the
-/// page's bounds are reached. Returns the first delta not taken.
+/// page's bounds are reached. Returns the first delta not taken, and the fills in doubt.
 pub async fn walk(
     call: &Call,
     mut take: impl FnMut(&Delta) -> bool,
-) -> Result<(Option<RecordRef>, Bundle)> {
+) -> Result<(Option<RecordRef>, Value, Bundle)> {
     let ((id, market), mut bundle) = (call.market()?, Bundle::default());
     let mut next: Option<RecordRef> = call.optional("from")?;
-    let has_cursor = next.is_some();
+    let (has_cursor, mut in_doubt) = (next.is_some(), json!([]));
     match next {
         Some(from) if from.group != market.base => {
             return Err(malformed("from is no cursor of this market"));
@@ -53,7 +53,7 @@ pub async fn walk(
         None => {
             let topic = Topic { group: market.base, feed: Feed::Market(id) };
             let head = Head::read(&call.app, topic, 0, call.nonce).await?;
-            bundle = Bundle::from(&head.read);
+            (bundle, in_doubt) = (Bundle::from(&head.read), render::fills(head.read.in_doubt()));
             if let Some(Cursor::Delta(at)) = head.last {
                 next = Some(at);
             }
@@ -73,12 +73,12 @@ pub async fn walk(
         bundle.add(at, &delta.proven);
         next = delta.depth.previous;
     }
-    Ok((next, bundle))
+    Ok((next, in_doubt, bundle))
 }
 
 pub async fn trades(call: Call) -> Result<Response> {
     let (limit, mut trades) = (call.limit()? as usize, Vec::new());
-    let (next, bundle) = walk(&call, |delta| {
+    let (next, in_doubt, bundle) = walk(&call, |delta| {
         let has_room = trades.len() < limit;
         if has_room {
             trades.extend(call.app.render.prints(&delta.depth, delta.time()).into_iter().rev());
@@ -86,5 +86,6 @@ pub async fn trades(call: Call) -> Result<Response> {
         has_room
     })
     .await?;
-    call.proven(json!({ "trades": trades, "next": maybe(next) }), bundle).await
+    call.proven(json!({ "trades": trades, "next": maybe(next), "in_doubt": in_doubt }), bundle)
+        .await
 }

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 /// `fields`, with the place and time of the reading that they come from, and what it leaves out.
 fn certified(read: &Read, fields: Value) -> Value {
-    let in_doubt: Value = read.in_doubt().iter().map(render::text).collect();
+    let in_doubt = render::fills(read.in_doubt());
     let source = json!({ "at": render::text(read.at), "time": read.time(), "in_doubt": in_doubt });
     render::merge(fields, source)
 }

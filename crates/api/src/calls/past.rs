@@ -5,7 +5,6 @@ use crate::call::{Call, malformed, parse};
 use crate::error::{Code, Result};
 use axum::response::Response;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use harbourline_client::Signed;
 use harbourline_types::{ActionId, Height};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -17,13 +16,10 @@ const AT_ONCE: usize = 16;
 pub async fn request(call: Call) -> Result<Response> {
     let (id, app) = (call.required::<ActionId>("id")?, &*call.app);
     let _turn = app.history_turn().await?;
-    for proven in app.gateway.first_mentions(id).await? {
-        let mut records = proven.records().iter();
-        if let Some((at, _)) = records.find(|(_, it)| Signed::all_in(it).any(|it| it.id == id)) {
-            let mut bundle = Bundle::default();
-            bundle.add(*at, &proven);
-            return call.proven(json!({ "record": app.render.record(*at, &proven) }), bundle).await;
-        }
+    if let Some((at, proven)) = app.gateway.admission(id).await? {
+        let mut bundle = Bundle::default();
+        bundle.add(at, &proven);
+        return call.proven(json!({ "record": app.render.record(at, &proven) }), bundle).await;
     }
     let unless = if app.genesis.guards_accounts() { ", or it is private to its owner" } else { "" };
     Err(Code::NotFound.because(format!("history shows no request with that order{unless}")))

@@ -25,6 +25,10 @@ pub fn text(value: impl Display) -> Value {
     value.to_string().into()
 }
 
+pub fn fills(fills: &[harbourline_types::FillId]) -> Value {
+    fills.iter().map(text).collect()
+}
+
 pub fn maybe(value: Option<impl Display>) -> Value {
     value.map_or(Value::Null, text)
 }

@@ -3,7 +3,7 @@
 use super::{request::Form, snapshot::Snapshot};
 use crate::chain::{Head, add_change};
 use crate::error::Result;
-use crate::render::merge;
+use crate::render::{self, merge};
 use crate::{app::App, bundle::Bundle};
 use bytes::Bytes;
 use harbourline_client::chain::Link;
@@ -46,7 +46,8 @@ impl<T: Subject> Notice<T> {
 }
 
 fn certified(kind: &str, sequence: u64, head: &Head) -> (Value, Bundle) {
-    let outline = json!({ "type": kind, "sequence": sequence, "time": head.read.time() });
+    let (time, in_doubt) = (head.read.time(), render::fills(head.read.in_doubt()));
+    let outline = json!({ "type": kind, "sequence": sequence, "time": time, "in_doubt": in_doubt });
     (outline, Bundle::from(&head.read))
 }
 

@@ -7,16 +7,15 @@ use super::{prove, show};
 use anyhow::Result;
 use clap::Args;
 use harbourline_client::proof::{Claim, Dated, Detail, Kind, Question};
+use harbourline_console::eprintln;
 use harbourline_types::{ActionId, FillId, Level, Limit, Side};
 use serde_json::json;
-use std::collections::BTreeSet;
 
-/// Names the undecided fills that an answer leaves out.
+/// Names the undecided fills that an answer leaves out, if its JSON has no place for them.
 fn note_doubt(fills: impl IntoIterator<Item = FillId>) {
-    let fills: BTreeSet<_> = fills.into_iter().collect();
-    if !fills.is_empty() {
-        let fills: Vec<_> = fills.iter().map(FillId::to_string).collect();
-        eprintln!("this leaves out fills that are in doubt: {}", fills.join(", "));
+    let text = show::in_doubt(fills).form(false);
+    if !text.is_empty() {
+        eprintln!("{text}");
     }
 }
 
@@ -141,7 +140,7 @@ impl Book {
             let rows = levels.map(|(side, level)| row(side, level));
             return self.online.print(Report::table(["side", "price", "size"], rows));
         }
-        let mut watch = client.watch_book(market)?;
+        let (mut watch, mut in_doubt) = (client.watch_book(market)?, Vec::new());
         loop {
             let update = watch.next().await?;
             if update.is_snapshot {
@@ -160,7 +159,11 @@ impl Book {
                 self.online
                     .print(Report::new(format!("{event} {side} {size} at {price}"), json))?;
             }
-            if watch.book(0).is_unconfirmed {
+            let book = watch.book(0);
+            if std::mem::replace(&mut in_doubt, book.in_doubt) != in_doubt {
+                note_doubt(in_doubt.iter().copied());
+            }
+            if book.is_unconfirmed {
                 eprintln!("the book is crossed, or one side is late");
             }
         }

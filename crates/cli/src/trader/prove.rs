@@ -31,7 +31,8 @@ pub enum Prove {
 pub struct About {
     /// The order's id
     order: ActionId,
-    /// Name no account, as when the key may not read the order's [limit and claims only]
+    /// Name no account, as when the key may not read the order's. With --claimant it can then show
+    /// only a claim that traded [limit and claims only]
     #[arg(long)]
     public: bool,
     #[command(flatten)]
@@ -181,5 +182,17 @@ pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
         End::Done => "done".to_owned(),
         End::Refused => "refused".to_owned(),
     };
-    report.with("end", event(&finding.end, end))
+    let report = report.with("end", event(&finding.end, end));
+    let gaps = [
+        (finding.may_lack_claims(), "any claims after the last one listed, none of which traded"),
+        (finding.detail == Detail::PublicLimit, "the owner's signature, which would name it"),
+    ];
+    let gaps = gaps.into_iter().filter_map(|(applies, gap)| applies.then_some(gap)).collect();
+    let named = "this proof names the claimant's account, and those of the others in its fills";
+    let named =
+        Report::new(if finding.names_claimant { named } else { "" }, finding.names_claimant.into());
+    report
+        .with("in_doubt", show::in_doubt(finding.in_doubt.iter().copied()))
+        .with("not_shown", show::not_shown(gaps))
+        .with("names_claimant", named)
 }

@@ -7,11 +7,11 @@ use harbourline_client::{
     time_text,
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Finished, Genesis, GroupId, Limit, Lots, MarketId,
-    MarketScales, Party, Side, Totals,
+    Account, Action, ActionId, Atoms, Fate, FillId, Finished, Genesis, GroupId, Limit, Lots,
+    MarketId, MarketScales, Party, Side, Totals,
 };
 use serde_json::{Value, json};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 /// Turns markets, lots and ticks into what people read.
 pub struct Names<'a> {
@@ -394,11 +394,14 @@ pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> R
             (None, Report::list(trades.map(|(owner, trade)| names.trade(owner, &trade))))
         }
     };
-    let unchecked =
-        unchecked.iter().map(|what| Report::new(format!("not shown: {what}"), json!(what)));
     (verified(genesis).with("records", Report::list(records.into_iter())))
         .with("trades", trades)
-        .with("not_shown", Report::list(unchecked))
+        .with("not_shown", not_shown(unchecked))
+}
+
+/// What a file that verifies leaves open.
+pub fn not_shown(gaps: Vec<&str>) -> Report {
+    Report::list(gaps.iter().map(|what| Report::new(format!("not shown: {what}"), json!(what))))
 }
 
 pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
@@ -423,5 +426,15 @@ pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
         json!(statement.account),
     );
     let columns = ["asset", "changes", "earlier_changes", "starts", "free", "escrowed", "as_of"];
-    verified(genesis).with("account", account).with("assets", Report::table(columns, rows))
+    let fills = statement.assets.iter().flat_map(|part| statement.in_doubt(part)).copied();
+    let report = verified(genesis).with("account", account);
+    report.with("assets", Report::table(columns, rows)).with("in_doubt", in_doubt(fills))
+}
+
+/// The undecided fills that a result leaves out.
+pub fn in_doubt(fills: impl IntoIterator<Item = FillId>) -> Report {
+    let fills: BTreeSet<_> = fills.into_iter().collect();
+    let fills: Vec<_> = fills.iter().map(FillId::to_string).collect();
+    let text = format!("this leaves out fills that are in doubt: {}", fills.join(", "));
+    Report::new(if fills.is_empty() { "" } else { &text }, fills.into())
 }

@@ -2,7 +2,7 @@
 
 use super::options::{Assets, Online, time};
 use super::report::Report;
-use super::show::Names;
+use super::show::{self, Names};
 use anyhow::Result;
 use clap::Args;
 use harbourline_client::{Bookmark, SettledTrade, Start, time_text};
@@ -94,6 +94,7 @@ impl Trades {
         let hint = if page.has_more { "more" } else { "later trades" };
         let head = Report::new("", json!({ "has_more": page.has_more, "pruned": pruned }));
         let next = Report::new(format!("for {hint}: --after {next}"), next.into());
-        self.online.print(head.with("trades", table).with("next", next))
+        let report = head.with("trades", table).with("in_doubt", show::in_doubt(page.in_doubt));
+        self.online.print(report.with("next", next))
     }
 }

@@ -25,6 +25,8 @@ pub enum Purpose {
     LateFill(u64),
     /// A search of an account's history.
     Search(super::search::Searcher),
+    /// The records that name a forgotten order, which its own request opens.
+    Trace,
     /// The handovers that another group has pinned.
     Survey,
     /// The true header at this height.
@@ -101,6 +103,8 @@ impl Work {
 pub enum Excuse {
     Rejected(Reason),
     NoSuchHistory,
+    /// Genuine history, but not what was asked for. It denies nothing.
+    Misfit,
 }
 
 impl Excuse {

@@ -239,7 +239,10 @@ impl Core {
                 self.answered(token, peer, Subject::Token(token));
                 self.deliver((token, group), purpose, reply, peer, at_hand);
             }
-            None => self.excused(token, peer, Excuse::NoSuchHistory),
+            None if delivery.extracts.is_empty() => {
+                self.excused(token, peer, Excuse::NoSuchHistory);
+            }
+            None => self.excused(token, peer, Excuse::Misfit),
         }
     }
 
@@ -271,6 +274,7 @@ impl Core {
                 Purpose::Answer(_)
                 | Purpose::LateFill(_)
                 | Purpose::Locks
+                | Purpose::Trace
                 | Purpose::Survey
                 | Purpose::Vouch(_),
                 _,

@@ -258,7 +258,7 @@ impl Core {
     }
 
     /// A signed request opens its own answer, so only a seal's needs a reader.
-    fn access_for(&self, purpose: Purpose) -> Access {
+    pub(super) fn access_for(&self, purpose: Purpose) -> Access {
         let Purpose::Answer(id) = purpose else { return Access::default() };
         let Some(Pending { request, reader, .. }) = self.actions.get(&id) else {
             return Access::default();

@@ -318,13 +318,21 @@ impl Core {
                 let (least, why) = match last {
                     Excuse::Rejected(reason) => (AGREE_ON_REJECTION, Unserved::Rejected(reason)),
                     Excuse::NoSuchHistory => (AGREE_ON_NO_HISTORY, Unserved::NoSuchHistory),
+                    Excuse::Misfit => return false,
                 };
-                let Purpose::Caller(tag) = *purpose else { return false };
                 if !agreed(least, excuses().filter(|excuse| *excuse == last).count()) {
                     return false;
                 }
+                match *purpose {
+                    Purpose::Caller(tag) => self.reply(number, tag, Err(why)),
+                    Purpose::Trace => {}
+                    Purpose::Search(by) if why.is_final() => {
+                        self.trace_each((by, job.group));
+                        return false;
+                    }
+                    _ => return false,
+                }
                 self.jobs.remove(number);
-                self.reply(number, tag, Err(why));
             }
         }
         true

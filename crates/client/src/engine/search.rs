@@ -5,9 +5,9 @@ use super::jobs::{Job, Purpose, Work};
 use super::resolve::Pending;
 use crate::{ACCOUNT_PAGE, Access, Outcome, Reader, Reply, Ticket};
 use harbourline_types::{
-    Account, ActionId, Digest, Fetch, GroupId, Height, Query, Reading, Select, codec,
+    Account, ActionId, Digest, Fetch, GroupId, Height, Mention, Query, Reading, Select, codec,
 };
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 /// An action and the number of its wait. A walk can speak only for a wait that was there from its
 /// start: it may have passed the answer before the same request was sent again.
@@ -21,6 +21,8 @@ pub struct Search {
     next: Vec<Sought>,
     /// The job of the walk's present step.
     step: Option<Ticket>,
+    /// The waits that have been traced, since the walk is refused.
+    traced: HashSet<Sought>,
 }
 
 /// Whose history is walked, and for whom. A reader that is refused must hold up no other.
@@ -81,9 +83,24 @@ impl Core {
         }
     }
 
+    /// For a reader that may not walk the owner's history, such as a revoked key: asks once for the
+    /// records that name each order. Those can show its answer, but never that it has none.
+    pub(super) fn trace_each(&mut self, key: (Searcher, GroupId)) {
+        let Some(Search { sought, next, traced, .. }) = self.searches.get_mut(&key) else { return };
+        let waiting = sought.iter().chain(&*next).filter(|it| still_waits(&self.actions, it));
+        let new: Vec<_> = waiting.filter(|it| traced.insert(**it)).map(|(id, _)| *id).collect();
+        for id in new {
+            let select = Select::Mentions { mention: Mention::Order(id), seat: None };
+            let fetch = Fetch { group: id.group, height: 1, select };
+            let ticket = self.jobs.add(id.group, Work::Fetch(fetch, Purpose::Trace), None);
+            self.show(ticket, &self.access_for(Purpose::Answer(id)));
+        }
+    }
+
     fn start_walk(&mut self, key: (Searcher, GroupId)) {
         let Some(search) = self.searches.get_mut(&key) else { return };
         search.sought = std::mem::take(&mut search.next);
+        search.traced.clear();
         search.sought.retain(|sought| still_waits(&self.actions, sought));
         if search.sought.is_empty() {
             self.searches.remove(&key);

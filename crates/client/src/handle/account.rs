@@ -1,10 +1,11 @@
 //! What is read from an account's history as a whole: its statement and its trades.
 
 use super::past::unless_pruned;
+use super::reads::distinct;
 use super::{Client, Error};
 use crate::statement::{AssetStatement, Statement};
 use crate::{AccountCommit, Bookmark, SettledTrade};
-use harbourline_types::{Account, GroupId, Height, Millis};
+use harbourline_types::{Account, FillId, GroupId, Height, Millis};
 use std::collections::VecDeque;
 
 /// Some of an account's trades, oldest first.
@@ -17,6 +18,9 @@ pub struct TradePage {
     pub has_more: bool,
     /// The assets whose custodians no longer keep all of the history that was asked for.
     pub pruned: Vec<GroupId>,
+    /// Undecided fills that may have traded, though the read has waited for them (S2). The trades of
+    /// one that did come after `next`.
+    pub in_doubt: Vec<FillId>,
 }
 
 /// Which of an account's trades are wanted.
@@ -34,6 +38,7 @@ struct AssetTrades {
     /// The account's last change.
     sequence: u64,
     is_pruned: bool,
+    in_doubt: Vec<FillId>,
 }
 
 impl Client {
@@ -113,7 +118,8 @@ impl Client {
         }
         let has_more = parts.iter().any(|(_, part)| !part.trades.is_empty());
         let pruned = parts.iter().filter(|(_, part)| part.is_pruned).map(|part| part.0).collect();
-        Ok(TradePage { trades, next, has_more, pruned })
+        let in_doubt = distinct(parts.into_iter().flat_map(|(_, part)| part.in_doubt).collect());
+        Ok(TradePage { trades, next, has_more, pruned, in_doubt })
     }
 
     /// Keeps one trade more than `most`, which shows where the next page starts.
@@ -123,7 +129,8 @@ impl Client {
         start: &Start,
         most: usize,
     ) -> Result<AssetTrades, Error> {
-        let head = self.balance(asset, account).await?.value;
+        let read = self.balance(asset, account).await?;
+        let (head, in_doubt) = (read.value, read.in_doubt());
         let (since, first) = match start {
             Start::Latest => (0, (0, 0)),
             Start::Since(time) => (*time, (0, 0)),
@@ -142,6 +149,6 @@ impl Client {
         };
         let from = if head.sequence < first.0 { 0 } else { head.height };
         let is_pruned = self.walk_back((asset, account), from, visit).await?;
-        Ok(AssetTrades { trades, sequence: head.sequence, is_pruned })
+        Ok(AssetTrades { trades, sequence: head.sequence, is_pruned, in_doubt })
     }
 }

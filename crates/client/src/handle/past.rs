@@ -8,8 +8,8 @@ use crate::{
     AccountCommit, Answer, Effect, Evidence, Fill, Options, OwnTrade, Proven, Reply, Unserved,
 };
 use harbourline_types::{
-    Account, Action, ActionId, Claimed, Extract, Fetch, FillStage, Filled, GroupId, Header, Height,
-    Mention, Order, Record, RecordRef, Select, Verifier, limits::MAX_PAGE,
+    Account, Action, ActionId, Claimed, Extract, Fetch, FillId, FillStage, Filled, GroupId, Header,
+    Height, Mention, Order, Record, RecordRef, Seat, Select, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -20,6 +20,8 @@ pub struct HistoryPage {
     pub commits: Vec<AccountCommit>,
     /// Where the next page starts; `None` at the account's beginning.
     pub next: Option<Height>,
+    /// In a page that starts at the present, the undecided fills that it may leave out (S2).
+    pub in_doubt: Vec<FillId>,
 }
 
 /// How many records before an action's first are searched for its request, at the first try. Each
@@ -95,29 +97,44 @@ impl Client {
         self.add_request_nearby(answer).await?;
         if answer.admitted.is_none()
             && matches!(answer.facts.effect, Effect::Order(_) | Effect::Refused(_))
+            && let Some((_, proven)) = self.admission(answer.id).await?
         {
-            for proven in self.first_mentions(answer.id).await? {
-                answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
-            }
+            answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
         }
         Ok(())
     }
 
-    /// The first page of the records that name `order`, as far as its group keeps them.
-    async fn first_mentions(&self, order: ActionId) -> Result<Vec<Arc<Proven>>, Error> {
-        let select = Select::Mentions { mention: Mention::Order(order), seat: None };
-        let asked = self.start_fetch(Fetch { group: order.group, height: 1, select }).await?;
-        match unless_pruned(self.reply(asked).await)? {
-            Some(Reply::Commits(commits)) => Ok(commits),
-            _ => Ok(Vec::new()),
+    /// The first page of the records that name `order`, as far as its group keeps them. Nothing
+    /// proves a page complete, so each member is asked in turn until one has a record that `is_wanted`.
+    async fn first_mentions(
+        &self,
+        order: ActionId,
+        is_wanted: impl Fn(&Record) -> bool,
+    ) -> Result<Vec<Arc<Proven>>, Error> {
+        for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
+            let select = Select::Mentions { mention: Mention::Order(order), seat };
+            let asked = self.start_fetch(Fetch { group: order.group, height: 1, select }).await?;
+            let Some(Reply::Commits(page)) = unless_pruned(self.reply(asked).await)? else { break };
+            if page.iter().flat_map(|proven| proven.records()).any(|(_, it)| is_wanted(it)) {
+                return Ok(page);
+            }
         }
+        Ok(Vec::new())
+    }
+
+    /// The record of the request that admitted the order `id`, if history shows it to this reader.
+    pub async fn admission(&self, id: ActionId) -> Result<Option<(RecordRef, Arc<Proven>)>, Error> {
+        let admits = |record: &Record| Signed::all_in(record).any(|signed| signed.id == id);
+        Ok(self.first_mentions(id, admits).await?.into_iter().find_map(|proven| {
+            let at = proven.records().iter().find(|(_, record)| admits(record))?.0;
+            Some((at, proven))
+        }))
     }
 
     /// A limit order as it was signed, also after it has ended, if history shows it.
     pub async fn order_as_signed(&self, id: ActionId) -> Result<Option<Order>, Error> {
-        let mentions = self.first_mentions(id).await?;
-        let records = mentions.iter().flat_map(|proven| proven.records());
-        let mut actions = records.flat_map(|(_, record)| Signed::all_in(record));
+        let Some((at, proven)) = self.admission(id).await? else { return Ok(None) };
+        let mut actions = proven.get(at).into_iter().flat_map(Signed::all_in);
         Ok(match actions.find(|signed| signed.id == id).map(|signed| signed.action) {
             Some(Action::Place(order)) => Some(order),
             _ => None,
@@ -130,9 +147,10 @@ impl Client {
         let mut trades = proved.fills.iter().flat_map(|terms| &terms.trades);
         let id = proved.facts.as_ref().map(|facts| facts.id);
         let Some(id) = id.or_else(|| Some(trades.next()?.claimant.order)) else { return Ok(None) };
-        let mentions = self.first_mentions(id).await?;
+        let is_its_answer = |record: &Record| record.is_answer() && record.subject() == Some(id);
+        let mentions = self.first_mentions(id, is_its_answer).await?;
         let mut records = mentions.iter().flat_map(|proven| proven.records());
-        let answer = records.find(|(_, record)| record.is_answer() && record.subject() == Some(id));
+        let answer = records.find(|(_, record)| is_its_answer(record));
         let (Some(first), Some(&(at, _))) = (mentions.first(), answer) else { return Ok(None) };
         let signed = proved.facts.as_ref().and_then(|facts| facts.signed.clone());
         let Ok(real) = Answer::assemble(&self.genesis, (id, signed), at, self.evidence(at).await?)
@@ -265,18 +283,20 @@ impl Client {
         from: Option<Height>,
         most: u32,
     ) -> Result<HistoryPage, Error> {
-        let height = match from {
-            Some(height) => height,
-            None => self.balance(asset, account).await?.value.height,
+        let (height, in_doubt) = match from {
+            Some(height) => (height, Vec::new()),
+            None => {
+                self.balance(asset, account).await.map(|it| (it.value.height, it.in_doubt()))?
+            }
         };
         if height == 0 {
-            return Ok(HistoryPage { commits: Vec::new(), next: None });
+            return Ok(HistoryPage { commits: Vec::new(), next: None, in_doubt });
         }
         let select = Select::Account { account, commits: most.clamp(1, ACCOUNT_PAGE) };
         let asked = self.start_fetch(Fetch { group: asset, height, select }).await?;
         let Reply::Account(commits) = self.reply(asked).await? else { return Err(Error::Nonsense) };
         let next = commits.last().map(|last| last.change.previous).filter(|height| *height > 0);
-        Ok(HistoryPage { commits, next })
+        Ok(HistoryPage { commits, next, in_doubt })
     }
 
     /// Up to `most` results of claims on an offer, newest first (C1). They go back from the

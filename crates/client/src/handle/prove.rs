@@ -2,9 +2,9 @@
 
 use super::past::unless_pruned;
 use super::{Client, Error};
-use crate::proof::{Finding, ProofError, Question, SavedProof, attempts};
-use crate::{Evidence, Options, Reply};
-use harbourline_types::{Fate, Fetch, GroupId, Mention, PeerId, Seat, Select};
+use crate::proof::{Detail, Finding, ProofError, Question, SavedProof, attempts};
+use crate::{Evidence, Options, Reply, SubmitError};
+use harbourline_types::{Fate, Fetch, GroupId, Height, Mention, PeerId, Seat, Select};
 
 /// The records found so far, and who is asked for more.
 struct Inquiry<'a> {
@@ -20,21 +20,48 @@ impl Inquiry<'_> {
     /// Adds `group`'s records with `mention`, a page at a time, until there are `enough`.
     async fn gather(
         &mut self,
-        (group, mention): (GroupId, Mention),
+        about: (GroupId, Mention),
         enough: impl Fn(&Evidence) -> bool,
     ) -> Result<(), Error> {
-        let (mut height, seat) = (1, self.seat);
-        while !enough(&self.evidence) {
-            let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
-            let page = self.client.request(move |core, now| {
-                let broker = seat.filter(|_| core.roams()).map(|seat| PeerId::new(group, seat));
-                core.fetch(now, fetch, Options { broker, ..Options::default() })
-            });
-            let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { break };
-            height = page.last().map_or(height, |last| last.header().height).saturating_add(1);
-            page.into_iter().for_each(|proven| self.evidence.add(proven));
+        let mut next = Some(1);
+        while let Some(height) = next.filter(|_| !enough(&self.evidence)) {
+            next = self.add_page(about, height, self.seat).await?;
         }
         Ok(())
+    }
+
+    /// Adds the page that starts at `height`, and gives the start of the next, unless it was empty.
+    async fn add_page(
+        &mut self,
+        (group, mention): (GroupId, Mention),
+        height: Height,
+        seat: Option<Seat>,
+    ) -> Result<Option<Height>, Error> {
+        let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
+        let page = self.client.request(move |core, now| {
+            let broker = seat.filter(|_| core.roams()).map(|seat| PeerId::new(group, seat));
+            core.fetch(now, fetch, Options { broker, ..Options::default() })
+        });
+        let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { return Ok(None) };
+        let next = page.last().map_or(height, |last| last.header().height).saturating_add(1);
+        page.into_iter().for_each(|proven| self.evidence.add(proven));
+        Ok(Some(next))
+    }
+
+    /// Nothing signed names an ended offer's last claim, so every member is asked for any later one.
+    /// The finding says that such claims are not shown, so a member that does not answer is left out.
+    async fn add_last_claims(&mut self, finding: &Finding) {
+        let (Detail::Claims(claims), true) = (&finding.detail, finding.may_lack_claims()) else {
+            return;
+        };
+        let offer = finding.question.order;
+        for seat in Seat::ALL {
+            let mut next = Some(claims.last().map_or(1, |last| last.at.height));
+            while let Some(height) = next.filter(|height| *height <= finding.end.at.height) {
+                let page = self.add_page((offer.group, Mention::Order(offer)), height, Some(seat));
+                next = page.await.ok().flatten();
+            }
+        }
     }
 
     async fn pursue(&mut self, question: Question) -> Result<SavedProof, Error> {
@@ -42,17 +69,20 @@ impl Inquiry<'_> {
         // Custodians leave out what this reader may not see, so it then gets no receipt.
         let (is_public, may_be_private) = (self.is_public, genesis.guards_accounts());
         let own = |question, evidence: &_| match is_public {
-            true => Finding::public(question, evidence),
+            true => Finding::nameless(question, evidence),
             false => Finding::of(genesis, question, evidence),
         };
         let answer = |question, evidence: &_| match own(question, evidence) {
-            Err(ProofError::NoOrder) if may_be_private => Finding::public(question, evidence),
+            Err(ProofError::NoOrder) if may_be_private && !is_public => {
+                Finding::public(question, evidence)
+            }
             found => found,
         };
         let alone = Question { claimant: None, ..question };
         self.gather((order.group, Mention::Order(order)), |found| own(alone, found).is_ok())
             .await?;
         let (finding, _) = answer(alone, &self.evidence)?;
+        self.add_last_claims(&finding).await;
         if let Some((claimant, offer)) = question.claimant.zip(finding.start.value) {
             self.gather((claimant.group, Mention::Order(claimant)), |_| false).await?;
             for attempt in attempts(&self.evidence, claimant, (order, offer)) {
@@ -76,6 +106,9 @@ impl Client {
     }
 
     async fn inquire(&self, question: Question, is_public: bool) -> Result<SavedProof, Error> {
+        if question.claimant.is_some_and(|it| self.genesis.asset(it.group).is_none()) {
+            return Err(SubmitError::UnknownGroup.into());
+        }
         let fate = self.fate_alone(question.order).await?;
         match fate.value {
             Fate::NotYet | Fate::Never => return Err(ProofError::NoOrder.into()),

@@ -85,7 +85,7 @@ pub struct Standing {
     pub is_private: bool,
 }
 
-fn distinct(mut fills: Vec<FillId>) -> Vec<FillId> {
+pub(super) fn distinct(mut fills: Vec<FillId>) -> Vec<FillId> {
     fills.sort_unstable();
     fills.dedup();
     fills

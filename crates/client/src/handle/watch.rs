@@ -1,10 +1,11 @@
 //! Watches of a book and of an account, each fed by tasks of its own (M4).
 
+use super::reads::distinct;
 use super::{Book, Client, Error, Progress, Vigilance, repair::RETRY_GAP};
 use crate::chain::{Cursor, Delta, Link, Width, end_of};
-use crate::{AccountCommit, Proven};
+use crate::{AccountCommit, Certified, Proven};
 use harbourline_types::{
-    Account, Depth, Feed, GroupId, Level, Lots, MarketId, Print, Side, Ticks, Topic,
+    Account, Depth, Feed, FillId, GroupId, Level, Lots, MarketId, Print, Side, Ticks, Topic,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -51,6 +52,9 @@ pub struct BookUpdate {
     /// The new size at each price; 0 where none is left.
     pub levels: Vec<Level>,
     pub trades: Vec<Print>,
+    /// Undecided fills that may have taken some of this side, as of its last check (S2). When these
+    /// change, an update comes that changes nothing else.
+    pub in_doubt: Vec<FillId>,
     pub proof: Arc<Proven>,
 }
 
@@ -59,6 +63,8 @@ pub struct BookWatch {
     updates: mpsc::Receiver<Result<BookUpdate, Error>>,
     bids: BTreeMap<Ticks, Lots>,
     asks: BTreeMap<Ticks, Lots>,
+    /// Those of the bids, and of the asks.
+    in_doubt: [Vec<FillId>; 2],
     _tasks: JoinSet<()>,
 }
 
@@ -70,6 +76,7 @@ impl BookWatch {
     /// update, which may change nothing, says that it has succeeded.
     pub async fn next(&mut self) -> Result<BookUpdate, Error> {
         let update = self.updates.recv().await.ok_or(Error::Closed)??;
+        self.in_doubt[usize::from(update.side == Side::Sell)].clone_from(&update.in_doubt);
         let half = if update.side == Side::Buy { &mut self.bids } else { &mut self.asks };
         if update.is_snapshot {
             half.clear();
@@ -92,7 +99,7 @@ impl BookWatch {
         Book {
             bids: self.bids.iter().rev().take(depth).map(level).collect(),
             asks: self.asks.iter().take(depth).map(level).collect(),
-            in_doubt: Vec::new(),
+            in_doubt: distinct(self.in_doubt.concat()),
             is_unconfirmed: best.is_some_and(|(bid, ask)| bid >= ask),
         }
     }
@@ -111,12 +118,14 @@ async fn follow_half(
     let (sequence, proof) = (first.value.sequence, first.proof.clone());
     follower.start_after(sequence, (sequence, first.value.last.map(Cursor::Delta))).await?;
     let levels = pages.iter().flat_map(|page| page.value.levels.clone()).collect();
+    let mut in_doubt = distinct(pages.iter().flat_map(Certified::in_doubt).collect());
     let update = |sequence, levels, trades, proof| BookUpdate {
         side,
         sequence,
         is_snapshot: false,
         levels,
         trades,
+        in_doubt: Vec::new(),
         proof,
     };
     let mut next = Ok(BookUpdate { is_snapshot: true, ..update(sequence, levels, vec![], proof) });
@@ -129,7 +138,8 @@ async fn follow_half(
     let mut reached = sequence;
     loop {
         let is_stale = next.is_err();
-        out.send(next).await.map_err(|_| Error::Closed)?;
+        let told = next.map(|update| BookUpdate { in_doubt: in_doubt.clone(), ..update });
+        out.send(told).await.map_err(|_| Error::Closed)?;
         next = loop {
             match follower.next().await {
                 Ok(Progress::Link(Link::Delta(Delta { depth, proven, .. }))) => {
@@ -139,10 +149,12 @@ async fn follow_half(
                     break Ok(update(sequence, levels, trades, proven));
                 }
                 Ok(Progress::Link(Link::Change(_))) => return Err(Error::Nonsense),
-                Ok(Progress::Current(head)) if is_stale => {
-                    break Ok(update(reached, vec![], vec![], head.proof));
+                Ok(Progress::Current(head)) => {
+                    let earlier = std::mem::replace(&mut in_doubt, distinct(head.in_doubt()));
+                    if is_stale || earlier != in_doubt {
+                        break Ok(update(reached, vec![], vec![], head.proof));
+                    }
                 }
-                Ok(Progress::Current(_)) => {}
                 Err(Error::Timeout) => break Err(Error::Timeout),
                 Err(error) => return Err(error),
             }
@@ -170,7 +182,8 @@ impl Client {
                 }
             });
         }
-        Ok(BookWatch { updates, bids: BTreeMap::new(), asks: BTreeMap::new(), _tasks: tasks })
+        let (bids, asks, in_doubt) = Default::default();
+        Ok(BookWatch { updates, bids, asks, in_doubt, _tasks: tasks })
     }
 
     /// Follows an account in one asset, from the change after the sequence number `after`, or
@@ -211,8 +224,13 @@ mod tests {
     #[test]
     fn a_cross_that_a_late_half_makes_is_marked() {
         let (updates, _tasks) = (mpsc::channel(1).1, JoinSet::new());
-        let mut watch =
-            BookWatch { updates, bids: [(9, 1)].into(), asks: [(10, 1)].into(), _tasks };
+        let mut watch = BookWatch {
+            updates,
+            bids: [(9, 1)].into(),
+            asks: [(10, 1)].into(),
+            in_doubt: Default::default(),
+            _tasks,
+        };
         assert!(!watch.book(1).is_unconfirmed);
         // A maker moves both quotes up, and the bids' group is heard first.
         watch.bids = [(10, 1)].into();

@@ -17,6 +17,8 @@ pub struct Ledger {
     pub late_fills: bool,
     /// It was upgraded then, and refuses a transfer that is dated earlier.
     pub knows_ids_from: Millis,
+    /// Every reading of balances or a book leaves these out.
+    pub in_doubt: Vec<FillId>,
     /// Every request that has come.
     pub requests: Vec<Request>,
     balances: HashMap<(GroupId, Account), Balance>,
@@ -43,6 +45,7 @@ impl Ledger {
             answers: HashMap::new(),
             late_fills: false,
             knows_ids_from: 0,
+            in_doubt: Vec::new(),
             requests: Vec::new(),
             balances: HashMap::new(),
             asks: BTreeMap::new(),
@@ -140,6 +143,10 @@ impl Ledger {
                 said.push(self.say(id.group, Record::Skipped { id, fate }));
                 continue;
             }
+            if request.extras_of(position).client_id().is_some() {
+                let signed = request.clone().sign(self.genesis.id(), &fixture::trader_key(0));
+                self.say(id.group, Record::Admitted(signed.into()));
+            }
             let record = match action {
                 _ if first_tried.is_some_and(|time| time < self.knows_ids_from) => {
                     Record::Refused { id, owner, reason: Reason::RetryTooOld }
@@ -203,7 +210,11 @@ impl Ledger {
             Query::Book { .. } => Reading::Book { sequence: 0, last: None, levels: Vec::new() },
             _ => Reading::Health { open_fills: 0, in_doubt: Vec::new(), resting_offers: 0 },
         };
-        self.say(id.group, Record::Reading { id, query: Box::new(query), reading })
+        let (query, in_doubt) = (Box::new(query), self.in_doubt.clone());
+        match in_doubt.is_empty() || !matches!(*query, Query::Balances(_) | Query::Book { .. }) {
+            true => self.say(id.group, Record::Reading { id, query, reading }),
+            false => self.say(id.group, Record::Provisional { id, query, reading, in_doubt }),
+        }
     }
 
     /// Changes one ask of market 0.
@@ -272,8 +283,11 @@ impl Ledger {
                 self.select((group, height), |_| true).split_off(first as usize)
             }
             Select::Account { account, commits } => {
-                let commit =
-                    |height| self.select((group, height), |record| record.concerns(&account));
+                let commit = |height| {
+                    self.select((group, height), |record| {
+                        record.concerns(&account) || matches!(record, Record::Admitted(_))
+                    })
+                };
                 let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
                 found.take(commits.min(3) as usize).flatten().collect()
             }

@@ -14,6 +14,7 @@ use harbourline_types::{
     BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Scope,
     Seat, Select, Verifier,
 };
+use harbourline_verify::{Proven, reply_to};
 use std::collections::BTreeMap;
 
 /// Fetches of whole commits or of an account's history that are under way at a time.
@@ -22,6 +23,17 @@ const LARGE_AT_ONCE: usize = 64;
 /// Whether a fetch waits its turn. Single records do not, since they back the answers to orders.
 fn is_large(fetch: &Fetch) -> bool {
     !matches!(fetch.select, Select::Records(_) | Select::Among(_))
+}
+
+/// Whether `extracts` are genuine, and begin with what `fetch` asks for. A liar can send any other
+/// part of that commit, which a client could not tell from history that is not kept.
+fn answers(verifier: &mut Verifier, fetch: &Fetch, extracts: &[Extract]) -> bool {
+    let Some(start) = extracts.first().map(|first| first.place(0)) else { return false };
+    let (first, rest): (Vec<_>, Vec<_>) = extracts.iter().partition(|it| it.place(0) == start);
+    let network = *verifier.genesis().id();
+    let verdicts = verifier.verify_each(first.into_iter().cloned().collect()).into_iter();
+    let proven: Option<Vec<_>> = verdicts.map(|it| Some(Proven::new(it.ok()?, &network))).collect();
+    proven.is_some_and(|proven| reply_to(fetch, &proven).is_some()) && verifier.all_valid(rest)
 }
 
 struct Asked {
@@ -183,13 +195,7 @@ impl Fetches {
     ) {
         let Some(mut asked) = self.answered_by(from, token) else { return };
         let Some(extracts) = found else { return self.ask_next(cx, asked) };
-        let start = extracts.first().map(|first| first.place(0));
-        let Fetch { group, height, ref select } = asked.fetch;
-        let may_start_later = matches!(select, Select::Mentions { .. });
-        if start.is_some_and(|at| {
-            at.group == group && (at.height == height || may_start_later && at.height > height)
-        }) && verifier.all_valid(&extracts)
-        {
+        if answers(verifier, &asked.fetch, &extracts) {
             self.end_fetch(cx, asked, Some(extracts));
         } else {
             asked.denials += usize::from(extracts.is_empty());

@@ -5,6 +5,7 @@ mod disks;
 mod history;
 mod losses;
 mod matchers;
+mod omissions;
 mod privacy;
 mod stale;
 mod stalls;

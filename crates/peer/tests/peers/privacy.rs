@@ -6,8 +6,8 @@ use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, PrivateRead, decode_frame};
 use harbourline_types::fixture::{peer_key, trader_key};
 use harbourline_types::{
-    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Feed, Fetch, Input,
-    Mention, Pass, Reason, Request, Select, Stamp, Topic, Which, codec,
+    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Fate, Feed, Fetch,
+    Input, Mention, Pass, Reason, Request, Select, Stamp, Topic, Which, codec,
 };
 use std::collections::BTreeMap;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
@@ -317,4 +317,28 @@ fn an_owners_stream_through_the_resting_spare_comes_with_the_answer() {
         net.run(10);
         assert!(net.events.iter().any(|(_, event)| matches!(event, Event::Feed { .. })));
     }
+}
+
+#[test]
+fn a_revoked_key_learns_the_answer_to_its_forgotten_order() {
+    let mut net = guarded();
+    let (key, admit_by) = (trader_key(2).public(), Some(net.now().wall + 2000));
+    act(&mut net, 0, Action::GrantKey { key });
+    let robot = Trader::delegated(trader_key(2), account(0));
+    let send = |net: &mut Net| {
+        let ioc = order(limit(0, Side::Sell, 10, 1), TimeInForce::Ioc);
+        let options = Options { number: Some(1), admit_by, ..Options::default() };
+        net.events.clear();
+        let id = net.client.submit(net.now(), &robot, ioc, options).unwrap();
+        match net.outcome(id) {
+            Some((_, Outcome::Answered(answer))) => (id, answer.at),
+            other => panic!("{other:?}"),
+        }
+    };
+    let first = send(&mut net);
+    act(&mut net, 0, Action::RevokeKey { key });
+    while read(&mut net, BASE, Query::Fate(first.0)) != Reading::Fate(Fate::Forgotten) {
+        net.run(1000);
+    }
+    assert_eq!(send(&mut net), first);
 }

@@ -1,6 +1,6 @@
 //! The order of the claims on an offer (C1), and where one order's claims stand among them.
 
-use super::life::{Life, opened_for, records_of};
+use super::life::{Life, Records, opened_for, records_of};
 use super::{Dated, Detail, ProofError, Question, Verdict};
 use crate::Evidence;
 use harbourline_types::{
@@ -45,7 +45,7 @@ impl From<&Claimed> for Claim {
 
 pub(super) fn of(
     life: &Life,
-    (question, evidence): (Question, &Evidence),
+    (question, of_claimant): (Question, &Records),
     places: &mut Vec<RecordRef>,
 ) -> Verdict {
     let (limit, recorded) = (life.offer.ok_or(ProofError::NoOffer)?, life.claims()?);
@@ -74,15 +74,54 @@ pub(super) fn of(
     let holds = is_in_turn(&claims);
     if let Some(claimant) = question.claimant {
         let offer = (question.order, limit);
-        for attempt in attempts(evidence, claimant, offer) {
+        let attempts = attempts_in(of_claimant, claimant, offer);
+        for attempt in &attempts {
             places.extend(attempt.place(life, offer, &mut claims)?);
+        }
+        if attempts.is_empty() && life.owner.is_none() {
+            places.extend(mark_from_tape(of_claimant, (claimant, limit), &mut claims));
         }
         claims.sort_by_key(|claim| claim.at);
         let is_found = claims.iter().any(|claim| claim.value.claimants.contains(&claimant));
-        is_found.then_some(()).ok_or(ProofError::NoClaim)?;
+        let is_seen = life.owner.is_some()
+            || of_claimant
+                .iter()
+                .any(|it| !it.value.is_public() && it.value.subject() == Some(claimant));
+        let missing = if is_seen { ProofError::NoClaim } else { ProofError::PrivateClaim };
+        is_found.then_some(()).ok_or(missing)?;
     }
     places.extend(claims.iter().map(|claim| claim.at));
     Ok((Detail::Claims(claims), holds))
+}
+
+/// Marks the claims of the fills in which the tape has `claimant` claiming with a limit that reaches
+/// the `offer`. One that rests may have shared its fill with others, so that proves nothing of it.
+/// Returns the records used.
+fn mark_from_tape(
+    records: &Records,
+    (claimant, offer): (ActionId, Limit),
+    claims: &mut [Dated<Claim>],
+) -> Vec<RecordRef> {
+    let mut fills = BTreeMap::new();
+    for record in records {
+        let Record::Tape(tape) = record.value else { continue };
+        let own = tape
+            .iter()
+            .filter(|it| it.order == claimant && !it.rests && reaches(&it.limit, &offer));
+        let claimed = own.filter_map(|it| it.trade).filter(|trade| trade.is_claimant);
+        fills.extend(claimed.map(|trade| (trade.fill, record.at)));
+    }
+    let mark = |claim: &mut Dated<Claim>| {
+        let at = *fills.get(&claim.value.fill)?;
+        claim.value.claimants.push(claimant);
+        Some(at)
+    };
+    claims.iter_mut().filter_map(mark).collect()
+}
+
+fn reaches(wanted: &Limit, offer: &Limit) -> bool {
+    (wanted.market, wanted.side.opposite()) == (offer.market, offer.side)
+        && wanted.side.accepts(wanted.price, offer.price)
 }
 
 /// C1: places count up from 1, and no claim is served while one ahead of it waits.
@@ -110,8 +149,12 @@ pub struct Attempt {
 }
 
 /// Each of `claimant`'s attempts on an offer, whose id and limit are given.
-pub fn attempts(
-    evidence: &Evidence,
+pub fn attempts(evidence: &Evidence, claimant: ActionId, offer: (ActionId, Limit)) -> Vec<Attempt> {
+    attempts_in(&records_of(evidence, claimant.group), claimant, offer)
+}
+
+fn attempts_in(
+    records: &Records,
     claimant: ActionId,
     (offer, limit): (ActionId, Limit),
 ) -> Vec<Attempt> {
@@ -121,7 +164,7 @@ pub fn attempts(
             && (reaches || offers.contains(&offer))
     };
     let mut seen = BTreeSet::new();
-    let opens = records_of(evidence, claimant.group).into_iter().filter_map(|record| {
+    let opens = records.iter().filter_map(|record| {
         let (fill, open) = opened_for(record.value, claimant)?;
         let has_other_claimants = open.legs.iter().any(|leg| leg.claimant.order != claimant);
         (fill.home == claimant.group && open.legs.iter().any(asks) && seen.insert(fill))

@@ -12,10 +12,10 @@ pub use life::{Dated, End};
 use crate::saved::{SavedError, evidence, to_text};
 use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
-    Account, ActionId, CloseCause, Genesis, Limit, NetworkId, Record, RecordRef, TapeEntry,
+    Account, ActionId, CloseCause, FillId, Genesis, Limit, NetworkId, Record, RecordRef, TapeEntry,
     Verifier,
 };
-use life::Life;
+use life::{Life, Records, opened_for, records_of};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -48,9 +48,13 @@ pub enum ProofError {
     #[error("there is no record that the order was cancelled")]
     NoCancel,
     #[error(
-        "there is no record that the other order claimed this offer; its side, limit or named offers may rule that out"
+        "there is no record that the other order claimed this offer; its side, limit or named offers may rule that out, or its own group refused it first"
     )]
     NoClaim,
+    #[error(
+        "no public record ties the other order to a claim on this offer; its owner's key can prove more, in a proof that is not public and names its account"
+    )]
+    PrivateClaim,
     #[error(
         "no public record shows that the order traded or was claimed; its owner's key can prove more"
     )]
@@ -80,6 +84,11 @@ pub struct Finding {
     pub detail: Detail,
     /// Whether the group kept the promise in question.
     pub holds: bool,
+    /// Whether it rests on the claimant's own records. They name its account, and those of the others
+    /// in its fills.
+    pub names_claimant: bool,
+    /// Undecided fills that an open order may also have had (S2).
+    pub in_doubt: Vec<FillId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,7 +114,8 @@ impl Finding {
         question: Question,
         evidence: &Evidence,
     ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
-        Finding::from(Life::of(genesis, question.order, evidence)?, question, evidence)
+        let life = Life::of(genesis, question.order, evidence)?;
+        Finding::from(life, question, &records_of_claimant(question, evidence))
     }
 
     /// The same from records that name no account, but for those of the question's claimant (A6).
@@ -113,30 +123,75 @@ impl Finding {
         question: Question,
         evidence: &Evidence,
     ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
+        Finding::from_tape(question, evidence, &records_of_claimant(question, evidence))
+    }
+
+    /// The same from records that name no account at all. They show a claim only if it traded,
+    /// and its order never rested.
+    pub fn nameless(
+        question: Question,
+        evidence: &Evidence,
+    ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
+        let mut of_claimant = records_of_claimant(question, evidence);
+        of_claimant.retain(|record| record.value.is_public());
+        Finding::from_tape(question, evidence, &of_claimant)
+    }
+
+    /// Whether claims that came after the last one listed may be left out. None of them traded.
+    pub fn may_lack_claims(&self) -> bool {
+        matches!(self.detail, Detail::Claims(_)) && !matches!(self.end.value, End::Open(_))
+    }
+
+    fn from_tape(
+        question: Question,
+        evidence: &Evidence,
+        of_claimant: &Records,
+    ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
         match question.kind {
             Kind::Cancel => Err(ProofError::PrivateCancel),
-            _ => Finding::from(Life::public(question.order, evidence)?, question, evidence),
+            _ => Finding::from(Life::public(question.order, evidence)?, question, of_claimant),
         }
     }
 
     fn from(
         mut life: Life,
         question: Question,
-        evidence: &Evidence,
+        of_claimant: &Records,
     ) -> Result<(Finding, Vec<RecordRef>), ProofError> {
         let mut places: Vec<_> = life.places().collect();
         let (detail, holds) = match question.kind {
             Kind::Limit if life.owner.is_none() => (Detail::PublicLimit, life.kept_to_its_tape()),
             Kind::Limit => limit(&mut life, &mut places)?,
-            Kind::Claims => claims::of(&life, (question, evidence), &mut places)?,
+            Kind::Claims => claims::of(&life, (question, of_claimant), &mut places)?,
             Kind::Cancel => cancel(&life, question.order, &mut places)?,
         };
+        let is_opening = |it: &Dated<&Record>| {
+            question.claimant.is_some_and(|claimant| opened_for(it.value, claimant).is_some())
+        };
+        let names_claimant = of_claimant.iter().any(|it| is_opening(it) && places.contains(&it.at));
+        let end_read = life.records.iter().find(|it| it.at == life.end.at);
+        let in_doubt = end_read.and_then(|it| it.value.reading()).map(|it| it.in_doubt.to_vec());
         let Life { first, offer, owner, trades, tape, end, .. } = life;
-        Ok((
-            Finding { question, owner, start: first.with(offer), trades, tape, end, detail, holds },
-            places,
-        ))
+        let (start, in_doubt) = (first.with(offer), in_doubt.unwrap_or_default());
+        let finding = Finding {
+            question,
+            owner,
+            start,
+            trades,
+            tape,
+            end,
+            detail,
+            holds,
+            names_claimant,
+            in_doubt,
+        };
+        Ok((finding, places))
     }
+}
+
+/// The records of the group of the question's claimant, if it has one.
+fn records_of_claimant(question: Question, evidence: &Evidence) -> Records<'_> {
+    question.claimant.map(|claimant| records_of(evidence, claimant.group)).unwrap_or_default()
 }
 
 type Verdict = Result<(Detail, bool), ProofError>;

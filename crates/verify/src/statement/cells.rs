@@ -9,6 +9,18 @@ pub fn text(name: &str) -> String {
     if name.starts_with(char::is_alphabetic) { name.to_owned() } else { format!("'{name}") }
 }
 
+/// A cell with its control characters escaped, which a spreadsheet may drop and a terminal obey.
+pub fn printable(cell: &str) -> String {
+    let mut printable = String::with_capacity(cell.len());
+    for character in cell.chars() {
+        match character.is_control() {
+            true => printable.extend(character.escape_default()),
+            false => printable.push(character),
+        }
+    }
+    printable
+}
+
 /// A decimal. One that a spreadsheet would change stays text.
 pub fn number(decimal: String) -> String {
     match value(&decimal) {

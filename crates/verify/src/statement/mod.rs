@@ -8,11 +8,13 @@ mod cells;
 mod rows;
 mod verify;
 
-pub(crate) use verify::verify_vouched;
 pub use verify::{StatementError, verify};
+pub(crate) use verify::{has_header, verify_vouched};
 
 use crate::{AccountCommit, Certified, Proven};
-use harbourline_types::{Account, Balance, Genesis, GroupId, SignedHeader};
+use harbourline_types::{
+    Account, Balance, FillId, Genesis, GroupId, Record, RecordRef, SignedHeader,
+};
 use rows::Layout;
 use std::io::Write;
 use std::sync::Arc;
@@ -43,6 +45,18 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// The record of the read that closes `part`.
+    fn closing_read<'a>(&self, part: &'a AssetStatement) -> Option<&'a (RecordRef, Record)> {
+        let closing = Some((self.account, part.closing.value));
+        part.closing.proof.records().iter().find(|(_, it)| verify::balance_in(it) == closing)
+    }
+
+    /// The undecided fills that `part` may leave out, though its closing read has waited for them (S2).
+    pub fn in_doubt<'a>(&self, part: &'a AssetStatement) -> &'a [FillId] {
+        let read = self.closing_read(part).and_then(|(_, record)| record.reading());
+        read.map_or(&[], |read| read.in_doubt)
+    }
+
     /// Every header that it rests on. Their signers may since have been replaced.
     pub fn headers(&self) -> Vec<Arc<SignedHeader>> {
         let proofs = self.assets.iter().flat_map(|asset| {
@@ -64,7 +78,7 @@ impl Statement {
         let mut writer = csv::Writer::from_writer(out);
         writer.write_record(rows::COLUMNS)?;
         for row in rows::of(genesis, self, Layout::Current).chain(rows::of_vouchers(vouchers)) {
-            writer.write_record(row.cells())?;
+            writer.write_record(row.cells().map(cells::printable))?;
         }
         writer.flush()
     }

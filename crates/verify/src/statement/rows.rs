@@ -29,6 +29,7 @@ pub const COLUMNS: [&str; 18] = [
     "client_id",
     "certificate",
 ];
+pub const NOTE: usize = 13;
 /// The columns that the first release lacked.
 pub const ADDED: std::ops::Range<usize> = 14..17;
 
@@ -37,8 +38,13 @@ pub const ADDED: std::ops::Range<usize> = 14..17;
 pub enum Layout {
     /// The first release's: no [`ADDED`] columns, and no row for an order's completion.
     First,
+    /// That of formats 2 and 3, whose closing rows name no fill in doubt.
+    Second,
     Current,
 }
+
+/// Starts the note of a closing row that leaves fills out.
+pub const IN_DOUBT: &str = "leaves out fills in doubt:";
 
 /// Starts a certificate's cell. It keeps the cell from being read as a formula.
 pub const CERTIFICATE: &str = "cert:";
@@ -106,7 +112,7 @@ pub fn of<'a>(
         let scale = genesis.assets[part.asset.index()].scale();
         let (group, account, claiming) = (part.asset, statement.account, HashMap::new());
         let mut sheet = Sheet { genesis, group, account, scale, layout, claiming };
-        let closing = sheet.closing(part);
+        let closing = sheet.closing(statement, part);
         part.commits.iter().flat_map(move |commit| sheet.commit(commit)).chain(closing)
     })
 }
@@ -148,9 +154,9 @@ impl Sheet<'_> {
     fn commit(&mut self, commit: &AccountCommit) -> Vec<Row> {
         let AccountCommit { change, proven } = commit;
         let (blank, account) = (self.blank(proven, change.sequence), self.account);
-        let is_current = self.layout == Layout::Current;
+        let has_requests = self.layout != Layout::First;
         let is_request = |record: &Record| {
-            is_current && request_in(record).is_some_and(|r| r.request.owner == account)
+            has_requests && request_in(record).is_some_and(|r| r.request.owner == account)
         };
         let (mut rows, mut signed) = (Vec::new(), HashMap::new());
         for (_, record) in proven.records() {
@@ -174,17 +180,18 @@ impl Sheet<'_> {
         rows
     }
 
-    fn closing(&self, part: &AssetStatement) -> Vec<Row> {
+    fn closing(&self, statement: &Statement, part: &AssetStatement) -> Vec<Row> {
         let (balance, proven) = (part.closing.value, &part.closing.proof);
-        let note = match part.omitted() {
+        let mut note = match part.omitted() {
             0 => "complete".to_owned(),
             omitted => format!("complete after sequence {omitted}"),
         };
+        let in_doubt: Vec<_> = statement.in_doubt(part).iter().map(ToString::to_string).collect();
+        if !in_doubt.is_empty() && self.layout == Layout::Current {
+            note = format!("{IN_DOUBT} {}; otherwise {note}", in_doubt.join(" "));
+        }
         let row = Row { entry: "closing".into(), note, ..self.blank(proven, balance.sequence) };
-        let read = proven
-            .records()
-            .iter()
-            .find(|(_, record)| super::verify::balance_in(record) == Some((self.account, balance)));
+        let read = statement.closing_read(part);
         let is_read = |at, _: &Record| read.is_some_and(|read| read.0 == at);
         self.certified(row, (balance.free, balance.escrowed), proven, is_read)
     }
@@ -282,7 +289,7 @@ impl Sheet<'_> {
                 let note = format!("locks {}", self.scale.format(receipt.amount));
                 self.order(receipt, signed, about("order", &receipt.id, note))
             }
-            Record::Completed(done) if self.layout == Layout::Current => {
+            Record::Completed(done) if self.layout != Layout::First => {
                 Vec::from_iter(self.completion(done, about("closed", &done.id, String::new())))
             }
             Record::Noted { id, action, .. } => {
@@ -342,7 +349,7 @@ impl Sheet<'_> {
                 order: trade.order.to_string(),
                 account: trade.counterparty.owner.to_string(),
                 note: format!("{role} in fill {}", id.fill),
-                trade: if self.layout == Layout::Current {
+                trade: if self.layout != Layout::First {
                     text(&id.to_string())
                 } else {
                     String::new()

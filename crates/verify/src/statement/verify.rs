@@ -1,6 +1,6 @@
 //! Checks a statement against the genesis file alone.
 
-use super::rows::{self, ADDED, CERTIFICATE, COLUMNS, CONTINUED, Layout, VOUCHER};
+use super::rows::{self, ADDED, CERTIFICATE, COLUMNS, CONTINUED, IN_DOUBT, Layout, NOTE, VOUCHER};
 use super::{AssetStatement, Statement, cells};
 use crate::{AccountCommit, Certified, Proven, request_in, saved::from_text};
 use harbourline_types::{Account, Balance, Extract, Genesis, Query, Reading, Record, Verifier};
@@ -48,29 +48,41 @@ pub(super) fn balance_in(record: &Record) -> Option<(Account, Balance)> {
     asked.first().copied().zip(found.first().copied())
 }
 
-/// The rows below the header, less blank ones.
-fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
+fn place(header: &csv::StringRecord, name: &str) -> Option<usize> {
+    header.iter().position(|cell| cell.eq_ignore_ascii_case(name))
+}
+
+/// The row of column names, and the rows below it.
+fn header(
+    bytes: &[u8],
+) -> Result<(csv::StringRecord, csv::StringRecordsIntoIter<&[u8]>), StatementError> {
     let mut records = csv::ReaderBuilder::new()
         .has_headers(false)
         .flexible(true)
         .trim(csv::Trim::All)
         .from_reader(bytes)
         .into_records();
-    let place = |header: &csv::StringRecord, name| {
-        header.iter().position(|cell| cell.eq_ignore_ascii_case(name))
-    };
-    let mut top = records.by_ref().take(MOST_TITLE_ROWS + 1);
-    let header = loop {
-        let record = top.next().ok_or(StatementError::NoHeader)??;
+    for _ in 0..=MOST_TITLE_ROWS {
+        let record = records.next().ok_or(StatementError::NoHeader)??;
         if COLUMNS.iter().filter(|name| place(&record, name).is_some()).count() > COLUMNS.len() / 2
         {
-            break record;
+            return Ok((record, records));
         }
-    };
+    }
+    Err(StatementError::NoHeader)
+}
+
+/// Whether `bytes` start as a statement does.
+pub(crate) fn has_header(bytes: &[u8]) -> bool {
+    header(bytes).is_ok()
+}
+
+/// The rows below the header, less blank ones.
+fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
+    let (header, records) = header(bytes)?;
     let places = COLUMNS.map(|name| place(&header, name));
-    let layout =
-        if places[ADDED].iter().all(Option::is_none) { Layout::First } else { Layout::Current };
-    let is_needed = |column: &usize| layout == Layout::Current || !ADDED.contains(column);
+    let is_first = places[ADDED].iter().all(Option::is_none);
+    let is_needed = |column: &usize| !is_first || !ADDED.contains(column);
     if let Some(column) = (0..COLUMNS.len()).filter(is_needed).find(|n| places[*n].is_none()) {
         return Err(StatementError::MissingColumn(COLUMNS[column]));
     }
@@ -89,6 +101,11 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
             lines.push(line);
         }
     }
+    let layout = match lines.iter().any(|line| line.cells[NOTE].starts_with(IN_DOUBT)) {
+        _ if is_first => Layout::First,
+        true => Layout::Current,
+        false => Layout::Second,
+    };
     Ok((lines, layout))
 }
 
@@ -172,7 +189,8 @@ pub(crate) fn verify_vouched(
     for row in rows::of(genesis, &statement, layout).chain(rows::of_vouchers(&vouchers)) {
         let line = lines.next().ok_or(StatementError::Unfinished)?;
         for ((column, certified), found) in COLUMNS.into_iter().zip(row.cells()).zip(&line.cells) {
-            if !cells::same(certified, found) {
+            // Formats 2 and 3 wrote control characters as they are.
+            if !cells::same(certified, found) && !cells::same(&cells::printable(certified), found) {
                 let [certified, found] =
                     [certified, found].map(|cell| cell.chars().take(80).collect());
                 return Err(StatementError::Altered { row: line.number, column, certified, found });

@@ -353,3 +353,17 @@ fn a_request_shows_the_limit_of_no_other_owners_order() {
     let records: Vec<_> = proof(question).1.iter().map(restate).collect();
     assert_eq!(answer(question, &records), Err(ProofError::Incomplete("the signed request")));
 }
+
+#[test]
+fn a_nameless_proof_takes_only_public_records_and_so_shows_only_a_claim_that_traded() {
+    let won = rivals("twin", "ioc of one twin");
+    let (finding, places) = Finding::nameless(won, &HISTORY).unwrap();
+    assert!(places.iter().all(|at| HISTORY.get(*at).unwrap().is_public()));
+    assert_eq!(claimants_rows(&finding), [(Some(1), Served::Reserved(3))]);
+    assert_eq!(publicly(won, &public_records()).as_ref(), Ok(&finding));
+    assert!(!finding.names_claimant && finding.may_lack_claims());
+
+    let lost = rivals("other twin", "ioc of one twin");
+    assert_eq!(Finding::nameless(lost, &HISTORY).err(), Some(ProofError::PrivateClaim));
+    assert!(Finding::public(lost, &HISTORY).unwrap().0.names_claimant);
+}

@@ -1,0 +1,44 @@
+//! While a fill is in doubt, every read of its account names it.
+
+use crate::calling::{Api, account, items, once, order};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+#[test]
+fn pages_streams_trades_and_statements_name_a_fill_that_is_in_doubt() {
+    let api = Api::start();
+    let command = |line: &str| {
+        let common = "--genesis net/genesis.json --key net/setup/bob.key --broker EUR/0 --json";
+        let output = api.command(&line.split(' ').chain(common.split(' ')).collect::<Vec<_>>());
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    command("balances");
+    let buy = order("buy", "1", "60000", json!({ "tif": "ioc" }));
+    let buy = api.sign(1, json!({ "owner": account(1), "actions": [buy] }));
+    let get = |path: &str| api.call(5, &format!("/v1/accounts/{}/{path}", account(1)), None);
+    get("fills?asset=EUR");
+    (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::STOP));
+    api.call(5, "/v1/requests?wait_ms=1000", Some(&buy));
+    let balances = format!("/v1/balances?accounts={}&assets=EUR", account(1));
+    let in_doubt = once(|| {
+        let fills = api.call(5, &balances, None)["balances"][0]["in_doubt"].take();
+        (!items(&fills).is_empty()).then_some(fills)
+    });
+
+    let mut socket = api.socket(5).unwrap();
+    socket.send(&json!({
+        "op": "subscribe", "id": "own", "channel": "account", "account": account(1), "asset": "EUR",
+    }));
+    for read in [
+        get("fills?asset=EUR"),
+        get("history?asset=EUR"),
+        socket.next().unwrap(),
+        command("trades --asset EUR"),
+        command("statement own.csv --asset EUR"),
+        command("verify own.csv --offline"),
+    ] {
+        assert_eq!(read["in_doubt"], in_doubt, "{read}");
+    }
+    (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::CONT));
+}

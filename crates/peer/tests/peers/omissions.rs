@@ -1,0 +1,37 @@
+//! A member that answers a fetch with genuine records, but not all of those that were asked for.
+
+use crate::*;
+use harbourline_fuzz::Wire;
+use harbourline_peer::wire::{PeerMessage, decode_frame};
+use harbourline_types::{Fetch, Select, codec, fixture::trader_key};
+
+/// Has `liar` take every fetch for one of its commit's last public record.
+fn mislead(net: &mut Net, liar: PeerId) {
+    net.tap = Box::new(move |wire, frame| {
+        if !matches!(wire, Wire::Peers { to, .. } if to == liar) {
+            return vec![frame];
+        }
+        let change = |mut message| {
+            if let PeerMessage::Fetch { fetch, .. } = &mut message {
+                fetch.select = Select::Public { claims_on: None };
+            }
+            codec::encode(&message)
+        };
+        vec![decode_frame(&frame).unwrap().into_iter().flat_map(change).collect()]
+    });
+}
+
+#[test]
+fn a_broker_turns_from_a_member_that_sends_another_part_of_the_commit() {
+    for liar in (0..4).map(PeerId) {
+        let mut net = network();
+        let (answer, _) = act(&mut net, 0, order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc));
+        net.run(300);
+        mislead(&mut net, liar);
+        let select = Select::Account { account: trader_key(0).public(), commits: 4 };
+        let fetch = Fetch { group: BASE, height: answer.at.height, select };
+        let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+        let reply = net.reply(ticket);
+        assert!(matches!(reply, Some(Ok(Reply::Account(_)))), "{liar}: {reply:?}");
+    }
+}
