@@ -165,7 +165,7 @@ pub enum SubmitError {
     StaleLocks,
 }
 
-/// Names a read or a fetch.
+/// Names a read, a fetch or a seal that is passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub(crate) u64);
 
@@ -195,6 +195,10 @@ pub enum Event {
     /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] after
     /// its admit-by time. A request with nothing but orders is not sent again; any other is.
     Overloaded { id: ActionId, tag: u64, reason: Reason },
+    /// A seal that was passed on has its place, and held `request`. Its actions' outcomes follow.
+    Opened { ticket: Ticket, request: Arc<harbourline_types::SignedRequest> },
+    /// As `Overloaded`, of a seal that has not been opened.
+    SealOverloaded { ticket: Ticket, reason: Reason },
     /// An order that had its receipt has proved to be the taker of a cross (M2). A broker that
     /// fails may withhold this; the account's history cannot lack it.
     LateFill { id: ActionId, tag: u64, fill: Fill },

@@ -29,7 +29,9 @@ impl Cause {
             PeerMessage::Replica(_) => Cause::Ordering,
             PeerMessage::Input(Input::Stream(_)) => Cause::Streams,
             PeerMessage::Input(_) | PeerMessage::Claim(_) => Cause::Requests,
-            PeerMessage::Rejected { .. } | PeerMessage::Stale { .. } => Cause::Answers,
+            PeerMessage::Rejected { .. }
+            | PeerMessage::Stale { .. }
+            | PeerMessage::Opened { .. } => Cause::Answers,
             _ => Cause::Upkeep,
         }
     }

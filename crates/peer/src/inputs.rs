@@ -174,7 +174,7 @@ impl Peer {
     /// nothing counts as a member that cannot serve, so the request goes by another route at once.
     pub(crate) fn stale_refused(&mut self, by: PeerId, id: ActionId, proofs: Vec<Extract>) {
         let (cx, shared) = (&mut self.cx, &mut self.shared);
-        if shared.routing.watches.askers(&id).is_none()
+        if shared.routing.watches.of_any(&id).next().is_none()
             || ![id.group, cx.group()].contains(&by.group())
             || proofs.len() > limits::MAX_NAMED_OFFERS
         {

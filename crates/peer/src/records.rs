@@ -28,6 +28,7 @@ impl Peer {
         if !self.member.has_news(now) {
             return;
         }
+        self.shared.open_seals(&mut self.cx, self.member.replica.verifier(), &inputs, &records);
         for (author, input) in inputs {
             if author == self.cx.id.seat() && matches!(input, Input::Stream(_)) {
                 self.cx.sampler.certified(now, height, &input);

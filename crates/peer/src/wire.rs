@@ -84,6 +84,11 @@ pub enum PeerMessage {
         token: u64,
         reason: Reason,
     },
+    /// The seal of this name, which the receiver passed on, has its place and held `request` (A7).
+    Opened {
+        name: harbourline_types::Digest,
+        request: std::sync::Arc<harbourline_types::SignedRequest>,
+    },
 }
 
 /// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.

@@ -12,6 +12,7 @@ mod opening;
 mod sealer;
 mod sealing;
 
+pub use cipher::decrypt;
 pub use keyholder::Keyholder;
 pub use opening::Opening;
 pub use sealer::Sealer;

@@ -46,6 +46,9 @@ pub enum ClientMessage {
     },
     /// Answered at once by [`BrokerMessage::Locks`].
     Locks,
+    /// As `Sealed`, from a client that cannot read the seal. From now on the session also gets
+    /// [`BrokerMessage::Opened`] for its seals.
+    Relay(Arc<crate::SignedSeal>),
 }
 
 /// A request for certified history.
@@ -132,4 +135,7 @@ pub enum BrokerMessage {
     Denied { token: u64, reason: Reason },
     /// The locks of each group for which the broker has them (J2).
     Locks(Vec<crate::SignedLocks>),
+    /// The seal of this [name](crate::Seal::name) has its place, and held `request`. This comes
+    /// before the answers (A7).
+    Opened { name: crate::Digest, request: Arc<SignedRequest> },
 }

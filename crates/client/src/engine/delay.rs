@@ -13,10 +13,16 @@ pub const OUT_OF_REACH: Micros = 3_500 * MS;
 impl Core {
     /// What holds up `id`, if it is more than slowness.
     pub fn delay(&self, now: Now, id: ActionId) -> Option<Delay> {
-        let pending = self.actions.get(&id)?;
         let is_silent = |job: &Job| {
             let since = job.first_sent.max(self.clocks[job.group.index()].advanced_at());
             now.monotonic >= since + OUT_OF_REACH
+        };
+        let is_out_of_reach = |job| {
+            let delay = if self.has_broker() { Delay::GroupUnreachable } else { Delay::NoBroker };
+            is_silent(self.jobs.table.get(&job)?).then_some(delay)
+        };
+        let Some(pending) = self.actions.get(&id) else {
+            return self.jobs.seals_listing(id).next().and_then(is_out_of_reach);
         };
         let backs_it =
             |job: &&Job| matches!(job.work, Work::Fetch(_, Purpose::Answer(of)) if of == id);
@@ -32,9 +38,7 @@ impl Core {
             None if fetches().any(|job| self.is_pruned(job)) => Some(Delay::Pruned),
             None => fetches().any(is_silent).then_some(Delay::Unproven),
             Some(_) if pending.is_in_doubt => Some(Delay::InDoubt),
-            Some(job) if !is_silent(self.jobs.table.get(&job)?) => None,
-            Some(_) if self.has_broker() => Some(Delay::GroupUnreachable),
-            Some(_) => Some(Delay::NoBroker),
+            Some(job) => is_out_of_reach(job),
         }
     }
 

@@ -3,8 +3,8 @@
 use super::pace::{Budget, Effort, Patience};
 use crate::Ticket;
 use harbourline_types::{
-    Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Select, SignedRequest,
-    SignedSeal,
+    Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Seal, Select,
+    SignedRequest, SignedSeal,
 };
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -38,7 +38,8 @@ pub enum Body {
     Plain(Arc<SignedRequest>),
     /// Each copy is sealed with the locks of its time.
     ToSeal(Arc<SignedRequest>),
-    Sealed(Arc<SignedSeal>),
+    /// Sealed elsewhere, and not yet opened. It comes with its caller's tag.
+    Sealed(Arc<SignedSeal>, u64),
 }
 
 pub enum Work {
@@ -67,7 +68,7 @@ impl Body {
             Body::Plain(signed) | Body::ToSeal(signed) => {
                 signed.request.actions.iter().all(may_claim)
             }
-            Body::Sealed(_) => true,
+            Body::Sealed(..) => true,
         }
     }
 }
@@ -88,6 +89,12 @@ impl Work {
             }
             _ => Effort::Plain,
         }
+    }
+
+    /// The seal that it passes on, with its caller's tag.
+    pub fn relayed(&self) -> Option<(&Seal, u64)> {
+        let Work::Request { body: Body::Sealed(signed, tag), .. } = self else { return None };
+        Some((&signed.seal, *tag))
     }
 
     fn question(&self) -> Option<ActionId> {
@@ -166,6 +173,8 @@ pub struct Jobs {
     last: u64,
     /// The jobs of reads and matches.
     pub questions: HashMap<ActionId, u64>,
+    /// The jobs of unopened seals, under each id that they list.
+    seals: BTreeSet<(ActionId, u64)>,
     /// Groups that have been asked the time.
     pub syncing: HashSet<GroupId>,
     pub unplaced: VecDeque<u64>,
@@ -201,6 +210,8 @@ impl Jobs {
     pub fn add(&mut self, group: GroupId, work: Work, preferred: Option<PeerId>) -> Ticket {
         let number = self.take_number();
         self.questions.extend(work.question().map(|id| (id, number)));
+        let listed = work.relayed().into_iter().flat_map(|(seal, _)| &seal.ids);
+        self.seals.extend(listed.map(|id| (*id, number)));
         let (attempts, wait) = (SmallVec::new(), Wait::Broker);
         let (sends, first_sent, turned_away, access) = (0, 0, None, None);
         let job =
@@ -210,7 +221,20 @@ impl Jobs {
         Ticket(number)
     }
 
+    /// The jobs of the unopened seals that list `id`.
+    pub fn seals_listing(&self, id: ActionId) -> impl Iterator<Item = u64> {
+        self.seals.range((id, 0)..=(id, u64::MAX)).map(|(_, number)| *number)
+    }
+
+    pub fn unlist_seal(&mut self, number: u64) {
+        let relayed = self.table.get(&number).and_then(|job| job.work.relayed());
+        for id in relayed.into_iter().flat_map(|(seal, _)| &seal.ids) {
+            self.seals.remove(&(*id, number));
+        }
+    }
+
     pub fn remove(&mut self, number: u64) -> Option<Job> {
+        self.unlist_seal(number);
         let job = self.table.remove(&number)?;
         self.spurned.remove(&number);
         self.budgets.get_mut(&job.group).into_iter().for_each(|budget| budget.release(number));

@@ -14,6 +14,7 @@ mod pace;
 mod pool;
 mod random;
 mod receive;
+mod relaying;
 mod resolve;
 mod retry;
 mod sealing;
@@ -228,7 +229,7 @@ impl Core {
         ))
     }
 
-    /// Gives up on a read, a match or a fetch. No event follows.
+    /// Gives up on a read, a match, a fetch or an unopened seal. No event follows.
     pub fn forget(&mut self, ticket: Ticket) {
         self.jobs.remove(ticket.0);
     }

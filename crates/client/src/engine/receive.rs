@@ -86,6 +86,7 @@ impl Core {
                     parcels.push((peer, Some(token), extracts))
                 }
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
+                BrokerMessage::Opened { name, request } => self.seal_opened(name, &request),
                 BrokerMessage::Locks(all) => self.offer_locks(all),
                 BrokerMessage::Busy { token } => unserved.push((peer, token, Reason::Overloaded)),
                 BrokerMessage::Denied { token, reason } => unserved.push((peer, token, reason)),
@@ -299,6 +300,10 @@ impl Core {
     pub(super) fn rejected(&mut self, peer: PeerId, ids: &[ActionId], reason: Reason) {
         if reason == Reason::CatchingUp {
             self.welcomed(peer, false);
+        }
+        let seals = ids.first().into_iter().flat_map(|first| self.jobs.seals_listing(*first));
+        for number in seals.collect::<Vec<_>>() {
+            self.excused(number, peer, Excuse::Rejected(reason));
         }
         for id in ids {
             let action = self.actions.get(id).and_then(|action| action.job());

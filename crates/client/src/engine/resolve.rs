@@ -67,15 +67,6 @@ impl Pending {
         }
     }
 
-    /// An action of which only the id is known, since it came sealed.
-    pub fn sealed_in(job: u64, options: Options) -> Pending {
-        Pending { stage: Stage::Asking(job), ..Pending::new(options, false) }
-    }
-
-    pub fn is_sealed(&self) -> bool {
-        self.request.is_none() && self.job().is_some()
-    }
-
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
     }
@@ -167,7 +158,6 @@ impl Core {
                 self.finish(id, Outcome::NeverRan { proof: proven.clone(), hint });
             }
             Fate::Forgotten => {
-                // A seal names no owner whose history could be searched, so its caller's wait ends it.
                 let Some(owner) = owner else { return };
                 self.advance(peer, id, Stage::Searching(number), false);
                 self.search_for(owner, (id, number));
@@ -257,18 +247,11 @@ impl Core {
         gathering.fetching == 0
     }
 
-    /// A signed request opens its own answer, so only a seal's needs a reader.
+    /// A signed request opens its own answer.
     pub(super) fn access_for(&self, purpose: Purpose) -> Access {
         let Purpose::Answer(id) = purpose else { return Access::default() };
-        let Some(Pending { request, reader, .. }) = self.actions.get(&id) else {
-            return Access::default();
-        };
-        let request = request.as_ref().map(|(signed, _)| signed.clone());
-        Access {
-            reader: reader.clone().filter(|_| request.is_none()),
-            request,
-            records: Vec::new(),
-        }
+        let sent = self.actions.get(&id).and_then(|pending| pending.request.as_ref());
+        Access { request: sent.map(|(signed, _)| signed.clone()), ..Access::default() }
     }
 
     pub(super) fn back_answer(

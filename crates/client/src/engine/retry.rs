@@ -7,7 +7,7 @@ use super::Core;
 use super::broker::Broker;
 use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
 use super::pace::{Effort, MS, SECOND};
-use crate::Unserved;
+use crate::{Event, Ticket, Unserved};
 use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -118,6 +118,8 @@ impl Core {
         let job = &self.jobs.table[&number];
         let (group, time) = (job.group, self.group_time(self.now, job.group));
         let message = match &job.work {
+            // Only the seal itself can bring its request, and its group opens it at any time.
+            Work::Request { body: Body::Sealed(seal, _), .. } => ClientMessage::Relay(seal.clone()),
             Work::Request { open, .. }
                 if job.sends > 0 && open.iter().all(|id| time > id.admit_by) =>
             {
@@ -125,15 +127,16 @@ impl Core {
                 let fate = |id| Read { id: self.question_id(group, None), query: Query::Fate(id) };
                 return open.into_iter().map(fate).map(ClientMessage::Read).collect();
             }
-            Work::Request { body, refusable, .. } => match body {
-                Body::Plain(signed) if *refusable => ClientMessage::Claim(signed.clone()),
-                Body::Plain(signed) => ClientMessage::Submit(signed.clone()),
-                Body::Sealed(seal) => ClientMessage::Sealed(seal.clone()),
-                Body::ToSeal(signed) => {
-                    let seal = self.sealer(group).and_then(|sealer| sealer.seal(signed));
-                    return seal.into_iter().map(|it| ClientMessage::Sealed(it.into())).collect();
-                }
-            },
+            Work::Request { body: Body::Plain(signed), refusable: true, .. } => {
+                ClientMessage::Claim(signed.clone())
+            }
+            Work::Request { body: Body::Plain(signed), .. } => {
+                ClientMessage::Submit(signed.clone())
+            }
+            Work::Request { body: Body::ToSeal(signed), .. } => {
+                let seal = self.sealer(group).and_then(|sealer| sealer.seal(signed));
+                return seal.into_iter().map(|it| ClientMessage::Sealed(it.into())).collect();
+            }
             Work::Read(read, _) => ClientMessage::Read(read.clone()),
             Work::Match(hint, _) => ClientMessage::Match(hint.clone()),
             Work::Fetch(fetch, _) => ClientMessage::Fetch { token: number, fetch: fetch.clone() },
@@ -304,12 +307,18 @@ impl Core {
                 }
                 let reason = excuses().rfind(|it| it.is_overload()).and_then(Excuse::reason);
                 let Some(reason) = reason else { return false };
-                let (group, open) = (job.group, open.clone());
+                let (group, open, is_seal) =
+                    (job.group, open.clone(), job.work.relayed().is_some());
                 if is_agreed {
                     self.jobs.overloaded_at = Some(now);
                     self.jobs.budgets.entry(group).or_default().overloaded_at = Some(now);
                 }
-                open.into_iter().for_each(|id| self.tell_overloaded(id, reason));
+                match is_seal {
+                    true => {
+                        self.events.push(Event::SealOverloaded { ticket: Ticket(number), reason })
+                    }
+                    false => open.into_iter().for_each(|id| self.tell_overloaded(id, reason)),
+                }
                 self.jobs.table.entry(number).and_modify(|job| job.turned_away = Some(reason));
                 return self.awaits_admit_by(number);
             }

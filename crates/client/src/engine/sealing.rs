@@ -3,15 +3,11 @@
 use super::Core;
 use super::broker::Broker;
 use super::jobs::{Body, Purpose, Wait, Work};
-use super::resolve::Pending;
-use crate::{Options, SubmitError};
 use harbourline_seal::Sealer;
 use harbourline_types::{
-    Action, ActionId, ClientMessage, GroupId, Locks, PeerId, Query, Reading, SignedLocks,
-    SignedSeal, TimeInForce, io::Now,
+    Action, ClientMessage, GroupId, Locks, PeerId, Query, Reading, SignedLocks, TimeInForce,
 };
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 /// One may be faulty.
 const BROKERS_ASKED: usize = 2;
@@ -80,7 +76,7 @@ impl Core {
         self.sealers.known.extend(sealer.map(|sealer| (group, sealer)));
     }
 
-    fn is_current(&self, group: GroupId, epoch: u32) -> bool {
+    pub(super) fn is_current(&self, group: GroupId, epoch: u32) -> bool {
         epoch as usize >= self.roster.lineage(group).len()
     }
 
@@ -116,44 +112,6 @@ impl Core {
         let waiting = self.jobs.table.iter().filter(|(_, job)| job.wait == Wait::Locks);
         for number in waiting.map(|(number, _)| *number).collect::<Vec<_>>() {
             self.resend(number);
-        }
-    }
-
-    /// Sends a request that was sealed elsewhere. Each of its ids gets an outcome, whose facts
-    /// lack what only the request says. A seal with nothing true in it ends as never run.
-    pub fn submit_sealed(
-        &mut self,
-        now: Now,
-        signed: Arc<SignedSeal>,
-        options: Options,
-    ) -> Result<(), SubmitError> {
-        let (group, ids) = (signed.seal.group, &signed.seal.ids);
-        self.admit(now, group)?;
-        if !signed.seal.within_limits() || BTreeSet::from_iter(ids).len() < ids.len() {
-            return Err(SubmitError::Malformed);
-        } else if !self.verifier.all_valid([&*signed]) {
-            return Err(SubmitError::BadSignature);
-        } else if !self.is_current(group, signed.seal.epoch) {
-            return Err(SubmitError::StaleLocks);
-        }
-        self.abandon_sealed(ids);
-        let open: Vec<_> =
-            ids.iter().copied().filter(|id| !self.actions.contains_key(id)).collect();
-        if !open.is_empty() {
-            let job = self.jobs.next_number();
-            self.actions.extend(open.iter().map(|id| (*id, Pending::sealed_in(job, options))));
-            let (body, claimed, refusable) = (Body::Sealed(signed), false, false);
-            self.jobs.add(group, Work::Request { body, open, claimed, refusable }, options.broker);
-        }
-        Ok(())
-    }
-
-    /// Anyone can put any id on a seal, so one gives way to whatever comes later with that id.
-    pub(super) fn abandon_sealed(&mut self, ids: &[ActionId]) {
-        for id in ids {
-            if self.actions.get(id).is_some_and(Pending::is_sealed) {
-                self.abandon(*id);
-            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Error, LateFill, Sent};
 use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
-use harbourline_types::{ActionId, SignedRequest, Topic};
+use harbourline_types::{ActionId, Reason, SignedRequest, Topic};
 use hashbrown::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,11 +25,28 @@ struct Awaited {
 struct Waiter {
     sender: oneshot::Sender<Result<Outcome, Error>>,
     ends_at_overload: bool,
+    _held: Option<super::Held>,
+}
+
+impl Waiter {
+    fn new(id: ActionId, client: super::Client) -> (Waiter, Sent) {
+        let (sender, outcome) = oneshot::channel();
+        let (ends_at_overload, _held) = (client.ends_at_overload, client.held.clone());
+        let sent = Sent { id, outcome, explain_at: Instant::now() + client.explain_after, client };
+        (Waiter { sender, ends_at_overload, _held }, sent)
+    }
+}
+
+/// A seal that has not been opened. Its waiters join those of its ids only then.
+struct Unopened {
+    deadline: Instant,
+    waiters: Vec<(ActionId, Waiter)>,
 }
 
 pub struct Hub {
     pub driver: Driver,
     actions: HashMap<ActionId, Awaited>,
+    seals: HashMap<Ticket, Unopened>,
     replies: HashMap<Ticket, oneshot::Sender<ReplyResult>>,
     feeds: HashMap<Topic, Vec<mpsc::Sender<Arc<Proven>>>>,
     late_fills: broadcast::Sender<LateFill>,
@@ -37,8 +54,8 @@ pub struct Hub {
 
 impl Hub {
     pub fn new(driver: Driver, late_fills: broadcast::Sender<LateFill>) -> Hub {
-        let (actions, replies, feeds) = Default::default();
-        Hub { driver, actions, replies, feeds, late_fills }
+        let (actions, seals, replies, feeds) = Default::default();
+        Hub { driver, actions, seals, replies, feeds, late_fills }
     }
 
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
@@ -47,7 +64,8 @@ impl Hub {
         loop {
             self.driver.step(&mut events);
             events.drain(..).for_each(|event| self.route(event));
-            let is_busy = self.actions.len() + self.replies.len() + self.feeds.len() > 0;
+            let is_busy =
+                self.actions.len() + self.seals.len() + self.replies.len() + self.feeds.len() > 0;
             tokio::select! {
                 count = receiver.recv_many(&mut commands, 4096) => {
                     if count == 0 {
@@ -72,14 +90,59 @@ impl Hub {
         client: super::Client,
     ) -> Sent {
         self.driver.core().show_for(&id, client.access.reader.as_ref());
-        let (sender, outcome) = oneshot::channel();
-        let deadline = Instant::now() + timeout;
+        let (waiter, sent) = Waiter::new(id, client);
+        self.join(id, request, Instant::now() + timeout, waiter);
+        sent
+    }
+
+    fn join(
+        &mut self,
+        id: ActionId,
+        request: Option<Arc<SignedRequest>>,
+        deadline: Instant,
+        waiter: Waiter,
+    ) {
         let awaited =
             self.actions.entry(id).or_insert(Awaited { deadline, request, waiters: Vec::new() });
         awaited.deadline = awaited.deadline.max(deadline);
         awaited.waiters.retain(|waiter| !waiter.sender.is_closed());
-        awaited.waiters.push(Waiter { sender, ends_at_overload: client.ends_at_overload });
-        Sent { id, outcome, explain_at: Instant::now() + client.explain_after, client }
+        awaited.waiters.push(waiter);
+    }
+
+    pub fn await_seal(
+        &mut self,
+        ticket: Ticket,
+        ids: &[ActionId],
+        client: &super::Client,
+    ) -> Vec<Sent> {
+        self.driver.core().show(ticket, &client.access);
+        let (waiters, sent): (Vec<_>, _) =
+            ids.iter().map(|id| Waiter::new(*id, client.clone())).unzip();
+        let waiters = ids.iter().copied().zip(waiters).collect();
+        self.seals
+            .insert(ticket, Unopened { deadline: Instant::now() + client.action_timeout, waiters });
+        sent
+    }
+
+    /// An id that another request holds would get that one's outcome, so its wait ends unresolved.
+    fn opened(&mut self, ticket: Ticket, request: &Arc<SignedRequest>) {
+        let Some(Unopened { deadline, waiters }) = self.seals.remove(&ticket) else { return };
+        for (id, waiter) in waiters {
+            if !self.actions.contains_key(&id) || self.is_under_way(&id, request) {
+                self.join(id, Some(request.clone()), deadline, waiter);
+            }
+        }
+    }
+
+    fn seal_overloaded(&mut self, ticket: Ticket, reason: Reason) {
+        let Some(Unopened { waiters, .. }) = self.seals.get_mut(&ticket) else { return };
+        for (id, waiter) in waiters.extract_if(.., |(_, waiter)| waiter.ends_at_overload) {
+            drop(waiter.sender.send(Err(Error::Overloaded { id, reason })));
+        }
+        if waiters.is_empty() {
+            self.seals.remove(&ticket);
+            self.driver.core().forget(ticket);
+        }
     }
 
     /// Whether the action `id` of this very request is under way.
@@ -123,6 +186,8 @@ impl Hub {
                     self.driver.core().abandon(id);
                 }
             }
+            Event::Opened { ticket, request } => self.opened(ticket, &request),
+            Event::SealOverloaded { ticket, reason } => self.seal_overloaded(ticket, reason),
             Event::Reply { ticket, result, .. } => {
                 if let Some(waiter) = self.replies.remove(&ticket) {
                     drop(waiter.send(result));
@@ -144,6 +209,9 @@ impl Hub {
         self.actions
             .extract_if(|_, awaited| awaited.deadline <= now)
             .for_each(|(id, _)| core.abandon(id));
+        self.seals
+            .extract_if(|_, seal| seal.deadline <= now)
+            .for_each(|(ticket, _)| core.forget(ticket));
         self.replies
             .extract_if(|_, waiter| waiter.is_closed())
             .for_each(|(ticket, _)| core.forget(ticket));

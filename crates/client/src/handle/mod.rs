@@ -158,7 +158,10 @@ pub struct Client {
     ends_at_overload: bool,
     access: crate::Access,
     observer: Option<Arc<dyn Fn(ActionId) + Send + Sync>>,
+    held: Option<Held>,
 }
+
+type Held = Arc<dyn std::any::Any + Send + Sync>;
 
 impl Client {
     /// Starts connecting, on the current tokio runtime. Calls made meanwhile wait.
@@ -181,6 +184,7 @@ impl Client {
             ends_at_overload: false,
             access: Default::default(),
             observer: None,
+            held: None,
         })
     }
 
@@ -203,6 +207,17 @@ impl Client {
     /// program can log them, and ask for their fates after a crash.
     pub fn with_observer(&self, observer: impl Fn(ActionId) + Send + Sync + 'static) -> Client {
         Client { observer: Some(Arc::new(observer)), ..self.clone() }
+    }
+
+    /// A handle whose actions keep `room` alive for as long as they are pursued, which may be longer
+    /// than their caller waits. A server can so count what each of its callers has under way.
+    pub fn occupying(&self, room: impl Send + Sync + 'static) -> Client {
+        Client { held: Some(Arc::new(room)), ..self.clone() }
+    }
+
+    /// Whether the task behind it has ended, so that every call fails.
+    pub fn is_closed(&self) -> bool {
+        self.commands.is_closed()
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {

@@ -16,9 +16,8 @@ impl Client {
         let client = self.clone();
         let sent = self.call(move |hub| {
             let now = hub.driver.now();
-            hub.driver.core().submit_sealed(now, signed.clone(), options)?;
-            let wait = |id: &_| hub.await_action(*id, None, client.action_timeout, client.clone());
-            Ok(signed.seal.ids.iter().map(wait).collect())
+            let ticket = hub.driver.core().submit_sealed(now, signed.clone(), options)?;
+            Ok(hub.await_seal(ticket, &signed.seal.ids, &client))
         });
         sent.await?
     }

@@ -11,7 +11,7 @@ use crate::shared::Shared;
 use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, Verifier};
 
 fn clients_of(shared: &Shared, id: &ActionId) -> Vec<Asker> {
-    let askers = shared.routing.watches.of_either(id);
+    let askers = shared.routing.watches.of_any(id);
     askers.filter(|asker| matches!(asker, Asker::Client(_))).collect()
 }
 

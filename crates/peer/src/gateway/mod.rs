@@ -78,7 +78,7 @@ impl Gateway {
         first: &ActionId,
         refusal: &PeerMessage,
     ) {
-        for asker in routing.watches.of_either(first) {
+        for asker in routing.watches.of_any(first) {
             if let Asker::Peer(broker) = asker
                 && cx.is_mate(broker)
                 && !cx.is_mate(by)

@@ -12,6 +12,8 @@ struct Session {
     bundle: Bundle,
     rate: RateLimiter,
     closing: bool,
+    /// Whether it has asked to be told what its seals held.
+    relays: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +37,14 @@ impl Sessions {
 
     pub fn is_open(&self, id: SessionId) -> bool {
         self.open.get(&id).is_some_and(|session| !session.closing)
+    }
+
+    pub fn relays(&self, id: SessionId) -> bool {
+        self.open.get(&id).is_some_and(|session| session.relays)
+    }
+
+    pub fn note_relay(&mut self, id: SessionId) {
+        self.open.entry(id).and_modify(|session| session.relays = true);
     }
 
     /// The session's rate limit; `None` once it is closed.

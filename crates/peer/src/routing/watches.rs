@@ -4,7 +4,7 @@
 use crate::Map;
 use crate::outbox::Asker;
 use harbourline_flow::Generations;
-use harbourline_types::{ActionId, GroupId, Micros, Millis};
+use harbourline_types::{ActionId, Digest, GroupId, Micros, Millis, Tag};
 use smallvec::SmallVec;
 
 /// A watch lasts between one and two of these. That outlasts a fill that goes to its panel, and a
@@ -44,6 +44,17 @@ pub fn of_read(id: &ActionId) -> ActionId {
     ActionId { group: GroupId(id.group.0 | 1 << 15), ..*id }
 }
 
+/// The name under which a seal is watched for a refusal, by the `first` id that it lists.
+pub fn of_seal(first: &ActionId) -> ActionId {
+    ActionId { group: GroupId(first.group.0 | 1 << 14), ..*first }
+}
+
+/// The name under which the seal called `name` is watched until it is opened.
+pub fn of_opening(first: &ActionId, name: &Digest) -> ActionId {
+    let tag = Tag(*name.0.first_chunk().expect("a digest is longer than a tag"));
+    ActionId { tag, ..of_seal(&of_read(first)) }
+}
+
 #[derive(Default)]
 pub struct Watches(Generations<Generation>);
 
@@ -67,9 +78,15 @@ impl Watches {
         self.0.iter().find_map(|generation| generation.shards[shard(id)].get(id))
     }
 
-    /// Those who wait for an action or a read with this id, which a refusal does not tell apart.
-    pub fn of_either(&self, id: &ActionId) -> impl Iterator<Item = Asker> {
-        [*id, of_read(id)].into_iter().filter_map(|id| self.askers(&id)).flatten().copied()
+    /// Those who have sent a request, a read or a seal with this id, which a refusal does not tell
+    /// apart. Each comes once.
+    pub fn of_any(&self, id: &ActionId) -> impl Iterator<Item = Asker> + use<> {
+        let names = [*id, of_read(id), of_seal(id)];
+        let mut askers: Askers =
+            names.iter().filter_map(|name| self.askers(name)).flatten().copied().collect();
+        askers.sort_unstable();
+        askers.dedup();
+        askers.into_iter()
     }
 
     pub fn remove(&mut self, id: &ActionId) -> Option<Askers> {

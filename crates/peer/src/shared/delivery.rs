@@ -50,18 +50,12 @@ impl Shared {
             _ => Priority::Pressing,
         };
         let following = self.following(cx, source, record, (from, &waiting));
-        // Anyone can put an id on a seal, and so wait for it. A repeat's own sender has the signed
-        // request, with which it can fetch the first answer.
-        let goes_alone = matches!(record, Record::Skipped { .. }) && cx.genesis.guards_accounts();
         let waiting = waiting.into_iter().map(|asker| (asker, priority));
         for (asker, priority) in waiting.chain(following.into_iter().map(|a| (a, Priority::Lazy))) {
             if (onward || matches!(asker, Asker::Client(_)))
                 && let Some(bundle) = cx.outbox.bundle(cx.now.monotonic, asker, priority)
             {
-                match goes_alone {
-                    true => bundle.add(source, index),
-                    false => cache.gather(source, index, record, bundle),
-                }
+                cache.gather(source, index, record, bundle);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The tables that the three roles share, and the steps that more than one of them takes.
 
 mod delivery;
+mod opening;
 mod relaying;
 mod stale;
 
@@ -10,7 +11,7 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::outbox::Asker;
 use crate::routing::Routing;
-use crate::routing::watches::of_read;
+use crate::routing::watches::{of_opening, of_read, of_seal};
 use harbourline_types::{ActionId, Digest, Input, Micros, PeerId, Reason};
 
 pub struct Shared {
@@ -44,12 +45,18 @@ impl Shared {
         self.admission.turn_away(cx, &self.routing.health, from, input, reason);
     }
 
-    /// Notes that `from` waits for the answers to `input`, and gives their ids.
+    /// Notes that `from` waits for the answers to `input`, and gives their ids. Anyone can put any
+    /// id on a seal, so its sender waits for them only once the seal has opened to that request.
     pub fn watch(&mut self, now: Micros, from: Asker, input: &Input) -> Vec<ActionId> {
         let ids = ids(input);
-        let is_read = matches!(input, Input::Read(_) | Input::Match(_));
-        for id in &ids {
-            self.routing.watches.add(now, if is_read { of_read(id) } else { *id }, from);
+        let mut add = |name| self.routing.watches.add(now, name, from);
+        match (input, ids.first()) {
+            (Input::Sealed { seal, .. }, Some(first)) => {
+                add(of_seal(first));
+                add(of_opening(first, &seal.seal.name()));
+            }
+            (Input::Read(_) | Input::Match(_), _) => ids.iter().map(of_read).for_each(add),
+            _ => ids.iter().copied().for_each(add),
         }
         ids
     }

@@ -66,7 +66,7 @@ impl Shared {
         if !cx.exists(first.group) || ![first.group, cx.group()].contains(&by.group()) {
             return false;
         }
-        let is_ours = self.routing.watches.of_either(first).next().is_some();
+        let is_ours = self.routing.watches.of_any(first).next().is_some();
         if is_ours && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
             self.admission.backpressure.tighten(now, first.group);
         }

@@ -7,6 +7,7 @@ mod losses;
 mod matchers;
 mod omissions;
 mod privacy;
+mod relayed_seals;
 mod stale;
 mod stalls;
 mod strangers;

@@ -1,0 +1,83 @@
+//! Tells a seal's senders what it held, hop by hop, and has them wait for that request's answers (A7).
+
+use super::Shared;
+use crate::context::Context;
+use crate::outbox::Asker;
+use crate::outbox::links::Priority;
+use crate::routing::watches::of_opening;
+use crate::wire::PeerMessage;
+use harbourline_types::{
+    BrokerMessage, Digest, Input, PeerId, Record, SealForm, Seat, SignedRequest, Unsealing,
+    Verifier,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+impl Shared {
+    /// Opens the seals among a commit's `inputs` that were sent by way of this member. It must come
+    /// before the commit's `records` are delivered.
+    pub fn open_seals(
+        &mut self,
+        cx: &mut Context,
+        verifier: &mut Verifier,
+        inputs: &[(Seat, Input)],
+        records: &[Record],
+    ) {
+        let Some((_, Input::Unsealing(Unsealing::Keys(keys)))) = inputs.last() else { return };
+        let admitted = std::cell::LazyCell::new(|| {
+            let requests = records.iter().filter_map(|record| match record {
+                Record::Admitted(signed) => Some((signed.signature.0, signed)),
+                _ => None,
+            });
+            requests.collect::<BTreeMap<_, _>>()
+        });
+        for (_, input) in inputs {
+            let Input::Sealed { seal: signed, .. } = input else { continue };
+            let name = signed.seal.name();
+            let is_awaited =
+                |first| self.routing.watches.askers(&of_opening(first, &name)).is_some();
+            let key = keys.get(&name).filter(|_| signed.seal.ids.first().is_some_and(is_awaited));
+            let Some(request) = key.and_then(|key| harbourline_seal::decrypt(&key.0, signed))
+            else {
+                continue;
+            };
+            if matches!(signed.seal.form, SealForm::Covered { .. })
+                || admitted.get(&request.signature.0).is_some_and(|known| ***known == request)
+                || verifier.all_valid([&request])
+            {
+                self.seal_opened(cx, cx.id, name, &request.into());
+            }
+        }
+    }
+
+    /// Takes the word of `by` that the seal called `name` held `signed`.
+    pub fn seal_opened(
+        &mut self,
+        cx: &mut Context,
+        by: PeerId,
+        name: Digest,
+        signed: &Arc<SignedRequest>,
+    ) {
+        let (now, request) = (cx.now.monotonic, &signed.request);
+        if !request.within_limits() || ![request.group, cx.group()].contains(&by.group()) {
+            return;
+        }
+        let ids: Vec<_> = request.identified().map(|(id, _)| id).collect();
+        let askers = self.routing.watches.askers(&of_opening(&ids[0], &name));
+        // What comes from another member of our group has reached its last hop.
+        let onward = by == cx.id || !cx.is_mate(by);
+        for asker in askers.cloned().unwrap_or_default() {
+            ids.iter().for_each(|id| self.routing.watches.add(now, *id, asker));
+            let request = signed.clone();
+            match asker {
+                Asker::Peer(peer) if onward && peer != cx.id => {
+                    cx.send(peer, Priority::Idle, &PeerMessage::Opened { name, request });
+                }
+                Asker::Client(session) if cx.outbox.sessions.relays(session) => {
+                    cx.outbox.sessions.send(session, BrokerMessage::Opened { name, request });
+                }
+                Asker::Peer(_) | Asker::Client(_) => {}
+            }
+        }
+    }
+}
