@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// An address may run this far ahead of its rate.
 const BURST: Duration = Duration::from_secs(2);
+/// The slots of blocks that an address may take for each call of its rate, beyond one a request.
+const SLOTS_PER_CALL: u32 = 2;
 /// Callers whom a proxy does not name share this address's limits.
 const UNNAMED: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 
@@ -19,6 +21,8 @@ struct Usage {
     subscriptions: u32,
     /// When its calls so far would be paid for, at the allowed rate.
     paid_until: Instant,
+    /// The same for the slots of blocks that its requests take.
+    slots_paid_until: Instant,
 }
 
 #[derive(Default)]
@@ -82,10 +86,13 @@ impl Addresses {
             return Err(Code::Overloaded.because("this broker has too many connections"));
         }
         if table.by_address.len() >= table.sweep_at_size {
-            table.by_address.retain(|_, usage| usage.connections > 0 || usage.paid_until > now);
+            table.by_address.retain(|_, usage| {
+                usage.connections > 0 || usage.paid_until.max(usage.slots_paid_until) > now
+            });
             table.sweep_at_size = 2 * table.by_address.len() + 64;
         }
-        let fresh = Usage { connections: 0, subscriptions: 0, paid_until: now };
+        let fresh =
+            Usage { connections: 0, subscriptions: 0, paid_until: now, slots_paid_until: now };
         let usage = table.by_address.entry(address).or_insert(fresh);
         if usage.connections >= self.limits.connections_per_address && !is_trusted {
             return Err(Code::Overloaded.because("your address has too many connections"));
@@ -139,6 +146,25 @@ impl Visitor {
             usage.paid_until = paid_until;
             Ok(())
         })
+    }
+
+    /// Counts a request that takes `slots` of a block (J4). All callers share one session, so the
+    /// peer cannot tell whose they are.
+    pub fn charge_slots(&self, slots: u8, now: Instant) -> Result<()> {
+        self.using(|usage, limits| {
+            let rate = limits.calls_per_second.saturating_mul(SLOTS_PER_CALL).max(1);
+            if slots > 1 && usage.slots_paid_until > now + BURST {
+                let message = format!("the limit is {rate} slots a second for large takers");
+                return Err(Code::RateLimited.because(message));
+            }
+            let cost = Duration::from_secs(slots.saturating_sub(1).into()) / rate;
+            usage.slots_paid_until = usage.slots_paid_until.max(now) + cost;
+            Ok(())
+        })
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.address
     }
 
     pub fn subscribe(self: &Arc<Self>) -> Result<Subscribed> {
@@ -210,6 +236,17 @@ mod tests {
         assert_eq!(calls("::ffff:192.0.2.1", now), 0);
         assert_eq!(calls("192.0.2.1", now + Duration::from_secs(1)), 10);
         assert_eq!(calls("::1", now), 100);
+    }
+
+    #[test]
+    fn an_address_pays_for_the_slots_that_its_seals_claim() {
+        let (addresses, now) = (addresses(), Instant::now());
+        let taken = |text, slots| {
+            let visitor = addresses.admit(ip(text), now).unwrap();
+            (0..100).filter(|_| visitor.charge_slots(slots, now).is_ok()).count()
+        };
+        assert_eq!([taken("192.0.2.1", 255), taken("192.0.2.1", 255)], [1, 0]);
+        assert_eq!([taken("192.0.2.1", 1), taken("192.0.2.2", 2)], [100, 41]);
     }
 
     #[test]

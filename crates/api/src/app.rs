@@ -3,7 +3,8 @@
 use crate::error::{Code, Result};
 use crate::{AskStatus, Limits, Setup, chain, gateway::Gateway, limits, render::Render, stream};
 use bytes::Bytes;
-use harbourline_types::{Genesis, Millis, Pass, PeerId};
+use futures_util::future::select_all;
+use harbourline_types::{Genesis, GroupId, Millis, Pass, PeerId};
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -37,7 +38,10 @@ pub struct App {
     pub subscriptions: Arc<Semaphore>,
     /// The thread for work that would hold other callers up.
     pub slow_lane: Handle,
+    pub room: Arc<crate::room::Room>,
     history_calls: Arc<Semaphore>,
+    /// One more turn for each group, which callers who wait for another group cannot use up.
+    own_turns: Arc<[Semaphore]>,
     unsent_kib: Arc<Semaphore>,
     ask_status: AskStatus,
     status: Arc<Mutex<Option<KeptStatus>>>,
@@ -70,6 +74,8 @@ impl App {
             demo_traders: Arc::default(),
             subscriptions: Arc::new(Semaphore::new(limits.subscriptions as usize)),
             history_calls: Semaphore::new(limits.history_calls_in_flight as usize).into(),
+            own_turns: genesis.groups().map(|_| Semaphore::new(1)).collect(),
+            room: Arc::default(),
             unsent_kib,
             slow_lane,
             ask_status: status.clone(),
@@ -89,9 +95,12 @@ impl App {
         }
     }
 
-    /// A turn at work that may hold much memory, such as walking through history.
-    pub async fn history_turn(&self) -> Result<SemaphorePermit<'_>> {
-        let turn = timeout(limits::PAGE_TIME, self.history_calls.acquire()).await;
+    /// A turn at work that may hold much memory, such as walking through the history of `group`.
+    pub async fn history_turn(&self, group: Option<GroupId>) -> Result<SemaphorePermit<'_>> {
+        let own = group.and_then(|group| self.own_turns.get(group.index()));
+        let turns = own.into_iter().chain([&*self.history_calls]);
+        let first = select_all(turns.map(|turns| Box::pin(turns.acquire())));
+        let turn = timeout(limits::PAGE_TIME, first).await.map(|(turn, ..)| turn);
         let refusal = || Code::Overloaded.because("too many calls are reading history");
         turn.ok().and_then(|turn| turn.ok()).ok_or_else(refusal)
     }

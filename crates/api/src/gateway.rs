@@ -1,6 +1,7 @@
 //! A lane's client of the broker's own peer.
 
 use crate::error::{Code, Error, Result};
+use crate::room::Place;
 use harbourline_client::chain::{Delta, End, Link, Width, end_of};
 use harbourline_client::proof::{Question, SavedProof};
 use harbourline_client::{
@@ -30,7 +31,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A peer answers fetches past its rate as if it lacked the records, so they are kept well under it.
 const FETCH_GAP: Duration = Duration::from_micros(250);
 const FETCH_BURST: Duration = Duration::from_millis(500);
-const MOST_PENDING: usize = 65_536;
+/// The room for actions is shared out before they get here, and this leaves as much for reads.
+const MOST_PENDING: usize = 2 * crate::room::TOTAL;
 
 #[derive(Clone)]
 pub struct Gateway {
@@ -158,7 +160,8 @@ impl Gateway {
 
     fn connection(&self) -> Result<Arc<Connection>> {
         let mut held = self.connection.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(connection) = held.upgrade() {
+        // Only a panic closes a client that is in use.
+        if let Some(connection) = held.upgrade().filter(|it| !it.client.is_closed()) {
             connection.used.store(true, Relaxed);
             let refusal = || Code::CatchingUp.because("this broker's peer is not serving clients");
             return (!connection.unready.load(Relaxed)).then_some(connection).ok_or_else(refusal);
@@ -197,17 +200,27 @@ impl Gateway {
     }
 
     /// A caller hears of an overload at once, so that it can slow down or turn to another broker.
-    fn sender(&self) -> Result<Client> {
-        let client = self.client()?.ending_at_overload();
+    fn sender(&self, place: Place) -> Result<Client> {
+        let client = self.client()?.ending_at_overload().occupying(place);
         Ok(client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS)))
     }
 
-    pub async fn submit(&self, signed: SignedRequest, options: Options) -> Result<Vec<Sent>> {
-        Ok(self.sender()?.send_signed_with(Arc::new(signed), options).await?)
+    pub async fn submit(
+        &self,
+        signed: SignedRequest,
+        options: Options,
+        place: Place,
+    ) -> Result<Vec<Sent>> {
+        Ok(self.sender(place)?.send_signed_with(Arc::new(signed), options).await?)
     }
 
-    pub async fn submit_sealed(&self, signed: SignedSeal, options: Options) -> Result<Vec<Sent>> {
-        Ok(self.sender()?.send_sealed(Arc::new(signed), options).await?)
+    pub async fn submit_sealed(
+        &self,
+        signed: SignedSeal,
+        options: Options,
+        place: Place,
+    ) -> Result<Vec<Sent>> {
+        Ok(self.sender(place)?.send_sealed(Arc::new(signed), options).await?)
     }
 
     /// The time of `group`, from its certified headers.

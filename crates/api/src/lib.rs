@@ -18,6 +18,7 @@ mod limits;
 mod metrics;
 mod page;
 mod render;
+mod room;
 mod routes;
 mod server;
 mod stream;
@@ -25,7 +26,11 @@ mod versions;
 
 pub use draft::Draft;
 pub use error::Error;
+pub use lanes::contains_panics;
 pub use limits::Limits;
+
+#[cfg(panic = "abort")]
+compile_error!("a panic in the API must unwind, or it would end the member");
 
 use addresses::Addresses;
 use harbourline_types::{Genesis, Member, PeerId};

@@ -29,7 +29,7 @@ pub struct Limits {
     pub connections_per_address: u32,
     /// For one address, in bursts of twice as many.
     pub calls_per_second: u32,
-    /// Calls that walk through history. As many streams again may be catching up.
+    /// Calls that walk through history, beside one for each asset. As many streams again may be catching up.
     pub history_calls_in_flight: u32,
     pub subscriptions: u32,
     pub subscriptions_per_address: u32,

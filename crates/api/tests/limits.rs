@@ -133,3 +133,31 @@ fn slow_callers_lose_their_connections() {
         std::thread::sleep(Duration::from_millis(100));
     }
 }
+
+#[test]
+fn a_socket_that_pings_and_does_not_read_is_read_no_further() {
+    let server = Server::start(Limits::default());
+    let mut socket = server.send(
+        "GET /v1/stream HTTP/1.1\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+         sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+    );
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 101");
+    let pings = [&[0x89, 0x80 | 125][..], &[0; 4 + 125]].concat().repeat(8_000);
+    socket.set_write_timeout(Some(Duration::from_secs(2))).unwrap();
+    // The kernel's buffers hold some megabytes each way.
+    assert!((0..128).any(|_| socket.write_all(&pings).is_err()), "it took 128 MB of pings");
+}
+
+#[test]
+fn callers_who_wait_for_one_group_leave_a_turn_at_anothers_history() {
+    let server = Server::on(true, Limits { history_calls_in_flight: 1, ..Limits::default() });
+    let ask = |at: &str| {
+        server.send(&format!("GET /v1/records/{at} HTTP/1.1\r\nconnection: close\r\n\r\n"))
+    };
+    let _waiting = [(); 4].map(|()| ask("0-1-0"));
+    std::thread::sleep(Duration::from_millis(200));
+    let other = answer(ask("1-1-0"));
+    assert!(!other.contains("too many calls are reading history"), "{other}");
+}

@@ -41,6 +41,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    harbourline_node::abort_on_panic();
     let result = match Cli::parse().command {
         Command::Trader(command) => trader::run(*command),
         Command::Node(args) => return harbourline_node::run_with_liars(args),

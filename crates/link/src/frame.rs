@@ -24,6 +24,12 @@ pub fn put(frame: &[u8], out: &mut Vec<u8>) {
     out.extend_from_slice(frame);
 }
 
+/// Whether `buffer` begins with all of a frame.
+pub fn is_whole(buffer: &[u8]) -> bool {
+    let split = buffer.split_first_chunk::<PREFIX>();
+    split.is_some_and(|(prefix, rest)| u32::from_be_bytes(*prefix) as usize <= rest.len())
+}
+
 /// Removes the first frame from `buffer`, if all of it is there.
 ///
 /// A prefix reserves no memory, so a sender pays for every byte that it makes us hold. The frame

@@ -25,6 +25,7 @@ pub use config::{Config, Limits};
 pub use handle::Handle;
 /// The allocator that a binary which runs peers should install.
 pub use mimalloc::MiMalloc as Allocator;
+pub use process::abort_on_panic;
 pub use seats::{listen_address_for, load_genesis, load_opening, parse_seat, seat_name};
 
 use admin::Fault;
@@ -65,6 +66,7 @@ pub fn run_with_liars(args: Args) -> ExitCode {
 }
 
 fn run_with(args: Args, set_lie: SetLie) -> ExitCode {
+    abort_on_panic();
     let failure = Node::start(args, set_lie).and_then(Node::run).err();
     logging::say_last(&failure.as_ref().map_or(String::new(), |why| format!("error: {why:#}\n")));
     failure.map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE)

@@ -49,10 +49,13 @@ pub fn start(level: &str) -> Result<()> {
     let (output, items) = mpsc::sync_channel(QUEUE);
     std::thread::Builder::new().name("log-output".into()).spawn(|| write_all(items))?;
     OUTPUT.get_or_init(|| output);
-    std::panic::set_hook(Box::new(|panic| {
-        let backtrace = std::backtrace::Backtrace::capture();
-        say_last(&format!("{panic}\n{backtrace}\n"));
-    }));
+    crate::process::abort_after(|panic| {
+        let text = format!("{panic}\n{}\n", std::backtrace::Backtrace::capture());
+        match harbourline_api::contains_panics() {
+            true => drop(Queue.write(text.as_bytes())),
+            false => say_last(&text),
+        }
+    });
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use rustix::process::{self, Resource, Rlimit, Signal};
+use std::panic::PanicHookInfo;
 use std::sync::{Arc, atomic::AtomicBool};
 
 /// SIGKILL, because a paused process would not act on anything else.
@@ -28,4 +29,20 @@ pub fn raise_file_limit() -> usize {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
     process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Has `report` tell of each panic, and then ends the process before anything unwinds, so that no
+/// thread goes on with a broken ledger, replica or store. Only the HTTP API outlives one.
+pub(crate) fn abort_after(report: impl Fn(&PanicHookInfo) + Send + Sync + 'static) {
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !harbourline_api::contains_panics() {
+            std::process::abort();
+        }
+    }));
+}
+
+/// Has a panic end the program at once, unless it is in a broker's HTTP API. Call it first.
+pub fn abort_on_panic() {
+    abort_after(std::panic::take_hook());
 }

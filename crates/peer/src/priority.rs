@@ -9,19 +9,11 @@ pub fn may_overtake(input: &Input) -> bool {
     request.request.actions.iter().all(|(_, action)| matches!(action, Action::Cancel { .. }))
 }
 
-/// Whether `action` can only take, and never rests.
-pub fn takes(action: &Action) -> bool {
-    match action {
-        Action::Place(order) => matches!(order.tif, TimeInForce::Ioc | TimeInForce::Fok),
-        other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
-    }
-}
-
 /// Whether `request` may fill at once, by the kinds of its actions.
 pub fn may_take(request: &Request) -> bool {
     let may_cross =
         |action: &Action| matches!(action, Action::Place(o) if o.tif == TimeInForce::Gtc);
-    request.actions.iter().any(|(_, action)| takes(action) || may_cross(action))
+    request.actions.iter().any(|(_, action)| action.only_takes() || may_cross(action))
 }
 
 /// Whether a trader's wait depends on this message. The maker group's Ready is one, though it

@@ -27,7 +27,8 @@ pub fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> bytes::Bytes {
     encode_onto(value, Vec::with_capacity(size(value))).into()
 }
 
-fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+/// The length of the encoding of `value`.
+pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("our types have known lengths, so they encode")
 }

@@ -164,6 +164,14 @@ impl Action {
         matches!(self, Cancel { .. } | CancelAll { .. } | CancelAllAfter { .. } | RevokeKey { .. })
     }
 
+    /// Whether it can only take, and never rests. A broker seals such an action.
+    pub fn only_takes(&self) -> bool {
+        match self {
+            Action::Place(order) => matches!(order.tif, TimeInForce::Ioc | TimeInForce::Fok),
+            other => matches!(other, Action::Take { .. } | Action::Sweep { .. }),
+        }
+    }
+
     /// The key that it grants or revokes.
     pub fn changed_key(&self) -> Option<&PublicKey> {
         use Action::{GrantKey, GrantViewingKey, RevokeKey};

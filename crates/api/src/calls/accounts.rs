@@ -28,7 +28,7 @@ pub async fn balances(call: Call) -> Result<Response> {
     }
     let groups = call.assets()?;
     let is_wide = groups.len() * accounts.len() > MOST_ACCOUNTS;
-    let _turn = if is_wide { Some(call.app.history_turn().await?) } else { None };
+    let _turn = if is_wide { Some(call.app.history_turn(None).await?) } else { None };
     let (reads, is_whole) = read_together(&call, &groups, &accounts).await?;
     let (render, mut rows, mut bundle) = (&call.app.render, Vec::new(), Bundle::default());
     for read in reads {
@@ -151,7 +151,7 @@ async fn page(
     bundle.is_shallow = call.optional("certificates")? == Some(false);
     let is_readable = call.optional("records")?.unwrap_or(true);
     let has_requests = call.optional("requests")?.unwrap_or(false);
-    let _turn = app.history_turn().await?;
+    let _turn = app.history_turn(Some(group)).await?;
     let mut rows = Vec::new();
     if let Some(height) = next {
         let page = app.gateway.account((group, account), height, limit).await?;

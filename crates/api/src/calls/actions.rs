@@ -4,20 +4,21 @@ use super::certified;
 use super::outcomes::{Outcome, Sheet};
 use crate::call::{Call, json_body, malformed, parse};
 use crate::error::{Code, Error, Result};
-use crate::gateway::{Gateway, LONGEST_WAIT_MS};
+use crate::gateway::LONGEST_WAIT_MS;
 use crate::render::{merge, text};
-use crate::{bundle::Bundle, draft::Draft, lanes};
+use crate::{addresses::Visitor, app::App, bundle::Bundle, draft::Draft, lanes};
+use axum::Extension;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
 use futures_util::future::join_all;
-use harbourline_client::{EXPLAIN_AFTER, Options, Sent};
+use harbourline_client::{EXPLAIN_AFTER, Options, Sent, SubmitError};
 use harbourline_types::{
-    ActionId, Fate, Query, Reading, Signature, SignedRequest, SignedSeal, codec,
+    ActionId, Fate, Query, Reading, Request, Seal, Signature, SignedRequest, SignedSeal, codec,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(15);
@@ -31,19 +32,35 @@ struct Posted {
 }
 
 impl Posted {
-    async fn send(self, gateway: &Gateway, options: Options) -> Result<Vec<Sent>> {
+    async fn send(self, app: &App, caller: &Visitor, options: Options) -> Result<Vec<Sent>> {
+        let admit = |group, actions, slots, is_protective| {
+            caller.charge_slots(slots, Instant::now().into_std())?;
+            app.room.take((caller.address(), group), actions, is_protective)
+        };
         let Posted { request, seal, signature } = self;
         let bytes = |name, text: String| {
             BASE64_STANDARD.decode(text).map_err(|e| malformed(format!("{name}: {e}")))
         };
         match (request, seal) {
             (Some(text), None) => {
-                let request = codec::decode(&bytes("request", text)?).map_err(malformed)?;
-                gateway.submit(SignedRequest { request, signature }, options).await
+                let request: Request =
+                    codec::decode(&bytes("request", text)?).map_err(malformed)?;
+                if !request.within_limits() {
+                    return Err(SubmitError::Malformed.into());
+                }
+                let is_sealed = request.actions.iter().any(|(_, action)| action.only_takes());
+                let slots = if is_sealed { Seal::slots_for(&request) } else { 1 };
+                let place =
+                    admit(request.group, request.actions.len(), slots, request.is_protective())?;
+                app.gateway.submit(SignedRequest { request, signature }, options, place).await
             }
             (None, Some(text)) => {
-                let seal = codec::decode(&bytes("seal", text)?).map_err(malformed)?;
-                gateway.submit_sealed(SignedSeal { seal, signature }, options).await
+                let seal: Seal = codec::decode(&bytes("seal", text)?).map_err(malformed)?;
+                if !seal.within_limits() {
+                    return Err(SubmitError::Malformed.into());
+                }
+                let place = admit(seal.group, seal.ids.len(), seal.slots(), false)?;
+                app.gateway.submit_sealed(SignedSeal { seal, signature }, options, place).await
             }
             _ => Err(malformed("give one of `request` and `seal`")),
         }
@@ -66,7 +83,11 @@ pub async fn prepare(call: Call, body: Body) -> Result<Response> {
     call.plain(Draft::to_sign(&app.genesis, &request))
 }
 
-pub async fn submit(call: Call, body: Body) -> Result<Response> {
+pub async fn submit(
+    call: Call,
+    Extension(caller): Extension<Arc<Visitor>>,
+    body: Body,
+) -> Result<Response> {
     let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.map(Duration::from_millis);
     let early = call.optional("early")?.unwrap_or(false);
     let options = Options { always_order: !early, ..Options::default() };
@@ -75,7 +96,7 @@ pub async fn submit(call: Call, body: Body) -> Result<Response> {
     let [deadline, explain_at] =
         [DEFAULT_WAIT, EXPLAIN_AFTER].map(|usual| Instant::now() + wait.unwrap_or(usual));
     let app = &*call.app;
-    let outcomes = posted.send(&app.gateway, options).await?.into_iter();
+    let outcomes = posted.send(app, &caller, options).await?.into_iter();
     let outcomes = outcomes.map(|sent| sent.explained_from(explain_at));
     let outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
     let (is_light, slow_lane) = (Outcome::are_light(&outcomes), app.slow_lane.clone());

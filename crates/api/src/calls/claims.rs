@@ -47,7 +47,7 @@ pub async fn claims(call: Call) -> Result<Response> {
     };
     next = next.map(|height| height.min(ceiling));
     let (mut claims, mut bundle) = (Vec::new(), Bundle::from(&read));
-    let (_turn, started) = (app.history_turn().await?, Instant::now());
+    let (_turn, started) = (app.history_turn(Some(offer.group)).await?, Instant::now());
     while let Some(height) = next.filter(|_| claims.len() < limit)
         && started.elapsed() < limits::PAGE_TIME
     {
@@ -75,7 +75,7 @@ pub async fn proof(call: Call) -> Result<Response> {
     if question.claimant.is_some() && kind != Kind::Claims {
         return Err(Code::Malformed.because("only a proof of claims takes a claimant"));
     }
-    let _turn = call.app.history_turn().await?;
+    let _turn = call.app.history_turn(Some(question.order.group)).await?;
     match call.app.gateway.prove(question).await? {
         Err(Failure::Unproven(why)) => Err(Code::NotFound.because(why)),
         proof => call.plain(json!(proof?)),

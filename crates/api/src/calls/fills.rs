@@ -74,14 +74,14 @@ fn no_fill(at: RecordRef) -> Error {
 /// The file that `harbourline verify` takes. It holds nothing but what is signed.
 pub async fn file(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
-    let _turn = app.history_turn().await?;
+    let _turn = app.history_turn(Some(at.group)).await?;
     let fill = app.gateway.fill(at).await?.ok_or_else(|| no_fill(at))?;
     call.plain(json!(SavedCertificate::of_fills(&app.genesis, &[fill])))
 }
 
 pub async fn certificate(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
-    let _turn = app.history_turn().await?;
+    let _turn = app.history_turn(Some(at.group)).await?;
     let proven = app.gateway.records(&[at], &Default::default()).await?;
     let Some(Record::Filled(filled)) = proven.get(at) else {
         return Err(no_fill(at));

@@ -62,7 +62,7 @@ pub async fn health(call: Call) -> Result<Response> {
 
 pub async fn record(call: Call) -> Result<Response> {
     let (at, mut bundle) = (call.required::<RecordRef>("at")?, Bundle::default());
-    let _turn = call.app.history_turn().await?;
+    let _turn = call.app.history_turn(Some(at.group)).await?;
     bundle.fetch(&call.app.gateway, &[at]).await?;
     call.proven(json!({ "record": call.app.render.record(at, bundle.get(at)?.1) }), bundle).await
 }
@@ -70,7 +70,7 @@ pub async fn record(call: Call) -> Result<Response> {
 pub async fn commits(call: Call) -> Result<Response> {
     let (group, height, limit) = (call.asset()?, call.height()?.unwrap_or(1), call.limit()?);
     let readable = call.optional("records")?.unwrap_or(true);
-    let _turn = call.app.history_turn().await?;
+    let _turn = call.app.history_turn(Some(group)).await?;
     let mut commits = match call.app.gateway.commits(group, height, limit).await {
         Err(error) if error.code == Code::NotFound => Vec::new(),
         result => result?,

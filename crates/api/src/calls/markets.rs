@@ -59,7 +59,7 @@ pub async fn walk(
             }
         }
     }
-    let _turn = call.app.history_turn().await?;
+    let _turn = call.app.history_turn(Some(market.base)).await?;
     let started = Instant::now();
     for taken in 0..MOST_DELTAS {
         let Some(at) = next.filter(|_| started.elapsed() < limits::PAGE_TIME) else { break };

@@ -56,7 +56,7 @@ async fn may_read_all(app: &App, groups: impl Iterator<Item = GroupId>) -> Resul
 
 /// The file that proves the balances of `asset` alone, if this network has such files.
 async fn part_of(app: &Arc<App>, asset: GroupId) -> Result<Option<Vec<u8>>> {
-    let (_turn, app) = (app.history_turn().await?, app.clone());
+    let (_turn, app) = (app.history_turn(Some(asset)).await?, app.clone());
     let cut = move || {
         let bytes = std::fs::read(&app.opening_file).map_err(no_opening)?;
         match OpeningFile::read(&bytes, &app.genesis).map_err(no_opening)? {

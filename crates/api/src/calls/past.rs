@@ -15,7 +15,7 @@ const AT_ONCE: usize = 16;
 /// An order that waited has its request in an earlier commit than its receipt.
 pub async fn request(call: Call) -> Result<Response> {
     let (id, app) = (call.required::<ActionId>("id")?, &*call.app);
-    let _turn = app.history_turn().await?;
+    let _turn = app.history_turn(Some(id.group)).await?;
     if let Some((at, proven)) = app.gateway.admission(id).await? {
         let mut bundle = Bundle::default();
         bundle.add(at, &proven);
@@ -33,7 +33,7 @@ pub async fn times(call: Call) -> Result<Response> {
     if heights.len() > MOST_HEIGHTS {
         return Err(malformed(format!("give at most {MOST_HEIGHTS} heights")));
     }
-    let _turn = app.history_turn().await?;
+    let _turn = app.history_turn(Some(group)).await?;
     let commits = heights.into_iter().map(|height| app.gateway.public((group, height), None));
     let commits: Vec<_> =
         stream::iter(Vec::from_iter(commits)).buffered(AT_ONCE).try_collect().await?;

@@ -18,6 +18,7 @@ use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, Utf8Bytes, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use bytes::Bytes;
+use futures_util::SinkExt;
 use request::{Op, StreamRequest};
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -29,6 +30,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 const PING_EVERY: Duration = Duration::from_secs(20);
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// The pause after each ping or pong of a caller that is past its rate.
+const PAST_THE_RATE: Duration = Duration::from_millis(10);
 /// Messages that may wait for the socket. Past this, subscriptions wait and later catch up.
 const UNSENT_MESSAGES: usize = 4;
 
@@ -87,6 +90,10 @@ impl Session {
                 incoming = socket.recv() => {
                     heard = Instant::now();
                     match incoming? {
+                        Ok(Message::Ping(_) | Message::Pong(_)) => {
+                            self.pace(socket).await?;
+                            None
+                        }
                         Ok(incoming) => self.hear(incoming),
                         Err(error) => return closing::for_fault(error),
                     }
@@ -102,6 +109,16 @@ impl Session {
                 socket.send(message).await.ok()?;
             }
         }
+    }
+
+    /// Reads no further until the pong for a ping has left, since the socket would keep any number.
+    /// A caller that is past its rate is slowed, not refused, or its streams would end.
+    async fn pace(&self, socket: &mut WebSocket) -> Option<()> {
+        socket.flush().await.ok()?;
+        if self.visitor.charge(Instant::now().into_std()).is_err() {
+            tokio::time::sleep(PAST_THE_RATE).await;
+        }
+        Some(())
     }
 
     fn pass_on(&mut self, Outgoing { id, serial, text }: Outgoing) -> Option<Message> {

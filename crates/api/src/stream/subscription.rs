@@ -29,7 +29,7 @@ struct Sent {
 
 impl Subscription {
     pub async fn serve(&self) {
-        let Err(error) = self.follow().await;
+        let Err(error) = crate::lanes::unless_it_panics(self.follow()).await;
         self.post(Err(error)).await;
     }
 
@@ -77,7 +77,7 @@ impl Subscription {
         if last.0 <= sent.sequence {
             return Ok(());
         }
-        let turn = self.app.history_turn().await?;
+        let turn = self.app.history_turn(Some(self.wish.topic.group)).await?;
         let missed = self.app.gateway.missed(self.wish.topic, (sent.sequence, last), WIDEST_GAP);
         let missed = missed.await?;
         let _room = self.app.set_aside(missed.iter().map(|link| weight(link.proven())).sum())?;

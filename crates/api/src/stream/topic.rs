@@ -2,7 +2,7 @@
 
 use super::{notice::Notice, request::Wish, snapshot::Snapshot};
 use crate::error::{Error, Result};
-use crate::{app::App, chain::Head, gateway::Read};
+use crate::{app::App, chain::Head, gateway::Read, lanes::unless_it_panics};
 use harbourline_client::chain::{End, Link, Width, end_query};
 use harbourline_client::{Certified, Progress, Reply, Vigilance};
 use harbourline_types::{Feed, Pass, Topic};
@@ -83,7 +83,7 @@ pub fn join(app: &Arc<App>, topic: Topic) -> (Arc<Followed>, broadcast::Receiver
 impl Followed {
     async fn serve(self: Arc<Self>, app: Arc<App>, topic: Topic) {
         let failure = tokio::select! {
-            Err(error) = self.follow(&app, topic) => Some(error),
+            Err(error) = unless_it_panics(self.follow(&app, topic)) => Some(error),
             () = self.events.closed() => None,
         };
         let mut all = app.topics.followed();

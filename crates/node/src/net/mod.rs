@@ -189,7 +189,6 @@ impl Network {
 
     /// Writes once to each connection that has something to send.
     pub fn flush(&mut self) {
-        self.limit_session_buffers();
         // Oldest first: the core puts what is most urgent first.
         let mut next = 0;
         while let Some(&id) = self.unwritten.get(next) {
@@ -201,6 +200,7 @@ impl Network {
             }
         }
         self.unwritten.clear();
+        self.limit_session_buffers();
     }
 
     /// Connections that lost frames to the old filter are closed, as a real cut would have
@@ -256,6 +256,9 @@ impl Network {
     fn set_role(&mut self, id: Id, role: Role) {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.role = role;
+            if let Role::Peer(_) = role {
+                connection.stream.keep_buffers();
+            }
         }
         if matches!(role, Role::Peer(_) | Role::Session) {
             self.strangers.retain(|stranger| stranger.0 != id);

@@ -2,7 +2,7 @@
 
 use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, greeting, links, outdated};
 use harbourline_link::frame;
-use harbourline_types::{io::Event, limits};
+use harbourline_types::{codec, io::Event, limits};
 use std::io;
 
 /// The most that one read takes from a peer, and from anyone else.
@@ -13,6 +13,14 @@ const STRANGERS_TURN: usize = 1 << 20;
 /// What a read counts for at least, and what one that may cost a key exchange counts for.
 const READ_COST: usize = 1 << 10;
 const HANDSHAKE_COST: usize = 32 << 10;
+/// What each message of a client counts for at least. The shortest take one byte.
+const MESSAGE_COST: usize = 256;
+
+/// What it counts for to hand a client's frame to the core, however long ago its bytes were read.
+fn cost_of(frame: &[u8]) -> usize {
+    let messages: usize = codec::Frame::new(frame).take().unwrap_or(0);
+    frame.len().max(messages.saturating_mul(MESSAGE_COST)).max(MESSAGE_COST)
+}
 
 impl Network {
     pub(super) fn note_ready(&mut self, event: &mio::event::Event) {
@@ -52,19 +60,36 @@ impl Network {
                 Role::Accepted => (STRANGER_READ, Some(HANDSHAKE_COST)),
                 Role::Session | Role::Ignored | Role::Outdated => (STRANGER_READ, Some(READ_COST)),
             };
-            let read = connection.stream.read(&mut self.scratch[..size], &mut self.counters);
+            // A session's frames from an earlier turn go first, and hold back what follows them.
+            let is_behind =
+                connection.role == Role::Session && frame::is_whole(&connection.stream.incoming);
+            let read = match is_behind {
+                true => Ok(0),
+                false => connection.stream.read(&mut self.scratch[..size], &mut self.counters),
+            };
             // A short read has emptied the socket, so new data will bring a new event.
-            connection.unread =
-                read.as_ref().is_ok_and(|&n| n == size || n > 0 && connection.ending);
-            again.extend(connection.unread.then_some(id));
-            let length = *read.as_ref().unwrap_or(&0);
-            budget = budget.saturating_sub(least.map_or(0, |least| length.max(least)));
+            let has_more =
+                is_behind || read.as_ref().is_ok_and(|&n| n == size || n > 0 && connection.ending);
             if connection.stream.tls.wants_write() {
                 self.writer(id);
             }
-            match read {
-                Ok(length) => self.take_frames(id, length),
-                Err(error) => self.fail(id, &error),
+            let length = match read {
+                Ok(length) => length,
+                Err(error) => {
+                    budget = budget.saturating_sub(least.unwrap_or(0));
+                    self.fail(id, &error);
+                    continue;
+                }
+            };
+            let handed_on = self.take_frames(id, length, budget.max(1));
+            budget =
+                budget.saturating_sub(least.map_or(0, |least| length.max(least).max(handed_on)));
+            if let Some(Connection { stream, unread, .. }) = self.connections.get_mut(&id) {
+                *unread = has_more || frame::is_whole(&stream.incoming);
+                again.extend(unread.then_some(id));
+                if handed_on > 0 {
+                    stream.shrink_incoming();
+                }
             }
         }
         self.unread.extend(again);
@@ -78,28 +103,38 @@ impl Network {
         self.close(id, error);
     }
 
-    fn take_frames(&mut self, id: Id, bytes_read: usize) {
+    /// Stops once a session's frames have cost `budget`, and gives what they cost.
+    fn take_frames(&mut self, id: Id, bytes_read: usize, budget: usize) -> usize {
+        let mut cost = 0usize;
         match self.role(id) {
             Some(Role::Accepted) => self.identify(id),
             Some(Role::Dialled(peer, links::Stage::Securing)) => self.greet(id, peer),
             Some(Role::Session) => self.sessions.grew_by(bytes_read),
             _ => {}
         }
-        while let Some(Connection { stream, role, .. }) = self.connections.get_mut(&id) {
+        while let Some(Connection { stream, role, .. }) = self.connections.get_mut(&id)
+            && cost < budget
+        {
             let limit = match *role {
                 Role::Peer(_) => limits::MAX_PEER_FRAME,
                 Role::Session => limits::MAX_CLIENT_FRAME,
                 Role::Accepted | Role::Dialled(..) => greeting::MAX_BYTES,
                 Role::Outdated => outdated::MAX_BYTES,
-                Role::Ignored => return stream.incoming.clear(),
+                Role::Ignored => {
+                    stream.incoming = Default::default();
+                    break;
+                }
             };
             match (frame::take(&mut stream.incoming, limit), *role) {
-                (Ok(None), _) => return,
+                (Ok(None), _) => break,
                 (Ok(Some(_)), Role::Peer(from)) if self.filter.deaf_to.contains(&from) => {}
                 (Ok(Some(frame)), Role::Peer(from)) => {
                     self.events.push(Event::Frame { from, frame })
                 }
-                (Ok(Some(frame)), Role::Session) => self.session_frame(id, frame),
+                (Ok(Some(frame)), Role::Session) => {
+                    cost = cost.saturating_add(cost_of(&frame));
+                    self.session_frame(id, frame)
+                }
                 (Ok(Some(frame)), Role::Outdated) => self.answer_outdated(id, &frame),
                 (Ok(Some(frame)), _) => self.take_greeting(id, &frame),
                 (Err(_), Role::Session) => {
@@ -108,5 +143,6 @@ impl Network {
                 (Err(error), _) => self.close(id, &error),
             }
         }
+        cost
     }
 }

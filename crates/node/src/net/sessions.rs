@@ -101,10 +101,10 @@ impl Network {
     }
 
     /// Each time the buffers may have grown by a quarter of their limit, sums them, and drops the
-    /// clients that hold most until the rest fit.
+    /// clients that hold most until the rest fit. A buffer doubles as it grows.
     pub(super) fn limit_session_buffers(&mut self) {
         let limit = (self.settings.limits.session_buffers_mb as usize) << 20;
-        if self.sessions.growth <= limit / 4 {
+        if self.sessions.growth <= limit / 8 {
             return;
         }
         self.sessions.growth = 0;
@@ -112,8 +112,7 @@ impl Network {
             .connections
             .iter()
             .filter(|(_, c)| matches!(c.role, Role::Session | Role::Ignored));
-        let mut held: Vec<_> =
-            clients.map(|(id, c)| (c.stream.backlog() + c.stream.incoming.len(), *id)).collect();
+        let mut held: Vec<_> = clients.map(|(id, c)| (c.stream.held(), *id)).collect();
         held.sort_unstable();
         let mut total = 0;
         for (bytes, id) in held {

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 /// Bytes encrypted ahead of the socket. A write takes this much at once.
 const WRITE: usize = 512 << 10;
-/// A buffer that has grown past this is given back once it is empty.
-const KEEP: usize = 256 << 10;
+/// A buffer that has grown past this is given back once it is empty: a peer's, and anyone else's.
+const PEER_KEEPS: usize = 256 << 10;
+const STRANGER_KEEPS: usize = 4 << 10;
 
 pub struct Stream {
     pub socket: TcpStream,
@@ -21,14 +22,46 @@ pub struct Stream {
     /// Whether the socket is full, so that writing must wait for an event.
     pub blocked: bool,
     finishing: bool,
+    keeps: usize,
+    /// The size of the allocation behind `outgoing`, whose capacity leaves out what has been sent.
+    allocated: usize,
+    /// The size of the last piece that was encrypted.
+    encrypted: usize,
 }
 
 impl Stream {
     pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         tls.set_buffer_limit(None);
-        let (incoming, outgoing) = Default::default();
-        Ok(Stream { socket, tls, incoming, outgoing, blocked: false, finishing: false })
+        let (incoming, outgoing, blocked, finishing, allocated, encrypted) = Default::default();
+        let keeps = STRANGER_KEEPS;
+        Ok(Stream {
+            socket,
+            tls,
+            incoming,
+            outgoing,
+            blocked,
+            finishing,
+            keeps,
+            allocated,
+            encrypted,
+        })
+    }
+
+    /// Peers are few and always busy, so their buffers are worth keeping.
+    pub fn keep_buffers(&mut self) {
+        self.keeps = PEER_KEEPS;
+    }
+
+    /// The memory of its buffers, used or not.
+    pub fn held(&self) -> usize {
+        let encrypted = if self.tls.wants_write() { self.encrypted } else { 0 };
+        self.incoming.capacity() + self.allocated + encrypted
+    }
+
+    /// Gives back the room of the frames that have been taken.
+    pub fn shrink_incoming(&mut self) {
+        self.incoming = BytesMut::from(&self.incoming[..]);
     }
 
     /// Has the kernel end the connection once sent data has gone unacknowledged for this long.
@@ -50,6 +83,7 @@ impl Stream {
     /// Queues bytes that are already framed.
     pub fn push_raw(&mut self, bytes: &[u8]) {
         self.outgoing.extend_from_slice(bytes);
+        self.allocated = self.allocated.max(self.outgoing.capacity());
     }
 
     /// Tells the other side to close, after the queued frames. Closing outright with input unread would send a
@@ -67,7 +101,7 @@ impl Stream {
         };
         counters.reads += 1;
         counters.bytes_read += length as u64;
-        release(&mut self.incoming);
+        release(&mut self.incoming, self.keeps);
         let mut rest = &scratch[..length];
         // After the other side's close, rustls takes no more.
         while !rest.is_empty() && self.tls.read_tls(&mut rest)? > 0 {
@@ -87,7 +121,8 @@ impl Stream {
         while !self.blocked {
             if !self.tls.wants_write() {
                 if self.outgoing.is_empty() {
-                    release(&mut self.outgoing);
+                    release(&mut self.outgoing, self.keeps);
+                    self.allocated = self.outgoing.capacity();
                     if !std::mem::take(&mut self.finishing) {
                         break;
                     }
@@ -97,6 +132,7 @@ impl Stream {
                 let length = self.outgoing.len().min(WRITE);
                 self.tls.writer().write_all(&self.outgoing[..length])?;
                 self.outgoing.advance(length);
+                self.encrypted = length;
             }
             match self.tls.write_tls(&mut self.socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.blocked = true,
@@ -110,8 +146,8 @@ impl Stream {
     }
 }
 
-fn release(buffer: &mut BytesMut) {
-    if buffer.is_empty() && buffer.try_reclaim(KEEP) {
+fn release(buffer: &mut BytesMut, keeps: usize) {
+    if buffer.is_empty() && buffer.try_reclaim(keeps) {
         *buffer = BytesMut::new();
     }
 }

@@ -397,6 +397,39 @@ fn the_client_that_does_not_read_is_the_one_dropped() {
 }
 
 #[test]
+fn an_idle_session_keeps_no_buffer_of_its_largest_frame() {
+    let mut host = Host::new(0);
+    let (mut session, id) = host.session();
+    let client = thread::spawn(move || {
+        session.send(&vec![0; limits::MAX_CLIENT_FRAME]).unwrap();
+        session.receive().unwrap();
+        session
+    });
+    until(&mut [&mut host], |hosts| hosts[0].heard.len() == 3);
+    host.net.reply(id, &vec![0; 200 << 10]);
+    until(&mut [&mut host], |_| client.is_finished());
+    let stream = &mut host.net.connections.get_mut(&id).unwrap().stream;
+    assert!(stream.held() < 16 << 10 && !stream.incoming.try_reclaim(16 << 10));
+}
+
+#[test]
+fn a_turn_takes_few_of_the_clients_messages_and_loses_none() {
+    let mut host = Host::new(0);
+    let mut sessions = [host.session().0, host.session().0];
+    let pings = codec::encode(&vec![ClientMessage::Ping; limits::MAX_CLIENT_MESSAGES]);
+    for session in &mut sessions {
+        (0..5).for_each(|_| session.send(&pings).unwrap());
+    }
+    let (mut frames, deadline) = (0, Instant::now() + PATIENCE);
+    while frames < 10 {
+        host.heard.clear();
+        host.turn();
+        assert!(host.heard.len() <= 1 && Instant::now() < deadline, "{}", host.heard.len());
+        frames += host.heard.len();
+    }
+}
+
+#[test]
 fn clients_and_idle_strangers_cannot_keep_a_peer_out() {
     let (mut a, mut b) = pair();
     let _sessions = [a.session(), a.session()];

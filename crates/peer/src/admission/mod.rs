@@ -2,7 +2,7 @@
 
 mod backpressure;
 pub mod intake;
-mod passes;
+pub mod passes;
 mod peer_score;
 pub mod quota;
 pub mod spot_checks;

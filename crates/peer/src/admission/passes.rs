@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::history::bytes_of;
 use crate::outbox::Asker;
 use harbourline_flow::Generations;
-use harbourline_types::{Credentials, Pass, PeerId, Reason, Scope};
+use harbourline_types::{Credentials, Extract, Pass, PeerId, Reason, Scope};
 
 /// What checking a signature alone costs against a rate, in actions.
 const CHECK_COST: u64 = 50;
@@ -15,6 +15,15 @@ const REMEMBERED: usize = 32_768;
 
 /// The passes whose signatures hold.
 pub type Passes = Generations<hashbrown::HashSet<Pass, harbourline_types::TableSeed>>;
+
+/// What checking a fetch's request and records costs against a rate, in actions.
+pub fn cost_of_checks(Credentials { request, records, .. }: &Credentials) -> u64 {
+    let actions = request.as_ref().map(|signed| signed.request.actions.len());
+    let of_extract = |it: &Extract| 3 * CHECK_COST + it.records.len() as u64;
+    actions.map_or(0, |actions| CHECK_COST + actions as u64)
+        + records.iter().map(of_extract).sum::<u64>()
+        + bytes_of(records) as u64 / 256
+}
 
 impl Admission {
     /// Whether `pass` lets `broker` ask the question whose scope is `asked`. `from` has shown it.
@@ -45,12 +54,9 @@ impl Admission {
         &mut self,
         cx: &mut Context,
         broker: PeerId,
-        Credentials { request, records, .. }: &Credentials,
+        credentials: &Credentials,
     ) -> Result<(), Reason> {
-        let actions = request.as_ref().map(|signed| signed.request.actions.len());
-        let cost = actions.map_or(0, |actions| CHECK_COST + actions as u64)
-            + 3 * CHECK_COST * records.len() as u64
-            + bytes_of(records) as u64 / 256;
+        let cost = cost_of_checks(credentials);
         let is_paid = self.charge(cx, Asker::Peer(broker), Traffic::Fetches, cost);
         is_paid.then_some(()).ok_or(Reason::RateLimited)
     }

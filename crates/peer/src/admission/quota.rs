@@ -11,6 +11,8 @@ const SECOND: Micros = 1_000_000;
 pub const HEADER_COST: u64 = 25;
 /// What a peer pays on top for each read or match. They cost it nothing to make up.
 const QUESTION_COST: u64 = 36;
+/// What each further slot of a block costs a seal: as many actions as one slot has room for (J4).
+const SLOT_COST: usize = 8;
 
 /// Each peer has a rate for each of these, so that its clients' inputs and fetches cannot crowd
 /// out its streams or the answers that it carries.
@@ -46,7 +48,8 @@ pub fn weight(input: &Input) -> u64 {
     let weight = match input {
         Input::Request { request, .. } => request.request.actions.iter().map(of_action).sum(),
         Input::Sealed { seal, .. } => {
-            seal.seal.ids.len() + seal.seal.body.len().saturating_sub(256) / 16
+            let by_size = seal.seal.ids.len() + seal.seal.body.len().saturating_sub(256) / 16;
+            by_size.max(SLOT_COST * usize::from(seal.seal.slots() - 1))
         }
         Input::Stream(extract) => 4 * HEADER_COST as usize + extract.records.len(),
         Input::Read(read) => match &read.query {

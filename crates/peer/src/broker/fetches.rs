@@ -1,6 +1,8 @@
 //! A broker's side of a client's request for history: it asks one member after another.
 
+use super::held::Held;
 use super::private::REFUSALS;
+use crate::admission::passes::cost_of_checks;
 use crate::admission::quota::Traffic;
 use crate::context::Context;
 use crate::history::{WAIT, bytes_of, fetch_cost};
@@ -12,7 +14,7 @@ use harbourline_flow::FairQueue;
 use harbourline_types::io::SessionId;
 use harbourline_types::{
     BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Scope,
-    Seat, Select, Verifier,
+    Seat, Select, Verifier, codec,
 };
 use harbourline_verify::{Proven, reply_to};
 use std::collections::BTreeMap;
@@ -36,8 +38,17 @@ fn answers(verifier: &mut Verifier, fetch: &Fetch, extracts: &[Extract]) -> bool
     proven.is_some_and(|proven| reply_to(fetch, &proven).is_some()) && verifier.all_valid(rest)
 }
 
+/// About the memory that a fetch takes while it is under way. An empty record is two bytes encoded.
+fn size_of_fetch(fetch: &Fetch, credentials: Option<&Credentials>) -> usize {
+    let extracts = credentials.iter().flat_map(|shown| &shown.records);
+    let records: usize = extracts.map(|extract| size_of_val(&extract.records[..])).sum();
+    size_of::<Asked>() + 4 * codec::size(&(fetch, credentials)) + records
+}
+
 struct Asked {
     session: SessionId,
+    /// What it counts for in [`Fetches::held`].
+    bytes: usize,
     client_token: u64,
     fetch: Fetch,
     credentials: Option<Box<Credentials>>,
@@ -56,11 +67,17 @@ pub struct Fetches {
     tokens: u64,
     /// A line for each group, so that one that is out of reach holds up no other.
     large: FairQueue<(SessionId, GroupId), Asked>,
+    held: Held,
 }
 
 impl Default for Fetches {
     fn default() -> Fetches {
-        Fetches { asked: BTreeMap::new(), tokens: 0, large: FairQueue::new(LARGE_AT_ONCE) }
+        Fetches {
+            asked: BTreeMap::new(),
+            tokens: 0,
+            large: FairQueue::new(LARGE_AT_ONCE),
+            held: Held::default(),
+        }
     }
 }
 
@@ -79,12 +96,13 @@ impl Fetches {
         (fetch, mut credentials): (Fetch, Option<Box<Credentials>>),
     ) {
         let (now, group) = (cx.now.monotonic, fetch.group);
-        if !shared.admission.charge(
-            cx,
-            Asker::Client(session),
-            Traffic::Fetches,
-            fetch_cost(&fetch),
-        ) {
+        if credentials.iter().flat_map(|shown| &shown.request).any(|it| !it.request.within_limits())
+        {
+            return Self::deny(cx, session, client_token, Reason::BadPass);
+        }
+        // The session pays what each member will charge this broker.
+        let cost = fetch_cost(&fetch) + credentials.as_deref().map_or(0, cost_of_checks);
+        if !shared.admission.charge(cx, Asker::Client(session), Traffic::Fetches, cost) {
             return Self::answer(cx, session, client_token, None);
         }
         if cx.genesis.asset(group).is_none() {
@@ -98,6 +116,10 @@ impl Fetches {
                 Err(reason) => return Self::deny(cx, session, client_token, reason),
             }
         }
+        let bytes = size_of_fetch(&fetch, credentials.as_deref());
+        if !self.held.take(session, bytes) {
+            return Self::answer(cx, session, client_token, None);
+        }
         let seat = match fetch.select {
             Select::Mentions { seat: Some(seat), .. } => Seat::wrapping(seat.index()),
             _ => shared.routing.seat(now, group),
@@ -106,6 +128,7 @@ impl Fetches {
         let (tries, denials, refusals, deadline) = Default::default();
         let asked = Asked {
             session,
+            bytes,
             client_token,
             fetch,
             credentials,
@@ -118,6 +141,7 @@ impl Fetches {
         if !is_large(&asked.fetch) {
             self.ask(cx, asked);
         } else if !self.large.push((session, group), asked) {
+            self.held.release(session, bytes);
             Self::answer(cx, session, client_token, None);
         }
     }
@@ -163,6 +187,7 @@ impl Fetches {
     }
 
     fn leave_line(&mut self, cx: &Context, asked: &Asked, bytes: usize) {
+        self.held.release(asked.session, asked.bytes);
         if is_large(&asked.fetch) {
             self.large.finish(cx.now.monotonic, (asked.session, asked.fetch.group), bytes);
         }

@@ -2,6 +2,7 @@
 //! another route when one fails. It has no part in any order, and needs no ledger.
 
 pub mod fetches;
+mod held;
 pub mod private;
 mod refusals;
 mod requests;

@@ -1,7 +1,6 @@
 //! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
 
 use crate::Map;
-use crate::priority::takes;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
@@ -49,7 +48,9 @@ pub struct Requests {
 /// Whether `input` travels sealed.
 fn is_taker(input: &Input) -> bool {
     match input {
-        Input::Request { request, .. } => request.request.actions.iter().any(|(_, it)| takes(it)),
+        Input::Request { request, .. } => {
+            request.request.actions.iter().any(|(_, it)| it.only_takes())
+        }
         other => other.is_sealed(),
     }
 }

@@ -3,7 +3,6 @@
 use super::requests::Outgoing;
 use crate::context::Context;
 use crate::outbox::links::Priority;
-use crate::priority::takes;
 use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_seal::Sealer;
@@ -84,7 +83,7 @@ impl Seals {
     pub fn seal(&mut self, outgoing: &Outgoing) -> Option<Input> {
         let (signed, broker) = match &outgoing.0 {
             Input::Request { request, broker }
-                if request.request.actions.iter().any(|(_, action)| takes(action)) =>
+                if request.request.actions.iter().any(|(_, action)| action.only_takes()) =>
             {
                 (request, *broker)
             }

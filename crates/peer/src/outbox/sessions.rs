@@ -66,6 +66,15 @@ impl Sessions {
         }
     }
 
+    /// Such a message, if one waits to go to the session.
+    pub fn queued(
+        &self,
+        id: SessionId,
+        is_it: fn(&BrokerMessage) -> bool,
+    ) -> Option<&BrokerMessage> {
+        self.open.get(&id)?.messages.iter().find(|message| is_it(message))
+    }
+
     pub fn send_to_all(&mut self, message: &BrokerMessage) {
         let mut ids: Vec<_> = self.open.keys().copied().collect();
         ids.sort_unstable();

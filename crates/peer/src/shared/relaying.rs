@@ -6,7 +6,6 @@ use crate::admission::quota::{only_cancels, weight};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
-use crate::priority::takes;
 use crate::wire::PeerMessage;
 use harbourline_types::{ActionId, GroupId, Input, PeerId, Reason};
 
@@ -34,7 +33,8 @@ impl Shared {
         if used > cx.tuning.limits.trader_rate && matches!(from, Asker::Client(_)) {
             return Err(Reason::RateLimited);
         }
-        Ok(used < QUOTER_RATE || request.request.actions.iter().any(|(_, action)| takes(action)))
+        Ok(used < QUOTER_RATE
+            || request.request.actions.iter().any(|(_, action)| action.only_takes()))
     }
 
     pub fn forward(&mut self, cx: &mut Context, to: PeerId, input: Input, urgent: bool) {

@@ -2,6 +2,7 @@
 
 mod books;
 mod disks;
+mod floods;
 mod history;
 mod losses;
 mod matchers;

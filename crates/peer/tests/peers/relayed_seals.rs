@@ -76,6 +76,19 @@ fn junk_under_an_actions_id_neither_holds_that_id_nor_is_opened() {
 }
 
 #[test]
+fn a_seal_pays_for_the_slots_that_it_claims() {
+    let (mut net, sealer, signed) = scene();
+    let (mut seal, key) =
+        (junk(&net, &sealer, &signed).seal.clone(), SecretKey::from_seed([3; 32]));
+    seal.form = harbourline_types::SealForm::Wrapped { slots: 255 };
+    let seal = SignedSeal { signature: key.sign(&seal.message(net.genesis.id())), seal };
+    let session = net.connect(BROKER);
+    net.say(BROKER, session, &vec![ClientMessage::Sealed(seal.into()); 200]);
+    net.run(1);
+    assert_eq!(counter(&net, BROKER, "rejected"), 53);
+}
+
+#[test]
 fn a_stranger_who_knows_an_id_overhears_nothing_at_any_broker() {
     let (mut net, sealer, signed) = scene();
     let forged = SignedRequest { signature: trader_key(2).sign(b""), ..(*signed).clone() };

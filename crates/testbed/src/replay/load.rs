@@ -256,7 +256,7 @@ impl Sender<'_> {
             Event::Feed { topic, records } if now_us >= self.load.translator.plan.warm_us => {
                 self.results.views.note(self.driver.now().wall, topic, &records);
             }
-            Event::Reply { .. } | Event::Feed { .. } => {}
+            _ => {}
         }
     }
 

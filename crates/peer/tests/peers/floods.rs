@@ -1,0 +1,56 @@
+//! What one session can make its broker decode, hold or pass on.
+
+use crate::*;
+use harbourline_types::{
+    BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Feed, Fetch, Reason, Record, Select,
+    Topic, fixture, limits,
+};
+
+/// What the broker says to a new session that sends these frames, after its welcome.
+fn replies(net: &mut Net, frames: &[&[ClientMessage]]) -> Vec<BrokerMessage> {
+    let session = net.connect(BROKER);
+    frames.iter().for_each(|messages| net.say(BROKER, session, messages));
+    net.run(5);
+    net.heard[&session][1..].to_vec()
+}
+
+#[test]
+fn a_frame_is_read_no_further_than_its_limit_of_messages() {
+    let astray =
+        Read { id: ActionId { group: GroupId(99), ..made_up_id(0) }, query: Query::Health };
+    let (mut net, reads) = (network(), vec![ClientMessage::Read(astray); 40_000]);
+    let heard = replies(&mut net, &[&reads]);
+    assert_eq!(heard[limits::MAX_CLIENT_MESSAGES..], [BrokerMessage::Goodbye(Reason::Malformed)]);
+    assert_eq!(replies(&mut net, &[&vec![ClientMessage::Locks; 50]]).len(), 1);
+}
+
+#[test]
+fn a_flood_of_unsubscriptions_ends_its_session() {
+    let leave = vec![ClientMessage::Unsubscribe(Topic { group: BASE, feed: Feed::Gone }); 4_000];
+    assert_eq!(
+        replies(&mut network(), &[&leave[..]; 4]),
+        [BrokerMessage::Goodbye(Reason::RateLimited)]
+    );
+}
+
+#[test]
+fn fetches_with_large_credentials_are_held_within_a_bound_and_small_ones_still_pass() {
+    let mut net = network();
+    net.silent.extend((0..4).map(PeerId));
+    let commit =
+        fixture::certify(&net.genesis, (BASE, 1, 0), Digest::ZERO, &[Record::Gone(Vec::new())]);
+    let fetch_showing = |records| {
+        let mut extract = commit.extract(&[0]);
+        extract.records = vec![(0, Bytes::new()); records];
+        let credentials = Credentials { records: vec![extract], ..Default::default() }.into();
+        let fetch = Fetch { group: BASE, height: 1, select: Select::Records(vec![0]) };
+        [ClientMessage::FetchAs { token: 1, fetch, credentials }]
+    };
+    let is_held = |net: &mut Net, records| replies(net, &[&fetch_showing(records)]).is_empty();
+    assert!(!is_held(&mut net, 500_000), "it costs more than a session's rate");
+    // Each takes 4 MB decoded.
+    assert!((1..=8).contains(&(0..20).filter(|_| is_held(&mut net, 100_000)).count()));
+    assert!(is_held(&mut net, 1));
+    net.run(5_000);
+    assert!(is_held(&mut net, 100_000), "the room comes back");
+}
