@@ -31,3 +31,4 @@ In Rust, `Core::submit_sealed` gives a ticket, and `Event` has two more kinds. A
 ## Tried, and left
 
 Requiring a pass with a seal would show the trader's key to the broker, which the seal is there to hide. The `Admitted` record ties a covered seal to its request, but not a wrapped one, nor the same request under a new wrapping.
+Opening only the seals of certified commits was not enough. A cancel waits for the next commit (J9), so its own may make no record; the simulator found that at seed 36.

@@ -133,6 +133,9 @@ pub enum Event {
     /// These come in order of height. A checkpoint from another member leaves a gap, and a restart
     /// repeats those since the last checkpoint.
     Certified(Certified),
+    /// The inputs of a commit that opened seals and made no record, so that it gets no certificate.
+    /// What they held may run in a later one.
+    Unrecorded(Vec<(Seat, Input)>),
     /// From now on `member` holds `seat`.
     Reseat {
         seat: Seat,

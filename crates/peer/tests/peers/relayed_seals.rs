@@ -57,6 +57,15 @@ fn a_seal_alone_gets_its_first_answer_again() {
 }
 
 #[test]
+fn a_sealed_cancel_is_answered_though_it_runs_a_commit_after_it_is_opened() {
+    let (mut net, ..) = scene();
+    let options = Options { seal: true, ..Options::in_group(BASE) };
+    let id = net.submit(0, Action::CancelAll { market: None }, options);
+    assert!(matches!(net.outcome(id), Some((_, Outcome::Answered(_)))));
+    assert_eq!(net.client.resent(), 0);
+}
+
+#[test]
 fn junk_under_an_actions_id_neither_holds_that_id_nor_is_opened() {
     let (mut net, sealer, signed) = scene();
     let junk = junk(&net, &sealer, &signed);

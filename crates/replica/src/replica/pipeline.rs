@@ -86,6 +86,10 @@ impl<M: Machine> Replica<M> {
                 applied,
                 own,
             ));
+        } else if self.replay.is_none()
+            && applied.commit.inputs.iter().any(|(_, it)| it.is_sealed())
+        {
+            cx.events.push_back(Event::Unrecorded(applied.commit.inputs));
         }
         if executor.is_busy() || self.unsealer.is_waiting() {
             assert!(handover.is_none(), "only a commit with an approval ends an epoch");

@@ -355,7 +355,7 @@ fn refusal(genesis: Arc<Genesis>, disk: &mut MemoryDisk) -> Option<String> {
         while let Some(event) = replica.poll_event() {
             match event {
                 Event::Halt(reason) => return Some(reason),
-                Event::Certified(_) | Event::Send { .. } => return None,
+                Event::Certified(_) | Event::Unrecorded(_) | Event::Send { .. } => return None,
                 Event::Disk(op) => disk
                     .apply(op)
                     .into_iter()
