@@ -218,7 +218,7 @@ impl Draft {
         // Nothing shows that two drafts are one program's, unless they say so.
         let session = self.session.unwrap_or_else(|| Session { id: rand::random(), sequence: 0 });
         let stamp = Stamp { time, session: session.id, sequence: session.sequence };
-        let ahead = VALID_FOR_MS.min(genesis.timings.admit_window_ms / 2);
+        let ahead = genesis.timings.admit_within(VALID_FOR_MS);
         let admit_by = self.admit_by.unwrap_or(time.saturating_add(ahead));
         let signer = self.signer.filter(|signer| *signer != self.owner);
         let empty = Request::new(self.owner, group, admit_by, Vec::new());

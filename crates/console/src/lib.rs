@@ -4,6 +4,8 @@
 //! These macros drop a line that cannot be written, so they are for remarks, and for results that the
 //! exit status also gives. Write any other result to [`std::io::stdout`], and handle its error.
 
+pub mod queue;
+
 use std::fmt::Arguments;
 use std::io::Write;
 

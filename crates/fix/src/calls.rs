@@ -3,9 +3,10 @@
 use crate::desk::Event;
 use crate::state::Call;
 use crate::trading::News;
-use anyhow::anyhow;
-use harbourline_client::{Answer, Client, Effect, Error, SubmitError};
-use harbourline_types::{Account, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, Stamp};
+use harbourline_client::{Answer, Client, Effect, Error, Options, SubmitError};
+use harbourline_types::{
+    Account, Action, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, Stamp, TimeInForce,
+};
 use std::collections::HashMap;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -13,9 +14,9 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_GAP: Duration = Duration::from_millis(500);
-/// A watch ends if its history cannot be had. That many in a row mean that it is pruned.
-const MOST_DENIALS: u32 = 20;
+pub const RETRY_GAP: Duration = Duration::from_millis(500);
+/// How often the fates of a call's open actions are read.
+const FATES_EVERY: Duration = Duration::from_secs(4);
 
 /// What the tasks need.
 #[derive(Clone)]
@@ -51,7 +52,7 @@ pub struct Failure {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FailureKind {
     Refused(Reason),
-    /// It was not admitted in time, or is too old for its group to know.
+    /// It was not admitted in time, or else history shows that it did nothing.
     Lost,
     Invalid,
 }
@@ -61,8 +62,12 @@ impl Line {
         _ = self.events.send(Event::Network(Box::new(news))).await;
     }
 
-    fn denial(&self, asset: GroupId) -> String {
-        let symbol = &self.client.genesis().assets[asset.index()].symbol;
+    pub fn symbol(&self, asset: GroupId) -> &str {
+        &self.client.genesis().assets[asset.index()].symbol
+    }
+
+    pub fn denial(&self, asset: GroupId) -> String {
+        let symbol = self.symbol(asset);
         format!("the session has no key that {} has granted for {symbol}", self.account)
     }
 
@@ -70,23 +75,6 @@ impl Line {
         match self.client.with_timeout(READ_TIMEOUT).balance(asset, self.account).await {
             Err(error) if error.is_private() => Ok(Balance::Private(self.denial(asset))),
             read => read.map(|it| Balance::Known { after: it.value.sequence, free: it.value.free }),
-        }
-    }
-
-    /// Reads until it knows where a drop copy starts. It drops `trying` after its first try.
-    pub async fn begin_copy(self, asset: GroupId, trying: mpsc::Sender<()>) {
-        let (mut trying, mut was_denied) = (Some(trying), false);
-        loop {
-            match self.balance(asset).await {
-                Ok(Balance::Private(why)) if !was_denied => {
-                    eprintln!("A drop copy waits: {why}");
-                    was_denied = true;
-                }
-                Ok(Balance::Private(_)) | Err(_) => {}
-                Ok(known) => return self.tell(News::Balance(asset, known)).await,
-            }
-            trying.take();
-            sleep(RETRY_GAP).await;
         }
     }
 
@@ -105,16 +93,20 @@ impl Line {
         News::Prepared(group, prepared)
     }
 
-    /// Sends the same bytes until it is certain of each action whether it ran.
+    /// Sends the same bytes until each action has an outcome, or its group has forgotten it.
     pub async fn call(self, call: Call) {
         let Call { request, steps, .. } = call;
         let first = request.request.identified().take(1);
         let _probe: JoinSet<_> = first.map(|it| self.clone().await_admission(it.0)).collect();
         let mut open: HashMap<_, _> =
             request.request.identified().map(|it| it.0).zip(steps).collect();
-        loop {
+        let mut endings: JoinSet<_> = (request.request.identified())
+            .map(|(id, action)| self.clone().await_forgetting(id, action.is_protective()))
+            .collect();
+        while !open.is_empty() {
             let mut answers = JoinSet::new();
-            match self.client.send_signed(request.clone()).await {
+            match self.client.send_signed_with(request.clone(), options_for(&request.request)).await
+            {
                 Ok(sent) => sent.into_iter().for_each(|sent| {
                     answers.spawn(async { (sent.id, sent.answer().await) });
                 }),
@@ -122,17 +114,40 @@ impl Line {
                     answers.spawn(std::future::ready((id, Err(error.clone()))));
                 }),
             }
-            while let Some(Ok((id, outcome))) = answers.join_next().await {
-                if let Some(outcome) = certain(outcome)
-                    && let Some(step) = open.remove(&id)
-                {
-                    self.tell(News::Outcome(step, id, outcome)).await;
+            while !open.is_empty() {
+                tokio::select! {
+                    answer = answers.join_next() => {
+                        let Some(Ok((id, result))) = answer else { break };
+                        if let Some(outcome) = certain(result) && let Some(step) = open.remove(&id) {
+                            self.tell(News::Outcome(step, id, outcome)).await;
+                        }
+                    }
+                    Some(Ok((id, last_change))) = endings.join_next() => {
+                        if let Some(step) = open.remove(&id) {
+                            self.tell(News::Forgotten(step, id, last_change)).await;
+                        }
+                    }
                 }
             }
-            if open.is_empty() {
-                return;
+            if !open.is_empty() {
+                sleep(RETRY_GAP).await;
             }
-            sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// Waits until the group has forgotten `id`. For an order it gives the number of the account's last
+    /// change by then, up to which history has all that the order will ever do. A cancel needs no history.
+    async fn await_forgetting(self, id: ActionId, is_cancel: bool) -> (ActionId, u64) {
+        loop {
+            sleep(FATES_EVERY).await;
+            let fate = self.client.fate(id).await.map(|standing| standing.fate.value);
+            if !matches!(fate, Ok(Fate::Forgotten)) {
+                continue;
+            } else if is_cancel {
+                return (id, 0);
+            } else if let Ok(Balance::Known { after, .. }) = self.balance(id.group).await {
+                return (id, after);
+            }
         }
     }
 
@@ -149,32 +164,13 @@ impl Line {
             }
         }
     }
+}
 
-    /// Passes on each of the account's changes once and in order, or else ends the session.
-    pub async fn follow(self, asset: GroupId, mut after: u64) {
-        let (mut denials, mut is_barred) = (0, false);
-        while denials < MOST_DENIALS {
-            let watching = async {
-                let mut watch = self.client.watch_account(asset, self.account, Some(after)).await?;
-                loop {
-                    let commit = watch.next().await?;
-                    (after, denials, is_barred) = (commit.change.sequence, 0, false);
-                    self.tell(News::Commit(asset, commit)).await;
-                }
-            };
-            let Err::<std::convert::Infallible, Error>(error) = watching.await;
-            if error.is_private() && !std::mem::replace(&mut is_barred, true) {
-                eprintln!("Reports wait: {}", self.denial(asset));
-            }
-            denials += u32::from(matches!(error, Error::TooFarBehind | Error::PastTheEnd { .. }));
-            sleep(RETRY_GAP).await;
-        }
-        let symbol = &self.client.genesis().assets[asset.index()].symbol;
-        let error = anyhow!(
-            "the account's {symbol} history after change {after} cannot be had, so fills would be lost"
-        );
-        _ = self.events.send(Event::Failed(error)).await;
-    }
+/// An order that can take is sealed, so that no member or broker can buy ahead of it (J8).
+pub fn options_for(request: &Request) -> Options {
+    let may_take =
+        |action: &Action| matches!(action, Action::Place(it) if it.tif != TimeInForce::PostOnly);
+    Options { seal: request.actions.iter().any(|it| may_take(&it.1)), ..Options::default() }
 }
 
 /// `None` if the action may have run, or may yet.
@@ -187,7 +183,7 @@ fn certain(result: Result<Answer, Error>) -> Option<Outcome> {
         Error::Invalid(SubmitError::Duplicate | SubmitError::TooManyPending) => return None,
         Error::Invalid(_) => FailureKind::Invalid,
         Error::Refused { reason, .. } => FailureKind::Refused(reason),
-        Error::NeverRan { .. } | Error::Forgotten(_) => FailureKind::Lost,
+        Error::NeverRan { .. } => FailureKind::Lost,
         _ => return None,
     };
     Some(Err(Failure { kind, text: error.to_string() }))

@@ -63,9 +63,20 @@ impl Config {
         for (name, session) in &self.sessions {
             let has_both = session.key.is_some() && session.viewing_key.is_some();
             ensure!(!has_both, "{name} has a key, so it needs no viewing_key");
+            let is_empty = session.password.as_ref().is_some_and(String::is_empty);
+            ensure!(!is_empty, "{name} has an empty password, which would let anyone in");
             let is_guarded = session.password.is_some() || self.listen.ip().is_loopback();
             ensure!(is_guarded, "{name} needs a password, since other machines can connect");
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_session_that_others_can_reach_needs_a_password_with_something_in_it() {
+    let check = |password: &str| {
+        let head = "genesis = 'g'\ndata_dir = 'd'\nlisten = '0.0.0.0:1'\n[sessions.A]\nkey = 'k'\n";
+        toml::from_str::<Config>(&format!("{head}{password}")).unwrap().check().is_ok()
+    };
+    assert_eq!(["", "password = ''", "password = 'x'"].map(check), [false, false, true]);
 }

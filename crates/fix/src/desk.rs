@@ -4,13 +4,15 @@ use crate::framing::Frame;
 use crate::journal::Journal;
 use crate::market_data::Subscriptions;
 use crate::message::Message;
+use crate::outlet::{Run, Socket};
 use crate::session::Session;
 use crate::tags::*;
+use crate::terms::check_lengths;
 use crate::trading::{News, Trading};
-use crate::wire::Socket;
 use anyhow::Result;
+use harbourline_console::remark;
 use std::time::{Duration, Instant};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 /// Events that share one write to the journal.
 const BATCH: usize = 1024;
@@ -19,7 +21,10 @@ const TICK: Duration = Duration::from_millis(250);
 pub enum Event {
     /// A connection's number, its first message, and the way to write to it.
     Connected(u64, Frame, Socket),
-    Received(u64, Frame),
+    /// With its share of what a connection may have waiting.
+    Received(u64, Frame, OwnedSemaphorePermit),
+    /// The connection takes reports again.
+    HasRoom,
     /// With the reason for a Logout, if it is the gateway that cannot go on with it.
     Closed(u64, Option<&'static str>),
     Network(Box<News>),
@@ -51,7 +56,7 @@ impl Desk {
     pub async fn run(mut self, mut events: mpsc::Receiver<Event>) -> Result<()> {
         let (mut batch, mut ticks) = (Vec::new(), tokio::time::interval(TICK));
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        self.trading.resume(&mut self.session.wire).await?;
+        self.trading.resume(&self.session.wire.state)?;
         self.client_left();
         loop {
             let is_tick = tokio::select! {
@@ -66,6 +71,7 @@ impl Desk {
                 self.notice_disconnect();
                 self.trading.tick(&mut self.session.wire);
             }
+            self.session.wire.catch_up();
             self.trading.advance(&self.session.wire.state)?;
             if is_tick || self.trading.has_unsent() || !self.session.wire.unsent.is_empty() {
                 self.flush()?;
@@ -81,11 +87,7 @@ impl Desk {
             wire.changes.clear();
         }
         self.trading.dispatch()?;
-        for (socket, frames) in std::mem::take(&mut wire.unsent) {
-            if socket.try_send(frames).is_err() {
-                wire.socket.take_if(|open| open.same_channel(&socket));
-            }
-        }
+        wire.unsent.drain(..).for_each(Run::send);
         self.notice_disconnect();
         Ok(())
     }
@@ -98,16 +100,16 @@ impl Desk {
                 self.session.connect(&logon, socket);
             }
             Event::Connected(..) => {
-                eprintln!("{}: it is already logged on", self.session.wire.their_id)
+                remark!("{}: it is already logged on", self.session.wire.their_id)
             }
-            Event::Received(number, frame) if self.connection == Some(number) => {
+            Event::Received(number, frame, _share) if self.connection == Some(number) => {
                 self.session.receive(frame)
             }
             Event::Closed(number, why) if self.connection == Some(number) => match why {
                 Some(why) => self.session.log_out(why),
                 None => self.session.disconnect(),
             },
-            Event::Received(..) | Event::Closed(..) => {}
+            Event::Received(..) | Event::Closed(..) | Event::HasRoom => {}
             Event::Network(news) => self.trading.take(&mut self.session.wire, *news)?,
             Event::MarketData(number, message) => {
                 self.subscriptions.pass_on(&mut self.session.wire, number, message)
@@ -123,11 +125,11 @@ impl Desk {
 
     fn serve(&mut self, request: &Message) {
         let wire = &mut self.session.wire;
-        let served = match &*request.kind {
+        let served = check_lengths(request).and_then(|()| match &*request.kind {
             BUSINESS_MESSAGE_REJECT => Ok(()),
             MARKET_DATA_REQUEST => self.subscriptions.request(wire, &mut self.trading, request),
             _ => self.trading.request(wire, request),
-        };
+        });
         served.unwrap_or_else(|flaw| wire.reject(request, flaw));
     }
 

@@ -16,7 +16,12 @@ const STALE_AFTER_MS: Millis = 30_000;
 const LONGEST_WAIT_MS: Millis = 15_000;
 /// Steps that may be under way. Past this, orders are rejected at once.
 pub const MOST_STEPS: usize = 50_000;
+/// Reports that may wait for the client. Past this only cancels are served, and past twice as many nothing.
+const MOST_HELD: usize = 200_000;
 const LONGEST_NAME: usize = 64;
+/// Values of BusinessRejectReason.
+const UNSUPPORTED: u8 = 3;
+const NOT_AVAILABLE: u8 = 4;
 
 impl Trading {
     pub fn request(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
@@ -28,9 +33,13 @@ impl Trading {
             ORDER_MASS_CANCEL_REQUEST => Some(Trading::mass_cancel as _),
             _ => None,
         };
+        let is_cancel = [ORDER_CANCEL_REQUEST, ORDER_MASS_CANCEL_REQUEST].contains(&&*request.kind);
         match handle {
+            _ if wire.state.held.len() >= MOST_HELD << usize::from(is_cancel) => {
+                wire.send(business_reject(request, NOT_AVAILABLE, "Too many reports are unread"));
+            }
             Some(handle) => handle(self, wire, request)?,
-            None => wire.report(unsupported(request)),
+            None => wire.report(business_reject(request, UNSUPPORTED, "Unsupported Message Type")),
         }
         Ok(())
     }
@@ -216,12 +225,12 @@ pub fn too_many() -> Refusal {
     Cause::Other.because("too many requests are under way")
 }
 
-fn unsupported(request: &Message) -> Message {
+fn business_reject(request: &Message, reason: u8, text: &str) -> Message {
     Message::new(BUSINESS_MESSAGE_REJECT)
         .with_any(REF_SEQ_NUM, request.get(MSG_SEQ_NUM))
-        .with(TEXT, "Unsupported Message Type")
+        .with(TEXT, text)
         .with(REF_MSG_TYPE, &request.kind)
-        .with(BUSINESS_REJECT_REASON, 3)
+        .with(BUSINESS_REJECT_REASON, reason)
 }
 
 /// An ExecutionReport that says that `request` stands for no order.

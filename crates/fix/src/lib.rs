@@ -5,17 +5,22 @@
 //! kill at any moment neither loses a fill nor reports one twice.
 
 mod calls;
+mod catch_up;
 mod config;
 mod desk;
 mod dictionary;
 mod drop_copy;
 mod entry;
+mod following;
 mod framing;
+mod haste;
 mod journal;
+mod lobby;
 mod market_data;
 mod mass_cancel;
 mod message;
 mod orders;
+mod outlet;
 mod reports;
 mod server;
 mod session;
@@ -40,6 +45,6 @@ pub struct Args {
 /// Runs the `fix` command until it is killed, or a journal cannot be written.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let gateway = Gateway::open(Config::load(&args.config)?)?;
-    println!("The FIX gateway listens on {}", gateway.address()?);
-    gateway.serve()
+    harbourline_console::println!("The FIX gateway listens on {}", gateway.address()?);
+    gateway.serve().inspect_err(|_| harbourline_console::queue::drain())
 }

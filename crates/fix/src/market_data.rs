@@ -152,8 +152,12 @@ impl Subscriptions {
     }
 
     /// What was on its way when a request ended is dropped.
-    pub fn pass_on(&mut self, wire: &mut Wire, serial: u64, message: Message) {
-        let name = message.get(MD_REQ_ID).unwrap_or_default();
+    pub fn pass_on(&mut self, wire: &mut Wire, serial: u64, mut message: Message) {
+        let name = &*message.get(MD_REQ_ID).unwrap_or_default().to_owned();
+        if !wire.fits(&message) {
+            let why = format!("tag {MAX_MESSAGE_SIZE}: a refresh is longer; ask for fewer levels");
+            message = Rejection(Some(Reason::Depth), why).message(name);
+        }
         let Some(running) = self.running.get_mut(name).filter(|it| it.serial == serial) else {
             return;
         };

@@ -13,6 +13,9 @@ use crate::wire::Wire;
 use harbourline_types::{GroupId, MarketId};
 use serde::{Deserialize, Serialize};
 
+/// Bytes of the groups' reasons in a report. Each order that is left has its own too.
+const LONGEST_TEXT: usize = 2048;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MassCancel {
     /// The fields of the request that its report repeats.
@@ -119,7 +122,9 @@ impl Trading {
             }
         }
         if all.groups_left == 0 {
-            let failures = Some(all.failures.join("; ")).filter(|text| !text.is_empty());
+            let mut failures = all.failures.join("; ");
+            failures.truncate(failures.floor_char_boundary(LONGEST_TEXT));
+            let failures = Some(failures).filter(|text| !text.is_empty());
             let text =
                 failures.map(|text| format!("orders that pay these assets stay open. {text}"));
             wire.report(all.report(&name).with_any(TEXT, text));

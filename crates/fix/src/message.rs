@@ -7,6 +7,8 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 pub const SOH: u8 = 1;
+/// The most bytes of a client's field that a report repeats, since reports are kept.
+pub const LONGEST_ECHO: usize = 128;
 /// Times are counted from it as civil ones, since a `Timestamp` ends a day before FIX's last.
 const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
@@ -119,6 +121,11 @@ impl Message {
 
     pub fn time(&self, tag: u32) -> Option<Millis> {
         self.get(tag).and_then(parse_time)
+    }
+
+    /// About the bytes that it takes in memory.
+    pub fn weight(&self) -> usize {
+        self.fields.iter().map(|field| 2 * size_of_val(field) + field.1.len()).sum()
     }
 
     pub fn is_set(&self, flag: u32) -> bool {

@@ -12,6 +12,7 @@ use crate::terms::{Cause, Refusal};
 use crate::trading::Trading;
 use crate::wire::Wire;
 use harbourline_client::{AccountCommit, OwnTrade};
+use harbourline_console::remark;
 use harbourline_types::{ActionId, CloseCause, Escrowed, Millis, Reason, Record};
 
 /// The ExecRestatementReason for an order that has less size than was asked for.
@@ -162,7 +163,7 @@ impl Trading {
     }
 
     /// Reports an order's end, and answers whatever is still pending about it.
-    fn end(&self, wire: &mut Wire, mut order: Order, (end, why): (End, Refusal), time: Millis) {
+    pub fn end(&self, wire: &mut Wire, mut order: Order, (end, why): (End, Refusal), time: Millis) {
         let end = if order.leaves() == 0 { End::Filled } else { end };
         let mut cancel = order.cancel.take().and_then(|cancel| cancel.name);
         let replacement = order.replacement.take().map(|replacement| replacement.terms.name);
@@ -234,7 +235,7 @@ impl Trading {
                 let (names, why) = ((&*name, &*order.terms.name), Cause::Other.because(error));
                 wire.report(cancel_reject(Some(&order), names, true, &why));
             }
-            None => eprintln!("{}: {} stays open: {error}", wire.their_id, order.terms.name),
+            None => remark!("{}: {} stays open: {error}", wire.their_id, order.terms.name),
         }
         wire.change(Change::Order(order.into()));
     }

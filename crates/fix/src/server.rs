@@ -4,23 +4,27 @@ use crate::config::{Config, SessionConfig};
 use crate::desk::{Desk, Event};
 use crate::framing::{Frame, Unreadable, take_frame};
 use crate::journal::Journal;
-use crate::message::Message;
+use crate::lobby::Lobby;
+use crate::message::{Message, wall_clock};
+use crate::outlet;
 use crate::session::{Session, is_timely};
 use crate::state::State;
 use crate::tags::*;
 use crate::trading::{Role, Trading};
 use crate::wire::Wire;
 use anyhow::{Context, Result, bail, ensure};
+use harbourline_console::remark;
 use harbourline_link::{keyfile, roster_file};
 use harbourline_types::{Genesis, SecretKey};
+use socket2::{SockRef, TcpKeepalive};
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, tcp::OwnedReadHalf};
-use tokio::sync::mpsc;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream, tcp::OwnedReadHalf, tcp::OwnedWriteHalf};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -30,9 +34,13 @@ const LINGER: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 64 << 10;
 /// Past this, a session's sources wait.
 const UNREAD_EVENTS: usize = 8192;
-/// A client that takes longer over a write, or falls this many writes behind, is disconnected.
-const WRITE_WITHIN: Duration = Duration::from_secs(30);
-const UNSENT_WRITES: usize = 4096;
+/// And past this weight of its messages, a connection is not read.
+const UNREAD_BYTES: usize = 8 << 20;
+/// What the kernel may hold unsent. A write then goes on as soon as the client has read a little.
+const UNSENT_IN_KERNEL: u32 = 128 << 10;
+/// A client with no heartbeats whose machine has gone is given up after about two of these.
+const PROBE_AFTER: Duration = Duration::from_secs(30);
+const PROBES: u32 = 3;
 
 /// A gateway that has its port and its journals, and has yet to serve.
 pub struct Gateway {
@@ -72,7 +80,8 @@ impl Gateway {
                 if settings.key.is_some() { Role::Trader } else { Role::DropCopy(labels.clone()) };
             let network = (genesis.clone(), client.clone());
             let trading = Trading::new(network, (role, state.account, key), sender.clone());
-            let session = Session::new(Wire::new(state, (&config.comp_id, name)));
+            let session =
+                Session::new(Wire::new(state, (&config.comp_id, name)), genesis.test_network);
             let desk = Desk::new((session, journal), trading, settings.cancel_on_disconnect);
             sessions.push((desk, events));
             let password = settings.password.as_ref().map(|text| blake3::hash(text.as_bytes()));
@@ -118,23 +127,32 @@ fn load(
     let account = account.context("it needs a key, or an account to copy")?;
     let path = config.data_dir.join(format!("{name}.journal"));
     let state = Journal::read(&path).with_context(|| format!("reading {}", path.display()))?;
-    let state = state.unwrap_or_else(|| State::new(*genesis.id(), account));
+    let mut state = state.unwrap_or_else(|| State::new(*genesis.id(), account));
     let is_ours = (state.network, state.account) == (*genesis.id(), account);
     ensure!(is_ours, "{} is of another network or account", path.display());
+    if settings.key.is_none() {
+        state.copies_since.get_or_insert_with(wall_clock);
+    }
     let journal = Journal::create(&path, &state)?;
     Ok((key, state, journal))
 }
 
 async fn accept(listener: TcpListener, doors: Arc<Doors>) -> Result<()> {
+    let mut lobby = Lobby::default();
     for number in 0.. {
         match listener.accept().await {
             Ok((socket, from)) => {
                 let doors = doors.clone();
-                tokio::spawn(async move {
-                    if let Err(error) = converse(socket, number, &doors).await {
-                        eprintln!("{from}: {error:#}");
+                let complain = move |error| remark!("{from}: {error:#}");
+                let task = tokio::spawn(async move {
+                    match greet(socket, &doors).await {
+                        Ok(caller) => drop(tokio::spawn(async move {
+                            caller.converse(number).await.unwrap_or_else(complain)
+                        })),
+                        Err(error) => complain(error),
                     }
                 });
+                lobby.add(from.ip(), task).await;
             }
             // As when there are too many open files.
             Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
@@ -180,38 +198,59 @@ impl Reader {
     }
 }
 
-/// Ends when the client goes, or the session lets go of the connection.
-async fn converse(socket: TcpStream, number: u64, doors: &Doors) -> Result<()> {
+/// A connection whose Logon opens a session's door.
+struct Caller {
+    reader: Reader,
+    writer: OwnedWriteHalf,
+    logon: Frame,
+    events: mpsc::Sender<Event>,
+}
+
+async fn greet(socket: TcpStream, doors: &Doors) -> Result<Caller> {
     socket.set_nodelay(true)?;
-    let (socket, mut writer) = socket.into_split();
+    let probes = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER / PROBES);
+    SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(PROBES))?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL)?;
+    let (socket, writer) = socket.into_split();
     let mut reader = Reader { socket, unread: Vec::new(), frames: VecDeque::new() };
     let Some(Ok(logon)) = timeout(LOGON_WITHIN, reader.next()).await.context("no Logon came")??
     else {
         bail!("no FIX 4.4 message came");
     };
-    let (events, (sender, mut unsent)) =
-        (doors.open(&logon.message)?, mpsc::channel::<String>(UNSENT_WRITES));
-    let post = async |event| events.send(event).await.ok().context("the session has ended");
-    post(Event::Connected(number, logon, sender)).await?;
-    let reading = async {
-        while let Some(frame) = reader.next().await? {
-            match frame {
-                Ok(frame) => post(Event::Received(number, frame)).await?,
-                Err(Unreadable::Garbled) => {}
-                Err(Unreadable::Fatal(why)) => post(Event::Closed(number, Some(why))).await?,
+    let events = doors.open(&logon.message)?.clone();
+    Ok(Caller { reader, writer, logon, events })
+}
+
+impl Caller {
+    /// Ends when the client goes, or the session lets go of the connection.
+    async fn converse(self, number: u64) -> Result<()> {
+        let Caller { mut reader, mut writer, logon, events } = self;
+        let ((socket, unsent), room) = (outlet::open(), Arc::new(Semaphore::new(UNREAD_BYTES)));
+        let post = async |event| events.send(event).await.ok().context("the session has ended");
+        post(Event::Connected(number, logon, socket)).await?;
+        let reading = async {
+            while let Some(frame) = reader.next().await? {
+                match frame {
+                    Ok(frame) => {
+                        let weight = frame.message.weight().min(UNREAD_BYTES) as u32;
+                        let share = room.clone().acquire_many_owned(weight).await?;
+                        post(Event::Received(number, frame, share)).await?;
+                    }
+                    Err(Unreadable::Garbled) => {}
+                    Err(Unreadable::Fatal(why)) => post(Event::Closed(number, Some(why))).await?,
+                }
             }
-        }
-        Ok(())
-    };
-    let writing = async {
-        while let Some(frames) = unsent.recv().await {
-            timeout(WRITE_WITHIN, writer.write_all(frames.as_bytes())).await??;
-        }
-        Ok(())
-    };
-    let result = tokio::select! { result = reading => result, result = writing => result };
-    post(Event::Closed(number, None)).await?;
-    drop(writer);
-    _ = timeout(LINGER, tokio::io::copy(&mut reader.socket, &mut tokio::io::sink())).await;
-    result
+            Ok(())
+        };
+        // A session whose events are full is awake anyway.
+        let writing = unsent.write_to(&mut writer, || drop(events.try_send(Event::HasRoom)));
+        let result = tokio::select! {
+            result = reading => result,
+            result = writing => result.map_err(Into::into),
+        };
+        post(Event::Closed(number, None)).await?;
+        drop(writer);
+        _ = timeout(LINGER, tokio::io::copy(&mut reader.socket, &mut tokio::io::sink())).await;
+        result
+    }
 }

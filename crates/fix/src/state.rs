@@ -26,8 +26,8 @@ pub struct State {
     pub kept: BTreeMap<u64, (Millis, Message)>,
     /// The number of the newest report that is no longer kept.
     pub dropped: u64,
-    /// Reports from while the client was away. They get their numbers once it logs on.
-    pub held: Vec<Message>,
+    /// Reports from while the client was away or behind. They get their numbers as it reads.
+    pub held: VecDeque<Message>,
     /// In each asset, the account's last change that has been reported.
     pub cursors: BTreeMap<GroupId, u64>,
     /// What has been asked for and has no outcome yet, in the order of asking.
@@ -45,6 +45,8 @@ pub struct State {
     pub labels: Labels,
     /// Counts the changes, and so gives numbers that are never used twice.
     pub serial: u64,
+    /// When a drop copy first ran, by this machine's clock.
+    pub copies_since: Option<Millis>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,6 +92,10 @@ pub enum Task {
         name: String,
         market: Option<MarketId>,
     },
+    /// Goes with the cancel of an order whose replacement is signed, and may or may not take effect.
+    CancelReplaced {
+        order: u64,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -108,6 +114,7 @@ pub enum Change {
     Sent(Option<(Millis, Message)>),
     Reset,
     Held(Message),
+    /// Journals of format 2 sent all that was held at once.
     Released,
     Cursor(GroupId, u64),
     /// A call ends with the last of its steps.
@@ -116,6 +123,8 @@ pub enum Change {
     Admitted(u64),
     Order(Box<Order>),
     Name(String, Named, Millis),
+    /// The oldest report that was held is sent at this time.
+    Passed(Millis),
 }
 
 impl Call {
@@ -137,7 +146,7 @@ impl State {
             next_out: 1,
             kept: BTreeMap::new(),
             dropped: 0,
-            held: Vec::new(),
+            held: VecDeque::new(),
             cursors: BTreeMap::new(),
             steps: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -148,6 +157,7 @@ impl State {
             remembers_from: 0,
             labels: Labels::default(),
             serial: 0,
+            copies_since: None,
         }
     }
 
@@ -183,18 +193,16 @@ impl State {
         self.serial += 1;
         match change {
             Change::Expecting(number) => self.next_in = number,
-            Change::Sent(report) => {
-                self.kept.extend(report.map(|report| (self.next_out, report)));
-                self.next_out += 1;
-                if self.kept.len() > MOST_KEPT {
-                    self.dropped = self.kept.pop_first().map_or(0, |(number, _)| number);
-                }
+            Change::Sent(report) => self.use_number(report),
+            Change::Passed(time) => {
+                let report = self.held.pop_front();
+                self.use_number(report.map(|report| (time, report)));
             }
             Change::Reset => {
                 (self.next_in, self.next_out, self.dropped) = (1, 1, 0);
                 self.kept.clear();
             }
-            Change::Held(report) => self.held.push(report),
+            Change::Held(report) => self.held.push_back(report),
             Change::Released => self.held.clear(),
             Change::Cursor(asset, sequence) => _ = self.cursors.insert(asset, sequence),
             Change::Step(number, step) => self.set_step(number, step),
@@ -220,6 +228,14 @@ impl State {
                     self.retire(name);
                 }
             }
+        }
+    }
+
+    fn use_number(&mut self, report: Option<(Millis, Message)>) {
+        self.kept.extend(report.map(|report| (self.next_out, report)));
+        self.next_out += 1;
+        if self.kept.len() > MOST_KEPT {
+            self.dropped = self.kept.pop_first().map_or(0, |(number, _)| number);
         }
     }
 

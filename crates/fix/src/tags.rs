@@ -75,7 +75,9 @@ pub const REF_MSG_TYPE: u32 = 372;
 pub const SESSION_REJECT_REASON: u32 = 373;
 pub const EXEC_RESTATEMENT_REASON: u32 = 378;
 pub const BUSINESS_REJECT_REASON: u32 = 380;
+pub const MAX_MESSAGE_SIZE: u32 = 383;
 pub const CXL_REJ_RESPONSE_TO: u32 = 434;
+pub const TEST_MESSAGE_INDICATOR: u32 = 464;
 pub const COMM_CURRENCY: u32 = 479;
 pub const MASS_CANCEL_REQUEST_TYPE: u32 = 530;
 pub const MASS_CANCEL_RESPONSE: u32 = 531;
@@ -85,6 +87,7 @@ pub const NO_SIDES: u32 = 552;
 pub const PASSWORD: u32 = 554;
 pub const PREVIOUSLY_REPORTED: u32 = 570;
 pub const TRADE_REPORT_ID: u32 = 571;
+pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;
 pub const LAST_LIQUIDITY_IND: u32 = 851;
 

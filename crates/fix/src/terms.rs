@@ -1,7 +1,7 @@
 //! What a request asks for. Each of its fields is honoured, or it is refused with that tag named.
 
 use crate::dictionary::DICTIONARY;
-use crate::message::Message;
+use crate::message::{Defect, Flaw, LONGEST_ECHO, Message};
 use crate::tags::*;
 use harbourline_types::{Account, Genesis, Limit, MarketId, Millis, Side, TimeInForce};
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,15 @@ pub fn allow_only(request: &Message, lists: &[&[u32]]) -> Result<(), Refusal> {
     };
     let stray = request.fields.iter().map(|field| field.0).find(|tag| !is_allowed(tag));
     stray.map_or(Ok(()), |tag| Err(Cause::Unsupported.at(tag, "this field is not supported")))
+}
+
+/// Rejects a request with a field that is too long for its reports to repeat.
+pub fn check_lengths(request: &Message) -> Result<(), Flaw> {
+    let may_be_long = |tag| {
+        [TEXT, ENCODED_TEXT].contains(&tag) || tag != MSG_SEQ_NUM && DICTIONARY.is_in_envelope(tag)
+    };
+    let long = request.fields.iter().find(|it| it.1.len() > LONGEST_ECHO && !may_be_long(it.0));
+    long.map_or(Ok(()), |(tag, _)| Err(Defect::OutOfRange.at(*tag)))
 }
 
 /// The request's Account, which must be the session's.

@@ -1,16 +1,22 @@
 //! Which steps may be signed now, so that a session's requests take effect in the order sent.
 //!
 //! A group runs one request's actions in order, but separate requests can overtake each other. So a
-//! group gets its next request only once it has admitted the last, and its next order only once the
-//! last has run, since that may wait for funds or a price (S1, S3). Groups share no order, and go
-//! side by side, unless an earlier step in one could change what a later order does in another.
+//! group gets its next order only once all that came before has run, since that may wait for funds or a
+//! price (S1, S3). Groups share no order, and go side by side, unless an earlier step in one could change
+//! what a later order does in another.
+//!
+//! Cancels have requests of their own, which members serve when they refuse orders. They pass every
+//! order but those that they cancel, and wait for those only until they are in haste.
 
-use crate::state::{State, Step, Task};
+use crate::state::{Call, State, Step, Task};
 use crate::terms::Terms;
 use harbourline_types::{
-    ActionId, Atoms, Genesis, GroupId, Limit, MarketId, Side, Ticks, TimeInForce, limits,
+    ActionId, Atoms, Genesis, GroupId, Limit, MarketId, Millis, Side, Ticks, TimeInForce, limits,
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
+
+/// Requests of cancels that may be on their way to one group. Later cancels share the next.
+const CANCELS_AT_ONCE: usize = 8;
 
 /// What the account has free, as far as its history has been read.
 #[derive(Default)]
@@ -29,11 +35,16 @@ struct Reach(HashMap<(MarketId, bool), Ticks>);
 struct Earlier {
     placed: Reach,
     withdrawn: Reach,
+    /// The old prices of replacements, which fail if their offers are cancelled as self-trades.
+    replaced: Reach,
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
-    /// The assets that their trades would bring in.
+    /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
-    /// The groups in which one is signed, and has yet to run.
+    /// The groups in which one has yet to run, and cannot share a request with a later order.
     unrun: HashSet<GroupId>,
+    /// The orders that their groups are not known to have, and the halves of books that those are for.
+    unadmitted: HashSet<u64>,
+    unadmitted_in: HashSet<(GroupId, Option<MarketId>)>,
 }
 
 impl Reach {
@@ -68,7 +79,7 @@ pub fn terms_of<'a>(state: &'a State, step: &Step) -> Option<&'a Terms> {
 }
 
 /// Whether a step is an order that is signed, and has neither a receipt nor an answer.
-fn awaits_receipt(state: &State, step: &Step) -> bool {
+pub fn awaits_receipt(state: &State, step: &Step) -> bool {
     let (Task::Place { order, .. }, Some((_, id))) = (&step.task, step.sent) else { return false };
     state.open_order(*order).is_some_and(|order| {
         let replacement = order.replacement.as_ref().filter(|it| it.id == Some(id));
@@ -76,39 +87,115 @@ fn awaits_receipt(state: &State, step: &Step) -> bool {
     })
 }
 
+fn is_admitted(state: &State, step: &Step) -> bool {
+    step.sent.and_then(|(key, _)| state.calls.get(&key)).is_some_and(|call| call.is_admitted)
+}
+
 impl Earlier {
     fn add(&mut self, genesis: &Genesis, state: &State, step: &Step) {
-        self.unrun.extend(awaits_receipt(state, step).then_some(step.group));
-        if let Some(terms) = terms_of(state, step) {
-            self.placed.add(&terms.limit);
-            if terms.tif != TimeInForce::PostOnly {
-                self.proceeds.insert(other_group(genesis, &terms.limit));
+        let (group, is_admitted) = (step.group, is_admitted(state, step));
+        let price_of = |order| state.open_order(order).map(|it| &it.terms.limit);
+        match step.task {
+            Task::Place { order, replaces, .. } => {
+                let Some(terms @ Terms { limit, tif, .. }) = terms_of(state, step) else { return };
+                self.unrun.extend(awaits_receipt(state, step).then_some(group));
+                self.placed.add(limit);
+                price_of(order)
+                    .filter(|_| replaces)
+                    .into_iter()
+                    .for_each(|it| self.replaced.add(it));
+                if *tif != TimeInForce::PostOnly {
+                    self.proceeds.insert(other_group(genesis, limit));
+                    // What does not fill comes back, and so does what a better price saves a buyer.
+                    let gives_back = terms.is_immediate() || (limit.side == Side::Buy && !replaces);
+                    self.proceeds.extend(gives_back.then_some(group));
+                }
+                if !is_admitted {
+                    self.unadmitted.insert(order);
+                    self.unadmitted_in.extend([(group, None), (group, Some(limit.market))]);
+                }
+                return;
+            }
+            Task::Cancel { order } | Task::CancelReplaced { order } => {
+                price_of(order).into_iter().for_each(|it| self.withdrawn.add(it));
+            }
+            // It frees funds for as long as it closes orders, which may take many commits.
+            Task::CancelAll { market, .. } => {
+                self.mass_cancels.insert((group, market));
+                self.proceeds.insert(group);
             }
         }
-        match step.task {
-            Task::Place { replaces: false, .. } => {}
-            Task::Place { order, .. } | Task::Cancel { order } => state
-                .open_order(order)
-                .into_iter()
-                .for_each(|it| self.withdrawn.add(&it.terms.limit)),
-            Task::CancelAll { market, .. } => _ = self.mass_cancels.insert((step.group, market)),
-        }
+        self.unrun.extend((!is_admitted).then_some(group));
     }
 
-    /// An offer of one's own that is on its way out stands only in a post-only order's way (O6).
+    /// An offer of one's own that is being cancelled stands only in a post-only order's way (O6).
     fn meet(&self, genesis: &Genesis, Terms { limit, tif, .. }: &Terms) -> bool {
         let is_cleared =
             |market| self.mass_cancels.contains(&(other_group(genesis, limit), market));
         let clears_the_way =
             || self.withdrawn.crosses(limit) || is_cleared(None) || is_cleared(Some(limit.market));
-        self.placed.crosses(limit) || (*tif == TimeInForce::PostOnly && clears_the_way())
+        self.placed.crosses(limit)
+            || self.replaced.crosses(limit)
+            || (*tif == TimeInForce::PostOnly && clears_the_way())
+    }
+
+    /// Whether a cancel would overtake something that it cancels.
+    fn precede(&self, state: &State, step: &Step) -> bool {
+        match step.task {
+            Task::CancelAll { market, .. } => self.unadmitted_in.contains(&(step.group, market)),
+            // Which order to cancel depends on whether its replacement is refused.
+            Task::Cancel { order } => {
+                let replacement = state.open_order(order).and_then(|it| it.replacement.as_ref());
+                self.unadmitted.contains(&order)
+                    || replacement.is_some_and(|it| it.escrowed.is_none())
+            }
+            Task::Place { .. } | Task::CancelReplaced { .. } => false,
+        }
     }
 }
 
-/// For each group that may have a request now, the steps to put in it.
-pub fn ready(genesis: &Genesis, state: &State, funds: &Funds) -> BTreeMap<GroupId, Vec<u64>> {
-    let on_the_way = state.calls.values().filter(|call| !call.is_admitted);
-    let mut closed: HashSet<_> = on_the_way.map(|call| call.request.request.group).collect();
+/// The next requests of one kind, orders or cancels.
+#[derive(Default)]
+struct Lane {
+    batches: BTreeMap<GroupId, Vec<u64>>,
+    closed: HashSet<GroupId>,
+}
+
+impl Lane {
+    fn add(&mut self, number: u64, Step { group, task, .. }: &Step) {
+        let batch = self.batches.entry(*group).or_default();
+        batch.push(number);
+        // What follows a stop needs a later stamp than it (O8).
+        if batch.len() == limits::MAX_ACTIONS || matches!(task, Task::CancelAll { .. }) {
+            self.closed.insert(*group);
+        }
+    }
+}
+
+/// The lanes of orders and of cancels, closed to the groups that have enough on their way.
+fn lanes(state: &State, now: Millis) -> (Lane, Lane) {
+    let (mut orders, mut cancels, mut counts) = (Lane::default(), Lane::default(), HashMap::new());
+    for Call { request, .. } in state.calls.values().filter(|call| !call.is_admitted) {
+        let request = &request.request;
+        if !request.is_protective() {
+            orders.closed.insert(request.group);
+        } else if request.admit_by >= now {
+            let count: &mut usize = counts.entry(request.group).or_default();
+            *count += 1;
+            cancels.closed.extend((*count >= CANCELS_AT_ONCE).then_some(request.group));
+        }
+    }
+    (orders, cancels)
+}
+
+/// For each group that may have a request now, the steps to put in it. Cancels are in haste if their
+/// numbers are below `hasty`.
+pub fn ready(
+    genesis: &Genesis,
+    state: &State,
+    funds: &Funds,
+    (hasty, now): (u64, Millis),
+) -> BTreeMap<GroupId, Vec<u64>> {
     let mut spent = HashMap::<GroupId, Atoms>::new();
     let mut spend = |group, cost| {
         let spent = spent.entry(group).or_default();
@@ -116,34 +203,34 @@ pub fn ready(genesis: &Genesis, state: &State, funds: &Funds) -> BTreeMap<GroupI
         *spent
     };
     funds.promised.iter().for_each(|(id, cost)| _ = spend(id.group, *cost));
-    let (mut batches, mut earlier) = (BTreeMap::<_, Vec<_>>::new(), Earlier::default());
-    for (number, step) in &state.steps {
+    let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
+    for (&number, step) in &state.steps {
         let group = step.group;
-        if step.sent.is_none() && !closed.contains(&group) {
-            let must_wait = match step.task {
-                // Which order to cancel depends on whether its replacement is refused.
-                Task::Cancel { order } => (state.open_order(order))
-                    .and_then(|order| order.replacement.as_ref())
-                    .is_some_and(|replacement| replacement.escrowed.is_none()),
-                _ => terms_of(state, step).is_some_and(|terms| {
+        match step.task {
+            _ if step.sent.is_some() => {}
+            Task::Place { .. } if orders.closed.contains(&group) => {}
+            Task::Place { .. } => {
+                let must_wait = terms_of(state, step).is_some_and(|terms| {
                     let needed = spend(group, cost(genesis, &terms.limit));
                     let is_short = funds.free.get(&group).is_some_and(|free| *free < needed);
                     earlier.unrun.contains(&group)
                         || earlier.meet(genesis, terms)
                         || (is_short && earlier.proceeds.contains(&group))
-                }),
-            };
-            let is_full = !must_wait && {
-                let batch = batches.entry(group).or_default();
-                batch.push(*number);
-                batch.len() == limits::MAX_ACTIONS
-            };
-            // What follows a stop needs a later stamp than it (O8).
-            if must_wait || is_full || matches!(step.task, Task::CancelAll { .. }) {
-                closed.insert(group);
+                });
+                if must_wait { _ = orders.closed.insert(group) } else { orders.add(number, step) }
             }
+            _ if cancels.closed.contains(&group) => {}
+            _ if number >= hasty && earlier.precede(state, step) => {}
+            _ => cancels.add(number, step),
         }
         earlier.add(genesis, state, step);
     }
-    batches
+    // The other lane gets the next stamp.
+    for (group, batch) in cancels.batches {
+        let first = orders.batches.entry(group).or_default();
+        if first.first().is_none_or(|order| batch[0] < *order) {
+            *first = batch;
+        }
+    }
+    orders.batches
 }

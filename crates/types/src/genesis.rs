@@ -91,6 +91,14 @@ pub struct Timings {
     pub depth_interval_ms: Millis,
 }
 
+impl Timings {
+    /// How far ahead to set an admit-by time, for a signer that would like `wanted`. Half of the
+    /// window is left for its error in the group's time.
+    pub fn admit_within(&self, wanted: Millis) -> Millis {
+        wanted.min(self.admit_window_ms / 2)
+    }
+}
+
 impl Default for Timings {
     fn default() -> Timings {
         Timings {

@@ -1,5 +1,6 @@
 //! The FIX gateway, between QuickFIX and real peers.
 
+mod faults;
 mod quickfix;
 mod turns;
 
@@ -41,6 +42,10 @@ impl Network {
 
     /// Kills the gateway of its own, if it has one, and starts one on the same port.
     fn restart_gateway(&mut self, sessions: &str) {
+        self.restart_gateway_with(sessions, Stdio::inherit());
+    }
+
+    fn restart_gateway_with(&mut self, sessions: &str, log: Stdio) {
         if let Some(mut old) = self.gateway.take() {
             old.kill().unwrap();
             old.wait().unwrap();
@@ -51,8 +56,10 @@ impl Network {
         let config =
             format!("genesis = 'net/genesis.json'\ndata_dir = 'fix'\nlisten = '{listen}'\n");
         fs::write(file("fix.toml"), config + sessions).unwrap();
-        let command =
-            harbourline(&self.dir, "fix --config fix.toml").stdout(Stdio::piped()).spawn();
+        let command = harbourline(&self.dir, "fix --config fix.toml")
+            .stdout(Stdio::piped())
+            .stderr(log)
+            .spawn();
         let output = self.gateway.insert(command.unwrap()).stdout.take().unwrap();
         let line = BufReader::new(output).lines().next().unwrap().unwrap();
         fs::write(file("address"), line.rsplit(' ').next().unwrap()).unwrap();

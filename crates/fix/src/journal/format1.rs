@@ -76,7 +76,7 @@ enum Change {
 }
 
 pub fn read(mut frames: &[u8]) -> Result<state::State> {
-    let old = super::replay(&mut frames, |changes| changes, State::apply)?;
+    let old = super::replay(&mut frames, &[], |changes| changes, State::apply)?;
     // This format has no mark, so a torn write looks like damage.
     ensure!(
         frames.is_empty(),
@@ -116,7 +116,7 @@ impl State {
     fn convert(self) -> state::State {
         let mut new = state::State::new(self.network, self.account);
         (new.next_in, new.next_out, new.serial) = (self.next_in, self.next_out, self.serial);
-        (new.kept, new.dropped, new.held) = (self.kept, self.dropped, self.held);
+        (new.kept, new.dropped, new.held) = (self.kept, self.dropped, self.held.into());
         // That format forgot all of an order's ClOrdIDs but the last two.
         (new.cursors, new.remembers_from) = (self.cursors, wall_clock());
         let numbers: HashMap<_, _> =

@@ -1,10 +1,11 @@
 //! A session's state on disk: a mark, a snapshot, and then the changes of each batch.
 //!
-//! The mark says how much of the file has been synced, and so may have been acted on. Only what
-//! lies past it can be a write that a crash has torn. Anything wrong before it is damage. A power cut
-//! can leave the mark one batch behind, so what is past it must also look torn to be dropped.
+//! The mark says how much of the file may have been acted on. It is synced after the batch that it
+//! covers, and before anything leaves. So whatever lies past it can be dropped, and anything wrong
+//! before it is damage.
 
 mod format1;
+mod format2;
 
 use crate::state::{Change, State};
 use anyhow::{Context, Result, ensure};
@@ -12,16 +13,14 @@ use harbourline_types::codec;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-const MAGIC: &[u8] = b"harbourline fix 2\n";
+const MAGIC: &[u8] = b"harbourline fix 3\n";
 /// A frame starts with its length, and a part of its hash.
 const HEADER: usize = 16;
 const MARK_BYTES: usize = HEADER + size_of::<u64>();
-/// The least that a disk writes at once.
-const SECTOR: usize = 512;
-/// A batch's last byte, which no flipped bit turns into the zero of a byte that was never written.
+/// A batch's last byte.
 const END: u8 = 0xff;
 /// The file is rewritten once it is this much longer than twice its snapshot.
 const SLACK_BYTES: usize = 16 << 20;
@@ -45,13 +44,11 @@ impl Journal {
         if let Some(frames) = bytes.strip_prefix(format1::MAGIC) {
             return format1::read(frames).map(Some);
         }
-        let mut rest = bytes.strip_prefix(MAGIC).context("it is no journal of this version")?;
-        let mark = take_frame(&mut rest).and_then(|mark| mark.try_into().ok());
-        let synced = u64::from_le_bytes(mark.context(DAMAGED)?);
-        let state = replay(&mut rest, |(changes, _): (_, u8)| changes, State::apply)?;
-        let whole = bytes.len() - rest.len();
-        ensure!(whole as u64 >= synced && is_torn(rest, whole), DAMAGED);
-        Ok(Some(state))
+        if bytes.starts_with(format2::MAGIC) {
+            return format2::read(&bytes).map(Some);
+        }
+        ensure!(bytes.starts_with(MAGIC), "it is no journal of this version");
+        Ok(Some(read_marked(&bytes, &[])?.0))
     }
 
     /// Replaces the file with one that holds `state`.
@@ -59,6 +56,8 @@ impl Journal {
         let (draft, snapshot) = (path.with_extension("new"), frame(&codec::encode(state)));
         let length = MAGIC.len() + MARK_BYTES + snapshot.len();
         let mut file = File::create(&draft)?;
+        // It holds a private account's orders.
+        file.set_permissions(fs::Permissions::from_mode(0o600))?;
         file.write_all(&[MAGIC, &mark(length), &snapshot].concat())?;
         file.sync_all()?;
         fs::rename(draft, path)?;
@@ -75,45 +74,35 @@ impl Journal {
         }
         self.file.write_all(&frame)?;
         self.file.sync_data()?;
-        // The next sync takes the mark along. It lies within one sector, so it is never torn.
-        Ok(self.file.write_all_at(&mark(self.length), MAGIC.len() as u64)?)
+        // The mark lies within one sector, so it is never torn.
+        self.file.write_all_at(&mark(self.length), MAGIC.len() as u64)?;
+        Ok(self.file.sync_data()?)
     }
+}
+
+/// The state in a file with a mark, and how many of its bytes are whole. Its snapshot lacks `ending`.
+fn read_marked(bytes: &[u8], ending: &[u8]) -> Result<(State, usize)> {
+    let mut rest = &bytes[MAGIC.len()..];
+    let mark = take_frame(&mut rest).and_then(|mark| mark.try_into().ok());
+    let synced = u64::from_le_bytes(mark.context(DAMAGED)?);
+    let state = replay(&mut rest, ending, |(changes, _): (_, u8)| changes, State::apply)?;
+    let whole = bytes.len() - rest.len();
+    ensure!(whole as u64 >= synced, DAMAGED);
+    Ok((state, whole))
 }
 
 /// A snapshot with the batches that follow it, up to the first frame that is not whole.
 fn replay<S: DeserializeOwned, B: DeserializeOwned, C>(
     rest: &mut &[u8],
+    ending: &[u8],
     changes_of: impl Fn(B) -> Vec<C>,
     apply: impl Fn(&mut S, C),
 ) -> Result<S> {
-    let mut state = codec::decode(take_frame(rest).context(DAMAGED)?)?;
+    let mut state = codec::decode(&[take_frame(rest).context(DAMAGED)?, ending].concat())?;
     while let Some(frame) = take_frame(rest) {
         changes_of(codec::decode(frame)?).into_iter().for_each(|change| apply(&mut state, change));
     }
     Ok(state)
-}
-
-/// Whether `tail`, which starts at `offset` with no sound frame, is what a crash leaves of a write:
-/// it is cut short, or has zeros at its end or in place of a sector.
-fn is_torn(tail: &[u8], offset: usize) -> bool {
-    let is_blank = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
-    let in_first_sector = SECTOR - offset % SECTOR;
-    let Some((length, later)) = tail.split_first_chunk() else { return true };
-    let Some((hash, body)) = later.split_first_chunk::<8>() else { return true };
-    if is_blank(&tail[..in_first_sector.min(tail.len())]) {
-        return true;
-    }
-    // If the batch is all there, its length is what is wrong.
-    let mut hasher = blake3::Hasher::new();
-    let mut runs = body.split_inclusive(|byte| *byte == END);
-    if runs.any(|run| hasher.update(run).finalize().as_bytes().starts_with(hash)) {
-        return false;
-    }
-    let end = usize::try_from(u64::from_le_bytes(*length)).unwrap_or(usize::MAX);
-    tail.get(..end.saturating_add(HEADER)).is_none_or(|batch| {
-        let later_sectors = batch.get(in_first_sector..).unwrap_or_default();
-        batch.ends_with(&[0]) || later_sectors.chunks(SECTOR).any(is_blank)
-    })
 }
 
 fn mark(synced: usize) -> Vec<u8> {
@@ -136,6 +125,8 @@ fn take_frame<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
 mod tests {
     use super::*;
     use harbourline_types::{Digest, PublicKey};
+
+    const SECTOR: usize = 512;
 
     /// A journal's bytes after one batch, and after a second.
     fn written(path: &Path) -> [Vec<u8>; 2] {
@@ -169,20 +160,13 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_past_a_mark_that_a_power_cut_left_behind_is_no_tear() {
+    fn stale_bytes_past_the_mark_are_dropped() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("a.journal");
         let [first, second] = written(&path);
-        let batch = &second[first.len()..];
-        for torn_next in [&[], &batch[..HEADER], &[0; SECTOR][..]] {
-            let bytes = [&first, batch, torn_next].concat();
-            assert_eq!(next_in(&path, &bytes), Some(4));
-            for (at, bit) in (0..8 * batch.len()).map(|n| (first.len() + n / 8, n % 8)) {
-                let mut damaged = bytes.clone();
-                damaged[at] ^= 1 << bit;
-                assert_eq!(next_in(&path, &damaged), None, "byte {at}, bit {bit}");
-            }
-        }
+        let mut stale = second[first.len()..].to_vec();
+        stale[HEADER..].fill(0xa5);
+        assert_eq!(next_in(&path, &[first, stale].concat()), Some(2));
     }
 
     #[test]

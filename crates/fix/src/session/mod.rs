@@ -4,28 +4,31 @@ use crate::framing::Frame;
 use crate::message::{Defect, Flaw, Message, wall_clock};
 use crate::state::Change;
 use crate::tags::*;
-use crate::wire::{Socket, Wire};
+use crate::wire::Wire;
+use harbourline_console::remark;
 use harbourline_types::Millis;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+mod logon;
 #[cfg(test)]
 pub mod tests;
 
-const LONGEST_HEARTBEAT_S: u64 = 3600;
 /// How far a SendingTime may be from the gateway's clock.
 const MOST_SKEW_MS: Millis = 120_000;
-/// Messages that are kept beyond a gap. The client sends any more again with those that it lost.
-const MOST_EARLY: usize = 1024;
+/// The weight of the messages that are kept beyond a gap. The client sends any more again with those that it lost.
+const MOST_EARLY_BYTES: usize = 4 << 20;
 /// A gap that has not shrunk for this long is asked for again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Session {
     pub wire: Wire,
-    /// The next three are about the present connection.
+    is_test: bool,
+    /// The rest are about the present connection.
     pulse: Pulse,
     /// What has come and awaits its turn. `None` stands for one that could not wait, and is done.
     queue: BTreeMap<u64, Option<Frame>>,
+    early_bytes: usize,
     gap: Option<Gap>,
 }
 
@@ -49,53 +52,14 @@ pub fn is_timely(message: &Message) -> bool {
 }
 
 impl Session {
-    pub fn new(wire: Wire) -> Session {
+    /// `is_test` says that its orders go to a test network.
+    pub fn new(wire: Wire, is_test: bool) -> Session {
         let pulse = Pulse { interval: Duration::ZERO, heard_at: Instant::now(), tested_at: None };
-        Session { wire, pulse, queue: BTreeMap::new(), gap: None }
+        Session { wire, is_test, pulse, queue: BTreeMap::new(), early_bytes: 0, gap: None }
     }
 
     pub fn is_connected(&self) -> bool {
         self.wire.socket.is_some()
-    }
-
-    /// Takes a new connection, whose Logon has the right CompIDs and password.
-    pub fn connect(&mut self, logon: &Frame, socket: Socket) {
-        self.wire.socket = Some(socket);
-        if let Err(flaw) = self.log_on(logon) {
-            self.log_out(&format!("The Logon is refused. {flaw}"));
-        }
-    }
-
-    fn log_on(&mut self, Frame { message: logon, flaw }: &Frame) -> Result<(), Flaw> {
-        flaw.map_or(Ok(()), Err)?;
-        let (sequence, seconds) = (logon.number(MSG_SEQ_NUM)?, logon.number(HEART_BT_INT)?);
-        let resets = logon.is_set(RESET_SEQ_NUM_FLAG);
-        let rules = [
-            (MSG_SEQ_NUM, sequence > 0),
-            (HEART_BT_INT, seconds <= LONGEST_HEARTBEAT_S),
-            (ENCRYPT_METHOD, logon.get(ENCRYPT_METHOD) == Some("0")),
-        ];
-        if let Some((tag, _)) = rules.into_iter().find(|(_, holds)| !holds) {
-            return Err(Defect::OutOfRange.at(tag));
-        }
-        if resets {
-            self.wire.change(Change::Reset);
-        } else if sequence < self.wire.state.next_in {
-            self.log_out_behind(sequence);
-            return Ok(());
-        }
-        let interval = Duration::from_secs(seconds);
-        self.pulse = Pulse { interval, heard_at: Instant::now(), tested_at: None };
-        (self.queue, self.gap) = Default::default();
-        let reply = Message::new(LOGON).with(ENCRYPT_METHOD, 0).with(HEART_BT_INT, seconds);
-        self.wire.send(reply.with_any(RESET_SEQ_NUM_FLAG, resets.then_some('Y')));
-        if !self.count(sequence) {
-            self.line_up(sequence, None);
-        }
-        let held = self.wire.state.held.clone();
-        self.wire.change(Change::Released);
-        held.into_iter().for_each(|report| self.wire.report(report));
-        Ok(())
     }
 
     /// Takes a message from the client. [`Session::next_request`] then gives what is due.
@@ -167,8 +131,9 @@ impl Session {
         if sequence > expected && self.gap.as_ref().is_none_or(|gap| gap.end < expected) {
             self.ask_for_gap(sequence, Instant::now());
         }
-        if sequence == expected || (sequence > expected && self.queue.len() < MOST_EARLY) {
-            self.queue.insert(sequence, frame);
+        if sequence == expected || (sequence > expected && self.early_bytes < MOST_EARLY_BYTES) {
+            self.early_bytes += weight(&frame);
+            self.early_bytes -= self.queue.insert(sequence, frame).map_or(0, |old| weight(&old));
         }
     }
 
@@ -186,6 +151,7 @@ impl Session {
             && *first.key() <= self.wire.state.next_in
         {
             let (sequence, frame) = first.remove_entry();
+            self.early_bytes -= weight(&frame);
             let is_next = self.count(sequence);
             let Some(frame) = frame.filter(|_| is_next) else { continue };
             let is_administrative = [HEARTBEAT, TEST_REQUEST, REJECT, SEQUENCE_RESET, LOGON]
@@ -213,14 +179,11 @@ impl Session {
             }
             RESEND_REQUEST => {
                 let first = message.number(BEGIN_SEQ_NO)?.max(1);
-                let (last, dropped) = (message.number(END_SEQ_NO)?, self.wire.state.dropped);
+                let last = message.number(END_SEQ_NO)?;
                 if (1..first).contains(&last) {
                     return Err(Defect::OutOfRange.at(END_SEQ_NO));
-                } else if first > dropped {
-                    self.wire.resend(first, last);
-                } else {
-                    self.log_out(&format!("Reports up to number {dropped} are no longer kept"));
                 }
+                self.resend(first, last);
             }
             SEQUENCE_RESET => match message.number(NEW_SEQ_NO)? {
                 next if next < self.wire.state.next_in => return Err(Defect::OutOfRange.into()),
@@ -230,6 +193,13 @@ impl Session {
             _ => {}
         }
         Ok(())
+    }
+
+    fn resend(&mut self, first: u64, last: u64) {
+        match self.wire.state.dropped {
+            dropped if first > dropped => self.wire.resend(first, last),
+            dropped => self.log_out(&format!("Reports up to number {dropped} are no longer kept")),
+        }
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -258,7 +228,7 @@ impl Session {
         match tested_at {
             _ if interval.is_zero() => {}
             Some(tested_at) if now >= tested_at + interval => {
-                eprintln!("{}: no heartbeat came", self.wire.their_id);
+                remark!("{}: no heartbeat came", self.wire.their_id);
                 self.disconnect();
             }
             Some(_) => {}
@@ -284,6 +254,10 @@ impl Session {
     pub fn disconnect(&mut self) {
         self.wire.socket = None;
     }
+}
+
+fn weight(place: &Option<Frame>) -> usize {
+    size_of_val(place) + place.as_ref().map_or(0, |frame| frame.message.weight())
 }
 
 fn check(frame: &Frame) -> Result<(), Flaw> {

@@ -23,15 +23,15 @@ pub fn frame_of(text: &str) -> Frame {
 }
 
 pub fn connected(state: State, logon: &str) -> Session {
-    let mut session = Session::new(Wire::new(state, ("us", "desk")));
-    session.connect(&frame_of(logon), tokio::sync::mpsc::channel(1).0);
+    let mut session = Session::new(Wire::new(state, ("us", "desk")), false);
+    session.connect(&frame_of(logon), crate::outlet::open().0);
     session
 }
 
 /// Asserts that the messages sent since the last call are valid, and have these fields.
 #[track_caller]
 pub fn assert_sent(wire: &mut Wire, expected: &[&str]) {
-    let bytes: String = wire.unsent.drain(..).map(|run| run.1).collect();
+    let bytes: String = wire.unsent.drain(..).map(|run| run.frames.text.clone()).collect();
     let (mut rest, shown) = (bytes.as_bytes(), bytes.replace('\x01', "|").replace("8=FIX", "\n"));
     let sent: Vec<_> = std::iter::from_fn(|| take_frame(&mut rest)).map(Result::unwrap).collect();
     assert_eq!(sent.len(), expected.len(), "{shown}");
@@ -168,4 +168,98 @@ fn a_logon_that_cannot_be_honoured_is_told_why() {
         assert_sent(&mut session.wire, &[&format!("35=5|58=The Logon is refused. {why}")]);
         assert!(!session.is_connected());
     }
+}
+
+#[test]
+fn a_logon_for_a_test_or_for_what_cannot_be_sent_is_refused_with_its_tag() {
+    for (field, tag) in [("464=Y", 464), ("789=2", 789), ("383=100", 383)] {
+        let mut session = connected(blank(), &format!("{LOGON_1}|{field}"));
+        let why = Defect::OutOfRange.at(tag);
+        assert_sent(&mut session.wire, &[&format!("35=5|58=The Logon is refused. {why}")]);
+    }
+    let session = connected(blank(), &format!("{LOGON_1}|464=N|789=1|383=4096"));
+    let of = |bytes| Message::new(HEARTBEAT).with(TEXT, "x".repeat(bytes));
+    assert!(
+        session.is_connected() && session.wire.fits(&of(3000)) && !session.wire.fits(&of(4096))
+    );
+}
+
+#[test]
+fn a_logon_that_names_the_next_number_gets_what_it_missed() {
+    let mut session = logged_on();
+    says(&mut session, "35=0|34=2|55=X", &["35=3|34=2"]);
+    let mut session = connected(session.wire.state, "35=A|34=3|98=0|108=30|789=2");
+    assert_sent(&mut session.wire, &["35=A|34=3", "35=3|34=2|43=Y", "35=4|34=3|36=4"]);
+}
+
+fn unsent_bytes(wire: &Wire) -> usize {
+    wire.unsent.iter().map(|run| run.frames.text.len()).sum()
+}
+
+/// The Text of each message that the client reads, until nothing more comes.
+fn read_all(wire: &mut Wire) -> Vec<String> {
+    let mut texts = Vec::new();
+    while !wire.unsent.is_empty() {
+        assert!(unsent_bytes(wire) < 300 << 10);
+        let bytes: String = wire.unsent.drain(..).map(|run| run.frames.text.clone()).collect();
+        let fields = bytes.split('\x01').filter_map(|field| field.strip_prefix("58="));
+        texts.extend(fields.map(String::from));
+        wire.catch_up();
+    }
+    texts
+}
+
+fn with_held(reports: usize) -> State {
+    let mut state = blank();
+    (0..reports).for_each(|n| state.apply(Change::Held(Message::new(REJECT).with(TEXT, n))));
+    state
+}
+
+#[test]
+fn a_reset_gives_up_no_report_that_was_still_waiting_for_the_client_to_read() {
+    let mut first = connected(with_held(20_000), LOGON_1);
+    first.wire.report(Message::new(REJECT).with(TEXT, 20_000));
+    let sent = first.wire.state.kept.len();
+    assert!(unsent_bytes(&first.wire) < 300 << 10);
+    let mut second = connected(first.wire.state, &format!("{LOGON_1}|141=Y"));
+    assert!(read_all(&mut second.wire).into_iter().eq((sent..=20_000).map(|n| n.to_string())));
+}
+
+#[test]
+fn a_resend_is_made_as_the_client_reads_however_often_it_is_asked_for() {
+    let mut session = connected(with_held(20_000), LOGON_1);
+    read_all(&mut session.wire);
+    for number in 2..100 {
+        session.receive(frame_of(&format!("35=2|34={number}|7=2|16=0")));
+    }
+    let texts = read_all(&mut session.wire);
+    assert!(texts.len() < 30_000 && texts.ends_with(&["19998".into(), "19999".into()]));
+}
+
+#[test]
+fn a_client_that_reads_nothing_or_leaves_a_gap_costs_a_bounded_number_of_bytes() {
+    let (mut session, long) = (logged_on(), "x".repeat(60_000));
+    for number in 3..200 {
+        session.receive(frame_of(&format!("35=1|34={number}|112={long}")));
+    }
+    assert!(session.queue.len() < 80);
+    let mut session = logged_on();
+    for number in 2..700 {
+        session.receive(frame_of(&format!("35=1|34={number}|112={long}")));
+        assert!(session.next_request().is_none());
+    }
+    assert!(!session.is_connected() && unsent_bytes(&session.wire) < 33 << 20);
+}
+
+#[test]
+fn no_report_repeats_a_long_field() {
+    let (mut session, long) = (logged_on(), "x".repeat(20_000));
+    let request = frame_of(&format!("35=H|34=2|115={long}|11={long}|55=X|54=1")).message;
+    session.wire.reject(&request, crate::terms::check_lengths(&request).unwrap_err());
+    assert!(unsent_bytes(&session.wire) < 300);
+    assert_sent(&mut session.wire, &["35=3|371=11|373=5"]);
+    assert_eq!(
+        crate::terms::check_lengths(&frame_of(&format!("35=D|34=2|{ORDER}|58={long}")).message),
+        Ok(())
+    );
 }

@@ -1,8 +1,9 @@
 //! A session's side of the network: it signs each step in its turn, and takes what comes of it.
 
-use crate::calls::{Balance, FailureKind, Line, Outcome, Prepared};
+use crate::calls::{Balance, Failure, FailureKind, Line, Outcome, Prepared};
 use crate::desk::Event;
 use crate::drop_copy::{self, Labels};
+use crate::haste::Haste;
 use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
@@ -15,7 +16,7 @@ use harbourline_types::{
     self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Request, SecretKey,
     Seen, Stamp,
 };
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -38,6 +39,8 @@ pub enum News {
     Admitted(ActionId),
     /// About a step and its action.
     Outcome(u64, ActionId, Outcome),
+    /// The group no longer knows a step's action. The account's history up to this change does.
+    Forgotten(u64, ActionId, u64),
     Commit(GroupId, AccountCommit),
 }
 
@@ -59,6 +62,9 @@ pub struct Trading {
     pub fresh: HashSet<GroupId>,
     /// Calls that wait for the journal.
     unsent: Vec<Call>,
+    /// Forgotten orders, each with its step and the change up to which history must first be read.
+    forgotten: Vec<(u64, ActionId, u64)>,
+    pub haste: Haste,
 }
 
 impl Trading {
@@ -67,7 +73,8 @@ impl Trading {
         (role, account, key): (Role, Account, Option<SecretKey>),
         events: mpsc::Sender<Event>,
     ) -> Trading {
-        let (funds, to_announce, line, preparing, fresh, unsent) = Default::default();
+        let (funds, to_announce, line, preparing, fresh, unsent, forgotten, haste) =
+            Default::default();
         Trading {
             genesis,
             role,
@@ -81,6 +88,8 @@ impl Trading {
             preparing,
             fresh,
             unsent,
+            forgotten,
+            haste,
         }
     }
 
@@ -95,36 +104,30 @@ impl Trading {
         Ok(self.line.insert(line).clone())
     }
 
-    /// Takes up what the last run left. A new drop copy finds its place in history first.
-    pub async fn resume(&mut self, wire: &mut Wire) -> Result<()> {
-        for (&asset, &after) in &wire.state.cursors {
-            tokio::spawn(self.line()?.follow(asset, after));
+    /// Takes up what the last run left. A drop copy follows every asset.
+    pub fn resume(&mut self, state: &State) -> Result<()> {
+        let since = state.copies_since.filter(|_| matches!(self.role, Role::DropCopy(_)));
+        for asset in self.genesis.groups() {
+            match (state.cursors.get(&asset), since) {
+                (Some(after), _) => drop(tokio::spawn(self.line()?.follow(asset, *after))),
+                (None, Some(since)) => drop(tokio::spawn(self.line()?.begin_copy(asset, since))),
+                (None, None) => {}
+            }
         }
-        self.unsent.extend(wire.state.calls.values().cloned());
+        self.unsent.extend(state.calls.values().cloned());
         let due = wall_clock() + PENDING_AFTER_MS;
-        let names = wire.state.orders.values().flat_map(Order::live_names);
+        let names = state.orders.values().flat_map(Order::live_names);
         self.to_announce.extend(names.map(|name| (due, name.clone())));
-        if let Role::DropCopy(_) = self.role {
-            self.begin_copies(&wire.state).await?;
-        }
         Ok(())
     }
 
-    /// A drop copy follows every asset, from when it can first read it. This waits for one try.
-    async fn begin_copies(&mut self, state: &State) -> Result<()> {
-        let (line, (trying, mut tries)) = (self.line()?, mpsc::channel::<()>(1));
-        for asset in self.genesis.groups().filter(|asset| !state.cursors.contains_key(asset)) {
-            tokio::spawn(line.clone().begin_copy(asset, trying.clone()));
-        }
-        drop(trying);
-        tries.recv().await;
-        Ok(())
+    fn ready(&self, state: &State) -> BTreeMap<GroupId, Vec<u64>> {
+        turns::ready(&self.genesis, state, &self.funds, (self.haste.below, wall_clock()))
     }
 
     /// Asks for a stamp from each group whose turn it is. The steps are signed when that comes.
     pub fn advance(&mut self, state: &State) -> Result<()> {
-        let ready = turns::ready(&self.genesis, state, &self.funds);
-        for group in ready.into_keys() {
+        for group in self.ready(state).into_keys() {
             if self.preparing.insert(group) {
                 let (line, is_new) = (self.line()?, !self.fresh.contains(&group));
                 tokio::spawn(
@@ -141,6 +144,7 @@ impl Trading {
 
     fn tick_at(&mut self, wire: &mut Wire, now: Millis) {
         self.reject_overdue(wire, now);
+        self.hasten_cancels(wire, now);
         while let Some((_, name)) = self.to_announce.pop_front_if(|(due, _)| *due <= now) {
             self.announce(wire, &name);
         }
@@ -200,6 +204,10 @@ impl Trading {
             News::Balance(asset, balance) => self.take_balance(wire, asset, balance)?,
             News::Admitted(id) => note_admitted(wire, id),
             News::Outcome(step, id, outcome) => self.take_outcome(wire, (step, id), outcome),
+            News::Forgotten(step, id, last_change) => {
+                self.forgotten.push((step, id, last_change));
+                self.settle_forgotten(wire);
+            }
             News::Commit(asset, commit) => {
                 self.funds.free.insert(asset, commit.change.free);
                 match &self.role {
@@ -209,17 +217,37 @@ impl Trading {
                     }
                 }
                 wire.change(Change::Cursor(asset, commit.change.sequence));
+                self.settle_forgotten(wire);
             }
         }
         Ok(())
+    }
+
+    /// An order that history has given no receipt did nothing.
+    fn settle_forgotten(&mut self, wire: &mut Wire) {
+        let is_read = |(_, id, last_change): &mut (u64, ActionId, u64)| {
+            wire.state.cursors.get(&id.group).copied().unwrap_or(0) >= *last_change
+        };
+        for (number, id, _) in Vec::from_iter(self.forgotten.extract_if(.., is_read)) {
+            let Some(step) = wire.state.steps.get(&number) else { continue };
+            let has_run = matches!(step.task, Task::Place { .. })
+                && !turns::awaits_receipt(&wire.state, step);
+            let text = "it was refused, or never ran".into();
+            let outcome = match has_run {
+                true => Ok(Effect::Acknowledged { closed: 0 }),
+                false => Err(Failure { kind: FailureKind::Lost, text }),
+            };
+            self.take_outcome(wire, (number, id), outcome);
+        }
     }
 
     /// Puts the group's ready steps in one request. It goes out once the journal has it.
     fn sign(&mut self, wire: &mut Wire, group: GroupId, (stamp, seen): (Stamp, Seen)) {
         self.reject_overdue(wire, wall_clock());
         let Some(key) = &self.key else { return };
-        let ready = turns::ready(&self.genesis, &wire.state, &self.funds).remove(&group);
-        let admit_by = stamp.time + self.client_config.valid_for_ms;
+        let ready = self.ready(&wire.state).remove(&group);
+        let admit_by =
+            stamp.time + self.genesis.timings.admit_within(self.client_config.valid_for_ms);
         let signer = Some(key.public()).filter(|signer| *signer != self.account);
         let plain = Request::new(self.account, group, admit_by, Vec::new());
         let (mut request, mut steps) =
@@ -292,7 +320,7 @@ impl Trading {
             (Task::Cancel { order }, Err(failure)) => {
                 self.refuse_cancel(wire, order, &failure.text)
             }
-            (_, Ok(_)) => {}
+            (Task::CancelReplaced { .. }, _) | (_, Ok(_)) => {}
         }
     }
 }
@@ -313,6 +341,9 @@ fn action_for(wire: &mut Wire, step: u64, id: ActionId) -> Option<Action> {
         Task::CancelAll { market, .. } => return Some(Action::CancelAll { market }),
         Task::Cancel { order } => {
             return Some(Action::Cancel { order: wire.state.open_order(order)?.actions().last()? });
+        }
+        Task::CancelReplaced { order } => {
+            return Some(Action::Cancel { order: wire.state.open_order(order)?.parts.last()?.0 });
         }
         Task::Place { order, replaces, .. } => (order, replaces),
     };

@@ -92,6 +92,14 @@ impl Rig {
         sent.try_into().unwrap()
     }
 
+    /// Signs one action, which its group then admits.
+    #[track_caller]
+    fn admit(&mut self, group: GroupId) -> Sent {
+        let [sent] = self.sign(group);
+        note_admitted(&mut self.wire, sent.1);
+        sent
+    }
+
     fn answer(&mut self, sent: &Sent, closed: u32) -> &mut Rig {
         let outcome = Ok(Effect::Acknowledged { closed });
         self.trading.take_outcome(&mut self.wire, (sent.0, sent.1), outcome);
@@ -188,10 +196,10 @@ fn a_resend_from_before_what_is_remembered_does_not_run() {
 fn a_group_gets_its_next_request_only_once_it_has_admitted_the_last() {
     let mut rig = Rig::new();
     rig.ask(&order("a", 2, "1", 60)).ask("35=q|11=all|530=7").ask(&order("b", 2, "1", 60));
-    let [a, all] = rig.sign(BASE);
+    let ([a], []) = (rig.sign(BASE), rig.sign(BASE));
+    let [all] = rig.fail(&a, FailureKind::Lost).expect(&["150=8|11=a"]).sign(BASE);
     assert!(matches!((&a.2, &all.2), (Action::Place(_), Action::CancelAll { .. })));
     let [] = rig.sign(BASE);
-    let [] = rig.fail(&a, FailureKind::Lost).expect(&["150=8|11=a"]).sign(BASE);
     let [again] = rig.fail(&all, FailureKind::Lost).sign(BASE);
     assert!(again.2 == all.2 && again.1 != all.1);
     note_admitted(&mut rig.wire, again.1);
@@ -211,10 +219,11 @@ fn an_order_that_waits_in_the_ledger_is_not_overtaken() {
 fn an_order_that_waits_is_not_overtaken_once_its_request_is_known_to_be_admitted() {
     for is_by_fate in [false, true] {
         let (mut rig, live) = Rig::resting();
-        let [b, c] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
-        match is_by_fate {
-            true => rig.trading.take(&mut rig.wire, News::Admitted(b.1)).unwrap(),
-            false => _ = rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0),
+        let [b] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
+        let [c] = rig.sign(BASE);
+        rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0);
+        if is_by_fate {
+            rig.trading.take(&mut rig.wire, News::Admitted(b.1)).unwrap();
         }
         let [] = rig.ask(&order("d", 2, "1", 60)).sign(BASE);
         let [_] = rig.receipt(&b, 10).sign(BASE);
@@ -236,7 +245,8 @@ fn a_cancel_that_its_market_delays_is_not_overtaken() {
     let mut file = types::GenesisFile::clone(&rig.trading.genesis);
     file.cancel_delays.insert("A0/A1".into(), 50);
     rig.trading.genesis = Genesis::new(file).unwrap().into();
-    let [b, c] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
+    let [b] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
+    let [c] = rig.sign(BASE);
     let [] = rig.ask(&order("d", 2, "1", 60)).receipt(&b, 10).sign(BASE);
     let [_] = rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0).sign(BASE);
 }
@@ -249,6 +259,8 @@ fn an_order_waits_for_another_group_only_if_that_could_change_what_it_does() {
         (&sell, order("y", 1, "1", 70), 1 << 40, true),
         (&sell, order("y", 1, "1", 69), 1, true),
         (&(sell.clone() + "|18=6"), order("y", 1, "1", 69), 1, false),
+        (&replace("x", "a", "1", 70), order("y", 1, "1", 65), 1 << 40, true),
+        (&replace("x", "a", "1", 70), order("y", 1, "1", 59), 1 << 40, false),
         (&cancel("x", "a"), order("y", 1, "1", 60) + "|18=6", 1 << 40, true),
         (&cancel("x", "a"), order("y", 1, "1", 59) + "|18=6", 1 << 40, false),
         ("35=q|11=x|530=1|55=A0/A1|54=2", order("y", 1, "1", 60) + "|18=6", 1 << 40, true),
@@ -393,4 +405,120 @@ fn a_disconnect_cancels_an_order_that_is_being_replaced() {
     rig.trading.cancel_open_orders(&mut rig.wire);
     let [sent] = rig.close(&old, CloseCause::Replaced).receipt(&new, 10).sign(BASE);
     assert_eq!(sent.2, Action::Cancel { order: new.1 });
+}
+
+#[test]
+fn an_order_that_is_short_waits_for_what_an_ioc_or_a_mass_cancel_gives_back() {
+    for earlier in [order("x", 2, "1", 60) + "|59=3", "35=q|11=x|530=1|55=A0/A1|54=2".into()] {
+        let mut rig = Rig::new();
+        rig.trading.funds.free.insert(BASE, 1);
+        let first = rig.ask(&earlier).ask(&order("y", 2, "1", 60)).admit(BASE);
+        if matches!(first.2, Action::Place(_)) {
+            let (id, owner) = (first.1, rig.wire.state.account);
+            rig.record(Record::Escrowed(Escrowed {
+                id,
+                owner,
+                amount: 0,
+                offer: None,
+                claiming: true,
+            }));
+        }
+        let [] = rig.sign(BASE);
+        let [_] = rig.answer(&first, 0).sign(BASE);
+    }
+}
+
+#[test]
+fn a_cancel_has_a_request_of_its_own_and_passes_the_orders_of_others() {
+    let (mut rig, live) = Rig::resting();
+    let [_unanswered] = rig.ask(&order("b", 2, "1", 60)).sign(BASE);
+    let [sent] = rig.ask(&order("c", 2, "1", 60)).ask(&cancel("d", "a")).sign(BASE);
+    assert_eq!(sent.2, Action::Cancel { order: live.1 });
+}
+
+#[test]
+fn a_mass_cancel_waits_a_second_for_earlier_orders_and_then_ends_them() {
+    let mut rig = Rig::new();
+    let [_unanswered] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
+    rig.ask(&order("b", 2, "1", 60)).ask("35=q|11=all|530=1|55=A0/A1|54=2");
+    let [] = rig.ask(&order("later", 2, "1", 60)).wait(0).sign(BASE);
+    let [all] = rig.wait(2).expect(&["150=4|11=b", "150=A|11=a", "150=A|11=later"]).sign(BASE);
+    rig.answer(&all, 1).expect(&["35=r|533=2"]);
+}
+
+#[test]
+fn a_cancel_waits_no_more_than_a_second_for_a_replacement() {
+    for is_signed in [false, true] {
+        let (mut rig, old) = Rig::resting();
+        let first = if is_signed { replace("b", "a", "1", 61) } else { order("x", 2, "1", 60) };
+        let [unanswered] = rig.ask(&first).sign(BASE);
+        if !is_signed {
+            rig.ask(&replace("b", "a", "1", 61));
+        }
+        let [] = rig.ask(&cancel("c", "b")).wait(0).sign(BASE);
+        rig.wait(2).wire.unsent.clear();
+        let sent =
+            if is_signed { Vec::from(rig.sign::<2>(BASE)) } else { rig.sign::<1>(BASE).into() };
+        let orders = is_signed.then_some(unanswered.1).into_iter().chain([old.1]);
+        assert!(
+            orders.map(|order| Action::Cancel { order }).eq(sent.iter().map(|it| it.2.clone()))
+        );
+        rig.close(&old, CloseCause::Cancel(sent[0].1));
+        assert_eq!(rig.wire.state.named("c").unwrap().status(), '4');
+    }
+}
+
+#[test]
+fn a_forgotten_order_is_judged_by_history_and_a_forgotten_cancel_goes_again() {
+    for has_run in [false, true] {
+        let (mut rig, live) = Rig::resting();
+        let [b] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
+        let [c] = rig.sign(BASE);
+        for (sent, last_change) in [(&b, 5), (&c, 0)] {
+            rig.trading.take(&mut rig.wire, News::Forgotten(sent.0, sent.1, last_change)).unwrap();
+        }
+        let [again] = rig.expect(&[]).sign(BASE);
+        assert_eq!(again.2, Action::Cancel { order: live.1 });
+        if has_run {
+            let (id, owner) = (b.1, rig.wire.state.account);
+            rig.record(Record::Escrowed(Escrowed {
+                id,
+                owner,
+                amount: 0,
+                offer: None,
+                claiming: true,
+            }));
+        }
+        rig.wire.change(Change::Cursor(BASE, 5));
+        rig.trading.settle_forgotten(&mut rig.wire);
+        rig.expect(&[if has_run { "150=0|11=b" } else { "150=8|11=b" }]);
+        assert_eq!(rig.wire.state.steps.len(), 1);
+    }
+}
+
+#[test]
+fn a_request_fits_a_short_admit_window() {
+    let mut rig = Rig::new();
+    let mut file = types::GenesisFile::clone(&rig.trading.genesis);
+    file.timings.admit_window_ms = 6000;
+    rig.trading.genesis = Genesis::new(file).unwrap().into();
+    let [sent] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
+    assert_eq!(sent.1.admit_by, rig.sequence + 3000);
+}
+
+#[test]
+fn a_request_is_sealed_if_it_can_take() {
+    let limit = order("b", 2, "1", 60);
+    for (text, is_sealed) in [
+        (limit.clone(), true),
+        (limit.clone() + "|59=3", true),
+        (replace("b", "a", "1", 61), true),
+        (limit + "|18=6", false),
+        (cancel("c", "a"), false),
+    ] {
+        let (mut rig, _) = Rig::resting();
+        let [_] = rig.ask(&text).sign(BASE);
+        let call = rig.wire.state.calls.values().next().unwrap();
+        assert_eq!(crate::calls::options_for(&call.request.request).seal, is_sealed, "{text}");
+    }
 }

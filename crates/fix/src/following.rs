@@ -1,0 +1,128 @@
+//! The tasks that read an account's history for a session, from any distance behind.
+
+use crate::calls::{Balance, Line, RETRY_GAP};
+use crate::catch_up::{CatchUp, Link};
+use crate::desk::Event;
+use crate::message::wall_clock;
+use crate::trading::News;
+use anyhow::anyhow;
+use harbourline_client::{ACCOUNT_PAGE, AccountCommit, Error, Unserved};
+use harbourline_console::remark;
+use harbourline_types::{GroupId, Height, Millis};
+use tokio::time::sleep;
+
+/// That many tries in a row that end at history which cannot be had mean that it is pruned.
+const MOST_DENIALS: u32 = 20;
+
+impl Line {
+    /// Passes on each of the account's changes once and in order, or else ends the session.
+    pub async fn follow(self, asset: GroupId, after: u64) {
+        let (mut denials, mut is_barred) = (0, false);
+        let mut behind = CatchUp::after(after);
+        while denials < MOST_DENIALS {
+            let before = behind.after;
+            let watching = async {
+                self.catch_up(asset, &mut behind).await?;
+                let mut watch =
+                    self.client.watch_account(asset, self.account, Some(behind.after)).await?;
+                loop {
+                    let commit = watch.next().await?;
+                    behind.after = commit.change.sequence;
+                    self.tell(News::Commit(asset, commit)).await;
+                }
+            };
+            let Err::<std::convert::Infallible, Error>(error) = watching.await;
+            if behind.after > before {
+                (denials, is_barred) = (0, false);
+            }
+            if error.is_private() && !std::mem::replace(&mut is_barred, true) {
+                remark!("Reports wait: {}", self.denial(asset));
+            }
+            denials += u32::from(is_pruned(&error) || matches!(error, Error::PastTheEnd { .. }));
+            sleep(RETRY_GAP).await;
+        }
+        let (symbol, after) = (self.symbol(asset), behind.after);
+        let error = anyhow!(
+            "the account's {symbol} history after change {after} cannot be had, so fills would be lost"
+        );
+        _ = self.events.send(Event::Failed(error)).await;
+    }
+
+    /// Passes on all changes up to the present. After an error it goes on from where it was.
+    async fn catch_up(
+        &self,
+        asset: GroupId,
+        behind: &mut CatchUp<AccountCommit>,
+    ) -> Result<(), Error> {
+        let head = self.client.balance(asset, self.account).await?.value;
+        behind.aim_at((head.height, head.sequence));
+        while let Some((height, most)) = behind.wanted() {
+            for commit in behind.take(self.page(asset, height, most).await?) {
+                self.tell(News::Commit(asset, commit)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// It is never empty.
+    async fn page(
+        &self,
+        asset: GroupId,
+        from: Height,
+        most: u64,
+    ) -> Result<Vec<AccountCommit>, Error> {
+        let most = most.min(ACCOUNT_PAGE.into()) as u32;
+        let page = self.client.history(asset, self.account, Some(from), most).await?.commits;
+        Some(page).filter(|page| !page.is_empty()).ok_or(Error::Nonsense)
+    }
+
+    /// Finds where a drop copy starts that first ran at `since`, as soon as the asset can be read.
+    pub async fn begin_copy(self, asset: GroupId, since: Millis) {
+        let mut was_denied = false;
+        loop {
+            match self.last_change_before(asset, since).await {
+                Ok(after) => {
+                    return self
+                        .tell(News::Balance(asset, Balance::Known { after, free: 0 }))
+                        .await;
+                }
+                Err(error) if error.is_private() && !std::mem::replace(&mut was_denied, true) => {
+                    remark!("A drop copy waits: {}", self.denial(asset));
+                }
+                Err(_) => {}
+            }
+            sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// The number of the account's last change before `since` by this machine's clock, or of the last
+    /// that is no longer kept.
+    async fn last_change_before(&self, asset: GroupId, since: Millis) -> Result<u64, Error> {
+        let head = self.client.balance(asset, self.account).await?;
+        // The read was made a moment ago, so this errs early.
+        let ago = wall_clock().saturating_sub(since);
+        let since = head.proof.header().time.saturating_sub(ago);
+        let (mut height, mut sequence) = (head.value.height, head.value.sequence);
+        while sequence > 0 {
+            let page = match self.page(asset, height, sequence).await {
+                Err(error) if is_pruned(&error) => {
+                    let symbol = self.symbol(asset);
+                    remark!(
+                        "A drop copy of {symbol} starts after change {sequence}, which is no longer kept"
+                    );
+                    break;
+                }
+                page => page?,
+            };
+            if let Some(earlier) = page.iter().find(|it| it.proven.header().time < since) {
+                return Ok(earlier.change.sequence);
+            }
+            (height, sequence) = page.last().ok_or(Error::Nonsense)?.before();
+        }
+        Ok(sequence)
+    }
+}
+
+fn is_pruned(error: &Error) -> bool {
+    matches!(error, Error::Unserved(Unserved::NoSuchHistory))
+}

@@ -1,0 +1,98 @@
+//! A cancel that has waited a second for the orders that it cancels waits no longer. Those that are
+//! still here end here, and the ledger bars those that it overtakes (O5, O8).
+
+use crate::orders::End;
+use crate::state::{Change, Named, Step, Task};
+use crate::terms::Cause;
+use crate::trading::{PENDING_AFTER_MS, Trading, add_step};
+use crate::turns::terms_of;
+use crate::wire::Wire;
+use harbourline_types::Millis;
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+
+#[derive(Default)]
+pub struct Haste {
+    /// Steps with lower numbers have waited that long.
+    pub below: u64,
+    /// Recent ticks, each with the number that the next step would have got.
+    ticks: VecDeque<(Millis, u64)>,
+}
+
+impl Haste {
+    /// The numbers of the steps that have waited long enough since the last tick.
+    fn tick(&mut self, now: Millis, serial: u64) -> Range<u64> {
+        let before = self.below;
+        self.ticks.push_back((now, serial));
+        let is_over = |(time, _): &mut (Millis, u64)| time.abs_diff(now) >= PENDING_AFTER_MS;
+        while let Some((_, serial)) = self.ticks.pop_front_if(is_over) {
+            self.below = serial;
+        }
+        before..self.below
+    }
+}
+
+impl Trading {
+    pub fn hasten_cancels(&mut self, wire: &mut Wire, now: Millis) {
+        let due = self.haste.tick(now, wire.state.serial);
+        let is_waiting = |(_, step): &(&u64, &Step)| step.sent.is_none();
+        let (mut orders, mut halves) = (HashMap::new(), HashMap::new());
+        for (&number, Step { group, task, .. }) in
+            wire.state.steps.range(due.clone()).filter(is_waiting)
+        {
+            match task {
+                Task::Cancel { order } => _ = orders.insert(*order, *group),
+                Task::CancelAll { name, market } => {
+                    halves.insert((*group, *market), (number, name.clone()));
+                }
+                Task::Place { .. } | Task::CancelReplaced { .. } => {}
+            }
+        }
+        if orders.is_empty() && halves.is_empty() {
+            return;
+        }
+        let cancelled =
+            wire.state.steps.range(..due.end).filter(is_waiting).filter_map(|(&number, step)| {
+                let Task::Place { order, replaces, .. } = step.task else { return None };
+                let markets = [None, Some(terms_of(&wire.state, step)?.limit.market)];
+                let mut stops =
+                    markets.iter().filter_map(|market| halves.get(&(step.group, *market)));
+                let stop = stops.find(|stop| number < stop.0).map(|stop| stop.1.clone());
+                (stop.is_some() || orders.contains_key(&order))
+                    .then_some((number, order, replaces, stop))
+            });
+        for (number, order, replaces, stop) in Vec::from_iter(cancelled) {
+            wire.change(Change::Step(number, None));
+            self.withdraw(wire, order, replaces, stop, now);
+        }
+        for (order, group) in orders {
+            let replacement = wire.state.open_order(order).and_then(|it| it.replacement.as_ref());
+            if replacement.is_some_and(|it| it.escrowed.is_none()) {
+                add_step(wire, group, Task::CancelReplaced { order });
+            }
+        }
+    }
+
+    /// Ends an order or a replacement that was never signed, perhaps for the mass cancel named `stop`.
+    fn withdraw(
+        &self,
+        wire: &mut Wire,
+        order: u64,
+        replaces: bool,
+        stop: Option<String>,
+        now: Millis,
+    ) {
+        let Some(order) = wire.state.open_order(order).cloned() else { return };
+        let why = Cause::Other.because("it was cancelled before it could be sent");
+        if replaces {
+            return self.refuse_placing(wire, order, true, why);
+        }
+        self.end(wire, order, (End::Canceled, why), now);
+        if let Some(name) = stop
+            && let Some(Named::MassCancel(mut all)) = wire.state.use_of(&name).cloned()
+        {
+            all.closed += 1;
+            wire.change(Change::Name(name, Named::MassCancel(all), now));
+        }
+    }
+}
