@@ -6,7 +6,7 @@
 
 **Cause.** The ledger looked at the key when the action ran. The audit looked at it on admission, and dropped the request.
 
-**Fix.** The audit keeps such actions apart until they are refused, and admits them if their key is granted first. One whose key never is still cannot run.
+**Fix.** The audit keeps such actions apart until they are refused, and admits them if their key is granted first. One whose key never is still cannot run. Rules 4 refuse such a request at once (see [the crowding of cancels](ledger-delayed-cancels-crowd-out-others.md)), and there the audit is as strict as before.
 
 **Cost.** None.
 

@@ -64,6 +64,9 @@ pub const MAX_PLACES: usize = 256;
 pub const MAX_WAITING: usize = 256;
 /// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
 pub const MAX_WAITING_ACTIONS: usize = 16_384;
+/// Actions in one account's requests that wait, for whatever cause, and what a stop counts as (J7).
+pub const MAX_WAITING_OF_ACCOUNT: usize = 262_144;
+pub(crate) const STOP_WEIGHT: usize = 64;
 /// One seat's reads that wait, a read of balances counting once for each account (S2). Past it, one that must
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;
@@ -86,6 +89,8 @@ pub const LONG_READ: usize = 64;
 pub(crate) const CLOSES_PER_COMMIT: usize = 1024;
 /// Dead offers that one commit takes out of the books for expiry, and again for stops (O11).
 pub(crate) const WITHDRAWALS_PER_COMMIT: usize = 65_536;
+/// The same while a claim waits for a later commit.
+pub(crate) const URGENT_WITHDRAWALS_PER_COMMIT: usize = 1 << 21;
 /// The owner's own offers that an order's answer lists. Its account's history has any more.
 pub(crate) const MAX_OWN_OFFERS: usize = 4096;
 /// How long a best price that got worse may go untold (M3).

@@ -84,6 +84,7 @@ impl Exchange {
                 Timer::Market(market) => self.offers.touch(market),
                 Timer::WaitOver(fill) => self.desk().turn_down(fill, Reason::Contended, out),
                 Timer::Retry(order) => self.attempt(order, out),
+                Timer::Serve(fill) => self.serve(fill, out),
                 Timer::Stop => self.give_up_expired_claims(out),
             }
             self.follow_through(out);

@@ -4,6 +4,7 @@ use crate::accounts::stops::{Serial, Signing};
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::offer::Offer;
 use crate::book::offers::Offers;
+use crate::book::owners::Pick;
 use crate::context::Context;
 use crate::haste::Haste;
 use crate::tables::{Key, Mark};
@@ -89,6 +90,17 @@ impl Purge {
         self.closed += self.takers;
     }
 
+    /// The offers that it visits in order to withdraw them.
+    pub fn pick(&self, cx: &Context) -> Pick {
+        let pick = Pick { market: self.market, skips_stopped: true };
+        if cx.has(Rule::MarketPurges) { pick } else { Pick::default() }
+    }
+
+    /// None of its offers up to this one is in a book.
+    pub fn withdrawn_to(&self) -> Option<Key> {
+        self.withdrawn_through.max(self.cursor)
+    }
+
     pub fn cause(&self) -> CloseCause {
         self.id.map_or(CloseCause::DeadMansSwitch, |_| CloseCause::CancelAll)
     }
@@ -119,6 +131,14 @@ impl Purges {
 
     pub fn owners(&self) -> Vec<AccountNo> {
         self.by_owner.keys().copied().collect()
+    }
+
+    /// For each of the [`Purges::owners`], how much of `all` goes to each of its purges that `wants` any.
+    pub fn shares(&self, all: usize, wants: fn(&Purge) -> bool) -> impl Iterator<Item = usize> {
+        let counts =
+            self.by_owner.values().map(move |own| own.iter().filter(|it| wants(it)).count());
+        let owners = counts.clone().filter(|count| *count > 0).count();
+        counts.map(move |count| all / (owners * count).max(1))
     }
 
     /// Gives its place among the owner's.
@@ -158,6 +178,29 @@ impl Purges {
         offers.expired(cx.now).next().is_some()
             || accounts.has_overdue_switches(cx)
             || self.all().any(|purge| purge.withdrawing)
+    }
+
+    /// The same for one market's book.
+    pub fn leave_dead_offers_in(
+        &self,
+        cx: &Context,
+        accounts: &Accounts,
+        offers: &Offers,
+        market: MarketId,
+    ) -> bool {
+        if !cx.has(Rule::MarketPurges) {
+            return self.leave_dead_offers(cx, accounts, offers);
+        }
+        let pick = Pick { market: Some(market), skips_stopped: true };
+        let has_more = |(owner, own): (&AccountNo, &Vec<Purge>)| {
+            let its =
+                own.iter().filter(|it| it.withdrawing && it.market.is_none_or(|it| it == market));
+            let after = its.map(Purge::withdrawn_to).min();
+            after.is_some_and(|after| offers.owned(*owner, pick, after).next().is_some())
+        };
+        offers.expired(cx.now).next().is_some()
+            || accounts.has_overdue_switches(cx)
+            || self.by_owner.iter().any(has_more)
     }
 
     /// The purges that are to end this order, which is in the markets that `is_in` picks.

@@ -3,6 +3,7 @@
 
 use crate::accounts::AccountNo;
 use crate::claims::shelter::Sheltered;
+use crate::waiting::load::{Load, taking_back};
 use harbourline_types::{
     Account, ActionId, FillId, Height, Input, MarketId, Millis, Open, Party, Read, SEATS, Seat,
     SignedRequest,
@@ -138,9 +139,9 @@ pub struct Waits {
     tickets: Ticket,
     /// How many wait for each kind of cause. Mostly none, which spares each action its searches.
     counts: [usize; KINDS],
-    /// The work of each seat's inputs, and the size of the requests in actions.
+    /// The work of each seat's inputs.
     backlogs: [usize; SEATS],
-    held: usize,
+    owners_load: Load,
     timers: BTreeSet<(Millis, Timer)>,
     /// When a waiting action or read may end with no input.
     wake_at: Option<Millis>,
@@ -160,14 +161,16 @@ impl Waits {
         waits
     }
 
-    /// The sum that a waiter counts toward, and how much.
-    fn load(&mut self, cause: AnyCause, waiter: &AnyWaiter) -> Option<(&mut usize, usize)> {
+    /// Counts a waiter that comes, or one that goes.
+    fn weigh(&mut self, cause: AnyCause, waiter: &AnyWaiter, comes: bool) {
         match (cause, waiter) {
             (AnyCause::ForAllowance(seat), AnyWaiter::ForAllowance((work, _))) => {
-                Some((&mut self.backlogs[seat.0.index() % SEATS], *work as usize))
+                let (sum, work) = (&mut self.backlogs[seat.0.index() % SEATS], *work as usize);
+                *sum = if comes { *sum + work } else { *sum - work };
             }
-            (_, AnyWaiter::ForOwner(it)) => Some((&mut self.held, it.signed.request.actions.len())),
-            _ => None,
+            (_, AnyWaiter::ForOwner(request)) if comes => self.owners_load.add(request),
+            (_, AnyWaiter::ForOwner(request)) => self.owners_load.remove(request),
+            _ => {}
         }
     }
 
@@ -175,8 +178,8 @@ impl Waits {
         self.backlogs[seat.index() % SEATS]
     }
 
-    pub fn held_actions(&self) -> usize {
-        self.held
+    pub fn owners_load(&self) -> &Load {
+        &self.owners_load
     }
 
     fn find<C: Cause>(&self, cause: C) -> Option<&BTreeMap<Ticket, AnyWaiter>> {
@@ -189,7 +192,7 @@ impl Waits {
 
     pub fn push<C: Cause>(&mut self, cause: C, waiter: C::Waiter) {
         let (cause, waiter) = (cause.into(), C::wrap(waiter));
-        self.load(cause, &waiter).into_iter().for_each(|(sum, load)| *sum += load);
+        self.weigh(cause, &waiter, true);
         self.tickets += 1;
         self.counts[C::KIND as usize] += 1;
         self.list.entry(cause).or_default().insert(self.tickets, waiter);
@@ -201,7 +204,7 @@ impl Waits {
         if line.is_empty() {
             self.list.remove(&cause.into());
         }
-        self.load(cause.into(), &waiter).into_iter().for_each(|(sum, load)| *sum -= load);
+        self.weigh(cause.into(), &waiter, false);
         self.counts[C::KIND as usize] -= 1;
         Some(C::unwrap(waiter))
     }
@@ -260,8 +263,11 @@ impl Waits {
         take: impl FnOnce(&mut WaitingRequest),
     ) {
         let Some(request) = self.get_mut(line, ticket) else { return };
+        let before = taking_back(request);
         take(request);
-        if request.actions.is_empty() {
+        let (after, is_over) = (taking_back(request), request.actions.is_empty());
+        self.owners_load.shift(before, after);
+        if is_over {
             self.remove(line, ticket);
         }
     }
@@ -362,4 +368,6 @@ pub enum Timer {
     Retry(ActionId),
     /// A stopped order's fill has had its grace (O8).
     Stop,
+    /// A claim that would cancel its owner's offers has had its market's delay (J7).
+    Serve(FillId),
 }

@@ -49,7 +49,7 @@ pub(super) struct Actions {
     repeats: Map<ActionId, u32>,
     cancelled_first: Set<(ActionId, Account)>,
     keys: Set<(Account, PublicKey)>,
-    /// Actions of a key that was not granted when they were admitted. They may wait until it is.
+    /// Actions of a key that was not granted when they were admitted. Rules 2 and 3 let them wait.
     ungranted: Map<ActionId, (PublicKey, Signed)>,
     /// The cancel-alls at work, which may take several commits.
     clearing: Map<Account, Vec<ActionId>>,
@@ -178,7 +178,8 @@ impl Replay {
         let delegate = request.signer.filter(|key| *key != request.owner);
         let stranger = delegate.filter(|key| !actions.keys.contains(&(request.owner, *key)));
         let is_exact = self.rules.has(Rule::WholeAnswers) && request.group == self.group;
-        if stranger.is_some() && !is_exact || request.admit_by.saturating_add(grace) < self.time {
+        let may_wait = is_exact && !self.rules.has(Rule::OwnDelays);
+        if stranger.is_some() && !may_wait || request.admit_by.saturating_add(grace) < self.time {
             return Ok(());
         }
         for (position, (id, action)) in request.identified().enumerate() {

@@ -3,7 +3,6 @@
 //! An offer's claims show what was reserved, but not what came back. So it counts as free only if it would be with
 //! nothing given back, nobody had queued on it, and a later claim proves that it was still open.
 
-use super::calm::Troubles;
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
@@ -99,13 +98,6 @@ fn books<'a>(view: &'a View) -> BTreeMap<(u16, Side), Vec<Rung<'a>>> {
     books
 }
 
-/// An ioc whose fill is aborted at its deadline is refused, unless it has cancelled an own offer: then it completes (O10).
-fn ran_out_of_time(view: &View, act: &Act, answer: &Certified) -> bool {
-    let deadline = view.genesis.timings.fill_deadline_ms;
-    act.effects().is_some_and(|(_, own_offers)| !own_offers.is_empty())
-        && act.receipt().is_some_and(|receipt| answer.time >= receipt.time + deadline)
-}
-
 /// No book claim passes a better offer that is free, and no ioc comes up short of one within its limit.
 pub fn best_first(view: &View, tally: &mut Tally) {
     let books = books(view);
@@ -131,16 +123,10 @@ pub fn best_first(view: &View, tally: &mut Tally) {
             }
         }
     }
-    let troubles = Troubles::of(view);
     for (id, act) in &view.acts {
         let Action::Place(Order { limit, tif: Tif::Ioc, .. }) = act.action else { continue };
         let Some((call, answer)) = act.answers(*id).next() else { continue };
         if !matches!(answer.record, Record::Completed { filled, .. } if filled < limit.lots) {
-            continue;
-        }
-        if ran_out_of_time(view, act, answer)
-            && !troubles.is_calm(act.sent_us() / 1000, call.back_us / 1000)
-        {
             continue;
         }
         let side = limit.side.opposite();

@@ -3,4 +3,4 @@
 pub mod half;
 pub mod offer;
 pub mod offers;
-mod owners;
+pub mod owners;

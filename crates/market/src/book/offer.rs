@@ -2,6 +2,7 @@
 
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
+use crate::book::owners::Shelf;
 use crate::money;
 use crate::purges::Placed;
 use crate::tables::{Key, Mark};
@@ -52,6 +53,8 @@ pub struct Flags(u8);
 impl Flags {
     const POST_ONLY: u8 = 1;
     const WITHDRAWN: u8 = 2;
+    /// Set besides, if a stop has withdrawn it.
+    const STOPPED: u8 = 4;
 
     pub fn new(post_only: bool) -> Flags {
         Flags(if post_only { Flags::POST_ONLY } else { 0 })
@@ -68,6 +71,10 @@ impl Flags {
 
     pub fn withdraw(&mut self) {
         self.0 |= Flags::WITHDRAWN;
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.0 |= Flags::WITHDRAWN | Flags::STOPPED;
     }
 }
 
@@ -142,6 +149,11 @@ impl Offer {
 
     pub fn placed(&self) -> Placed {
         Placed { key: self.key, receipt: self.receipt, serial: self.serial }
+    }
+
+    /// Where it is among its owner's offers.
+    pub fn shelved(&self) -> (Shelf, Key) {
+        (Shelf { market: self.market, is_stopped: self.flags.0 & Flags::STOPPED != 0 }, self.key)
     }
 
     pub fn priority(&self) -> Priority {

@@ -3,7 +3,7 @@
 use crate::accounts::{AccountNo, Accounts};
 use crate::book::half::{Book, Levels, Placed};
 use crate::book::offer::{NEVER, Offer, Slot, Standing};
-use crate::book::owners::Owners;
+use crate::book::owners::{Owners, Pick};
 use crate::checkpoint::{Section, read_table, table};
 use crate::context::Context;
 use crate::money;
@@ -207,13 +207,14 @@ impl Offers {
         self.by_id[period(key)].find(key, |at| self[Slot(at)].key == *key).map(Slot)
     }
 
-    /// The offers of `owner` whose ids come after `after`, in order.
+    /// The offers of `owner` that `pick` has and whose ids come after `after`, in order.
     pub fn owned(
         &self,
         owner: AccountNo,
+        pick: Pick,
         after: Option<Key>,
     ) -> impl Iterator<Item = (Key, Slot, MarketId)> {
-        let owned = self.by_owner.owned(owner, after, |slot| self[slot].key);
+        let owned = self.by_owner.owned((owner, pick), after, |slot| self[slot].shelved());
         owned.map(|(key, slot)| (key, slot, self[slot].market))
     }
 
@@ -273,7 +274,7 @@ impl Offers {
 
     fn index(&mut self, slot: Slot, offer: &Offer) {
         self.by_id[period(&offer.key)].insert(&offer.key, slot.0);
-        self.by_owner.insert(offer.owner, offer.key, slot);
+        self.by_owner.insert(offer.owner, offer.shelved(), slot);
         if offer.expires_at != NEVER && offer.activity().closing.is_none() {
             self.by_expiry.insert((offer.expires_at, offer.receipt), slot);
         }
@@ -307,12 +308,20 @@ impl Offers {
         result
     }
 
+    /// Withdraws an offer for a stop, so that no other stop need visit it for that.
+    pub fn stop(&mut self, slot: Slot) {
+        let (owner, before) = (self[slot].owner, self[slot].shelved());
+        self.by_owner.remove(owner, before, slot);
+        self.update(slot, |offer| offer.flags.stop());
+        self.by_owner.insert(owner, self[slot].shelved(), slot);
+    }
+
     pub fn remove(&mut self, slot: Slot) -> Offer {
         let offer = self.stored.table.cell(slot.0).take().expect("the offer is open");
         self.escrow_change = self.escrow_change.wrapping_sub(offer.escrow(&self.genesis));
         self.stored.vacant.push(Some(slot));
         self.by_id[period(&offer.key)].remove(&offer.key, slot.0);
-        self.by_owner.remove(offer.owner, offer.key, slot);
+        self.by_owner.remove(offer.owner, offer.shelved(), slot);
         if offer.expires_at != NEVER {
             self.by_expiry.remove(&(offer.expires_at, offer.receipt));
         }

@@ -5,55 +5,107 @@ use crate::accounts::AccountNo;
 use crate::book::offer::Slot;
 use crate::tables::Key;
 use crate::tables::{Links, List, merge};
+use harbourline_types::MarketId;
 use std::collections::BTreeMap;
 use std::hint::black_box;
-use std::ops::Bound;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 /// The offers in one account's list. Any more are kept in order.
 const LISTED: u32 = 32;
+
+/// Offers of one account that are kept together, so that a stop need pass over no others (O11).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shelf {
+    pub market: MarketId,
+    /// Whether a stop has withdrawn them.
+    pub is_stopped: bool,
+}
+
+impl Shelf {
+    const FIRST: Shelf = Shelf { market: MarketId(0), is_stopped: false };
+}
+
+/// Which of an account's offers to give.
+#[derive(Clone, Copy, Default)]
+pub struct Pick {
+    pub market: Option<MarketId>,
+    pub skips_stopped: bool,
+}
+
+impl Pick {
+    fn has(self, shelf: Shelf) -> bool {
+        self.market.is_none_or(|market| market == shelf.market)
+            && !(self.skips_stopped && shelf.is_stopped)
+    }
+}
 
 #[derive(Default)]
 pub struct Owners {
     /// By account.
     lists: Vec<List>,
     links: Links,
-    unlisted: BTreeMap<(AccountNo, Key), Slot>,
+    unlisted: BTreeMap<(AccountNo, Shelf, Key), Slot>,
 }
 
 impl Owners {
-    pub fn insert(&mut self, owner: AccountNo, key: Key, slot: Slot) {
+    pub fn insert(&mut self, owner: AccountNo, (shelf, key): (Shelf, Key), slot: Slot) {
         self.lists.resize(self.lists.len().max(owner.0 as usize + 1), List::default());
         let list = &mut self.lists[owner.0 as usize];
         if list.length() < LISTED {
             self.links.push(list, slot.0);
         } else {
-            self.unlisted.insert((owner, key), slot);
+            self.unlisted.insert((owner, shelf, key), slot);
         }
     }
 
-    pub fn remove(&mut self, owner: AccountNo, key: Key, slot: Slot) {
+    pub fn remove(&mut self, owner: AccountNo, (shelf, key): (Shelf, Key), slot: Slot) {
         if self.links.is_listed(slot.0) {
             self.links.remove(&mut self.lists[owner.0 as usize], slot.0);
         } else {
-            self.unlisted.remove(&(owner, key));
+            self.unlisted.remove(&(owner, shelf, key));
         }
     }
 
-    /// The offers of `owner` whose keys come after `after`, in order.
+    /// The shelves that `pick` has, on which `owner` has unlisted offers.
+    fn shelves(&self, owner: AccountNo, pick: Pick) -> impl Iterator<Item = Shelf> {
+        let next = move |from| {
+            let (&(other, shelf, _), _): (&(_, Shelf, _), _) =
+                self.unlisted.range((from, Unbounded)).next()?;
+            (other == owner && pick.market.is_none_or(|it| it == shelf.market)).then_some(shelf)
+        };
+        let first = pick.market.map_or(Shelf::FIRST, |market| Shelf { market, ..Shelf::FIRST });
+        let first = next(Included((owner, first, Key::FIRST)));
+        let all =
+            std::iter::successors(first, move |last| next(Excluded((owner, *last, Key::LAST))));
+        all.filter(move |shelf| pick.has(*shelf))
+    }
+
+    /// The offers of `owner` that `pick` has and whose keys come after `after`, in order.
     pub fn owned(
         &self,
-        owner: AccountNo,
+        (owner, pick): (AccountNo, Pick),
         after: Option<Key>,
-        key_of: impl Fn(Slot) -> Key,
+        place_of: impl Fn(Slot) -> (Shelf, Key),
     ) -> impl Iterator<Item = (Key, Slot)> {
         let list = self.lists.get(owner.0 as usize).copied().unwrap_or_default();
-        let keyed = self.links.iter(list).map(|at| (key_of(Slot(at)), Slot(at)));
-        let mut listed: Vec<_> = keyed.filter(|(key, _)| Some(*key) > after).collect();
+        let wanted = |slot| {
+            let (shelf, key) = place_of(slot);
+            (pick.has(shelf) && Some(key) > after).then_some((key, slot))
+        };
+        let mut listed: Vec<_> = self.links.iter(list).map(Slot).filter_map(wanted).collect();
         listed.sort_unstable();
-        let from =
-            after.map_or(Bound::Included((owner, Key::FIRST)), |k| Bound::Excluded((owner, k)));
-        let range = self.unlisted.range((from, Bound::Included((owner, Key::LAST))));
-        merge(listed.into_iter(), range.map(|((_, key), slot)| (*key, *slot)))
+        let run = |shelf| {
+            let from = after
+                .map_or(Included((owner, shelf, Key::FIRST)), |key| Excluded((owner, shelf, key)));
+            let range = self.unlisted.range((from, Included((owner, shelf, Key::LAST))));
+            range.map(|((.., key), slot)| (*key, *slot)).peekable()
+        };
+        let mut runs: Vec<_> = self.shelves(owner, pick).map(run).collect();
+        let unlisted = std::iter::from_fn(move || {
+            let heads = runs.iter_mut().filter_map(|run| Some((run.peek()?.0, run)));
+            heads.min_by_key(|(key, _)| *key)?.1.next()
+        });
+        merge(listed.into_iter(), unlisted)
     }
 
     pub fn warm_list(&self, owner: AccountNo) {
@@ -76,6 +128,12 @@ mod tests {
             .into()
     }
 
+    fn place(slot: Slot) -> (Shelf, Key) {
+        let shelf =
+            Shelf { market: MarketId(slot.0 as u16 % 3), is_stopped: slot.0.is_multiple_of(5) };
+        (shelf, key(slot))
+    }
+
     #[test]
     fn an_account_s_offers_come_in_order_however_many_it_has() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
@@ -83,17 +141,22 @@ mod tests {
         for _ in 0..5000 {
             let slot = Slot(random.random_range(0..300));
             let owner = model.remove(&(key(slot), slot));
-            let owner = owner.inspect(|owner| owners.remove(*owner, key(slot), slot));
+            let owner = owner.inspect(|owner| owners.remove(*owner, place(slot), slot));
             let owner = owner.unwrap_or_else(|| {
                 let owner = AccountNo(random.random_range(0..40u32).leading_zeros() - 26);
-                owners.insert(owner, key(slot), slot);
+                owners.insert(owner, place(slot), slot);
                 model.insert((key(slot), slot), owner);
                 owner
             });
             let after = random.random_bool(0.5).then(|| key(Slot(random.random_range(0..300))));
-            let expected =
-                model.iter().filter(|((key, _), of)| **of == owner && Some(*key) > after);
-            assert!(owners.owned(owner, after, key).eq(expected.map(|(offer, _)| *offer)));
+            let market = random.random_bool(0.5).then(|| MarketId(random.random_range(0..4)));
+            let pick = Pick { market, skips_stopped: random.random() };
+            let expected = model.iter().filter(|((key, slot), of)| {
+                **of == owner && Some(*key) > after && pick.has(place(*slot).0)
+            });
+            assert!(
+                owners.owned((owner, pick), after, place).eq(expected.map(|(offer, _)| *offer))
+            );
         }
     }
 }

@@ -7,7 +7,8 @@ use crate::claims::plan::MAX_DEAD;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
-    FillId, FillKind, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Side, limits,
+    FillId, FillKind, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Rule, Side,
+    limits,
 };
 
 /// The least time between a match that failed and one that a hint opens.
@@ -54,6 +55,17 @@ impl Desk<'_> {
         }
     }
 
+    /// M3: resting offers that cross are older than an order which is about to claim, so they go
+    /// first. Only the home can see to that, so the other group tells it their price.
+    pub fn let_resting_go_first(&mut self, market: MarketId, out: &mut Output) {
+        if self.cx.group < self.cx.half(market).1 {
+            self.match_if_due(market, out);
+        } else if self.cx.has(Rule::OlderFirst) {
+            let best = self.best_live(market);
+            self.tops.tell_first(self.cx, market, best, out);
+        }
+    }
+
     fn open_match(&mut self, market: MarketId, out: &mut Output) -> bool {
         let slots: Vec<_> = self.crossing(market).collect();
         let fill = self.claim_for(FillKind::Match, &slots, out).ok();
@@ -69,7 +81,11 @@ impl Desk<'_> {
         let market = hold.first_leg().limit.market;
         self.offers.touch(market);
         let is_latest = self.tops.cross_mut(market).open.take_if(|open| *open == fill).is_some();
-        let is_first_open = self.offers.slot_of(&hold.first_leg().claimant.order).is_some();
+        // An offer that gave way is still in the table, closing, until this match has let it go.
+        let is_first_open =
+            self.offers.slot_of(&hold.first_leg().claimant.order).is_some_and(|slot| {
+                !self.cx.has(Rule::SteadyMatching) || self.offers[slot].activity().closing.is_none()
+            });
         if aborted.is_some() && is_latest && is_first_open {
             self.tops.back_off(self.cx, market);
         }

@@ -7,6 +7,7 @@ pub mod hold;
 mod line;
 mod matching;
 mod notes;
+mod own_offers;
 mod plan;
 mod queue;
 mod reserving;

@@ -1,8 +1,11 @@
 //! What a maker group tells a claim's home besides its trades (O10, C8).
 
+use crate::claims::hold::Hold;
+use crate::claims::own_offers::MAX_ASIDE;
 use crate::claims::{Claims, Desk};
+use crate::context::Context;
 use crate::takers::{Takers, list_own_offers};
-use harbourline_types::{FillId, FillKind, GroupId, Note, Output};
+use harbourline_types::{FillId, FillKind, GroupId, Note, Output, Reason, Rule};
 
 impl Desk<'_> {
     /// Tells a claim's home what its trades will not show.
@@ -37,6 +40,25 @@ impl Claims {
         if let Some(hold) = self.holds.get_mut(&fill).filter(|it| !it.noted.own_offers.is_empty()) {
             let own_offers = std::mem::take(&mut hold.noted.own_offers);
             takers.add_own_offers(&hold.first_leg().claimant.order, own_offers);
+        }
+    }
+
+    /// The same for a fill that is over. If it was aborted, own offers that were only set aside stay.
+    pub fn credit_closed_offers(
+        &mut self,
+        cx: &Context,
+        takers: &mut Takers,
+        fill: FillId,
+        aborted: Option<Reason>,
+    ) {
+        let were_closed = |hold: &Hold| {
+            let were_aside = cx.has(Rule::OwnOffersAside)
+                && aborted == Some(Reason::FillAborted)
+                && hold.noted.own_offers.len() <= MAX_ASIDE;
+            !hold.is_all_or_none() && !were_aside
+        };
+        if self.holds.get(&fill).is_some_and(|hold| were_closed(hold)) {
+            self.credit_own_offers(takers, fill);
         }
     }
 }

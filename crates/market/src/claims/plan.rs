@@ -3,6 +3,7 @@
 use crate::book::offer::{Offer, Slot};
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
+use crate::claims::own_offers::MAX_ASIDE;
 use crate::tables::Lookup;
 use harbourline_types::{
     CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
@@ -203,7 +204,7 @@ impl<'a> Planner<'a> {
             self.plan.evicted.push((slot, cause));
         }
         self.dead += 1;
-        if self.hold.is_all_or_none() && self.plan.evicted.len() > MAX_DEAD / 2 {
+        if self.hold.is_all_or_none() && self.plan.evicted.len() > MAX_ASIDE {
             // It may evict nothing until it is granted, so waiting would not clear these.
             return Err(Decision::Refuse(Reason::TooManyOffers));
         }

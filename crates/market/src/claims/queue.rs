@@ -5,7 +5,7 @@ use crate::bounds::{MAX_PLACES, MAX_QUEUE};
 use crate::claims::Desk;
 use crate::claims::plan::{Decision, Plan};
 use crate::waits::Timer;
-use harbourline_types::{ClaimResult, FillId, Output, Reason};
+use harbourline_types::{ClaimResult, FillId, Note, Output, Reason, Rule};
 
 impl Desk<'_> {
     /// Puts a claim in the queue of every offer in its plan, unless it must die.
@@ -31,6 +31,9 @@ impl Desk<'_> {
         self.cx.waits.set_timer(until, Timer::WaitOver(fill));
         let hold = self.claims.hold_mut(fill);
         (hold.places, hold.wait_until) = (places, Some(until));
+        if self.cx.has(Rule::RivalsYield) && self.cx.is_spanning(&self.claims.holds[&fill].open) {
+            self.send_note(fill, Note { more: true, ..Note::default() }, out);
+        }
         if let [(slot, _)] = plan.offers[..] {
             self.tell_if_spoken_for(fill, slot, out);
         }

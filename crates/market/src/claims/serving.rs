@@ -16,7 +16,7 @@ impl Claims {
 }
 
 impl Desk<'_> {
-    /// Decides on a claim, unless it has its answer or now waits for ties. The offers that the plan
+    /// Decides on a claim, unless it has its answer or now waits for a delay or for ties. The offers that the plan
     /// evicts must be closed before it is carried out.
     pub fn judge(
         &mut self,
@@ -34,22 +34,17 @@ impl Desk<'_> {
             return None;
         }
         let (mut decision, mut plan) = self.plan(fill, hold);
-        self.note_harm(fill, decision, &plan);
         self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
+        if self.waits_out_delay(fill, decision, &plan) {
+            return None;
+        }
+        self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             return None;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
             decision = Decision::Refuse(Reason::Contended);
         }
-        let hold = &self.claims.holds[&fill];
-        // An all-or-none claim that fails leaves its owner's offers alone.
-        let evicts = decision == Decision::Grant || !hold.is_all_or_none();
-        if evicts {
-            self.evict(fill, &mut plan, out);
-        }
-        if self.claims.holds[&fill].is_all_or_none() {
-            plan.evicted.clear();
-        }
+        self.evict(fill, decision, &mut plan, out);
         Some((decision, plan))
     }
 
@@ -73,28 +68,6 @@ impl Desk<'_> {
             Decision::Refuse(reason) => self.turn_down(fill, reason, out),
         }
         None
-    }
-
-    /// O6: tells a claim's home of the offers that may not trade with it.
-    fn evict(&mut self, fill: FillId, plan: &mut Plan, out: &mut Output) {
-        let own_offers = plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
-        self.send_note(fill, Note { own_offers, ..Note::default() }, out);
-        let leg = self.claims.holds[&fill].first_leg();
-        if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..]) {
-            self.feeds.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
-        }
-        if self.claims.holds[&fill].is_all_or_none() {
-            self.set_aside(fill, plan);
-        }
-    }
-
-    /// A claim for all or none may yet be refused, so its trader's own offers are only reserved.
-    fn set_aside(&mut self, fill: FillId, plan: &mut Plan) {
-        let evicted = || plan.evicted.iter().map(|(slot, _)| (*slot, &self.offers[*slot]));
-        let free = evicted().filter(|(_, offer)| offer.standing().free);
-        plan.offers.extend(free.map(|(slot, offer)| (slot, offer.unreserved())));
-        plan.offers.sort_by_key(|(slot, _)| self.offers[*slot].priority());
-        self.claims.hold_mut(fill).own = evicted().map(|(_, offer)| offer.key).collect();
     }
 
     fn grant(&mut self, fill: FillId, plan: Plan, out: &mut Output) {

@@ -2,7 +2,8 @@
 
 use crate::book::offer::Slot;
 use crate::claims::fitting::{Need, fit};
-use crate::claims::plan::{MAX_DEAD, Plan, Planner};
+use crate::claims::own_offers::MAX_ASIDE;
+use crate::claims::plan::{Plan, Planner};
 use harbourline_types::{CloseCause, Leg, Lots};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,7 +76,6 @@ impl Planner<'_> {
         }
         plan.offers = taken.into_iter().map(|(at, lots)| (slots[at], lots)).collect();
         plan.evicted = own.into_iter().map(|slot| (slot, CloseCause::SelfTrade)).collect();
-        (plan.trades.len() <= self.reach.offers && plan.evicted.len() <= MAX_DEAD / 2)
-            .then_some(plan)
+        (plan.trades.len() <= self.reach.offers && plan.evicted.len() <= MAX_ASIDE).then_some(plan)
     }
 }

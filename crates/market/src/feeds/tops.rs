@@ -4,7 +4,7 @@ use crate::book::offer::rank;
 use crate::bounds::LAZY_TOP_MS;
 use crate::context::Context;
 use crate::waits::Timer;
-use harbourline_types::{FillId, Height, Limit, MarketId, Millis, Output, Ticks};
+use harbourline_types::{FillId, Height, Limit, MarketId, Millis, Output, Side, Ticks};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +32,12 @@ pub struct Cross {
     pub open: Option<FillId>,
     pub failed_at: Millis,
     pub pause: Millis,
+}
+
+impl Cross {
+    fn is_bettered_by(&self, side: Side, best: Option<u64>) -> bool {
+        best.is_some_and(|best| self.told.is_none_or(|told| best < rank(side, told)))
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,8 +101,7 @@ impl Tops {
         let price = best.map(|best| rank(side, best));
         let rides_along = self.claimed.contains(&market);
         let cross = self.crosses.entry(market).or_default();
-        let improved =
-            best.is_some_and(|best| cross.told.is_none_or(|told| best < rank(side, told)));
+        let improved = cross.is_bettered_by(side, best);
         if let Some(height) = self.wanted.remove(&market) {
             (cross.told, cross.tell_by) = (price, None);
             cx.engine.answer_top(other, (market, height), price, out);
@@ -109,6 +114,22 @@ impl Tops {
             cross.tell_by = Some(now + LAZY_TOP_MS);
             cx.waits.set_timer(now + LAZY_TOP_MS, Timer::Market(market));
         }
+    }
+
+    /// Sends a better price now, so that it goes before what is sent next.
+    pub fn tell_first(
+        &mut self,
+        cx: &mut Context,
+        market: MarketId,
+        best: Option<u64>,
+        out: &mut Output,
+    ) {
+        let ((side, other), cross) = (cx.half(market), self.cross_mut(market));
+        if cross.is_bettered_by(side, best) {
+            (cross.told, cross.tell_by) = (best.map(|best| rank(side, best)), None);
+            cx.engine.send_top(other, market, cross.told);
+        }
+        cx.engine.flush_top(other, market, out);
     }
 
     pub fn back_off(&mut self, cx: &Context, market: MarketId) {

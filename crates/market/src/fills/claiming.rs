@@ -2,12 +2,20 @@
 
 use crate::exchange::Exchange;
 use crate::waits::{ForRoom, ForTies};
-use harbourline_types::{CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output};
+use harbourline_types::{
+    CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output, Rule,
+};
 use std::sync::Arc;
 
 impl Exchange {
     /// A claim has arrived, with its funds locked.
     pub(super) fn take_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
+        // M3: the other group's resting offers that cross are older than this claim.
+        for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
+            if self.cx.has(Rule::OlderFirst) && self.cx.maker_of(leg) == self.cx.group {
+                self.desk().match_if_due(leg.limit.market, out);
+            }
+        }
         let is_blocked = |market: &MarketId| self.cx.waits.has(ForRoom(*market));
         let blocked = self.cx.made_here(&open).map(|leg| leg.limit.market).find(is_blocked);
         self.claims.await_grant(fill, open);

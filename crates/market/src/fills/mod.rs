@@ -133,16 +133,14 @@ impl Exchange {
         out: &mut Output,
     ) {
         let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
-        if self.claims.holds().get(&fill).is_some_and(|hold| !hold.is_all_or_none()) {
-            self.claims.credit_own_offers(&mut self.takers, fill);
-        }
+        self.claims.credit_closed_offers(&self.cx, &mut self.takers, fill, aborted);
         let Some(hold) = self.claims.end(fill) else { return };
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });
         }
         match (taker, arrival) {
             (Some(order), _) if order.group == self.cx.group => {
-                self.after_attempt(order, aborted, hold.brimming, out);
+                self.after_attempt(order, &hold, (aborted, held_ms), out);
             }
             (Some(_), _) => self.after_funding(hold.first_leg().claimant, out),
             (None, Some(slot)) => self.continue_arrival(slot, hold.brimming, out),

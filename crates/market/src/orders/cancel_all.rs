@@ -3,7 +3,8 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
-use crate::bounds::{MAX_WAITING, WITHDRAWALS_PER_COMMIT};
+use crate::book::owners::Pick;
+use crate::bounds::MAX_WAITING;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Mark;
@@ -11,7 +12,7 @@ use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Reque
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
-/// Offers in other markets that a purge may pass over for the price of one step.
+/// Offers in other markets that a purge of rules 3 may pass over for the price of one step.
 const SKIPS_PER_STEP: usize = 64;
 
 impl Exchange {
@@ -51,14 +52,21 @@ impl Exchange {
         self.advance_purge(owner, at, (self.purges.closes_left, 0), out);
     }
 
-    /// Shares what is left of the commit's allowance among the purges under way.
+    /// Shares what is left of the commit's allowance among the accounts, and then among their purges.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
         self.give_up_stopped_fills(out);
         self.purges.note_stopped_takers(&self.cx, &self.takers, out);
-        let scanning = self.purges.all().filter(|purge| purge.scanning).count();
-        let share = |all: usize| (all / scanning.max(1)).max(LEAST_STEPS);
-        let shares = (share(self.purges.closes_left), share(WITHDRAWALS_PER_COMMIT));
-        for owner in self.purges.owners() {
+        let owners = self.purges.owners();
+        let (closes, withdrawals) = (self.purges.closes_left, self.withdrawals());
+        let shares: Vec<_> = if self.cx.has(Rule::MarketPurges) {
+            let closes = self.purges.shares(closes, |purge| purge.scanning);
+            closes.zip(self.purges.shares(withdrawals, |purge| purge.withdrawing)).collect()
+        } else {
+            let scanning = self.purges.all().filter(|purge| purge.scanning).count().max(1);
+            vec![(closes / scanning, withdrawals / scanning); owners.len()]
+        };
+        for (owner, (closes, withdrawals)) in owners.into_iter().zip(shares) {
+            let shares = (closes, withdrawals.max(LEAST_STEPS));
             (0..self.purges.of(owner).len())
                 .fold(0, |at, _| at + usize::from(self.advance_purge(owner, at, shares, out)));
         }
@@ -67,7 +75,7 @@ impl Exchange {
     /// Catches up with the purges that have begun at `since` or later, after the others had their turn.
     pub(crate) fn follow_late_purges(&mut self, since: Mark, out: &mut Output) {
         if self.cx.has(Rule::CountedStops) && self.purges.all().any(|purge| purge.began >= since) {
-            self.give_up_stopped_fills(out);
+            self.continue_purges(out);
             self.cx.waits.wake_by(self.cx.now);
         }
     }
@@ -113,10 +121,12 @@ impl Exchange {
 
     fn purge_next(&mut self, owner: AccountNo, purge: &mut Purge, out: &mut Output) {
         purge.scanning = false;
-        let found = self.offers.owned(owner, purge.cursor).take(SKIPS_PER_STEP).find(|next| {
-            (purge.scanning, purge.cursor) = (true, Some(next.0));
-            purge.market.is_none_or(|market| market == next.2)
-        });
+        let pick = Pick { skips_stopped: false, ..purge.pick(&self.cx) };
+        let found =
+            self.offers.owned(owner, pick, purge.cursor).take(SKIPS_PER_STEP).find(|next| {
+                (purge.scanning, purge.cursor) = (true, Some(next.0));
+                purge.market.is_none_or(|market| market == next.2)
+            });
         let Some((key, slot, _)) =
             found.filter(|f| purge.covers(self.offers[f.1].placed(), |_| true))
         else {
@@ -141,8 +151,9 @@ impl Exchange {
         if !purge.withdrawing {
             return;
         }
-        let after = purge.withdrawn_through.max(purge.cursor);
-        let next: Vec<_> = self.offers.owned(owner, after).take(count).collect();
+        let after = purge.withdrawn_to();
+        let next: Vec<_> =
+            self.offers.owned(owner, purge.pick(&self.cx), after).take(count).collect();
         purge.withdrawing = next.len() == count;
         for (key, slot, market) in next {
             purge.withdrawn_through = Some(key);

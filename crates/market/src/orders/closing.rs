@@ -2,12 +2,14 @@
 
 use crate::actions::{Stage, Verdict};
 use crate::book::offer::Slot;
-use crate::bounds::{CLOSES_PER_COMMIT, MAX_WAITING, WITHDRAWALS_PER_COMMIT};
+use crate::bounds::{
+    CLOSES_PER_COMMIT, MAX_WAITING, URGENT_WITHDRAWALS_PER_COMMIT, WITHDRAWALS_PER_COMMIT,
+};
 use crate::exchange::Exchange;
 use crate::money;
-use crate::waits::ForEnd;
+use crate::waits::{ForEnd, ForRoom};
 use harbourline_types::{
-    Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
+    Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record, Rule,
 };
 
 impl Exchange {
@@ -157,9 +159,16 @@ impl Exchange {
         self.withdraw_expired(out);
     }
 
+    /// How many dead offers this commit withdraws for expiry, and again for stops. A claim that
+    /// waits has a deadline, and commits may be far apart.
+    pub(super) fn withdrawals(&self) -> usize {
+        let is_urgent = self.cx.has(Rule::UrgentWithdrawals) && self.cx.waits.has_any::<ForRoom>();
+        if is_urgent { URGENT_WITHDRAWALS_PER_COMMIT } else { WITHDRAWALS_PER_COMMIT }
+    }
+
     /// Withdraws the expired offers that this commit had no time to close.
     fn withdraw_expired(&mut self, out: &mut Output) {
-        for slot in self.offers.take_expired(self.cx.now, WITHDRAWALS_PER_COMMIT) {
+        for slot in self.offers.take_expired(self.cx.now, self.withdrawals()) {
             self.withdraw_offer(slot, CloseCause::Expired, out);
         }
         self.follow_through(out);
@@ -169,6 +178,8 @@ impl Exchange {
     pub(super) fn withdraw_offer(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
         if self.offers[slot].standing().held {
             self.close(slot, cause, out);
+        } else if cause != CloseCause::Expired && self.cx.has(Rule::MarketPurges) {
+            self.offers.stop(slot);
         } else {
             self.offers.update(slot, |offer| offer.flags.withdraw());
         }

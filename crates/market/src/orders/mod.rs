@@ -8,6 +8,7 @@ mod closing;
 pub mod last_look;
 mod placing;
 pub mod prefetch;
+mod retries;
 mod room;
 mod stopping;
 mod sweep;

@@ -133,7 +133,7 @@ impl Exchange {
         let Limit { market, side, price, lots } = order.limit;
         let takes = self.tops.crosses(&order.limit) && self.cx.can_claim(&order.limit).is_ok();
         if takes {
-            self.desk().match_if_due(market, out);
+            self.desk().let_resting_go_first(market, out);
         }
         // A receipt cannot say what the replaced order had filled, so a Completed record follows.
         let claiming = takes || old.is_some_and(|old| !old.was_untouched());

@@ -3,16 +3,16 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Serial;
 use crate::actions::Stage;
+use crate::claims::hold::Hold;
 use crate::exchange::Exchange;
+use crate::orders::retries::retry_at;
 use crate::takers::Taker;
+use crate::waiting::exposure::note_stake;
 use crate::waits::{ForEnd, ForOwnTurn, Timer};
 use harbourline_types::{
     ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record,
 };
 use std::sync::Arc;
-
-/// The pause before an order that died tries again: this, times the attempts so far.
-const RETRY_STEP_MS: Millis = 10;
 
 impl Exchange {
     /// Escrows this group's share of an order whose funds have been checked.
@@ -33,7 +33,7 @@ impl Exchange {
         if party.order.group == self.cx.group {
             self.actions.go_on(&party.order, Stage::Claiming);
         }
-        self.takers.insert(
+        let taker = self.takers.insert(
             &self.cx,
             Taker {
                 owner,
@@ -48,7 +48,9 @@ impl Exchange {
                 answered: false,
                 serial,
             },
-        )
+        );
+        self.exposures.iter_mut().for_each(|all| note_stake(&self.cx, all, taker));
+        taker
     }
 
     /// Opens a fill for a taker of this group, unless its owner has asked to end it.
@@ -64,10 +66,9 @@ impl Exchange {
         } else if !self.desk().has_turn(order, &open) {
             return;
         }
-        // M3: resting offers that cross are older, so they claim first.
         for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
             if self.cx.payer_of(&leg.limit) == self.cx.group {
-                self.desk().match_if_due(leg.limit.market, out);
+                self.desk().let_resting_go_first(leg.limit.market, out);
             }
         }
         match self.cx.engine.open(open.clone(), out) {
@@ -85,25 +86,23 @@ impl Exchange {
     pub(crate) fn after_attempt(
         &mut self,
         order: ActionId,
-        aborted: Option<Reason>,
-        brimming: bool,
+        hold: &Hold,
+        (aborted, held_ms): (Option<Reason>, Millis),
         out: &mut Output,
     ) {
-        let retry_for = self.cx.genesis.timings.retry_for_ms;
         let is_stopped = self.purges.stop(&self.takers, &order);
         let taker = self.takers.get_mut(&order);
         taker.fill = None;
         let is_partial = taker.open.kind == FillKind::Partial;
-        let again = out.time() + RETRY_STEP_MS * taker.attempts;
-        let in_time = again - taker.open.legs[0].escrowed_at <= retry_for;
+        let again = retry_at(&self.cx, taker, (aborted, held_ms), hold.noted.more);
         // A rival may have given way to this order, so running out of time is worth a retry too.
         let died = matches!(aborted, Some(Reason::Contended | Reason::FillAborted));
         if died && is_stopped {
             self.finish(&order, Some(Reason::Stopped), out);
-        } else if is_partial && brimming && taker.staked[0] > 0 {
+        } else if is_partial && hold.brimming && taker.staked[0] > 0 {
             Arc::make_mut(&mut taker.open).legs[0].limit.lots = taker.staked[0];
             self.continue_in_turn(order, out);
-        } else if !is_partial && died && in_time && !taker.answered {
+        } else if let Some(again) = again.filter(|_| !is_partial && died && !taker.answered) {
             self.cx.waits.set_timer(again, Timer::Retry(order));
         } else {
             self.finish(&order, aborted, out);

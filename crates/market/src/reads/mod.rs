@@ -4,6 +4,7 @@ mod waiting;
 
 use crate::actions::names::Name;
 use crate::book::offer::Slot;
+use crate::book::owners::Pick;
 use crate::exchange::Exchange;
 use crate::tables::Key;
 use harbourline_commit::Engine;
@@ -85,7 +86,8 @@ impl Exchange {
         let Some(number) = self.accounts.find(owner) else { return Vec::new() };
         let one = match which {
             Which::Page { after, limit } => {
-                let owned = self.offers.owned(number, after.as_ref().map(Key::from));
+                let owned =
+                    self.offers.owned(number, Pick::default(), after.as_ref().map(Key::from));
                 return owned
                     .take(MAX_PAGE.min(*limit) as usize)
                     .map(|(_, slot, _)| slot)

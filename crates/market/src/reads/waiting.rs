@@ -7,6 +7,7 @@ use crate::waiting::exposure::Subject;
 use crate::waits::{ForFills, ForFunds, ForOwner};
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{Output, Query, Read, SEATS, Seat, Which};
+use std::collections::BTreeMap;
 
 fn size(query: &Query) -> usize {
     match query {
@@ -68,11 +69,15 @@ impl Exchange {
     /// cannot answer it even so, it is dropped, and its client asks again.
     fn answer_due_reads(&mut self, out: &mut Output) {
         let (mut held, mut allowance) = ([0; SEATS], ReadAllowance::default());
-        let (lists_dead, mut undecideds) =
-            (self.purges.leave_dead_offers(&self.cx, &self.accounts, &self.offers), None);
+        let (mut lists_dead, mut undecideds) = (BTreeMap::new(), None);
         for (seat, arrival, read) in self.cx.waits.take(ForFills) {
             let (work, held) = (self.work_of_read(&read.query), &mut held[seat.index() % SEATS]);
-            let would_show_dead = lists_dead && matches!(read.query, Query::Book { .. });
+            let would_show_dead = match read.query {
+                Query::Book { market, .. } => *lists_dead.entry(market).or_insert_with(|| {
+                    self.purges.leave_dead_offers_in(&self.cx, &self.accounts, &self.offers, market)
+                }),
+                _ => false,
+            };
             let can_answer = allowance.has_room(seat, work) && !would_show_dead;
             let exposure = can_answer.then(|| self.exposure(subjects(&read.query)));
             let awaited = exposure.as_ref().and_then(|it| it.awaited_by(arrival.height));

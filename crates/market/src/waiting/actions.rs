@@ -10,8 +10,8 @@ use crate::tables::Mark;
 use crate::waiting::arrival;
 use crate::waits::{Arrival, ForFunds, ForOwner, Ticket, UnfundedSweep, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, FillId, MarketId, Millis, Open, Order, Output, Party, Reason,
-    Request, Rule, SignedRequest,
+    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, Request, Rule,
+    SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -59,14 +59,14 @@ impl Exchange {
         {
             return self.refuse(party, Reason::CancelledFirst, out);
         }
-        let keeps_turn = spends(action) || self.delay_of(&party.owner, action) > 0;
+        let is_delayed = self.delay_of(&party.owner, action) > 0;
+        let keeps_turn = spends(action) || is_delayed;
         let latest = self.cx.waits.last_mut(ForOwner(party.owner));
         if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
             request.actions.push_back((party.order, position));
         } else if self.try_action(party, (signed, position), (arrival(out), Ticket::MAX), out) {
             return;
-        } else if self.cx.waits.held_actions() + signed.request.actions.len() > MAX_WAITING_ACTIONS
-        {
+        } else if !self.has_room_to_wait(&signed.request, is_delayed) {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
@@ -78,6 +78,15 @@ impl Exchange {
         self.actions.go_on(&party.order, Stage::Waiting);
     }
 
+    /// A delay is short and certain to end, so what waits for one is bounded only for each account.
+    fn has_room_to_wait(&self, request: &Request, is_delayed: bool) -> bool {
+        let (load, size) = (self.cx.waits.owners_load(), request.actions.len());
+        if !self.cx.has(Rule::OwnDelays) {
+            return load.all() + size <= MAX_WAITING_ACTIONS;
+        }
+        load.has_room_for(request) && (is_delayed || load.shared() + size <= MAX_WAITING_ACTIONS)
+    }
+
     /// Runs or refuses an action, and says whether it did either.
     fn try_action(
         &mut self,
@@ -87,10 +96,13 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        if self.is_delayed(&party.owner, action, arrival) {
+        let may_wait = !self.cx.has(Rule::OwnDelays)
+            || self.accounts.authorise(&signed.request, action).is_ok();
+        if may_wait && self.is_delayed(&party.owner, action, arrival) {
             return false;
         }
-        if let Action::Place(order) = action
+        if may_wait
+            && let Action::Place(order) = action
             && let Some(old) = order.replaces
             && self.waits_before(&party.owner, ticket, old)
         {
@@ -118,6 +130,9 @@ impl Exchange {
 
     fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
         let exposure = self.exposure_of_balance(owner);
+        if exposure.staked_at.is_some_and(|height| height <= arrival.height) {
+            return Ruling::Wait;
+        }
         match exposure.awaited_by(arrival.height) {
             Some(_) => Ruling::Wait,
             None if !exposure.is_in_doubt => Ruling::Refuse(Reason::InsufficientFunds),
@@ -183,6 +198,9 @@ impl Exchange {
 
     /// Refuses the owner's waiting order with this id, if there is one.
     pub(crate) fn cancel_waiting(&mut self, order: Party, out: &mut Output) {
+        if self.actions.stage(&(&order.order).into()) != Some(Stage::Waiting) {
+            return;
+        }
         let is_meant = |id, _: &Request, action: &Action| id == order.order && is_order(action);
         self.end_waiting(&order.owner, is_meant, Reason::CancelledFirst, out);
     }
@@ -249,49 +267,6 @@ impl Exchange {
                 self.follow_through(out);
             }
         }
-    }
-
-    /// How long `action` must wait, as the books now stand.
-    fn delay_of(&self, owner: &Account, action: &Action) -> Millis {
-        if self.cx.genesis.cancel_delays.is_empty() {
-            return 0;
-        }
-        match action {
-            Action::Cancel { order } | Action::Place(Order { replaces: Some(order), .. }) => {
-                self.delay_of_offer(order)
-            }
-            Action::CancelAll { market } => self.delay_of_all(owner, *market),
-            // A switch that is set for less than the delay is a cancel-all by another name.
-            Action::CancelAllAfter { after_ms: Some(after) } => {
-                self.delay_of_all(owner, None).saturating_sub(*after)
-            }
-            _ => 0,
-        }
-    }
-
-    fn delay_of_offer(&self, order: &ActionId) -> Millis {
-        self.offers
-            .slot_of(order)
-            .map_or(0, |slot| self.cx.genesis.cancel_delay(self.offers[slot].market))
-    }
-
-    /// An owner may have a million offers, so they are not searched for their markets.
-    fn delay_of_all(&self, owner: &Account, market: Option<MarketId>) -> Millis {
-        let account = self.accounts.find(owner);
-        match market {
-            _ if account.is_none_or(|it| self.offers.owned(it, None).next().is_none()) => 0,
-            Some(market) => self.cx.genesis.cancel_delay(market),
-            None => self.cx.genesis.longest_cancel_delay(self.cx.group),
-        }
-    }
-
-    /// Whether the delay of `action` is still running. If so, the ledger wakes at its end.
-    fn is_delayed(&mut self, owner: &Account, action: &Action, since: Arrival) -> bool {
-        let until = since.time + self.delay_of(owner, action);
-        if self.cx.now < until {
-            self.cx.waits.wake_by(until);
-        }
-        self.cx.now < until
     }
 
     /// Phase 5: tries every waiting action again, now that the commit's inputs and timers have run.

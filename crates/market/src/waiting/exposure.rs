@@ -1,19 +1,24 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
 use crate::claims::hold::Hold;
+use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Lookup;
+use crate::takers::Taker;
 use harbourline_commit::Undecided;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Party, Side,
+    Account, ActionId, Atoms, Fee, FillId, Height, Limit, MarketId, Party, Rule, Side,
 };
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
     Balance(Account),
     /// A fill will pay whoever holds the offers that it gets, and this group has yet to hear who.
     AnyBalance,
+    /// The escrow of an account's sweeps and takes, which it may have been told is free.
+    Stakes(Account),
     Orders(Account),
     Order(ActionId),
     Book(MarketId),
@@ -27,6 +32,8 @@ pub struct Exposure {
     pub is_in_doubt: bool,
     /// No less than they could add to a free balance.
     pub most: Atoms,
+    /// The commit that escrowed the oldest of the [`Subject::Stakes`].
+    pub staked_at: Option<Height>,
 }
 
 impl Exposure {
@@ -34,6 +41,7 @@ impl Exposure {
         self.oldest = self.oldest.into_iter().chain(other.oldest).min();
         self.most = self.most.saturating_add(other.most);
         self.is_in_doubt |= other.is_in_doubt;
+        self.staked_at = self.staked_at.into_iter().chain(other.staked_at).min();
     }
 
     /// A fill that may have had its certificate before the commit at `height`, and may soon end.
@@ -48,6 +56,16 @@ pub type Exposures = Lookup<Subject, Exposure>;
 /// or 0 if it is in doubt.
 pub type Undecideds = Lookup<Subject, Vec<(Height, FillId)>>;
 
+/// A broker may refuse a sweep or a take before this group does (M5), and so may a sweep's home.
+pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
+    let is_refusable = taker.open.kind.sweep().is_some() || !taker.open.legs[0].offers.is_empty();
+    if cx.has(Rule::StakedSweeps) && is_refusable && !taker.answered {
+        let (most, staked_at) = (taker.escrow(cx), Some(taker.receipt.height()));
+        let stake = Exposure { most, staked_at, ..Exposure::default() };
+        all.enter(Subject::Stakes(taker.party().owner)).add(&stake);
+    }
+}
+
 impl Exchange {
     /// The undecided fills that may change any of `subjects`.
     pub(crate) fn exposure(&mut self, subjects: impl IntoIterator<Item = Subject>) -> Exposure {
@@ -59,12 +77,13 @@ impl Exchange {
     }
 
     pub(super) fn exposure_of_balance(&mut self, account: &Account) -> Exposure {
-        self.exposure([Subject::Balance(*account), Subject::AnyBalance])
+        self.exposure([Subject::Balance(*account), Subject::Stakes(*account), Subject::AnyBalance])
     }
 
     fn exposures(&self) -> Exposures {
-        let mut all = Exposures::default();
+        let (mut all, mut in_doubt) = (Exposures::default(), BTreeSet::new());
         for fill in self.cx.engine.undecided() {
+            in_doubt.extend((fill.doubt_at <= self.cx.now).then_some(fill.fill));
             let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
             let mut one = match fill.doubt_at <= self.cx.now {
                 true => Exposure { is_in_doubt: true, ..Exposure::default() },
@@ -79,7 +98,28 @@ impl Exchange {
             self.note_escrow(&fill, hold, &mut note);
             self.note_payees(&fill, hold, &mut note);
         }
+        for (_, taker) in self.takers.iter() {
+            if taker.fill.is_none_or(|fill| !in_doubt.contains(&fill)) {
+                note_stake(&self.cx, &mut all, taker);
+            }
+        }
+        for (owner, entry) in self.unpledged_sweeps() {
+            all.enter(Subject::Balance(owner))
+                .add(&Exposure { oldest: Some(entry), ..Exposure::default() });
+        }
         all
+    }
+
+    /// The sweeps that hold funds here for a first attempt in which this group has yet to pledge all.
+    /// None has a certificate, but its owner may have had its refusal.
+    fn unpledged_sweeps(&self) -> impl Iterator<Item = (Account, (Height, FillId))> {
+        let takers = self.cx.has(Rule::StakedSweeps).then(|| self.takers.iter());
+        let sweeps = takers.into_iter().flatten().filter(|(_, it)| it.open.kind.sweep().is_some());
+        sweeps.filter_map(|(_, it)| {
+            let fill =
+                it.fill.filter(|fill| it.attempts <= 1 && !self.cx.engine.has_pledged(*fill))?;
+            Some((it.party().owner, (it.receipt.height(), fill)))
+        })
     }
 
     /// Every undecided fill by subject, for answers that must name those that they leave out.
@@ -94,6 +134,9 @@ impl Exchange {
             };
             self.note_escrow(&fill, hold, &mut note);
             self.note_payees(&fill, hold, &mut note);
+        }
+        for (owner, entry) in self.unpledged_sweeps() {
+            all.enter(Subject::Balance(owner)).push(entry);
         }
         all
     }

@@ -3,7 +3,9 @@
 //! What those fills would change waits for them.
 
 mod actions;
+mod delays;
 pub mod exposure;
+pub mod load;
 
 use crate::waits::Arrival;
 use harbourline_types::Output;

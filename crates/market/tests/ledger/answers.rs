@@ -159,3 +159,66 @@ fn nothing_is_paid_to_an_account_that_nobody_can_sign_for() {
     s.finish();
     assert_eq!(s.holds(0, QUOTE), (0, 0));
 }
+
+#[test]
+fn an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer() {
+    // The maker group's grant is lost for good, or comes after the deadline.
+    for groups in [5, 2] {
+        let [before, now] = before_and_now(|rules| {
+            let mut s = Script::under(rules, (groups, 2), 0);
+            let own = s.rest(0, sell(100, 1));
+            s.rest(1, sell(101, 1));
+            let ioc = s.place(0, buy(101, 1), Ioc);
+            s.run_for(6);
+            s.cut.insert(BASE);
+            s.run_for(if groups == 2 { 2_200 } else { 4_000 });
+            s.finish();
+            (s.outcome(ioc), s.closed(own).is_some())
+        });
+        assert_eq!(before, (if groups == 2 { Ok(0) } else { Err(Reason::FillAborted) }, true));
+        assert_eq!(now, (Err(Reason::FillAborted), false));
+    }
+}
+
+#[test]
+fn an_ioc_names_all_of_more_own_offers_than_it_could_set_aside() {
+    for count in [256, 257, 600, 1_300] {
+        let mut s = Script::new(2, 2);
+        s.flood(0, Order::new(sell(100, 1), Gtc), count);
+        s.rest(1, sell(101, 1));
+        let ioc = s.place(0, buy(101, 1), Ioc);
+        let (filled, _, effects) = told(&mut s, ioc);
+        s.finish();
+        assert_eq!((filled, effects.own_offers.len(), s.holds(0, BASE)), (1, count, (10, 0)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "as if the book were empty")]
+fn known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted() {
+    let answer = |is_cut| {
+        let mut s = Script::new(5, 1);
+        let bid = s.rest(0, buy(100, 10));
+        s.cut.extend(Some(BASE).filter(|_| is_cut));
+        let ioc = s.order(0, replacing(bid, buy(102, 10), Ioc));
+        s.answer(ioc)
+    };
+    assert_ne!(answer(true), answer(false), "it is answered as if the book were empty");
+}
+
+#[test]
+fn a_fok_does_not_name_an_own_offer_that_another_fill_takes_whole() {
+    let is_true = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 3), 0);
+        let own = s.rest(0, sell(100, 1));
+        let other = s.rest(1, sell(101, 1));
+        s.place(2, buy(100, 1), Ioc);
+        s.run_for(3);
+        let sweep = s.sweep(0, &[(buy(101, 1), &[own, other])]);
+        assert_eq!(s.outcome(sweep), Ok(1));
+        s.finish();
+        let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
+        s.records(QUOTE).any(lists) == s.closed(own).is_some()
+    });
+    assert_eq!(is_true, [false, true]);
+}

@@ -11,7 +11,7 @@ fn script() -> Script {
 }
 
 fn script_under(rules: Rules) -> Script {
-    Script::under(rules, (3, 2), DELAY)
+    Script::under(rules, (3, 3), DELAY)
 }
 
 fn ways_back(order: ActionId) -> [Action; 5] {
@@ -185,4 +185,92 @@ fn a_delayed_cancel_all_is_answered_in_a_silent_group() {
         s.answers.contains_key(&stop)
     });
     assert_eq!(is_prompt, [false, true]);
+}
+
+#[test]
+fn a_maker_cannot_skip_the_delay_by_trading_with_itself() {
+    for way in 0..4 {
+        let fills = before_and_now(|rules| {
+            let mut s = script_under(rules);
+            let offer = s.rest(0, sell(100, 2));
+            s.rest(1, sell(101, 1));
+            let pull = match way {
+                0 => s.take(0, buy(100, 1), offer),
+                _ => s.place(0, buy(101, 1), [Ioc, Fok, Gtc][way - 1]),
+            };
+            s.run_for(DELAY / 2);
+            let early = s.take(2, buy(100, 1), offer);
+            assert_eq!(s.outcome(pull), Ok(u64::from(way > 0)));
+            assert!(s.now < crate::harness::START + 80 + DELAY + 40);
+            s.finish();
+            assert_eq!(s.closed(offer).map(|(cause, ..)| cause), Some(CloseCause::SelfTrade));
+            s.outcome(early)
+        });
+        assert_eq!(fills, [Err(Reason::OfferGone), Ok(1)], "{way}");
+    }
+}
+
+/// Has `sender` cancel more of trader 0's offers within one delay than a group lets wait for funds.
+/// Gives how many were refused as overloaded, and what trader 1's cancel and post-only order then get.
+fn behind_a_flood(rules: Rules, sender: u64) -> (usize, [Result<Lots, Reason>; 2]) {
+    let mut s = script_under(rules);
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 20_480);
+    let cancel = |record: &Record| match record {
+        Record::Escrowed(receipt) => Some(Action::Cancel { order: receipt.id }),
+        _ => None,
+    };
+    let cancels: Vec<_> = s.records(BASE).filter_map(cancel).collect();
+    let (own, _) = (s.rest(1, sell(100, 1)), s.rest(2, buy(50, 1)));
+    for batch in cancels.chunks(limits::MAX_ACTIONS) {
+        let request = s.request(sender, BASE, batch.to_vec());
+        s.submit(sender, &request);
+    }
+    s.run_for(20);
+    let others = [s.cancel(1, own), s.place(1, sell(50, 1), PostOnly)];
+    s.finish();
+    let is_overloaded =
+        |it: &&Record| matches!(it, Record::Refused { reason: Reason::Overloaded, .. });
+    (s.records(BASE).filter(is_overloaded).count(), others.map(|id| s.outcome(id)))
+}
+
+#[test]
+fn no_flood_of_delayed_cancels_gets_anything_refused() {
+    for sender in [0, 99] {
+        let [before, now] = before_and_now(|rules| behind_a_flood(rules, sender));
+        assert_eq!(before.1, [Err(Reason::Overloaded); 2]);
+        assert_eq!(now, (0, [Ok(0), Err(Reason::WouldTake)]));
+    }
+}
+
+#[test]
+fn a_stranger_is_refused_before_it_waits() {
+    let mut s = script();
+    let order = s.rest(0, sell(100, 1));
+    let by_key =
+        Request { signer: Some(account(1)), ..s.request(0, BASE, vec![Action::Cancel { order }]) };
+    let (began, cancels) = (s.now, [s.cancel(1, order), s.submit(1, &by_key)]);
+    assert_eq!(cancels.map(|id| s.outcome(id)), [Err(Reason::NotAuthorised); 2]);
+    assert!(s.now - began < 10);
+    s.finish();
+}
+
+#[test]
+fn an_account_that_has_used_up_its_own_room_to_wait_holds_up_nobody() {
+    let mut s = script();
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
+    let [_, other] = [0, 1].map(|trader| s.rest(trader, sell(100, 1)));
+    let stops: Vec<_> = (0..17)
+        .map(|_| {
+            let request =
+                s.request(0, BASE, vec![Action::CancelAll { market: None }; limits::MAX_ACTIONS]);
+            s.submit(0, &request)
+        })
+        .collect();
+    let cancel = s.cancel(1, other);
+    assert_eq!(
+        [stops[15], stops[16], cancel].map(|id| s.outcome(id)),
+        [Ok(0), Err(Reason::Overloaded), Ok(0)]
+    );
+    s.finish();
 }

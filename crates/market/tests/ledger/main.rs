@@ -8,6 +8,7 @@ mod audited;
 mod claims;
 mod client_ids;
 mod closing;
+mod crowds;
 mod delays;
 mod gone;
 mod guarded;

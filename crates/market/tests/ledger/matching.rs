@@ -182,3 +182,24 @@ fn post_only_offers_that_prove_to_cross_are_cancelled_together() {
     assert!(asks.iter().all(|ask| s.closed(*ask) == Some((CloseCause::WouldTake, 0, 1))));
     s.finish();
 }
+
+#[test]
+fn a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses() {
+    // The bid and the ioc are in one commit, or the bid's price reaches the home with the claim.
+    for is_apart in [false, true] {
+        let winners = before_and_now(|rules| {
+            let mut s = Script::under(rules, (2, 3), 0);
+            s.place(0, sell(100, 1), Gtc);
+            s.place(1, buy(101, 1), Gtc);
+            if is_apart {
+                s.conditions.delay_ms = (9, 9);
+                s.run_for(6);
+                s.conditions.delay_ms = (4, 4);
+            }
+            s.place(2, buy(100, 1), Ioc);
+            s.finish();
+            Vec::from_iter((1..3).filter(|trader| s.holds(*trader, BASE).0 > 0))
+        });
+        assert_eq!(winners, [[2], [1]], "{is_apart}");
+    }
+}

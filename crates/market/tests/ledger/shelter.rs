@@ -183,3 +183,35 @@ fn a_sweep_may_queue_for_an_offer_that_no_waiter_could_take() {
     assert_eq!(results, [ClaimResult::Reserved(1), ClaimResult::Queued]);
     s.finish();
 }
+
+/// Two sweeps with different homes want the same two offers, one of them in a market under siege,
+/// where `waiters` iocs a step wait for other offers. Gives the winners.
+fn contest_beside_waiters(waiters: usize) -> usize {
+    let mut siege = Siege::new(Rules::NEWEST, (50, 50));
+    let tied = [siege.s.rest(MAKER, on(VICTIM, sell(91, 100_000))), siege.deep];
+    // The asks of market 3 are in group 1, and are paid in 2.
+    let wanted = [VICTIM, 3].map(|market| [siege.s.rest(MAKER, on(market, sell(300, 1)))]);
+    let legs = [(on(VICTIM, buy(300, 1)), &wanted[0][..]), (on(3, buy(300, 1)), &wanted[1][..])];
+    let mut rivals = Vec::new();
+    for step in 0..300 {
+        let doomed = vec![leg(VICTIM, buy(200, 100_000), &tied), leg(OTHER, buy(1, 1), &[])];
+        siege.send(Action::Sweep { legs: doomed, fee: None });
+        if step >= 100 {
+            let ioc = Action::Place(Order::new(on(VICTIM, buy(91, 1)), Ioc));
+            (0..waiters).for_each(|_| siege.send(ioc.clone()));
+        }
+        if step == 130 {
+            rivals.push(siege.s.sweep(0, &[legs[1], legs[0]]));
+            siege.s.run_for(1);
+            rivals.push(siege.s.sweep(TAKER, &legs));
+        }
+        siege.s.run_for(STEP_MS);
+    }
+    siege.s.finish();
+    rivals.into_iter().filter(|sweep| siege.s.outcome(*sweep).is_ok()).count()
+}
+
+#[test]
+fn one_of_two_rival_sweeps_wins_in_a_market_under_siege() {
+    assert_eq!(contest_beside_waiters(10), 1);
+}

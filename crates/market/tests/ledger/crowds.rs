@@ -1,0 +1,102 @@
+//! O11 and M2: however many offers one trader ends, the others read and trade in time.
+
+use crate::script::*;
+use harbourline_types::*;
+
+const MANY: usize = 150_000;
+
+/// Trader 0 has `count` asks at 9 in market 0, and trader 1 one at 10 there and one in market 1.
+fn crowded(rules: Rules, expires_at: impl Fn(Millis) -> Option<Millis>, count: usize) -> Script {
+    let mut s = Script::under(rules, (3, 3), 0);
+    (s.conditions.repeats, s.conditions.restores, s.conditions.history) = (0.0, 0.0, false);
+    let order = Order { expires_at: expires_at(s.now), ..Order::new(sell(9, 1), Gtc) };
+    (0..count / 50_000).for_each(|_| s.flood(0, order.clone(), 50_000));
+    [0, 1].into_iter().for_each(|market| _ = s.rest(1, on(market, sell(10, 1))));
+    s
+}
+
+/// How many commits a read of a book takes, which must then list only trader 1's ask.
+fn commits_to_read(s: &mut Script, market: u16) -> Millis {
+    let (began, market) = (s.now, MarketId(market));
+    let book = s.read(BASE, Query::Book { market, after: None, levels: 9 });
+    assert!(
+        matches!(book, Reading::Book { levels, .. } if levels == [Level { price: 10, lots: 1 }])
+    );
+    s.now - began - 4
+}
+
+fn stop(s: &mut Script, markets: &[Option<u16>]) {
+    let stops = markets.iter().map(|market| Action::CancelAll { market: market.map(MarketId) });
+    let request = s.request(0, BASE, stops.collect());
+    s.submit(0, &request);
+    s.run_for(1);
+}
+
+#[test]
+fn stops_in_one_market_do_not_visit_the_offers_of_another() {
+    let [before, now] = before_and_now(|rules| {
+        let mut s = crowded(rules, |_| None, MANY);
+        stop(&mut s, &[Some(1); 8]);
+        commits_to_read(&mut s, 1)
+    });
+    assert!(before > 10 && now == 1, "{before}, {now}");
+}
+
+#[test]
+fn a_read_waits_only_for_dead_offers_in_its_own_book() {
+    for market in [None, Some(0)] {
+        let mut s = crowded(Rules::NEWEST, |_| None, MANY);
+        stop(&mut s, &[market]);
+        assert_eq!(commits_to_read(&mut s, 1), 1);
+        s.groups[0].renew_twin();
+        assert_eq!(commits_to_read(&mut s, 0), 1);
+    }
+}
+
+#[test]
+fn many_stops_withdraw_the_same_offers_once() {
+    let [before, now] = before_and_now(|rules| {
+        let mut s = crowded(rules, |_| None, MANY);
+        stop(&mut s, &[None, Some(0)].repeat(10));
+        let first = commits_to_read(&mut s, 0);
+        s.groups[0].renew_twin();
+        stop(&mut s, &[None]);
+        let commits = [first, commits_to_read(&mut s, 0)];
+        s.groups[0].renew_twin();
+        commits
+    });
+    assert!(before[0] > 20 && now == [3, 1], "{before:?}, {now:?}");
+}
+
+#[test]
+fn a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_slow() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = crowded(rules, |now| Some(now + 2_000), 400_000);
+        s.run_until(crate::harness::START + 1_900);
+        s.conditions.commit_ms = 600;
+        let ioc = s.place(2, buy(10, 1), Ioc);
+        s.outcome(ioc)
+    });
+    assert_eq!(outcomes, [Err(Reason::FillAborted), Ok(1)]);
+}
+
+#[test]
+fn a_cross_behind_many_offers_that_give_way_is_matched_at_once() {
+    let [before, now] = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 3), 0);
+        s.conditions.restores = 0.02;
+        s.cut.insert(QUOTE);
+        s.rest(2, buy(101, 1));
+        s.flood(0, Order::new(sell(99, 1), PostOnly), 1_024);
+        s.rest(1, sell(100, 1));
+        s.cut.clear();
+        let healed = s.now;
+        while s.trades == 0 {
+            s.run_for(10);
+        }
+        let took = s.now - healed;
+        s.finish();
+        took
+    });
+    assert!(before > 10_000 && now < 1_500, "{before}, {now}");
+}

@@ -1,0 +1,13 @@
+# Millions of offers that expired together aborted takers
+
+**Found by** reading the code (KB21), and shown by an independent test under load (`stress-kb21-mass-expiry`).
+
+**How it showed.** Three million offers expired in front of a taker, between sites 150 ms apart. 27 of 230 takers got `fill_aborted`.
+
+**Cause.** A commit withdrew 65,536 dead offers, so the claims behind them waited for 46 commits, and their deadline is 2 s.
+
+**Fix.** `Rule::UrgentWithdrawals`. While a claim waits, a commit withdraws up to 2 million.
+
+**Cost.** Such a commit takes longer, for everyone. A group that is full, at 12 million, needs six of them, which may still pass the deadline between distant sites. KB21's other half, a partition's backlog in one commit, is unchanged.
+
+**Test.** `market` `crowds::a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_slow`.
