@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::flagged::Flagged;
 use crate::order::{BlockRef, Round, Seats, Vertex};
+use crate::unseal::{Given, parts_in};
 
 /// Bytes of inputs in one block.
 pub const MAX_PAYLOAD: usize = 8 << 20;
@@ -210,6 +211,9 @@ pub struct Block {
     pub payload: Bytes,
     /// Filled when the block joins the DAG, and taken when it is ordered.
     pub inputs: Vec<Input>,
+    /// The parts of seals among them. These stay even if it is void, since members learn that at
+    /// different times (J3).
+    pub parts: Vec<Given>,
     /// The halves of its inputs that are known to be valid.
     pub valid: Halves,
     pub seen_at: Micros,
@@ -230,7 +234,8 @@ impl Block {
         seen_at: Micros,
     ) -> Block {
         let vertex = signed.head.vertex(network);
-        Block { vertex, signed, bytes, payload, inputs: Vec::new(), valid: Halves::NONE, seen_at }
+        let (inputs, parts) = Default::default();
+        Block { vertex, signed, bytes, payload, inputs, parts, valid: Halves::NONE, seen_at }
     }
 
     pub fn id(&self) -> BlockRef {
@@ -248,7 +253,12 @@ impl Block {
 
     /// Fills in the inputs. A payload that is malformed leaves the block void.
     pub fn unpack(&mut self) {
-        self.inputs = decode_inputs(&self.payload).unwrap_or_default();
+        self.fill(decode_inputs(&self.payload).unwrap_or_default());
+    }
+
+    pub fn fill(&mut self, inputs: Vec<Input>) {
+        self.parts = inputs.iter().filter_map(parts_in).flatten().copied().collect();
+        self.inputs = inputs;
     }
 
     pub fn make_void(&mut self) {

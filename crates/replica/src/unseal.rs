@@ -1,24 +1,30 @@
 //! Unsealing: a commit waits here until the keys of its seals are known (J2, J3, J5).
+//!
+//! Three things make sure that it does not wait for ever:
+//! - A member gives its parts for every round that it sees decided, however many commits wait.
+//! - A commit is opened only from blocks in the log, and more blocks never take a part away. So
+//!   whoever fetches the blocks of a member that has opened it, opens it too.
+//! - A member that has not opened it gives its parts, also after a restart.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use harbourline_seal::{Keyholder, Opening, Sealing};
 use harbourline_types::{
-    Digest, Input, Machine, Rule, SEATS, Seal, Seat, SignedLocks, SignedRequest, SignedSeal, Tag,
-    Unsealing,
+    Digest, Input, Machine, Micros, QUORUM, Rule, SEATS, Seal, Seat, SignedLocks, SignedRequest,
+    SignedSeal, Tag, Unsealing,
 };
 
 use crate::Urgency;
 use crate::block::{EpochRound, MAX_SEALS};
 use crate::context::Context;
 use crate::execute::Executor;
-use crate::order::{Commit, Order};
+use crate::order::{BlockRef, Commit, Order, Round};
 
 /// Seals whose parts go in one block.
 const MOST_PARTS: usize = 16 * MAX_SEALS;
-/// Commits whose seals a member can still help to open, after it has opened them itself. One that is
-/// stuck gives no parts past the next commit, so the spare is called within that many.
-const UNSPOKEN_COMMITS: usize = 4;
+
+/// A member's parts of the key of the seal with this name.
+pub type Given = (Digest, [Tag; SEATS - 1]);
 
 pub struct Unsealer<M> {
     /// Where the machine keeps its seals, if it has any.
@@ -27,11 +33,10 @@ pub struct Unsealer<M> {
     /// The round at which the dealing was last looked at, and the epoch whose locks are known to be dealt.
     seen: Option<EpochRound>,
     dealt: Option<u32>,
-    /// The last decided round. No later one is decided while it is here.
-    pending: Option<Commit>,
-    /// The seals of the last commits that were opened without this member's parts. One of the three
-    /// who gave theirs may have shown them to only some, so the rest need these (J5).
-    unspoken: VecDeque<Vec<Input>>,
+    /// The next commit to be executed.
+    pending: Option<(Commit, Hearing)>,
+    /// A commit that has been opened, until all its parts are due (J5).
+    opened: Option<Hearing>,
 }
 
 /// This member's parts of the keys.
@@ -39,8 +44,10 @@ pub struct Unsealer<M> {
 struct Parts {
     keyholder: Option<Keyholder>,
     /// Those for its next block.
-    owed: Vec<(Digest, [Tag; SEATS - 1])>,
-    /// The seals whose parts are owed, or in an own block that is not yet ordered.
+    owed: Vec<Given>,
+    /// The seals whose parts are in each own block that is not yet settled.
+    given: VecDeque<(Round, Vec<Digest>)>,
+    /// The seals of both.
     under_way: BTreeSet<Digest>,
 }
 
@@ -53,15 +60,81 @@ impl Parts {
             self.owed.push((name, parts));
         }
     }
+
+    /// Owes whichever parts of `commit` are in no block of `me`.
+    fn complete(&mut self, me: Seat, (commit, hearing): &(Commit, Hearing)) {
+        if hearing.opening.is_silent(me) {
+            let named = seals_in(commit).map(|seal| (seal.name(), seal));
+            let lacking = named.filter(|(name, _)| hearing.opening.lacks(me, name));
+            lacking.for_each(|(name, seal)| self.owe(name, seal));
+        }
+    }
+
+    /// Own blocks up to `round` are of no use to later commits, which may have the same seals again.
+    fn settle(&mut self, round: Round) {
+        while let Some((_, names)) = self.given.pop_front_if(|(given, _)| *given <= round) {
+            names.iter().for_each(|name| _ = self.under_way.remove(name));
+        }
+    }
+}
+
+/// What the blocks so far say of one commit's seals.
+struct Hearing {
+    opening: Opening,
+    blocks: BTreeSet<BlockRef>,
+    decided_at: Micros,
+}
+
+impl Hearing {
+    fn new(order: &Order, commit: &Commit) -> Hearing {
+        let opening = Opening::new(seals_in(commit).filter(|seal| seal.is_for(order.committee())));
+        let mut hearing =
+            Hearing { opening, blocks: BTreeSet::new(), decided_at: commit.decided_at };
+        hearing.hear_commit(commit);
+        hearing
+    }
+
+    fn hear_commit(&mut self, commit: &Commit) {
+        for (seat, input) in &commit.inputs {
+            parts_in(input).into_iter().for_each(|parts| self.opening.hear(*seat, parts));
+        }
+    }
+
+    fn hear_blocks(&mut self, order: &Order) {
+        for block in order.blocks_with_parts().filter(|block| self.blocks.insert(block.id())) {
+            self.opening.hear(block.head().author, &block.parts);
+        }
+    }
+
+    /// Whether the three regular members have all given parts, and none differ from this one's.
+    fn is_unanimous(&self, cx: &Context) -> bool {
+        let agrees =
+            |seat: Seat| !self.opening.is_silent(seat) && !self.opening.differ(cx.me, seat);
+        Seat::ALL.into_iter().take(QUORUM).all(agrees)
+    }
+
+    /// J5: a complaint keeps the spare awake, and its parts then stand in. Returns whether all parts
+    /// are due.
+    fn judge(&mut self, cx: &mut Context, order: &mut Order) -> bool {
+        self.hear_blocks(order);
+        let is_false = |seat: &usize| self.opening.differ(cx.me, Seat::wrapping(*seat));
+        cx.others().iter().filter(is_false).for_each(|seat| order.complain_of(cx, seat));
+        let is_due = cx.is_due(self.decided_at + 2 * order.slot_wait(cx));
+        if is_due {
+            let silent = (0..SEATS).filter(|seat| self.opening.is_silent(Seat::wrapping(*seat)));
+            order.complain_of_regulars(cx, silent.collect());
+        }
+        is_due
+    }
 }
 
 impl<M: Machine> Unsealer<M> {
     pub fn new(sealing: Option<fn(&M) -> &Sealing>) -> Self {
-        let (parts, seen, dealt, pending, unspoken) = Default::default();
-        Unsealer { sealing, parts, seen, dealt, pending, unspoken }
+        let (parts, seen, dealt, pending, opened) = Default::default();
+        Unsealer { sealing, parts, seen, dealt, pending, opened }
     }
 
-    /// Own blocks may have been ordered unseen, so the ledger must say again what is owed.
+    /// Starts afresh, in a new epoch or at a checkpoint. The ledger must say again what is owed.
     pub fn forget(&mut self) {
         *self = Unsealer::new(self.sealing);
     }
@@ -70,19 +143,23 @@ impl<M: Machine> Unsealer<M> {
         self.pending.is_some()
     }
 
+    /// The round of the commit that waits, and when it was decided.
+    pub fn waiting(&self) -> Option<(Round, Micros)> {
+        self.pending.as_ref().map(|(commit, _)| (commit.round.1, commit.decided_at))
+    }
+
     pub fn owes_parts(&self) -> bool {
         !self.parts.owed.is_empty()
     }
 
-    /// J3: the parts of seals among `inputs`, whose place is fixed, go in this member's next block.
-    pub fn release<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
-        inputs.filter_map(seal_in).for_each(|seal| self.parts.owe(seal.name(), seal));
-    }
-
-    pub fn take_parts(&mut self) -> Option<Input> {
-        let owed = &mut self.parts.owed;
-        let owed: Vec<_> = owed.drain(..owed.len().min(MOST_PARTS)).collect();
-        (!owed.is_empty()).then_some(Input::Unsealing(Unsealing::Parts(owed)))
+    /// The parts for this member's block of `round`.
+    pub fn take_parts(&mut self, round: Round) -> Option<Input> {
+        let Parts { owed, given, .. } = &mut self.parts;
+        let parts: Vec<_> = owed.drain(..owed.len().min(MOST_PARTS)).collect();
+        (!parts.is_empty()).then(|| {
+            given.push_back((round, parts.iter().map(|(name, _)| *name).collect()));
+            Input::Unsealing(Unsealing::Parts(parts))
+        })
     }
 
     /// J9: what a block says if it leaves this member's inputs for a later one.
@@ -91,32 +168,35 @@ impl<M: Machine> Unsealer<M> {
     }
 
     /// Takes the next commit.
-    pub fn push(&mut self, cx: &Context, commit: Commit) {
-        let own = commit.inputs.iter().filter(|(author, _)| *author == cx.me);
-        for (name, _) in own.filter_map(|(_, input)| parts_in(input)).flatten() {
-            self.parts.under_way.remove(name);
-        }
-        assert!(self.pending.replace(commit).is_none(), "commits are opened one at a time");
+    pub fn push(&mut self, cx: &Context, order: &Order, commit: Commit) {
+        self.parts.settle(order.position().frontier.floor(cx.me.index()));
+        self.opened.iter_mut().for_each(|opened| opened.hear_commit(&commit));
+        let hearing = Hearing::new(order, &commit);
+        let earlier = self.pending.replace((commit, hearing));
+        assert!(earlier.is_none(), "commits are opened one at a time");
     }
 
     /// Gives the commit back with its keys, if all their parts are in the DAG now.
     pub fn pop(&mut self, cx: &Context, order: &Order, executor: &Executor<M>) -> Option<Commit> {
-        let has_seals = self.pending.as_ref()?.inputs.iter().any(|(_, input)| input.is_sealed());
+        let has_seals = seals_in(&self.pending.as_ref()?.0).next().is_some();
         let keys = match has_seals && self.has_locks(order, executor)? {
             true => {
-                let commit = self.pending.as_ref()?;
-                let opening = opening(order, commit);
-                let keys = opening.keys()?;
-                if opening.is_silent(cx.me) {
-                    let sealed = commit.inputs.iter().filter(|(_, input)| input.is_sealed());
-                    self.unspoken.truncate(UNSPOKEN_COMMITS - 1);
-                    self.unspoken.push_front(sealed.map(|(_, input)| input.clone()).collect());
-                }
-                Some(keys)
+                let (_, hearing) = self.pending.as_mut()?;
+                hearing.hear_blocks(order);
+                Some(hearing.opening.keys()?)
             }
             false => None,
         };
-        let mut commit = self.pending.take()?;
+        let pending = self.pending.take()?;
+        let is_at_work = keys.is_some() && order.is_at_work(cx) && !order.is_lagging();
+        if is_at_work {
+            // A liar may have shown its parts to only some, who would otherwise have to fetch them.
+            self.parts.complete(cx.me, &pending);
+        }
+        let (mut commit, hearing) = pending;
+        if is_at_work {
+            self.opened.get_or_insert(hearing);
+        }
         drop_parts(&mut commit);
         commit.inputs.extend(keys.map(|keys| (cx.me, Input::Unsealing(keys))));
         self.seen = None;
@@ -137,36 +217,30 @@ impl<M: Machine> Unsealer<M> {
         self.sealing?(machine).locks(order.committee())
     }
 
-    /// Deals the locks, gives the parts that a commit waits for, and finds a member that holds it up.
+    /// Deals the locks, gives the parts of decided rounds, and finds a member that withholds its own.
     pub fn tend(&mut self, cx: &mut Context, order: &mut Order, executor: &Executor<M>) {
         let is_able = order.position().rules().has(Rule::Sealing) && order.is_caught_up(cx);
+        self.opened.take_if(|_| !order.is_at_work(cx));
         let Some(sealing) = self.sealing.filter(|_| is_able) else { return };
         let at = Some(order.position().at());
         if !executor.is_busy() && std::mem::replace(&mut self.seen, at) != at {
             self.follow_dealing(cx, order, sealing(&executor.ledger()));
         }
-        if order.is_resting(cx) {
+        if !order.is_at_work(cx) || self.has_locks(order, executor) != Some(true) {
             return;
         }
-        let unspoken = std::mem::take(&mut self.unspoken);
-        self.release(unspoken.iter().flatten());
-        let Some(pending) = self.pending.as_ref() else { return };
-        let opening = opening(order, pending);
-        for seal in pending.inputs.iter().filter_map(|(_, input)| seal_in(input)) {
-            let name = seal.name();
-            if opening.lacks(cx.me, &name) {
-                self.parts.owe(name, seal);
+        self.opened.take_if(|opened| opened.is_unanimous(cx) || opened.judge(cx, order));
+        if let Some(pending) = &mut self.pending {
+            if pending.1.judge(cx, order) {
+                order.call_spare(cx);
             }
+            self.parts.complete(cx.me, pending);
         }
-        // J5: a complaint keeps the spare awake, and its parts then stand in.
-        let is_overdue = cx.is_due(pending.decided_at + 2 * order.slot_wait(cx));
-        for seat in cx.others().iter().filter(|seat| opening.differ(cx.me, Seat::wrapping(*seat))) {
-            order.complain_of(cx, seat);
-        }
-        if is_overdue {
-            let silent = (0..SEATS).filter(|seat| opening.is_silent(Seat::wrapping(*seat)));
-            order.complain_of_regulars(cx, silent.collect());
-            order.call_spare(cx);
+        let is_last = self.pending.as_ref().is_some_and(|(commit, _)| commit.may_end_epoch());
+        if !is_last && !executor.must_drain() {
+            for signed in order.look_ahead(cx) {
+                self.parts.owe(signed.seal.name(), &signed.seal);
+            }
         }
     }
 
@@ -197,25 +271,15 @@ pub fn drop_parts(commit: &mut Commit) {
     commit.inputs.retain(|(_, it)| !matches!(it, Input::Unsealing(Unsealing::Parts(_))));
 }
 
-/// What the blocks at hand say of the seals in `commit`.
-fn opening(order: &Order, commit: &Commit) -> Opening {
-    let seals = commit.inputs.iter().filter_map(|(_, input)| seal_in(input));
-    let mut opening = Opening::new(seals.filter(|seal| seal.is_for(order.committee())));
-    let later = order
-        .recent_blocks()
-        .flat_map(|block| block.inputs.iter().map(|input| (block.head().author, input)));
-    for (seat, input) in commit.inputs.iter().map(|(seat, input)| (*seat, input)).chain(later) {
-        parts_in(input).into_iter().for_each(|parts| opening.hear(seat, parts));
-    }
-    opening
+fn seals_in(commit: &Commit) -> impl Iterator<Item = &Seal> {
+    commit.inputs.iter().filter_map(|(_, input)| match input {
+        Input::Sealed { seal, .. } => Some(&seal.seal),
+        _ => None,
+    })
 }
 
-fn seal_in(input: &Input) -> Option<&Seal> {
-    if let Input::Sealed { seal, .. } = input { Some(&seal.seal) } else { None }
-}
-
-/// The parts in a word that rides with a vote, and asks for no commit. `None` for any other input.
-pub fn parts_in(input: &Input) -> Option<&[(Digest, [Tag; SEATS - 1])]> {
+/// The parts in a word that asks for no commit. `None` for any other input.
+pub fn parts_in(input: &Input) -> Option<&[Given]> {
     match input {
         Input::Unsealing(Unsealing::Parts(parts)) => Some(parts),
         Input::Unsealing(Unsealing::More) => Some(&[]),

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{
-    GroupId, Header, Height, Input, Machine, Micros, Output, Record, Rule, Seat, Variant, codec,
+    GroupId, Header, Height, Machine, Micros, Output, Record, Rule, Variant, codec,
 };
 
 use crate::block::EpochRound;
@@ -121,6 +121,10 @@ impl<M: Machine> Execution<M> {
         self.under_way.front().map(|(round, _)| *round)
     }
 
+    pub fn must_drain(&self) -> bool {
+        self.must_drain
+    }
+
     pub fn is_full(&self) -> bool {
         let with_inputs = self.under_way.iter().filter(|(_, has_inputs)| *has_inputs).count();
         self.must_drain || self.under_way.len() >= MOST_COMMITS || with_inputs >= MOST_WITH_INPUTS
@@ -145,8 +149,7 @@ impl<M: Machine> Execution<M> {
         commit: Commit,
         before_checkpoint: bool,
     ) -> Option<impl FnOnce() -> Vec<Applied> + Send + use<M>> {
-        let approves = |(_, input): &(Seat, Input)| matches!(input, Input::Approval(_));
-        self.must_drain = before_checkpoint || commit.inputs.iter().any(approves);
+        self.must_drain = before_checkpoint || commit.may_end_epoch();
         let has_inputs = has_inputs(&commit);
         self.under_way.push_back((commit.round, has_inputs));
         self.held.push_back(commit);

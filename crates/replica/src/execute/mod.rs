@@ -83,6 +83,11 @@ impl<M: Machine> Executor<M> {
         self.execution.is_full()
     }
 
+    /// Whether what follows the last commit depends on its result, which is still to come.
+    pub fn must_drain(&self) -> bool {
+        self.execution.must_drain()
+    }
+
     /// Executes the next commit. One that `may_leave` this thread does so if it is large.
     pub fn run(
         &mut self,
@@ -194,7 +199,7 @@ impl<M: Machine> Executor<M> {
     }
 }
 
-/// The parts of a seal come with the votes, too late for a guess.
+/// The parts of a seal follow the decision, too late for a guess.
 fn can_be_guessed(inputs: &mut dyn Iterator<Item = &Input>) -> bool {
     let mut has_work = false;
     for input in inputs {

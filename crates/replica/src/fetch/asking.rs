@@ -5,11 +5,13 @@ use harbourline_types::{Digest, Height, Micros, SEATS, codec};
 use crate::block::EpochRound;
 use crate::certify::Certifier;
 use crate::context::Context;
-use crate::message::{Body, Fetch, FetchResponse, Purpose};
+use crate::message::{Body, Fetch, FetchResponse, Page, Purpose};
 use crate::order::Order;
 
 /// A group with work that makes no progress for this long, beyond its slot waits, has lost a message.
 const STALL: Micros = 150_000;
+
+const FIRST_PAGE: EpochRound = (0, 0);
 
 #[derive(Default)]
 pub struct Asker {
@@ -25,6 +27,7 @@ pub struct Asker {
 
 struct Answer {
     complete: bool,
+    next_page: Option<EpochRound>,
     /// How far this member had come when the answer arrived.
     before: (EpochRound, Height),
     /// Whether it held a new block of a third member, which a liar cannot make up.
@@ -67,7 +70,10 @@ impl Asker {
             order.watch_for_gap(cx, seat);
             if cx.fetcher.due(seat).is_some_and(|at| cx.is_due(at)) {
                 let purpose = cx.fetcher.ask(seat, cx.now.monotonic);
-                let fetch = Fetch { purpose, ..order.fetch(cx, self.run, certified) };
+                let fetch = order.fetch(cx, self.run, certified, cx.fetcher.page(seat));
+                let page =
+                    if purpose == Purpose::Certificates { Page::default() } else { fetch.page };
+                let fetch = Fetch { purpose, page, ..fetch };
                 cx.counters.fetches_sent += 1;
                 cx.send(seat, Body::Fetch(fetch));
                 cx.wake_at(cx.fetcher.due(seat).unwrap_or(0));
@@ -124,8 +130,16 @@ impl Asker {
         from: usize,
         response: FetchResponse,
     ) {
-        let FetchResponse { run, entries, endorsements, purpose, complete, recovery, .. } =
-            response;
+        let FetchResponse {
+            run,
+            entries,
+            endorsements,
+            purpose,
+            complete,
+            next_page,
+            recovery,
+            ..
+        } = response;
         let bytes = entries.iter().map(|entry| entry.len()).sum();
         certifier.receive(from, endorsements);
         if self.is_run(run) && purpose != Purpose::Certificates {
@@ -142,7 +156,7 @@ impl Asker {
         if purpose != Purpose::Certificates || !complete {
             recovery.into_iter().for_each(|recovery| order.heard_all_from(cx, from, *recovery));
             let before = progress(order, certifier);
-            self.answers[from] = Some(Answer { complete, before, has_new_block });
+            self.answers[from] = Some(Answer { complete, next_page, before, has_new_block });
         }
     }
 
@@ -152,10 +166,15 @@ impl Asker {
             match self.answers[seat].take() {
                 Some(Answer { complete: true, .. }) => {
                     cx.fetcher.exhausted(seat);
+                    cx.fetcher.turn_to(seat, FIRST_PAGE);
                     order.brought_up_to_date();
                 }
-                Some(Answer { before, has_new_block, .. }) => {
+                Some(Answer { next_page, before, has_new_block, .. }) => {
                     let helped = has_new_block || progress(order, certifier) != before;
+                    // If it did not help, what is missing may have come to an earlier page since.
+                    if let Some(page) = next_page.or((!helped).then_some(FIRST_PAGE)) {
+                        cx.fetcher.turn_to(seat, page);
+                    }
                     cx.fetcher.has_more(seat, helped, cx.now.monotonic);
                 }
                 None => {}

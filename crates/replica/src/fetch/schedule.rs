@@ -2,6 +2,7 @@
 
 use harbourline_types::{Micros, SEATS};
 
+use crate::block::EpochRound;
 use crate::message::Purpose;
 
 /// How long a request may go unanswered. It doubles each time, up to [`LONGEST_TIMEOUT`].
@@ -22,6 +23,8 @@ struct Source {
     /// When the open request counts as lost.
     open_until: Option<Micros>,
     timeout: Micros,
+    /// Where the page begins that it is to be asked for.
+    page: EpochRound,
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +62,14 @@ impl Fetcher {
         let source = &mut self.sources[seat];
         source.timeout = 0;
         source.open_until.take().map(|_| source.asked_at)
+    }
+
+    pub fn page(&self, seat: usize) -> EpochRound {
+        self.sources[seat].page
+    }
+
+    pub fn turn_to(&mut self, seat: usize, page: EpochRound) {
+        self.sources[seat].page = page;
     }
 
     pub fn is_catching_up(&self, now: Micros) -> bool {

@@ -102,13 +102,16 @@ impl Server {
             cx.fetcher.want_for(Purpose::InReturn, to, now);
             cx.wake_at(now);
         }
-        if let Some((entries, complete)) = held.in_memory(&fetch) {
+        if let Some((entries, ends_page)) = held.in_memory(&fetch) {
             self.requests[to].supplied.entries(&entries, 0, now);
-            return self.respond(cx, held, to, &fetch, entries, complete);
+            return self.respond(cx, held, to, &fetch, entries, ends_page);
         }
         let base = cx.log.base();
         let in_reach = fetch.at() >= base.at() && fetch.certified >= base.height;
-        let first = cx.log.first(|logged| held.should_send(&fetch, logged));
+        // The asker may have no use for certificates until it has the later pages.
+        let is_due =
+            |logged: &Logged| fetch.page.until.is_none() || matches!(logged, Logged::Block(..));
+        let first = cx.log.first(|logged| is_due(logged) && held.should_send(&fetch, logged));
         let lacks = if in_reach { first.map_or(0, |(_, bytes)| bytes) } else { u64::MAX };
         if fetch.purpose != Purpose::Certificates {
             held.checkpoints.hasten(cx, held.order.position(), lacks);
@@ -186,8 +189,10 @@ impl Server {
         to: usize,
         fetch: &Fetch,
         entries: Vec<Bytes>,
-        complete: bool,
+        ends_page: bool,
     ) {
+        let next_page = fetch.page.until.filter(|_| ends_page).map(|round| (fetch.epoch, round));
+        let complete = ends_page && next_page.is_none();
         self.requests[to].charge(entries.iter().map(Bytes::len).sum(), cx.now.monotonic);
         let endorsements = held.certifier.endorsements(cx.me, fetch.certified);
         let recovery = (complete && fetch.standing != Standing::Joined)
@@ -202,6 +207,7 @@ impl Server {
                 endorsements,
                 checkpoint_vote,
                 complete,
+                next_page,
                 recovery,
             }),
         );
@@ -218,7 +224,7 @@ impl Holdings<'_> {
         }
     }
 
-    /// The answer to `fetch` and whether it is complete, unless that needs the log.
+    /// The answer to `fetch` and whether it ends the page, unless that needs the log.
     fn in_memory(&self, fetch: &Fetch) -> Option<(Vec<Bytes>, bool)> {
         let certificates = self.certifier.recent_after(fetch.certified)?;
         let certificates = certificates
@@ -228,7 +234,7 @@ impl Holdings<'_> {
             return Some(one_message(certificates));
         }
         let (entries, all) = one_message(certificates.chain(self.order.blocks_for(fetch)?));
-        Some((entries, all && fetch.epoch == epoch))
+        Some((entries, all && (fetch.epoch == epoch || fetch.page.until.is_some())))
     }
 }
 

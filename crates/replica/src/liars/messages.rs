@@ -174,6 +174,7 @@ impl Liar {
             epoch: 0,
             frontier,
             certified: 0,
+            page: Default::default(),
             have: Vec::new(),
             relay,
             purpose: Purpose::Everything,

@@ -8,6 +8,7 @@
 use harbourline_types::SEATS;
 
 use super::Order;
+use super::dag::ORDER_DEPTH;
 use crate::Evidence;
 use crate::block::{Block, Halves};
 use crate::context::Context;
@@ -47,7 +48,9 @@ impl Order {
         {
             return;
         }
-        let attested = attested(*id, self.epoch.dag.since(id.round + 1));
+        let later = self.epoch.dag.since(id.round + 1);
+        let attested =
+            attested(*id, later.take_while(|it| it.id().round <= id.round + ORDER_DEPTH));
         if let Some(mut block) = self.epoch.dag.remove(id) {
             block.valid = block.valid.or(attested);
             self.check(cx, &mut block, Halves::BOTH);

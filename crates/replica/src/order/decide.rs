@@ -7,6 +7,7 @@ use harbourline_types::{
 };
 
 use super::dag::{Dag, Vertex, decide_round};
+use super::lookahead::may_end_epoch;
 use super::{BlockRef, EpochState, Order, Position, Round, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
@@ -30,6 +31,12 @@ pub struct Commit {
     pub inputs: Vec<(Seat, Input)>,
     /// Their size, encoded.
     pub bytes: usize,
+}
+
+impl Commit {
+    pub fn may_end_epoch(&self) -> bool {
+        self.inputs.iter().any(|(_, input)| may_end_epoch(input))
+    }
 }
 
 pub struct Decided {
@@ -153,6 +160,9 @@ impl Order {
         {
             epoch.dag_bytes -= epoch.dag.remove(&oldest).map_or(0, |block| block.bytes.len());
             epoch.trimmed[oldest.author] = epoch.trimmed[oldest.author].max(oldest.round);
+        }
+        while epoch.with_parts.first().is_some_and(|id| id.round < frontier.horizon()) {
+            epoch.with_parts.pop_first();
         }
         self.last_epoch.take_if(|_| frontier.decided > KEPT_ROUNDS);
     }

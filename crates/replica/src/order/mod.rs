@@ -10,6 +10,7 @@ mod dag;
 mod decide;
 mod intake;
 mod joining;
+mod lookahead;
 mod members;
 mod pacing;
 mod position;
@@ -23,7 +24,7 @@ mod timing;
 mod waiting;
 mod wall_clock;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use harbourline_types::io::Now;
@@ -32,6 +33,7 @@ use harbourline_types::{Committee, Digest, Input, Micros, Millis, PeerId, SEATS,
 use self::attendance::Attendance;
 use self::clock::Clock;
 use self::dag::{Dag, GroupTime};
+use self::lookahead::Ahead;
 use self::members::Remote;
 use self::pacing::Pacer;
 use self::queue::InputQueue;
@@ -62,8 +64,12 @@ pub struct Downstream {
     pub is_full: bool,
     /// The round of the oldest commit that another thread is executing.
     pub executing: Option<Round>,
-    /// This member has something to say in a block, though it needs no commit.
-    pub needs_block: bool,
+    /// The round of a commit that waits for the keys of its seals, and since when.
+    pub unopened: Option<(Round, Micros)>,
+    /// This member has parts of keys for its next block.
+    pub owes_parts: bool,
+    /// The ledger waits for one more round, whatever that holds.
+    pub needs_round: bool,
     /// Since when a commit has lacked its certificate.
     pub uncertified_since: Option<Micros>,
     /// The group time at which the ledger next has something to do, if it has applied every commit.
@@ -111,6 +117,9 @@ pub struct Order {
 struct EpochState {
     dag: Dag<Block>,
     dag_bytes: usize,
+    /// The blocks since the frontier's horizon that hold parts of seals.
+    with_parts: BTreeSet<BlockRef>,
+    ahead: Option<Ahead>,
     /// The round of each member's last block that has left memory, or that a checkpoint covered.
     trimmed: [Round; SEATS],
     waiting: Waiting,
@@ -289,6 +298,11 @@ impl Order {
         self.phase(cx) == Phase::Active
     }
 
+    /// Whether it is caught up, and not resting.
+    pub fn is_at_work(&self, cx: &Context) -> bool {
+        self.is_caught_up(cx) && !self.is_resting(cx)
+    }
+
     /// Complains of `seat`, so that no round waits for it (G2).
     pub fn complain_of(&mut self, cx: &Context, seat: usize) {
         self.epoch.attendance.accuse(seat, cx.now.monotonic);
@@ -325,6 +339,15 @@ impl Order {
     /// The blocks that are not yet obsolete. Those that are ordered have given up their inputs.
     pub fn recent_blocks(&self) -> impl Iterator<Item = &Block> {
         self.epoch.dag.since(self.position.frontier.horizon())
+    }
+
+    /// The blocks that hold parts of seals, and that another member at this position would fetch
+    /// (J3). A log of an earlier release may rest on any recent block.
+    pub fn blocks_with_parts(&self) -> impl Iterator<Item = &Block> {
+        let counts = |id: &&BlockRef| {
+            self.source == Source::OwnLog || !self.position.frontier.is_obsolete(id)
+        };
+        self.epoch.with_parts.iter().filter(counts).filter_map(|id| self.epoch.dag.get(id))
     }
 
     /// The blocks of `round` that have joined the DAG.

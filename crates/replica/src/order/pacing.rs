@@ -72,7 +72,7 @@ pub struct Demand {
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
     pub policy: Pacing,
-    next_block_at: u64,
+    last_block_at: Option<u64>,
     next_wave_at: u64,
     /// A leaky bucket, so that a liar cannot make the group run rounds at full speed.
     busy_until: u64,
@@ -94,14 +94,14 @@ impl Pacer {
         };
         Some(
             wanted
-                .max(self.next_block_at)
+                .max(self.last_block_at.map_or(0, |at| at + self.policy.round_gap))
                 .max(self.busy_until.saturating_sub(BURST_WAVES * self.policy.wave_gap)),
         )
     }
 
     /// Notes that the block is being made, and says whether it carries the queued inputs.
     pub fn make_block(&mut self, demand: Demand, now: u64) -> bool {
-        self.next_block_at = now + self.policy.round_gap;
+        self.last_block_at = Some(now);
         self.busy_until = self.busy_until.max(now)
             + self.policy.wave_gap / (self.policy.wave_rounds + SPARE_ROUNDS);
         if demand.round < self.wave_ends {
@@ -114,6 +114,10 @@ impl Pacer {
             self.wave_ends = demand.round + self.policy.wave_rounds;
         }
         opens
+    }
+
+    pub fn last_block_at(&self) -> u64 {
+        self.last_block_at.unwrap_or(0)
     }
 
     /// Round numbers start again in a new epoch.

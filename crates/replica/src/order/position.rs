@@ -78,10 +78,11 @@ impl Position {
         (self.epoch(), self.frontier.decided)
     }
 
-    /// Whether a member at `other` can jump to a checkpoint here. A later round has a lower height, or
-    /// no later checkpoint, only in a group that too many faults have split.
+    /// Whether a member at `other` can jump to a checkpoint here. One that has decided this round
+    /// may be unable to execute it. A later round has a lower height, or no later checkpoint, only in a
+    /// group that too many faults have split.
     pub fn is_beyond(&self, other: &Position) -> bool {
-        self.at() > other.at() && self.height >= other.height && self.checkpoint > other.checkpoint
+        self.at() >= other.at() && self.height >= other.height && self.checkpoint > other.checkpoint
     }
 
     pub fn demoted(&self) -> Option<usize> {

@@ -1,7 +1,7 @@
 //! Making this member's blocks (G1-G3).
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Digest, Input, Micros, QUORUM, Rules, SEATS};
+use harbourline_types::{Digest, Micros, QUORUM, Rules, SEATS};
 
 use super::dag::unresolved_conflict;
 use super::timing::PIPELINE_ROUNDS;
@@ -17,6 +17,11 @@ use crate::unseal::parts_in;
 const PATIENCE_ROUNDS: Round = 8;
 const LONGEST_SLOT_WAIT: Micros = 2_000_000;
 
+/// No input starts a round that is more than this far past a commit that waits for its keys (J5).
+const UNOPENED_ROUNDS: Round = 8;
+/// Rounds that others run past that are joined ever more slowly, down to one in this time.
+const LONGEST_ROUND_GAP: Micros = 1_000_000;
+
 /// A spread group goes on running rounds for this many round trips after its last input.
 const ROLLING_ROUND_TRIPS: u64 = 12;
 
@@ -24,7 +29,7 @@ type Links = [Option<BlockRef>; SEATS];
 
 /// A block that is about to be signed.
 pub struct Draft {
-    round: Round,
+    pub round: Round,
     links: Links,
     pub batch: Option<Batch>,
     /// Whether it asks for a commit in order to move group time.
@@ -48,6 +53,10 @@ impl Order {
         }
         let furthest = downstream.executing.map_or(Round::MAX, |at| at + PIPELINE_ROUNDS);
         let round = self.next_round().filter(|round| *round <= furthest)?;
+        if let Some((_, since)) = downstream.unopened.filter(|(at, _)| round > at + UNOPENED_ROUNDS)
+        {
+            return self.demand_past_unopened(cx, (round, since), downstream.owes_parts);
+        }
         let (queued, timer) =
             (self.queue.due(cx.settings.pacing.lazy_wait), self.timer_due(cx, downstream));
         Some(Demand {
@@ -57,9 +66,31 @@ impl Order {
             has_inputs: queued.is_some(),
             needed: self.has_unordered_work()
                 || self.highest_round() >= round
-                || downstream.needs_block
+                || downstream.owes_parts
+                || downstream.needs_round
                 || self.keeps_rolling(cx),
             wave_started: self.blocks_of(round).any(|block| block.head().has_work()),
+        })
+    }
+
+    /// J5: more rounds would only add to the backlog. But parts need a block, which needs parents,
+    /// and a member that has lost data needs the group to pass its floor (K2).
+    fn demand_past_unopened(
+        &self,
+        cx: &mut Context,
+        (round, since): (Round, Micros),
+        owes_parts: bool,
+    ) -> Option<Demand> {
+        let last = self.pacer.last_block_at();
+        let is_time = cx.is_due(last + last.saturating_sub(since).min(LONGEST_ROUND_GAP));
+        let timer = self.returning.then_some(0);
+        (owes_parts || is_time).then_some(Demand {
+            round,
+            due: timer,
+            timer,
+            has_inputs: false,
+            needed: owes_parts || self.highest_round() >= round,
+            wave_started: false,
         })
     }
 
@@ -84,28 +115,11 @@ impl Order {
         Ok(Draft { round, links, batch, has_timer })
     }
 
-    /// J3: a vote for every slot of a round fixes the place of all that the round orders, short of a
-    /// second signature or a void block, which leave proof. Gives those inputs if any is sealed.
-    pub fn fixed_by(&self, draft: &Draft) -> impl Iterator<Item = &Input> {
-        let vote = |seat: usize| draft.links[seat].filter(|link| link.round + 1 == draft.round);
-        let has_seal = |block: &Block| block.inputs.iter().any(Input::is_sealed);
-        let has_lied = |seat: usize| self.evidence().any(|e| e.culprit().index() == seat);
-        let holders = self.position.holders();
-        let is_fixed = draft.round == self.position.frontier.decided + 2
-            && self.recent_blocks().any(has_seal)
-            && !holders.iter().any(has_lied);
-        let slots =
-            is_fixed.then(|| holders.iter().map(vote).collect::<Option<Vec<_>>>()).flatten();
-        let ordered = slots.map(|slots| self.position.clone().advance(&self.epoch.dag, &slots));
-        let blocks = ordered.into_iter().flatten().filter_map(|id| self.epoch.dag.get(&id));
-        blocks.flat_map(|block| &block.inputs)
-    }
-
     /// The first round that this member may sign and can build. It passes over only rounds that are
     /// decided, in which its vote is of no use (G3).
     fn next_round(&self) -> Option<Round> {
         let first = self.signing.first_free(self.position.epoch())?;
-        let first = first.max(self.position.frontier.decided + 1);
+        let first = first.max(self.last_decided() + 1);
         let buildable =
             |&round: &Round| round == 1 || self.epoch.dag.authors(round - 1).count() >= QUORUM;
         (first..=self.epoch.quorum + 1).find(buildable)
@@ -130,7 +144,7 @@ impl Order {
     /// The slot holders whose blocks a block of `round` should wait for, and until when (G2).
     fn awaited(&self, cx: &Context, round: Round) -> (Seats, Micros) {
         let (epoch, parent_round) = (&self.epoch, round - 1);
-        let overdue = round.saturating_sub(self.position.frontier.decided + PATIENCE_ROUNDS);
+        let overdue = round.saturating_sub(self.last_decided() + PATIENCE_ROUNDS);
         // Once two others have moved on without a block, it cannot get three votes.
         if round == 1 || epoch.quorum > parent_round || epoch.dag.authors(round).count() >= 2 {
             return (Seats::NONE, 0);
@@ -210,11 +224,9 @@ impl Order {
         let signed = head.sign(&cx.network, &cx.key);
         let bytes = Entry::Block(Box::new(signed.clone())).encode(&payload);
         let payload = bytes.slice(bytes.len() - payload.len()..);
-        let block = Block {
-            inputs,
-            valid: Halves::BOTH,
-            ..Block::new(&cx.network, signed, bytes, payload, now)
-        };
+        let mut block =
+            Block { valid: Halves::BOTH, ..Block::new(&cx.network, signed, bytes, payload, now) };
+        block.fill(inputs);
         self.signing.sign(self.position.epoch(), &block.vertex);
         cx.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());
         cx.counters.blocks_made += 1;

@@ -5,40 +5,51 @@ use harbourline_types::{Digest, Height, Micros, SEATS, Signatures};
 
 use super::intake::RELAY;
 use super::spare::{LARGE_ANSWER, SPARE};
-use super::{BlockRef, Order};
-use crate::block::Block;
+use super::{BlockRef, Order, Round};
+use crate::block::{Block, EpochRound};
 use crate::context::Context;
-use crate::message::{Fetch, MAX_HAVE, Purpose, Standing};
+use crate::message::{Fetch, MAX_HAVE, Page, Purpose, Standing};
 
 impl Order {
-    /// A request for all that this member lacks, beyond the certificate at `certified`.
-    pub fn fetch(&self, cx: &Context, run: u64, certified: Height) -> Fetch {
+    /// A request for all that this member lacks, beyond the certificate at `certified` and `from` a round on.
+    pub fn fetch(&self, cx: &Context, run: u64, certified: Height, from: EpochRound) -> Fetch {
+        let (page, have) = self.unsettled(if from.0 == self.position.epoch() { from.1 } else { 0 });
         let withholds = |&seat: &usize| self.members[seat].withheld.is_some();
         Fetch {
             run,
             epoch: self.position.epoch(),
             frontier: self.position.frontier.clone(),
             certified,
-            have: self.unsettled(),
+            page,
+            have,
             relay: cx.others().iter().filter(withholds).collect(),
             purpose: Purpose::Everything,
             standing: self.signing.standing(self.reached()),
         }
     }
 
-    /// The digests of the blocks that it holds and may still need, sorted.
-    fn unsettled(&self) -> Vec<Digest> {
-        let held = self.recent_blocks().chain(self.epoch.waiting.iter()).map(Block::id);
-        let needed = held.filter(|id| !self.position.frontier.is_obsolete(id));
-        let mut have: Vec<_> = needed.map(|id| id.digest).take(MAX_HAVE).collect();
+    /// The page that begins at `from`, and the digests of its blocks that this member holds and may
+    /// still need, sorted.
+    fn unsettled(&self, from: Round) -> (Page, Vec<Digest>) {
+        let (epoch, frontier) = (&self.epoch, &self.position.frontier);
+        let first = from.max(frontier.horizon());
+        let is_needed = |id: &BlockRef| !frontier.is_obsolete(id);
+        let joined = epoch.dag.since(first).map(Block::id).filter(is_needed);
+        let waiting = epoch.waiting.after(BlockRef::first(first, 0)).map(Block::id);
+        let mut held: Vec<_> = joined.take(MAX_HAVE + 1).collect();
+        held.extend(waiting.filter(is_needed).take(MAX_HAVE + 1));
+        held.sort_unstable();
+        let page = Page { from, until: held.get(MAX_HAVE).map(|id| id.round) };
+        held.retain(|id| page.contains(id.round));
+        let mut have: Vec<_> = held.into_iter().map(|id| id.digest).collect();
         have.sort_unstable();
-        have
+        (page, have)
     }
 
     /// Whether the sender of `theirs` has blocks that this member lacks.
     pub fn could_learn_from(&self, theirs: &Fetch) -> bool {
         let unknown = || {
-            let ours = self.unsettled();
+            let (_, ours) = self.unsettled(theirs.page.from);
             theirs.have.iter().any(|digest| ours.binary_search(digest).is_err())
         };
         theirs.at() > self.position.at() || (theirs.at() == self.position.at() && unknown())
@@ -129,6 +140,8 @@ impl Order {
         let is_wanted = |block: &&Block| {
             fetch.needs_block(fetch.epoch, &block.id()) && self.may_share(fetch.epoch, &block.id())
         };
-        Some(state.dag.since(fetch.frontier.horizon()).filter(is_wanted).map(|b| b.bytes.clone()))
+        let blocks = state.dag.since(fetch.frontier.horizon().max(fetch.page.from));
+        let blocks = blocks.take_while(|block| fetch.page.contains(block.id().round));
+        Some(blocks.filter(is_wanted).map(|block| block.bytes.clone()))
     }
 }

@@ -40,7 +40,7 @@ impl<M: Machine> Replica<M> {
         };
         self.asker.progressed();
         self.checkpoints.ordered(log_bytes);
-        self.unsealer.push(&self.cx, commit);
+        self.unsealer.push(&self.cx, &self.order, commit);
         self.execute();
         true
     }
@@ -103,6 +103,7 @@ impl<M: Machine> Replica<M> {
         if let Some(handover) = handover {
             order.begin_epoch(cx, handover);
             self.asker.forget_answers();
+            self.unsealer.forget();
         }
         if order.begin_checkpoint() {
             self.checkpoints.begin(cx, order, || executor.ledger().snapshot());
@@ -184,7 +185,9 @@ impl<M: Machine> Replica<M> {
         Downstream {
             is_full: self.certifier.is_full(),
             executing: self.executor.oldest(),
-            needs_block: self.unsealer.owes_parts() || (awaits_commit && !is_wave_coming()),
+            unopened: self.unsealer.waiting(),
+            owes_parts: self.unsealer.owes_parts(),
+            needs_round: awaits_commit && !is_wave_coming(),
             uncertified_since: self.certifier.waiting_since(),
             timer: ledger.and_then(|ledger| ledger.next_timer()),
         }
@@ -208,11 +211,10 @@ impl<M: Machine> Replica<M> {
             Ok(draft) => draft,
             Err(later) => return later,
         };
-        unsealer.release(order.fixed_by(&draft));
         if draft.batch.is_none() && demand.has_inputs {
             draft.batch = Batch::top_up(None, now, || unsealer.promise_more());
         }
-        draft.batch = Batch::top_up(draft.batch, now, || unsealer.take_parts());
+        draft.batch = Batch::top_up(draft.batch, now, || unsealer.take_parts(draft.round));
         if let Some(insider) = insider {
             draft.batch = insider.tamper(draft.batch, now);
         }

@@ -152,6 +152,7 @@ impl Alone {
                 endorsements,
                 checkpoint_vote: None,
                 complete: true,
+                next_page: None,
                 recovery: Some(recovery.clone().into()),
             };
             self.replica.handle_message(

@@ -8,6 +8,7 @@ mod handovers;
 mod latency;
 mod random;
 mod scenarios;
+mod sealing;
 mod toy;
 mod world;
 

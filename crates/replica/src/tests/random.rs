@@ -33,6 +33,7 @@ fn conditions(rng: &mut ChaCha8Rng) -> Conditions {
         ..Settings::default()
     };
     Conditions {
+        has_seals: false,
         delay: pick(&[100, MS, 15 * MS]),
         jitter: pick(&[100, 5 * MS, 30 * MS]),
         sync: pick(&[50, 3 * MS]),
@@ -85,14 +86,17 @@ fn byzantine_fault(world: &mut World, p: usize, old_disk: &mut MemoryDisk) {
             world.start(twin);
         }
         _ => {
-            let lie = *LIES.choose(&mut world.rng).unwrap();
+            let of_seals = [Lie::NoParts, Lie::FalseParts, Lie::Equivocate, Lie::Forge];
+            let lies = if world.conditions.has_seals { &of_seals[..] } else { &LIES[..] };
+            let lie = *lies.choose(&mut world.rng).unwrap();
             world.set_lie(p, Some(lie));
         }
     }
 }
 
-fn run(seed: u64) -> World {
-    let mut world = World::new(seed, conditions(&mut ChaCha8Rng::seed_from_u64(!seed)));
+fn run(seed: u64, has_seals: bool) -> World {
+    let conditions = conditions(&mut ChaCha8Rng::seed_from_u64(!seed));
+    let mut world = World::new(seed, Conditions { has_seals, ..conditions });
     let (odd, byzantine) = (world.rng.random_range(0..SEATS), world.rng.random_bool(0.7));
     let mut old_disk = MemoryDisk::default();
     start_all(&mut world, SEATS);
@@ -156,19 +160,28 @@ fn run(seed: u64) -> World {
     world
 }
 
-/// `HARBOURLINE_SEEDS=A..B` runs other seeds.
 #[test]
 fn random_faults_cost_no_input_and_split_no_history() {
-    let range = std::env::var("HARBOURLINE_SEEDS").unwrap_or("0..40".into());
+    run_seeds("0..40", false);
+}
+
+#[test]
+fn random_faults_leave_no_seal_unopened() {
+    run_seeds("0..10", true);
+}
+
+/// `HARBOURLINE_SEEDS=A..B` runs other seeds.
+fn run_seeds(usual: &str, has_seals: bool) {
+    let range = std::env::var("HARBOURLINE_SEEDS").unwrap_or(usual.into());
     let (first, end) = range.split_once("..").expect("a range such as 0..40");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
     let failed: Vec<u64> =
-        seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).collect();
+        seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed, has_seals)).is_err()).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
 }
 
 #[test]
 fn one_seed_gives_one_run() {
-    let (first, second) = (run(1), run(1));
+    let (first, second) = (run(1, false), run(1, false));
     assert_eq!((first.messages, first.checker.headers), (second.messages, second.checker.headers));
 }

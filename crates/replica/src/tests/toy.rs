@@ -1,7 +1,9 @@
 //! A machine whose every record depends on all inputs before it.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
+use harbourline_seal::Sealing;
 use harbourline_types::codec::{self, DecodeError};
 use harbourline_types::*;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,8 @@ pub struct Toy {
     chain: [u8; 32],
     pub seen: BTreeSet<u64>,
     pub timers: BTreeSet<(Millis, u64)>,
-    epoch: u32,
+    lineage: Vec<Handover>,
+    pub sealing: Sealing,
     approvals: Vec<Approval>,
     #[serde(skip)]
     bug: Bug,
@@ -50,19 +53,36 @@ impl Toy {
     }
 
     fn approve(&mut self, approval: &Approval, output: &mut Output) {
-        if approval.replacement.epoch == self.epoch + 1 && !self.approvals.contains(approval) {
+        if approval.replacement.epoch == self.lineage.len() as u32 + 1
+            && !self.approvals.contains(approval)
+        {
             self.approvals.push(approval.clone());
             self.approvals.sort_by_key(|approval| approval.by);
         }
         if let [a, b, c] = &self.approvals[..] {
             let approvals = [a, b, c].map(|approval| (approval.by, approval.signature));
-            output.push(Record::Handover(Box::new(Handover {
-                replacement: a.replacement.clone(),
-                approvals,
-            })));
+            let handover = Handover { replacement: a.replacement.clone(), approvals };
+            output.push(Record::Handover(Box::new(handover.clone())));
             self.approvals.clear();
-            self.epoch += 1;
+            self.lineage.push(handover);
         }
+    }
+
+    /// Follows the dealing, and takes each opened request for the input of its action's number.
+    fn unseal(&mut self, inputs: &[(Seat, &Input)]) -> Vec<Input> {
+        static GENESIS: LazyLock<Arc<Genesis>> =
+            LazyLock::new(|| fixture::small_network(1, 1, 1).0);
+        if !inputs.iter().any(|(_, input)| matches!(input, Input::Unsealing(_))) {
+            return Vec::new();
+        }
+        let mut verifier = Verifier::new(GENESIS.clone());
+        let committee = verifier.committee(GroupId(0), &self.lineage).unwrap();
+        let due = self.sealing.sequence(&mut verifier, &committee, inputs);
+        let opened = due.iter().filter_map(|(_, due)| match &**due {
+            Input::Request { request, .. } => Some(input(request.request.actions[0].0)),
+            _ => None,
+        });
+        opened.collect()
     }
 }
 
@@ -74,7 +94,8 @@ impl Machine for Toy {
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, output: &mut Output) {
-        for (_, input) in inputs {
+        let inputs: Vec<_> = inputs.collect();
+        for input in self.unseal(&inputs).iter().chain(inputs.iter().map(|(_, input)| *input)) {
             match input {
                 Input::Read(read) if self.seen.insert(read.id.admit_by) => {
                     self.say(read.id.admit_by, 0, output);

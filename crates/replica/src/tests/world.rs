@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use harbourline_seal::Sealer;
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskOp, DiskReply, Job, Lie, Now};
 use harbourline_types::*;
@@ -25,11 +26,19 @@ pub struct Conditions {
     pub jitter: Micros,
     pub sync: Micros,
     pub settings: Settings,
+    /// Whether the members deal locks and open seals.
+    pub has_seals: bool,
 }
 
 impl Default for Conditions {
     fn default() -> Self {
-        Self { delay: MS, jitter: MS / 2, sync: MS / 2, settings: Settings::default() }
+        Self {
+            delay: MS,
+            jitter: MS / 2,
+            sync: MS / 2,
+            settings: Settings::default(),
+            has_seals: false,
+        }
     }
 }
 
@@ -203,10 +212,12 @@ impl World {
             (self.genesis.clone(), PeerId::new(GroupId(0), process.seat), process.key.clone());
         let setup =
             Setup { genesis, peer, key, origin: process.bug, settings: self.conditions.settings };
-        process
-            .replica
-            .insert(Replica::open(setup, process.disk.recover(), now).unwrap())
-            .set_lie(process.lie);
+        let replica =
+            process.replica.insert(Replica::open(setup, process.disk.recover(), now).unwrap());
+        replica.set_lie(process.lie);
+        if self.conditions.has_seals {
+            replica.unseal_with(|toy| &toy.sealing);
+        }
         self.live().into_iter().for_each(|other| self.reconnect(p, other));
     }
 
@@ -218,6 +229,14 @@ impl World {
         process.log_queue.truncate(self.rng.random_range(0..=process.log_queue.len()));
         while process.run_log_queue().is_some() {}
         process.disk.crash(&mut self.rng);
+    }
+
+    /// Puts all that `p` has appended so far on its disk, unless it awaits a reply from there.
+    pub fn flush(&mut self, p: usize) {
+        let Process { log_queue, disk, .. } = &mut self.processes[p];
+        let is_silent = |op: &mut DiskOp| !matches!(op, DiskOp::Sync(_) | DiskOp::ReadLog { .. });
+        std::iter::from_fn(|| log_queue.pop_front_if(is_silent)).for_each(|op| _ = disk.apply(op));
+        disk.apply(DiskOp::Sync(0));
     }
 
     /// Runs until `p` has signed its next block, and crashes it with that on disk but unsent.
@@ -266,6 +285,28 @@ impl World {
         number
     }
 
+    /// The request that stands for an input once it is opened.
+    pub fn request(&self, number: u64) -> SignedRequest {
+        let (key, action) = (fixture::trader_key(0), Action::CancelAll { market: None });
+        let request = Request::new(key.public(), GroupId(0), 1, vec![(number, action)]);
+        request.sign(self.genesis.id(), &key)
+    }
+
+    /// Gives a new input to a process in a seal, if it knows the locks.
+    pub fn submit_sealed(&mut self, p: usize) -> Option<SignedSeal> {
+        let (replica, number) = (self.processes[p].replica.as_ref()?, self.submitted.len() as u64);
+        let locks = replica.machine().sealing.locks(replica.committee())?.locks;
+        let seed = Digest::of(&number.to_le_bytes()).0;
+        let seal = Sealer::new(*self.genesis.id(), locks, &seed)?.seal(&self.request(number))?;
+        self.submitted.push((self.now, p));
+        self.give(
+            p,
+            Input::Sealed { seal: seal.clone().into(), broker: PeerId(0) },
+            Urgency::Urgent,
+        );
+        Some(seal)
+    }
+
     pub fn give(&mut self, p: usize, input: Input, urgency: Urgency) {
         let (now, input) = (self.clock(p), self.verifier.verify(input).unwrap());
         if let Some(replica) = &mut self.processes[p].replica {
@@ -273,12 +314,15 @@ impl World {
         }
     }
 
-    /// Gives `rate` urgent inputs a second, at random times, to processes drawn from `to`.
+    /// Gives `rate` urgent inputs a second, at random times, to processes drawn from `to`. They are
+    /// sealed if they can be.
     pub fn load(&mut self, to: &[usize], rate: u64, duration: Micros) {
         let end = self.now + duration;
         while self.now < end {
             let p = *to.choose(&mut self.rng).unwrap();
-            self.submit(p, Urgency::Urgent);
+            if !self.conditions.has_seals || self.submit_sealed(p).is_none() {
+                self.submit(p, Urgency::Urgent);
+            }
             let gap = self.rng.random_range(1..2 * SECOND / rate);
             self.run_for(gap);
         }

@@ -5,6 +5,7 @@
 //! because three votes for a block force every opinion to be that block.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::graph::{BlockRef, Dag, Round, Seats, Vertex};
 use harbourline_types::{QUORUM, SEATS};
@@ -38,9 +39,28 @@ pub fn decide_round<B: AsRef<Vertex>>(
     if dag.authors(round + 1).count() < QUORUM {
         return None;
     }
-    // Every slot from the highest round down to `round`, so that anchors are decided first.
+    // Later rounds never change an outcome, so a long backlog is looked into only as far as needed.
+    let mut span = 1;
+    loop {
+        let end = dag.highest_round().min(round + span);
+        let decision = decide_from(dag, round..end, holders);
+        if decision.is_some() || end == dag.highest_round() {
+            return decision;
+        }
+        span *= 8;
+    }
+}
+
+/// Decides the first of `rounds`, with anchors among the rest.
+fn decide_from<B: AsRef<Vertex>>(
+    dag: &Dag<B>,
+    rounds: Range<Round>,
+    holders: Seats,
+) -> Option<RoundDecision> {
+    let round = rounds.start;
+    // Every slot from the last round down, so that anchors are decided first.
     let mut later: Vec<(Round, Option<Outcome>)> = Vec::new();
-    for slot_round in (round..dag.highest_round()).rev() {
+    for slot_round in rounds.rev() {
         for author in slot_order(slot_round, holders).rev() {
             let outcome = direct(dag, slot_round, author).or_else(|| {
                 let anchor = anchor(&later, slot_round)?;

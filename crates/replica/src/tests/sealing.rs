@@ -1,0 +1,243 @@
+//! J3, J5: the parts of a decided round's seals can always be had, and those of no other.
+
+use std::collections::BTreeSet;
+
+use harbourline_seal::Keyholder;
+use harbourline_types::io::{DiskOp, Lie};
+use harbourline_types::*;
+
+use super::scenarios::{ALL, SOUND};
+use super::world::{Conditions, World};
+use super::{MS, SECOND};
+use crate::block::{Entry, Head, decode_inputs};
+use crate::checkpoint::Offer;
+use crate::message::{Body, Broadcast};
+use crate::unseal::parts_in;
+use crate::{Flagged, Message, Round, Urgency};
+
+const LIAR: usize = 1;
+const SPARE: usize = 3;
+
+fn sealing(seed: u64, conditions: Conditions) -> World {
+    let mut world = World::running(seed, Conditions { has_seals: true, ..conditions });
+    world.run_for(2 * SECOND);
+    world
+}
+
+fn submit_sealed(world: &mut World, p: usize) -> SignedSeal {
+    world.submit_sealed(p).expect("the locks are dealt")
+}
+
+/// The blocks in the log of `p`.
+fn logged(world: &World, p: usize) -> Vec<(Head, Vec<Input>)> {
+    let entries = world.processes[p].disk.segments.values().flatten().filter_map(Entry::parse);
+    let block = |(entry, payload): (Entry, Bytes)| match entry {
+        Entry::Block(signed) => Some((signed.head, decode_inputs(&payload)?)),
+        _ => None,
+    };
+    entries.filter_map(block).collect()
+}
+
+/// Seat `author`'s block on top of `parents`.
+fn block_on(world: &World, parents: &[Head], author: usize, inputs: &[Input]) -> (Head, Bytes) {
+    let (network, mut links) = (world.genesis.id(), [None; SEATS]);
+    for parent in parents {
+        links[parent.author.index()] = Some((parent.round, parent.id(network).digest));
+    }
+    let payload: Vec<_> = inputs.iter().flat_map(codec::encode).collect();
+    let head = Head {
+        round: parents[0].round + 1,
+        author: Seat::wrapping(author),
+        links,
+        checked: Default::default(),
+        work: Flagged::new(!inputs.is_empty(), Rules::NEWEST),
+        payload: Digest::of(&payload),
+        ..parents[0].clone()
+    };
+    let signed = head.clone().sign(network, &world.processes[author].key);
+    (head, Entry::Block(signed.into()).encode(&payload))
+}
+
+/// The three regular members' blocks of their last round.
+fn last_round(world: &World) -> Vec<Head> {
+    let own = |p| logged(world, p).into_iter().rfind(|(head, _)| head.author.index() == p);
+    let heads = Vec::from_iter(SOUND.into_iter().filter_map(own).map(|(head, _)| head));
+    assert!(heads.iter().all(|head| head.round == heads[0].round));
+    heads
+}
+
+/// A commit waits for its keys, since one member gives no parts and the spare is paused.
+fn stuck() -> (World, SignedSeal) {
+    let mut world = sealing(1, Conditions::default());
+    world.set_lie(LIAR, Some(Lie::NoParts));
+    world.processes[SPARE].paused_until = u64::MAX;
+    let seal = submit_sealed(&mut world, 0);
+    world.run_for(SECOND);
+    assert_eq!(world.checker.ordered.len(), 0);
+    (world, seal)
+}
+
+fn bring_back(world: &mut World, p: usize) {
+    world.crash(p);
+    world.start(p);
+}
+
+#[test]
+fn rounds_stop_while_a_commit_waits_for_parts() {
+    let (mut world, _) = stuck();
+    world.load(&SOUND, 20, 10 * SECOND);
+    let status = world.replica(0).status();
+    assert!(status.round <= status.decided_round + 8, "{} rounds", status.round);
+    bring_back(&mut world, SPARE);
+    world.settle(&ALL, false);
+}
+
+/// Format 3 ran rounds all the while, so its members hold more blocks than one fetch can list.
+#[test]
+fn a_log_with_thousands_of_blocks_past_an_unopened_commit_opens() {
+    let (mut world, _) = stuck();
+    world.load(&SOUND, 100, SECOND);
+    let mut parents = last_round(&world);
+    let mut entries = Vec::new();
+    for _ in 0..1_500 {
+        let round = SOUND.map(|author| block_on(&world, &parents, author, &[]));
+        entries.extend(round.iter().map(|(_, entry)| entry.clone()));
+        parents = round.map(|(head, _)| head).to_vec();
+    }
+    for p in SOUND {
+        world.flush(p);
+        world.crash(p);
+        let disk = &mut world.processes[p].disk;
+        entries.iter().for_each(|entry| _ = disk.apply(DiskOp::Append(entry.clone())));
+        disk.apply(DiskOp::Sync(0));
+    }
+    ALL.into_iter().for_each(|p| bring_back(&mut world, p));
+    world.settle(&ALL, true);
+}
+
+/// The liar's only parts are in a block that seat 2 finds void, and that it shows only to seat 0.
+#[test]
+fn a_commit_that_one_member_has_opened_opens_for_all() {
+    let (mut world, seal) = stuck();
+    let (replica, liar) = (world.replica(LIAR), &world.processes[LIAR]);
+    let committee = replica.committee().clone();
+    let mut holder = Keyholder::new(*world.genesis.id(), committee, liar.seat, liar.key.clone());
+    holder.follow(&replica.machine().sealing);
+    let say = |parts| Input::Unsealing(Unsealing::Parts(vec![(seal.seal.name(), parts)]));
+    let forged = SignedRequest { signature: Signature([7; 64]), ..world.request(99) };
+    let forged = Input::Request { request: forged.into(), broker: PeerId(0) };
+    let inputs = [forged, say([Tag([0; 16]); 3]), say(holder.parts(&seal.seal).unwrap())];
+    let (_, entry) = block_on(&world, &last_round(&world), LIAR, &inputs);
+    let height = world.replica(0).height();
+    world.crash(LIAR);
+
+    world.cut(0, 2);
+    let broadcast = Broadcast { entries: vec![entry], ..Broadcast::default() };
+    world.inject(0, Seat::wrapping(LIAR), Message(Body::Broadcast(broadcast)));
+    world.run_for(SECOND);
+    world.flush(0);
+    bring_back(&mut world, 0);
+    world.heal();
+    world.run_for(SECOND);
+    assert_eq!([0, 2].map(|p| world.replica(p).height()), [height + 1; 2]);
+}
+
+#[test]
+fn a_backlog_of_sealed_commits_drains_while_the_liar_and_the_load_go_on() {
+    for lie in [Lie::NoParts, Lie::FalseParts] {
+        let mut world = sealing(1, Conditions { delay: 40 * MS, ..Conditions::default() });
+        world.set_lie(LIAR, Some(lie));
+        world.processes[SPARE].paused_until = world.now + 3 * SECOND;
+        for step in 0..500 {
+            submit_sealed(&mut world, [0, 2][step % 2]);
+            world.run_for(30 * MS);
+        }
+        world.settle(&[0, 2, SPARE], false);
+        // The complaint stands too, so the spare need not be woken again.
+        let longest = *world.waits(200).last().unwrap();
+        assert!(longest < 400 * MS, "{lie:?}: an order waited {longest} µs");
+    }
+}
+
+#[test]
+fn a_member_that_stopped_at_a_sealed_commit_takes_the_checkpoint_of_that_commit() {
+    let mut conditions = Conditions::all_working();
+    (conditions.settings.checkpoint_bytes, conditions.settings.checkpoint_ratio) = (20_000, 0);
+    let mut cases = 0;
+    for earlier in 0..12 {
+        let mut world = sealing(1, conditions);
+        for _ in 0..earlier {
+            world.submit(0, Urgency::Urgent);
+            world.run_for(SECOND);
+        }
+        let ordered = |world: &World| world.replica(2).status().counters.inputs_ordered;
+        let before = ordered(&world);
+        submit_sealed(&mut world, 0);
+        while ordered(&world) == before {
+            world.run_for(MS / 10);
+        }
+        let decided = world.replica(2).status().decided_round;
+        world.flush(2);
+        world.crash(2);
+        world.run_for(SECOND);
+        let saved = world.processes[0].disk.recover().checkpoint;
+        let saved = saved.map(|saved| codec::decode::<Offer>(&saved.manifest).unwrap());
+        if saved.is_some_and(|offer| offer.manifest.position.at() == (0, decided)) {
+            cases += 1;
+            [0, 1, 3].into_iter().for_each(|p| bring_back(&mut world, p));
+            world.run_for(SECOND);
+            world.start(2);
+            world.settle(&ALL, false);
+        }
+    }
+    assert!(cases > 0, "no checkpoint fell on the sealed commit");
+}
+
+/// With a vote, parts would let a slot holder read the round and then sign another block for it.
+#[test]
+fn parts_follow_the_decision() {
+    let mut world = sealing(1, Conditions::default());
+    submit_sealed(&mut world, 0);
+    world.settle(&ALL, false);
+    world.flush(0);
+    let rounds = |holds: fn(&Input) -> bool| -> BTreeSet<Round> {
+        let blocks = logged(&world, 0).into_iter().filter(|(_, inputs)| inputs.iter().any(holds));
+        blocks.map(|(head, _)| head.round).collect()
+    };
+    let has_parts = |input: &Input| parts_in(input).is_some_and(|parts| !parts.is_empty());
+    assert_eq!(rounds(has_parts), rounds(Input::is_sealed).iter().map(|it| it + 2).collect());
+}
+
+/// Seals are lost in the liar's void blocks, and in the rounds that run past a handover.
+#[test]
+fn no_part_is_given_of_a_seal_that_does_not_run() {
+    let mut lost = 0;
+    for seed in 0..6 {
+        let mut conditions = Conditions::default();
+        (conditions.settings.pacing.wave_gap, conditions.settings.large_commit_bytes) = (0, 0);
+        let mut world = sealing(seed, conditions);
+        world.set_lie(LIAR, Some(Lie::Forge).filter(|_| seed % 2 == 0));
+        let mut seals = Vec::new();
+        for step in 0..120 {
+            if step == 100 {
+                world.replace(Seat(3), 1, 0);
+            }
+            if world.replica(step % 3).committee().epoch() == 0 {
+                seals.push(submit_sealed(&mut world, step % 3).seal.name());
+            }
+            world.run_for(MS);
+        }
+        world.run_for(SECOND);
+        world.flush(0);
+        let honest = logged(&world, 0).into_iter().filter(|(it, _)| it.author.index() != LIAR);
+        let inputs: Vec<_> = honest.flat_map(|(_, inputs)| inputs).collect();
+        let given = inputs.iter().filter_map(parts_in).flatten().map(|(name, _)| *name);
+        let given: BTreeSet<_> = given.collect();
+        for (number, name) in (0..).zip(&seals) {
+            let has_run = world.checker.ordered.contains_key(&number);
+            assert_eq!(given.contains(name), has_run, "seed {seed}, seal {number}");
+            lost += usize::from(!has_run);
+        }
+    }
+    assert!(lost > 0);
+}
