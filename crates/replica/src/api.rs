@@ -40,6 +40,10 @@ pub struct Settings {
     /// But a restart is to take no longer than replaying this much log would, loading the checkpoint
     /// included.
     pub restart_bytes: u64,
+    /// Believes this machine's clock without other peers' word. It is off since wrong clocks then throw
+    /// group time ahead for good, and is for a group whose other groups are gone (G5; journal
+    /// `bugs/panel-kb18-group-time-thrown-ahead`).
+    pub trust_clock: bool,
 }
 
 impl Settings {
@@ -63,6 +67,7 @@ impl Default for Settings {
             share_checks: true,
             checkpoint_ratio: 6,
             restart_bytes: 224 << 20,
+            trust_clock: false,
         }
     }
 }
@@ -144,8 +149,8 @@ pub enum Event {
     /// From now on, messages go to these members and come only from them.
     Link(Arc<Committee>),
     /// Ask a few peers of other groups for their wall clocks, and give the answers to
-    /// [`crate::Replica::handle_time`].
-    AskTime,
+    /// [`crate::Replica::handle_time`]. It has asked this often before, so that all get their turn.
+    AskTime(usize),
     /// The peer must stop.
     Halt(String),
 }

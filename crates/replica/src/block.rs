@@ -115,7 +115,7 @@ impl SignedHead {
     pub fn of_entry(entry: &Bytes) -> Option<SignedHead> {
         match Entry::parse(entry)?.0 {
             Entry::Block(signed) => Some(*signed),
-            Entry::Certificate(..) => None,
+            Entry::Certificate(..) | Entry::Signed(_) => None,
         }
     }
 
@@ -173,6 +173,8 @@ impl Evidence {
 pub enum Entry {
     Block(Box<SignedHead>),
     Certificate(Height, Box<Signatures>),
+    /// Only in a member's own log: it has learnt that it signed this round, and no later one (K2).
+    Signed(EpochRound),
 }
 
 impl Entry {
@@ -189,7 +191,7 @@ impl Entry {
                         || payload.is_empty()
                         || head.work.rules().has(harbourline_types::Rule::Sealing))
             }
-            Entry::Certificate(..) => payload.is_empty(),
+            Entry::Certificate(..) | Entry::Signed(_) => payload.is_empty(),
         };
         sound.then(|| (entry, bytes.slice(bytes.len() - payload.len()..)))
     }

@@ -1,6 +1,7 @@
 //! Gathers signatures on executed commits' headers (R1).
 
 mod following;
+mod history;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -70,12 +71,14 @@ pub struct Certifier {
     max_items: usize,
     /// The last height for which each member has sent a signature that was not shown to be bad.
     endorsed: [Height; SEATS],
+    /// The last header in this member's history, until its ledger has made the same (K10).
+    last_kept: Option<Header>,
 }
 
 impl Certifier {
     /// `block_bytes` sets the bound on open commits, at the output of some twenty full blocks.
-    pub fn new(block_bytes: usize) -> Certifier {
-        Certifier { max_items: block_bytes / 2, ..Certifier::default() }
+    pub fn new(block_bytes: usize, last_kept: Option<Header>) -> Certifier {
+        Certifier { max_items: block_bytes / 2, last_kept, ..Certifier::default() }
     }
 
     pub fn certified(&self) -> Height {
@@ -109,7 +112,8 @@ impl Certifier {
     }
 
     pub fn is_full(&self) -> bool {
-        self.open.len() >= MAX_OPEN || (self.open.len() > 1 && self.open_items >= self.max_items)
+        let is_large = self.open.len() > 1 && self.open_items >= self.max_items;
+        self.open.len() >= MAX_OPEN || (is_large && !self.is_near_end_of_history())
     }
 
     /// Members whose signatures have stopped coming.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use harbourline_types::Height;
 use harbourline_types::io::DiskOp;
 
+use crate::block::EpochRound;
 use crate::order::{BlockRef, Position};
 
 /// What an entry holds.
@@ -13,6 +14,7 @@ use crate::order::{BlockRef, Position};
 pub enum Logged {
     Block(u32, BlockRef),
     Certificate(Height),
+    Signed(EpochRound),
 }
 
 /// An entry's segment, and its number there.
@@ -78,6 +80,7 @@ impl Log {
                 *epoch > base.epoch() || (*epoch == base.epoch() && !base.frontier.is_obsolete(id))
             }
             Logged::Certificate(height) => *height > base.height,
+            Logged::Signed(at) => *at > base.at(),
         };
         let ((segment, _), bytes) = self.first(needed).unwrap_or((self.next, 0));
         (segment, bytes)

@@ -162,6 +162,7 @@ impl MemoryDisk {
             log: self.segments.iter().map(|(number, all)| (*number, all.len() as u32)).collect(),
             damaged: self.damaged,
             evidence: self.evidence.values().cloned().collect(),
+            last_commit: self.history.values().next_back().cloned(),
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::priority::Background;
 use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, Index, StoreError, directory, doubt, evidence, lock};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
-use harbourline_types::{NetworkId, PeerId};
+use harbourline_types::{Height, NetworkId, PeerId};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -69,10 +69,13 @@ impl Store {
     ) -> std::result::Result<(Store, Recovered), StoreError> {
         let data = &options.directory;
         let mut claim = directory::claim(data, &options.network, options.peer)?;
-        let (checkpoints, log, recovered) = recover(data, &mut claim)?;
+        let (checkpoints, log, mut recovered) = recover(data, &mut claim)?;
         let owner = format!("{}-{}", options.network, options.peer);
         Archive::link(options.history_archive.as_ref(), data, &owner)?;
         let history = History::open(data, options.history_retention)?;
+        let mut lookup = history.lookup();
+        let last = lookup.end_below(Height::MAX).saturating_sub(1);
+        recovered.last_commit = lookup.read(last, 1, 0).pop();
 
         // Each thread holds `notify`, and so the lock, for as long as it may write.
         let notify: Notify = Arc::new(move |reply| {
@@ -194,7 +197,7 @@ fn recover(data: &Path, claim: &mut Claim) -> Result<(Checkpoints, Log, Recovere
     }
     let (log, segments) = log.open(claim)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
-    let recovered = Recovered { checkpoint, log: segments, damaged, evidence };
+    let recovered = Recovered { checkpoint, log: segments, damaged, evidence, last_commit: None };
     Ok((checkpoints, log, recovered))
 }
 

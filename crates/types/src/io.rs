@@ -232,6 +232,8 @@ pub struct Recovered {
     pub damaged: bool,
     /// The contents of each [`DiskOp::KeepEvidence`], unchecked.
     pub evidence: Vec<Bytes>,
+    /// The highest commit in history, unchecked.
+    pub last_commit: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -73,11 +73,25 @@ fn phase_problem(cx: &Context, replica: &Status) -> Option<String> {
              same release, keep every member's data, and report it as a bug"
         ));
     }
+    let has_all = replica.awaited.is_empty() && replica.lag_rounds == 0;
+    if let Some(last) = replica.history_ahead.filter(|_| has_all) {
+        return Some(format!(
+            "its history reaches height {last}, but its log and the other members' lead only to {}, \
+             so it signs no commit; put back the newest copy of each member's data directory",
+            replica.height
+        ));
+    }
     let awaited = Vec::from_iter(replica.awaited.iter().map(name)).join(" and ");
     Some(match replica.phase {
         Phase::Active => return None,
         Phase::Replaying => "it is replaying its log".into(),
         Phase::Transferring => "it is fetching a checkpoint from the others".into(),
+        Phase::Joining if replica.awaits_clocks => {
+            "its clock is over 10 minutes ahead of its group's last commit, and it waits for another \
+             group to bear that out; check the clock and start another group, or, only if all are \
+             gone for good, set `trust_clock = true` under `[ordering]`"
+                .into()
+        }
         Phase::Joining if awaited.is_empty() => "it is catching up".into(),
         Phase::Joining if replica.has_lost_data && replica.awaited.len() == 1 => format!(
             "it has lost data, and cannot sign until it hears from {awaited}; start that member, \

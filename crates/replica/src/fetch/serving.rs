@@ -164,7 +164,7 @@ impl Server {
             Some((Entry::Certificate(height, _), _)) => {
                 held.should_send(&fetch, &Logged::Certificate(height))
             }
-            None => false,
+            Some((Entry::Signed(_), _)) | None => false,
         };
         let (entries, _) = one_message(entries.into_iter().filter(wanted));
         let requests = &mut self.requests[to];
@@ -206,6 +206,7 @@ impl Server {
                 entries,
                 endorsements,
                 checkpoint_vote,
+                time: held.order.confirmed_time(cx.now.monotonic),
                 complete,
                 next_page,
                 recovery,
@@ -221,6 +222,7 @@ impl Holdings<'_> {
                 fetch.needs_block(*epoch, id) && self.order.may_share(*epoch, id)
             }
             Logged::Certificate(height) => *height > fetch.certified,
+            Logged::Signed(_) => false,
         }
     }
 

@@ -6,9 +6,13 @@ use harbourline_types::{Committee, Micros, Seat};
 
 use super::signing::{Host, Reached, Response};
 use super::{BlockRef, Order, Position};
-use crate::block::{Block, SignedHead};
+use crate::block::{Block, Entry, EpochRound, SignedHead};
 use crate::context::Context;
+use crate::log::Logged;
 use crate::message::{MAX_ENTRIES, Message, RecoveryResponse};
+
+/// Names a sync that no block waits for. Blocks are numbered from 1.
+pub const NO_BLOCK: u64 = 0;
 
 impl Host for Context {
     fn now(&self) -> Micros {
@@ -25,6 +29,11 @@ impl Host for Context {
 
     fn mark_disk(&mut self, in_doubt: bool) {
         self.disk(DiskOp::Doubt(in_doubt));
+    }
+
+    fn log_signed(&mut self, at: EpochRound) {
+        self.append(Logged::Signed(at), Entry::Signed(at).encode(&[]));
+        self.disk(DiskOp::Sync(NO_BLOCK));
     }
 }
 
@@ -80,6 +89,10 @@ impl Order {
         self.signing.replayed(block.head().epoch, &block.vertex);
     }
 
+    pub fn note_replayed_round(&mut self, at: EpochRound) {
+        self.signing.replayed_round(at);
+    }
+
     /// A checkpoint takes the place of the blocks that would show this member's disk to be old (K2).
     pub fn find_own_block_in(&mut self, cx: &mut Context, at: &Position, committee: &Committee) {
         let round = at.frontier.ordered[cx.me.index()];
@@ -97,7 +110,9 @@ impl Order {
     }
 
     pub(super) fn is_joining(&self) -> bool {
-        self.signing.is_held(self.position.epoch(), self.epoch.quorum)
+        // K10: its blocks would order other inputs in place of commits that were certified.
+        let lacks_commits = self.is_in_doubt() && self.position.height < self.history_height;
+        lacks_commits || self.signing.is_held(self.position.epoch(), self.epoch.quorum)
     }
 
     pub fn has_heard_the_group(&self) -> bool {

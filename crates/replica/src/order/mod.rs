@@ -28,7 +28,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use harbourline_types::io::Now;
-use harbourline_types::{Committee, Digest, Input, Micros, Millis, PeerId, SEATS, Seat};
+use harbourline_types::{Committee, Digest, Height, Input, Micros, Millis, PeerId, SEATS, Seat};
 
 use self::attendance::Attendance;
 use self::clock::Clock;
@@ -47,6 +47,7 @@ use crate::{Backlog, Event, Evidence, Phase, SubmitError, Urgency};
 
 pub use dag::{BlockRef, Frontier, Round, Seats, Vertex};
 pub use decide::{Commit, Decided};
+pub use joining::NO_BLOCK;
 pub use pacing::{Demand, Pacing};
 pub use position::Position;
 pub use queue::Batch;
@@ -98,6 +99,8 @@ pub struct Order {
     pacer: Pacer,
     clock: Clock,
     signing: Signing,
+    /// The last height that this member's history held at its start.
+    history_height: Height,
     /// This member's newest block, until that is on disk (G3).
     unsynced: Option<Block>,
     /// The same block, until the round that it votes on has been foreseen (R5).
@@ -150,17 +153,19 @@ impl Order {
     pub fn new(
         cx: &Context,
         (position, committee): (Position, Arc<Committee>),
-        disk: Disk,
+        (disk, history_height): (Disk, Height),
         evidence: Vec<Evidence>,
     ) -> Order {
         let (last_epoch, accepted, queue, unsynced, vote, members, timing, rest) =
             Default::default();
+        let has_witnesses = cx.verifier.genesis().assets.len() > 1 && !cx.settings.trust_clock;
         Order {
             source: Source::OwnLog,
             epoch: EpochState::at(&position),
             pacer: Pacer::new(cx.settings.pacing),
-            clock: Clock::new(cx.now, cx.verifier.genesis().assets.len() > 1),
+            clock: Clock::new(cx.now, has_witnesses),
             signing: Signing::new(cx.me.index(), position.at(), disk),
+            history_height,
             returning: true,
             position,
             committee,
@@ -238,13 +243,16 @@ impl Order {
         self.accepted = None;
     }
 
-    /// Asks other groups for the time, if this member's clock is in doubt (G5).
+    /// Asks other peers for the time, if this member's clock is in doubt (G5).
     pub fn check_clock(&mut self, cx: &mut Context) {
         let wall = &mut self.clock.wall;
         wall.judge_start(cx.now, self.position.time.now());
         if wall.ask_at().is_some_and(|at| cx.is_due(at)) {
-            wall.asked(cx.now.monotonic);
-            cx.events.push_back(Event::AskTime);
+            let now = cx.now.monotonic;
+            if wall.is_unconfirmed(now) {
+                cx.fetch_from_all(now);
+            }
+            cx.events.push_back(Event::AskTime(wall.asked(now)));
             wall.ask_at().into_iter().for_each(|at| cx.wake_at(at));
         }
     }
@@ -255,6 +263,15 @@ impl Order {
 
     pub fn wall_time(&self, now: Micros) -> Millis {
         self.clock.wall.believed(now)
+    }
+
+    /// The time that it tells the other members, once its own clock has been judged.
+    pub fn confirmed_time(&self, now: Micros) -> Option<Millis> {
+        self.clock.wall.is_judged().then(|| self.wall_time(now))
+    }
+
+    pub fn awaits_clocks(&self, now: Micros) -> bool {
+        self.clock.wall.is_unconfirmed(now)
     }
 
     pub fn highest_round(&self) -> Round {

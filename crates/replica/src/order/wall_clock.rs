@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use harbourline_types::io::Now;
-use harbourline_types::{Micros, Millis, PeerId};
+use harbourline_types::{GroupId, Micros, Millis, PeerId, SEATS};
 
 /// A step of more than this is doubted ...
 pub const JUMP: Millis = 2_000;
@@ -17,11 +17,11 @@ const DOUBT: Micros = 30_000_000;
 /// otherwise be out of step with the others for as long.
 const LONGEST_SLEW: Lead = 600_000;
 
-/// With this many answers from other groups, a member that has just started waits for no more.
-const ENOUGH_WITNESSES: usize = 4;
-/// How long it waits for them, and how often it asks then and later.
+/// How long a member that has just started waits to be borne out, before it goes by clocks that
+/// disagree. And how often it asks: in that time, after it, and about a later step.
 const FIRST_WAIT: Micros = 2_000_000;
 const ASK_AT_FIRST: Micros = 100_000;
+const ASK_AGAIN: Micros = 1_000_000;
 const ASK_LATER: Micros = 10_000_000;
 
 /// How many milliseconds a clock is ahead of the monotonic one.
@@ -37,9 +37,10 @@ pub struct WallClock {
     reached: (Lead, Micros),
     /// Group time, and its lead when it last moved. It is not behind for standing still in a quiet spell.
     group: (Millis, Lead),
-    /// What other groups' clocks show. `None` in a network of one group.
-    witnesses: Option<BTreeMap<PeerId, Lead>>,
+    /// What other peers' clocks show, by group. `None` if the member goes by its own alone.
+    witnesses: Option<BTreeMap<GroupId, [Option<Lead>; SEATS]>>,
     ask_at: Micros,
+    times_asked: usize,
     start: Start,
 }
 
@@ -70,27 +71,44 @@ impl WallClock {
             group: (0, Lead::MIN),
             witnesses: has_witnesses.then(BTreeMap::new),
             ask_at: 0,
+            times_asked: 0,
             start: if has_witnesses { Start::Unjudged } else { Start::Judged },
         }
     }
 
     pub fn hear(&mut self, witness: PeerId, wall: Millis, now: Micros) {
-        self.witnesses.iter_mut().for_each(|all| _ = all.insert(witness, lead(wall, now)));
+        if let Some(groups) = &mut self.witnesses {
+            let group = groups.entry(witness.group()).or_default();
+            group[witness.seat().index()] = Some(lead(wall, now));
+        }
     }
 
-    /// The second highest of the witnesses' clocks.
+    /// Each group's clocks, highest first. Only one of a group can be wrong, but one of each may be.
+    fn groups(&self) -> impl Iterator<Item = Vec<Lead>> {
+        self.witnesses.iter().flat_map(BTreeMap::values).map(|group| {
+            let mut leads: Vec<_> = group.iter().flatten().copied().collect();
+            leads.sort_unstable_by(|a, b| b.cmp(a));
+            leads
+        })
+    }
+
+    /// The latest time that a group shows: one that two agree on, or that lies between two others.
     fn witnessed(&self) -> Option<Lead> {
-        let mut leads: Vec<_> = self.witnesses.iter().flat_map(BTreeMap::values).copied().collect();
-        leads.sort_unstable();
-        leads.into_iter().nth_back(1)
+        let shown = |leads: Vec<Lead>| match leads[..] {
+            [first, second] => (first <= second + Lead::from(JUMP)).then_some(second),
+            _ => leads.get(1).copied(),
+        };
+        self.groups().filter_map(shown).max()
     }
 
     fn is_borne_out(&self, lead: Lead) -> bool {
-        self.witnesses.is_none() || self.witnessed().is_some_and(|w| lead <= w + LONGEST_SLEW)
+        let reaches = |leads: Vec<Lead>| leads.get(1).is_some_and(|it| lead <= it + LONGEST_SLEW);
+        self.witnesses.is_none() || self.groups().any(reaches)
     }
 
-    /// A clock that starts far ahead of group time may follow an outage, or be wrong. It is believed
-    /// unless the witnesses say otherwise, and then the member goes by theirs.
+    /// A clock that starts far ahead of group time may follow an outage, or be wrong, and only other
+    /// clocks can tell. So the member waits until they bear it out, or else goes by them. A group
+    /// with no time yet has no orders to lose, and does not wait long.
     pub fn judge_start(&mut self, now: Now, group_time: Millis) {
         let until = match self.start {
             Start::Unjudged => now.monotonic + FIRST_WAIT,
@@ -98,15 +116,22 @@ impl WallClock {
             Start::Judged => return,
         };
         let is_near = self.believed <= lead(group_time, now.monotonic) + LONGEST_SLEW;
-        let all_spoke = self.witnesses.as_ref().is_some_and(|all| all.len() >= ENOUGH_WITNESSES);
-        self.start = Start::Judged;
-        if is_near || self.is_borne_out(self.believed) {
-        } else if now.monotonic < until && !all_spoke {
-            self.start = Start::WaitingUntil(until);
-        } else if let Some(lead) = self.witnessed() {
-            tracing::warn!("this machine's clock is far ahead of other groups', and is ignored");
-            (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
-        }
+        self.start = match self.witnessed() {
+            _ if is_near || self.is_borne_out(self.believed) => Start::Judged,
+            _ if now.monotonic < until => Start::WaitingUntil(until),
+            Some(lead) => {
+                tracing::warn!("this machine's clock is far ahead of other peers', and is ignored");
+                (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
+                Start::Judged
+            }
+            None if group_time == 0 => Start::Judged,
+            None => Start::WaitingUntil(until),
+        };
+    }
+
+    /// Whether the member has waited in vain for other clocks, and waits on.
+    pub fn is_unconfirmed(&self, now: Micros) -> bool {
+        matches!(self.start, Start::WaitingUntil(until) if until <= now)
     }
 
     pub fn is_judged(&self) -> bool {
@@ -119,8 +144,16 @@ impl WallClock {
         (has_cause && self.witnesses.is_some()).then_some(self.ask_at)
     }
 
-    pub fn asked(&mut self, now: Micros) {
-        self.ask_at = now + if self.is_judged() { ASK_LATER } else { ASK_AT_FIRST };
+    /// Returns how often it has asked before.
+    pub fn asked(&mut self, now: Micros) -> usize {
+        self.ask_at = now
+            + match self.start {
+                Start::Judged => ASK_LATER,
+                _ if self.is_unconfirmed(now) => ASK_AGAIN,
+                _ => ASK_AT_FIRST,
+            };
+        self.times_asked += 1;
+        self.times_asked - 1
     }
 
     /// The wall clock, less any step that is in doubt.
@@ -260,12 +293,33 @@ mod tests {
     }
 
     #[test]
-    fn a_start_far_ahead_is_believed_unless_the_witnesses_say_otherwise() {
+    fn a_start_far_ahead_waits_for_two_clocks_of_one_group() {
+        let cases: [&[(u16, Millis)]; 4] =
+            [&[], &[(4, YEAR)], &[(4, YEAR), (5, 9_000)], &[(4, YEAR), (8, YEAR), (12, 9_000)]];
+        for witnesses in cases {
+            let mut clock = WallClock::new(at(0, YEAR), true);
+            witnesses.iter().for_each(|(peer, wall)| clock.hear(PeerId(*peer), *wall, 0));
+            [0, 2, 9_000].into_iter().for_each(|second| clock.judge_start(at(second, 0), 5_000));
+            assert!(!clock.is_judged() && clock.is_unconfirmed(2_000_000), "{witnesses:?}");
+        }
+    }
+
+    #[test]
+    fn one_slow_witness_does_not_set_the_time_of_a_new_group() {
+        let mut clock = WallClock::new(at(0, YEAR), true);
+        hear(&mut clock, 0, &[YEAR, YEAR - 3_600_000]);
+        [0, 2].into_iter().for_each(|second| clock.judge_start(at(second, 0), 0));
+        assert!(clock.is_judged());
+        assert_eq!(clock.believed(0), YEAR);
+    }
+
+    #[test]
+    fn a_start_far_ahead_goes_by_the_witnesses() {
         let cases: [(&[Millis], u64, Millis); 4] = [
-            (&[], 2, YEAR + 2_000),
             (&[0, YEAR, YEAR], 0, YEAR),
-            (&[YEAR, 9_000, 9_000], 2, 11_000),
-            (&[YEAR, 9_000, 9_000, 0], 0, 9_000),
+            (&[0, 0, 0, 0, YEAR, YEAR], 0, YEAR),
+            (&[9_000, 9_000], 2, 11_000),
+            (&[YEAR, 9_000, 9_000, 0], 2, 11_000),
         ];
         for (witnesses, judged_at, expected) in cases {
             let mut clock = WallClock::new(at(0, YEAR), true);

@@ -114,7 +114,12 @@ impl<M: Machine> Replica<M> {
     pub(super) fn certify(&mut self) {
         let more_to_execute = self.must_pause();
         self.certifier.try_offered(&mut self.cx, &mut self.order, more_to_execute);
-        if self.order.has_heard_the_group() && !self.order.is_resting(&self.cx) {
+        self.certifier.check_history(&mut self.cx);
+        if self.cx.is_halted() {
+            return;
+        }
+        let may_sign = self.order.has_heard_the_group() && self.certifier.history_ahead().is_none();
+        if may_sign && !self.order.is_resting(&self.cx) {
             self.certifier.endorse(&self.cx);
         }
         let was_full = self.certifier.is_full();
@@ -227,7 +232,8 @@ impl<M: Machine> Replica<M> {
         let Replica { cx, order, .. } = self;
         let (_, goes_to_all) = order.has_blocks_for(cx);
         let endorsements = self.certifier.take_unsent(cx, next_block_at.filter(|_| !goes_to_all));
-        let guess = self.executor.release_guess(cx, order);
+        let may_sign = self.certifier.history_ahead().is_none();
+        let guess = may_sign.then(|| self.executor.release_guess(cx, order)).flatten();
         order.broadcast(cx, endorsements, guess);
     }
 }

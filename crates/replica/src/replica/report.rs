@@ -146,6 +146,8 @@ impl<M: Machine> Replica<M> {
             evidence: self.order.evidence().cloned().collect(),
             awaited: self.order.unanswered(&self.cx),
             has_lost_data: self.order.is_in_doubt(),
+            awaits_clocks: self.order.awaits_clocks(self.cx.now.monotonic),
+            history_ahead: self.certifier.history_ahead(),
             disagreement: self.disagreement(),
             counters: self.cx.counters,
             stages: self.cx.stages,

@@ -151,6 +151,7 @@ impl Alone {
                 entries,
                 endorsements,
                 checkpoint_vote: None,
+                time: None,
                 complete: true,
                 next_page: None,
                 recovery: Some(recovery.clone().into()),

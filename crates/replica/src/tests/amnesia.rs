@@ -2,7 +2,7 @@
 
 use harbourline_store::MemoryDisk;
 use harbourline_types::Seat;
-use harbourline_types::io::Lie;
+use harbourline_types::io::{DiskOp, Lie};
 
 use super::scenarios::{ALL, SOUND, healthy};
 use super::world::{Conditions, World};
@@ -314,5 +314,83 @@ fn junk_from_a_time_when_its_key_lied_does_not_hide_an_unsent_block() {
     world.submit(1, Urgency::Urgent);
     world.crash_before_sending(1);
     world.start(1);
+    world.settle(&SOUND, false);
+}
+
+/// The others heard its last block too late to log it, and the third is gone for good.
+#[test]
+fn a_member_whose_operator_clears_the_doubt_goes_on() {
+    for lateness in [0, 2 * SECOND] {
+        let mut world = healthy();
+        world.load(&SOUND, 200, 200 * MS);
+        world.processes[0].slowness = lateness;
+        world.load(&[1, 2], 200, SECOND);
+        [0, 2].into_iter().for_each(|p| world.crash(p));
+        world.run_for(3 * SECOND);
+        (world.processes[0].disk, world.processes[0].slowness) = (MemoryDisk::default(), 0);
+        world.start(0);
+        world.run_for(5 * SECOND);
+        assert!(world.replica(0).status().has_lost_data && blocks_made(&world, 0) == 0);
+
+        world.crash(0);
+        world.processes[0].disk.apply(DiskOp::Doubt(false));
+        world.start(0);
+        world.submit(1, Urgency::Urgent);
+        world.settle(&[0, 1, 3], true);
+        assert_eq!(world.checker.equivocators, []);
+    }
+}
+
+/// K10: all four come back with old logs, and with the history of commits that those lack.
+fn with_history_ahead(in_doubt: bool) -> World {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    let old = ALL.map(|p| world.processes[p].disk.clone());
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    for (p, mut disk) in ALL.into_iter().zip(old) {
+        world.flush(p);
+        disk.history = world.processes[p].disk.history.clone();
+        disk.apply(DiskOp::Doubt(in_doubt));
+        crash(&mut world, p, Fate::Old, &disk);
+        world.processes[p].may_halt = true;
+    }
+    ALL.into_iter().for_each(|p| world.start(p));
+    world.load(&SOUND, 20, 8 * SECOND);
+    world
+}
+
+#[test]
+fn members_in_doubt_sign_no_block_while_their_history_is_ahead() {
+    let world = with_history_ahead(true);
+    assert_eq!(ALL.map(|p| blocks_made(&world, p)), [0; 4]);
+    assert!(world.replica(0).status().history_ahead.is_some());
+}
+
+/// The checker fails at a second certificate for one height.
+#[test]
+fn members_whose_disks_look_whole_certify_nothing_against_their_history() {
+    let world = with_history_ahead(false);
+    let reason = world.processes[0].halted.as_ref();
+    assert!(reason.is_some_and(|it| it.contains("history holds another commit")), "{reason:?}");
+}
+
+/// A power cut can take a certificate from every log, and leave its commit in history.
+#[test]
+fn members_sign_again_what_their_history_holds() {
+    let mut world = healthy();
+    world.submit(0, Urgency::Urgent);
+    world.run_for(100 * MS);
+    for p in SOUND {
+        let mut disk = world.processes[p].disk.clone();
+        world.flush(p);
+        disk.history = world.processes[p].disk.history.clone();
+        assert_eq!(disk.height(), 1);
+        crash(&mut world, p, Fate::Old, &disk);
+    }
+    world.crash(3);
+    SOUND.into_iter().for_each(|p| world.start(p));
+    world.submit(0, Urgency::Urgent);
     world.settle(&SOUND, false);
 }

@@ -96,7 +96,7 @@ fn a_member_that_is_led_to_a_rival_handover_halts_at_each_start() {
     let members = replace(&mut world, &[1]);
     world.crash(VICTIM);
     world.processes[VICTIM].disk = MemoryDisk::default();
-    world.processes[VICTIM].is_on_a_fork = true;
+    world.processes[VICTIM].may_halt = true;
     for _ in 0..2 {
         world.start(VICTIM);
         world.tell(VICTIM, members[1]);

@@ -60,7 +60,8 @@ pub struct Process {
     pub bug: toy::Bug,
     /// Whether its past may be another group's, so that what it certifies is not checked.
     pub is_on_a_fork: bool,
-    /// Why it has halted, which only one with a bug or on a fork may do.
+    pub may_halt: bool,
+    /// Why it has halted, which otherwise only one with a bug may do.
     pub halted: Option<String>,
     /// Added to its wall clock, in milliseconds, and to the delay of all that it sends.
     pub skew: i64,
@@ -175,6 +176,7 @@ impl World {
             lie,
             bug: None,
             is_on_a_fork: false,
+            may_halt: false,
             halted: None,
             linked: None,
             skew,
@@ -426,13 +428,13 @@ impl World {
                     }
                 }
                 Event::Halt(reason)
-                    if self.processes[p].bug.is_some() || self.processes[p].is_on_a_fork =>
+                    if self.processes[p].bug.is_some() || self.processes[p].may_halt =>
                 {
                     self.processes[p].halted = Some(reason)
                 }
                 Event::Halt(reason) => panic!("process {p} halted: {reason}"),
                 Event::Link(committee) => self.link(p, committee),
-                Event::Reseat { .. } | Event::AskTime => {}
+                Event::Reseat { .. } | Event::AskTime(_) => {}
             }
         }
     }

@@ -38,6 +38,8 @@ pub trait Host {
     fn ask_all(&mut self, at: Micros);
     /// Marks on disk whether it is in doubt, before anything more is written.
     fn mark_disk(&mut self, in_doubt: bool);
+    /// Durably logs that the member has signed at `at`.
+    fn log_signed(&mut self, at: EpochRound);
 }
 
 /// What a member finds at its start.
@@ -110,6 +112,8 @@ pub struct Signing {
     me: usize,
     /// The last round that this member is known to have signed.
     signed: EpochRound,
+    /// The last that it has logged while in doubt. What it hears of rounds up to there is no news.
+    logged: EpochRound,
     /// Its last block of this run that is on disk.
     made: Option<EpochRound>,
     /// Whether its disk may lack a block that it signed.
@@ -125,6 +129,7 @@ impl Signing {
         Signing {
             me,
             signed: start,
+            logged: (0, 0),
             made: None,
             in_doubt: disk.in_doubt,
             unacknowledged: Unacknowledged::new(me),
@@ -138,6 +143,14 @@ impl Signing {
         if block.id.author == self.me {
             self.signed = self.signed.max((epoch, block.id.round));
         }
+    }
+
+    /// Takes note of a round that an earlier run found itself to have signed.
+    pub fn replayed_round(&mut self, at: EpochRound) {
+        if at.0 > self.signed.0 {
+            self.unacknowledged.supplant_all();
+        }
+        (self.signed, self.logged) = (self.signed.max(at), self.logged.max(at));
     }
 
     pub fn saw_sign_of(&mut self, seat: usize) {
@@ -175,7 +188,7 @@ impl Signing {
         if block.id.author != self.me || !reached.could_have_signed(at) {
             return self.unacknowledged.reveal(epoch, block.links[self.me]);
         }
-        if self.unacknowledged.shared(epoch, block) && at <= self.signed {
+        if self.unacknowledged.shared(epoch, block) && self.logged < at && at <= self.signed {
             self.doubt_disk(host);
         }
     }
@@ -202,6 +215,12 @@ impl Signing {
     /// Takes each step that the responses and the time allow.
     pub fn advance(&mut self, host: &mut impl Host, reached: Reached) {
         self.try_to_join(host, reached);
+        // If its operator now clears the mark, the same news must not set it again.
+        let has_heard = self.joining.as_ref().is_some_and(|it| it.answered.count() >= 2);
+        if self.in_doubt && has_heard && self.logged < self.signed {
+            self.logged = self.signed;
+            host.log_signed(self.signed);
+        }
         // Once a block that is above all forgotten ones is on disk, they cannot matter.
         let is_above = self.joining.is_none() && self.made == Some(self.signed);
         if is_above && std::mem::take(&mut self.in_doubt) {

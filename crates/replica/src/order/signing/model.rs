@@ -18,6 +18,7 @@ const OTHERS: [usize; 3] = [1, 2, 3];
 struct Log {
     blocks: Vec<Vertex>,
     in_doubt: bool,
+    signed: EpochRound,
     /// The highest round of which it holds a quorum of blocks.
     quorum: Round,
 }
@@ -42,6 +43,10 @@ impl Host for Around<'_> {
     fn mark_disk(&mut self, in_doubt: bool) {
         self.log.in_doubt = in_doubt;
     }
+
+    fn log_signed(&mut self, at: EpochRound) {
+        self.log.signed = at;
+    }
 }
 
 #[derive(Clone, Hash)]
@@ -58,6 +63,7 @@ impl Run {
         let disk = Disk { is_empty: log.blocks.is_empty(), in_doubt: log.in_doubt };
         let mut signing = Signing::new(ME, (0, 0), disk);
         log.blocks.iter().for_each(|block| signing.replayed(0, block));
+        signing.replayed_round(log.signed);
         Run { signing, highest: log.quorum, settled_for: None }
     }
 }
