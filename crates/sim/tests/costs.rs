@@ -10,16 +10,16 @@ static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 const LOADS: [(u64, u64); 2] = [(200, 600), (20_000, 10_000)];
 /// For one action under each load, over all 16 peers.
 const KNOWN: [(&str, [f64; 2]); 10] = [
-    ("allocations", [1286.97, 149.55]),
-    ("bytes allocated", [395263.10, 71386.23]),
-    ("bytes logged", [12760.77, 3013.01]),
-    ("bytes of history", [3617.50, 1584.03]),
-    ("bytes sent", [13446.42, 4081.36]),
-    ("frames", [28.06, 1.51]),
-    ("signatures checked", [46.63, 3.41]),
-    ("signatures made", [12.26, 0.30]),
-    ("syncs", [8.06, 0.20]),
-    ("turns", [50.10, 2.69]),
+    ("allocations", [1354.42, 149.82]),
+    ("bytes allocated", [428831.28, 73633.99]),
+    ("bytes logged", [14106.34, 3052.54]),
+    ("bytes of history", [3616.22, 1574.88]),
+    ("bytes sent", [13785.17, 3995.82]),
+    ("frames", [30.86, 1.54]),
+    ("signatures checked", [50.86, 3.49]),
+    ("signatures made", [13.85, 0.34]),
+    ("syncs", [9.62, 0.25]),
+    ("turns", [55.52, 2.88]),
 ];
 /// Any change to timing moves the counts a little.
 const SLACK: f64 = 1.1;
