@@ -110,18 +110,6 @@ impl Network {
         self.run(arguments).unwrap_or_else(|error| panic!("{arguments}: {error}"))
     }
 
-    /// As [`Network::ok`], just after groups have restarted. Each refuses fills with another until
-    /// what it sent before the stop is acknowledged (F6), and must be over that within 10 s.
-    fn ok_once_in_reach(&self, arguments: &str, ready_at: Instant) {
-        while let Err(error) = self.run(arguments) {
-            let is_early = ready_at.elapsed() < Duration::from_secs(10);
-            assert!(
-                is_early && error.contains("refused: the other group is out of reach"),
-                "{error}"
-            );
-        }
-    }
-
     fn json(&self, arguments: &str) -> Value {
         serde_json::from_str(&self.ok(arguments)).unwrap()
     }

@@ -99,8 +99,9 @@ impl Net {
             let peer = Peer::open(net.setup(id, tuning), Default::default(), net.now());
             net.peers.push(peer.expect("an empty disk is sound"));
         }
-        assert!(net.run_until(5_000, |net| net.peers.iter().all(|peer| peer.status().ready)));
+        assert!(net.run_until(5_000, |net| net.peers.iter().all(|peer| peer.status().working)));
         net.run(20);
+        assert!(net.peers.iter().all(|peer| peer.status().ready));
         net
     }
 

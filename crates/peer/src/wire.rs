@@ -89,6 +89,10 @@ pub enum PeerMessage {
         name: harbourline_types::Digest,
         request: std::sync::Arc<harbourline_types::SignedRequest>,
     },
+    /// From a counterpart that has just started. Answered at once, and again when the answer is yes.
+    AskReach,
+    /// Whether the sender's group takes fills with the receiver's (F6).
+    InReach(bool),
 }
 
 /// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.

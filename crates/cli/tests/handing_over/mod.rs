@@ -78,11 +78,10 @@ impl Network {
         format!("--genesis {name}.json")
     }
 
-    /// As [`Network::trade`], once groups that have just restarted have heard from each other.
+    /// As [`Network::trade`], with that option, and with no certificate.
     fn trade_again(&self, genesis: &str) {
         self.ok(&format!("sell BTC/EUR 0.01 60000 --key seller {genesis}"));
-        let buy = format!("buy BTC/EUR 0.01 60000 --tif fok --key buyer {genesis}");
-        self.ok_once_in_reach(&buy, std::time::Instant::now());
+        self.ok(&format!("buy BTC/EUR 0.01 60000 --tif fok --key buyer {genesis}"));
     }
 }
 

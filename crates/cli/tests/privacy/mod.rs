@@ -108,7 +108,7 @@ fn traded(port: u16, flags: impl Fn(&Network, &str) -> String) -> (Network, Stri
     network.start_all();
     let offer = network.json("sell BTC/EUR 0.03 60000 --key seller --json")["id"].clone();
     let buy = "buy BTC/EUR 0.01 60010 --tif fok --key buyer --save bought.json";
-    network.ok_once_in_reach(buy, Instant::now());
+    network.ok(buy);
     network.assert_bought("0.01");
     (network, offer.as_str().unwrap().to_owned())
 }

@@ -8,7 +8,6 @@ use std::net::UdpSocket;
 struct Stored {
     network: Network,
     peers: Vec<String>,
-    ready_at: Instant,
     has_tape: bool,
     /// The archive fixes the peers' addresses, so runs on one machine take turns.
     _turn: UdpSocket,
@@ -31,15 +30,11 @@ impl Stored {
             let groups: Value = serde_json::from_str(&network.run("status --json").ok()?).ok()?;
             groups.as_array()?.iter().all(|group| group["ready"] == 4).then_some(())
         });
-        Stored { network, peers, ready_at: Instant::now(), has_tape: false, _turn: turn }
+        Stored { network, peers, has_tape: false, _turn: turn }
     }
 
     fn ok(&self, arguments: &str) -> String {
         self.network.ok(arguments)
-    }
-
-    fn ok_once_in_reach(&self, arguments: &str) {
-        self.network.ok_once_in_reach(arguments, self.ready_at);
     }
 
     /// The id or the JSON that `make` left in a file.
@@ -82,7 +77,7 @@ impl Stored {
         }
 
         // The offer at 60000, the bid and the agent's grant are in checkpoints, and the rest in logs.
-        self.ok_once_in_reach(&format!("take {} 0.06 --key buyer", self.saved("offer-60000")));
+        self.ok(&format!("take {} 0.06 --key buyer", self.saved("offer-60000")));
         self.ok("buy BTC/EUR 0.01 50000 --tif fok --key buyer");
         self.ok(&format!("cancel {} --key seller", self.saved("offer-50000")));
         let seller = self.account("seller");
@@ -207,7 +202,7 @@ fn keys_switches_and_client_ids_hold(stored: &Stored) {
     assert!(stored.network.run(&sell).is_err_and(|error| error.contains("refused")));
 
     // This market delays cancels, and its group is in its second epoch.
-    stored.ok_once_in_reach("buy GOLD/EUR 8 1900 --tif fok --key customer");
+    stored.ok("buy GOLD/EUR 8 1900 --tif fok --key customer");
     stored.ok(&format!("cancel {} --key robot --account {dealer}", stored.saved("offer-2000")));
     dealer_has("24802.00", "88", "0");
     let [btc, eur] =
@@ -221,7 +216,7 @@ fn keys_switches_and_client_ids_hold(stored: &Stored) {
 fn a_network_in_which_b46d470_admitted_a_cancel_twice_trades_on_and_audits_past_it() {
     let mut stored = Stored::start("b46d470-doubled", 17408);
     stored.has("seller", json!([["BTC", "1.00000000", "0.00000000"]]));
-    stored.ok_once_in_reach("sell BTC/EUR 0.1 50000 --tif fok --key seller");
+    stored.ok("sell BTC/EUR 0.1 50000 --tif fok --key seller");
     stored.has("buyer", json!([["BTC", "0.10000000", "0.00000000"], ["EUR", "95000.00", "0.00"]]));
     for name in &stored.peers {
         assert_eq!(stored.network.stop(name, "TERM"), Some(0));

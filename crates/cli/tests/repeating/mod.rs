@@ -10,7 +10,7 @@ fn a_take_that_used_up_its_offer_is_repeated_without_reading_the_makers_order() 
     let take = |size, name| {
         format!("take {} {size} --client-id {name} --key buyer --json", offer.as_str().unwrap())
     };
-    network.ok_once_in_reach(&take("0.01", "a"), Instant::now());
+    network.ok(&take("0.01", "a"));
     network.assert_bought("0.01");
     let again = network.json(&take("0.01", "a"));
     assert_eq!([&again["status"], &again["repeat"]], [&json!("filled"), &json!(true)]);

@@ -5,6 +5,7 @@ mod certificates;
 mod faults;
 mod handovers;
 mod hostile;
+mod impossible;
 mod ledger;
 mod network;
 mod random;

@@ -1,6 +1,7 @@
 //! The gateway's role: it joins its group to a third of the others. It passes on its own group's
 //! brokers' inputs, and sends its group's streams.
 
+mod reach;
 mod stream_sender;
 
 use crate::context::Context;
@@ -15,6 +16,7 @@ use crate::wire::PeerMessage;
 use harbourline_types::{
     ActionId, Envelope, Extract, GroupId, Height, Input, Message, PeerId, Record, Seat, codec,
 };
+use reach::Reach;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use stream_sender::StreamSender;
@@ -23,6 +25,7 @@ pub struct Gateway {
     /// The height of the last extract that each counterpart has sent here.
     heard: BTreeMap<GroupId, Height>,
     pub streams: StreamSender,
+    pub reach: Reach,
 }
 
 /// How much of `group`'s stream the signer of `extract` has applied.
@@ -43,6 +46,7 @@ impl Gateway {
     pub fn new(cx: &Context) -> Gateway {
         Gateway {
             heard: Default::default(),
+            reach: Reach::default(),
             streams: StreamSender::new(cx.id, cx.tuning.links.least_patience_us),
         }
     }

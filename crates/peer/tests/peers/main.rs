@@ -9,6 +9,7 @@ mod matchers;
 mod omissions;
 mod privacy;
 mod relayed_seals;
+mod restarts;
 mod stale;
 mod stalls;
 mod strangers;
