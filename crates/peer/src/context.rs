@@ -33,6 +33,8 @@ pub struct Counters {
     pub resent: u64,
     /// Inputs turned away.
     pub rejected: u64,
+    /// Other groups' stream extracts for which the queue had no room. They come again (R2).
+    pub streams_dropped: u64,
     /// Extracts from peers that did not verify.
     pub forged: u64,
     /// Frames from peers that made no sense.

@@ -225,6 +225,25 @@ fn known_issue_a_group_that_is_cut_off_cannot_replace_a_second_member() {
     assert_eq!(ledger.run(&[0, 1, 3]), Some(2), "no second handover");
 }
 
+/// The other half of the groups had heard, so both were allowed (journal/bugs/panel-kb2-*).
+#[test]
+#[should_panic(expected = "retired keys pass")]
+fn known_issue_groups_that_have_missed_two_handovers_vouch_for_retired_keys() {
+    let mut ledger = Ledger::new();
+    let genesis = ledger.origin.genesis.clone();
+    let mut real = Succession::new(&genesis, OTHER);
+    let retired = real.certify((1, 1), Digest::ZERO, &[Record::Gone(Vec::new())]).stored.header;
+    (0..2).for_each(|seat| real.replace(Seat(seat), 1));
+    let [Reading::Handovers(told)] = &ledger.read(Query::Handovers(Vec::new()))[..] else {
+        panic!()
+    };
+    let (mut newcomer, mut informed) = (Roster::default(), Roster::default());
+    told.iter().for_each(|lineage| newcomer.set(lineage));
+    informed.set(real.lineage());
+    let [seen, truth] = [newcomer, informed].map(|roster| roster.warrant(&genesis, &retired));
+    assert_eq!(seen, truth, "retired keys pass");
+}
+
 #[test]
 fn a_group_pins_a_streams_handovers_before_it_acknowledges_them() {
     let mut ledger = Ledger::new();

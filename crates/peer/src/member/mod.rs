@@ -255,10 +255,10 @@ impl Member {
             cx.sampler.queued(now, &input);
         }
         let copy = (!is_stream).then(|| Input::clone(&input));
-        if self.replica.submit(input, urgency, cx.now).is_err()
-            && let Some(input) = copy
-        {
-            shared.turn_away(cx, from, &input, self.reason_for_queue(cx));
+        match (self.replica.submit(input, urgency, cx.now), copy) {
+            (Ok(_), _) => {}
+            (Err(_), Some(input)) => shared.turn_away(cx, from, &input, self.reason_for_queue(cx)),
+            (Err(_), None) => cx.counters.streams_dropped += 1,
         }
     }
 

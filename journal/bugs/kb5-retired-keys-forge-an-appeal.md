@@ -1,0 +1,44 @@
+# Retired keys could forge a sound group's part in an appeal (KB5)
+
+## Found
+
+By reading the code, as a known limit. A review of the design split KB5 into a forgery, which can be fixed, and a split, which cannot.
+
+## How it showed
+
+In a test of whole engines, an over-faulted home with a sound group's three founding keys made another sound group pay for a grant that was never made. An over-faulted panel group with those keys made a group abort a fill that had settled.
+
+## Cause
+
+An enclosed pledge or proposal was checked against the lineage that it carried, and not against the pins, since a fill may stay in doubt across handovers.
+
+## Fix
+
+Under `PinnedWitnesses` a witness is genuine, forged or *unknown* (P7). Unknown is not false: a promise whose proposal is ignored, or a commit whose pledge is missing, would abort a fill that sound groups have settled.
+
+- A group that is told to commit waits for an unknown pledge to come at first hand.
+- A promise that shows an unknown proposal counts only if the proposer would propose the same either way. That is safe: if a value was chosen, some sound group in the quorum shows it at or above that ballot, and that promise counts only for that value.
+- The proposal is believed once a participant shows it, or more groups than may be over-faulted. Without this, two sound groups that both replaced members could each wait for the other for ever.
+
+## Cost
+
+A fill that is in doubt across two handovers may wait until its participants hear from each other.
+
+An over-faulted participant can now keep its fills in doubt for good, with a witness that cannot be checked and a pledge that never comes. In a sweep that holds the legs between sound groups too.
+Nothing is lost, and it could already stall wide fills by filling the panel's storage. The forgery that this replaces lost assets.
+
+## Test
+
+In `crates/commit/tests/engine/handovers.rs`, `retired_keys_cannot_pledge_for_their_group` and `retired_keys_cannot_propose_for_their_group` each run rules 3 and 4. Two more there hold honest fills whole across retirements.
+Four model checks run with retired signers, and `plant-bugs.sh` breaks P7 in three ways.
+
+Expected to fail: `known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked`, and `known_issue_one_over_faulted_group_of_three_splits_the_others_fill` in `impossible.rs`.
+
+## Tried, and left
+
+**The split has no fix.** To end fills with c of n groups out of reach, a group must decide on the word of n − c. Two participants that are cut from each other can then hear from sets that share only n − 2c groups.
+If all those lie, each participant's view is that of a sound run in which the other is among the c that are away. One that is Ready must there commit, and one that gave up must abort. So n − 2c liars split a fill: one of three, or six of 60.
+A larger quorum only trades groups that may be away for groups that may lie.
+
+**Holding only the one leg.** The first outcome could take an unknown pledge on the sender's word, and hold just the pair with its author. That needs a second set of pledges in each fill, and lets the ledger certify terms that it does not settle.
+In a small network an over-faulted proposer could still stall the case through one panel group, since a true report there looks like a forged one. Not built.

@@ -1,0 +1,32 @@
+# After some handovers the panel filled up, and escrow stayed locked
+
+## Found
+
+By an independent test of the panel, with the script `panel-handovers-fill-the-panel`.
+
+## How it showed
+
+After 20 handovers in one group its partner stopped, and 6,553 of 12,288 iocs still held escrow 43 s later, though the group reached a quorum.
+
+## Cause
+
+A panel group stored, and charged, the proposer's whole lineage for each case. Past 40 MiB it refused ballots, and it forgets nothing until the absent partner is back.
+Early steps and reordered messages were weighed in the same way. Even with no handover, a full window in both directions did not fit: each case was charged the whole bundle that it came in.
+
+## Fix
+
+Witnesses are [abridged as they arrive](panel-oversize-decision-splits-a-sweep.md), which holds for all three stores. The panel does not charge for the one handover that is left, and charges a proposal to abort a quarter of its record (`charge` in `commit/src/acceptor.rs`).
+
+## Cost
+
+An over-faulted proposer can make a panel group store about five times the nominal 128 MiB. A panel that rules 3 have already filled has room again only as its cases close, when the partner is back, as it is after an upgrade.
+
+## Test
+
+`the_panel_holds_a_full_window_in_each_direction_at_the_last_epoch` in `crates/commit/tests/engine/handovers.rs`: 32,768 fills at 256 handovers. Under rules 3, 10,180 of 16,384 stayed open at 20. The script frees all escrow in 7.1 s on busy cores.
+
+## Tried, and left
+
+- **Three times the limits.** It passed, but let every kind of flood grow three times as far.
+- **Smaller bundles.** At 16 cases a full window still only just missed, with eight times the messages.
+- Fills of three or more groups still share one 40 MiB for each proposer, which is some thousands of proposals to commit.
