@@ -304,3 +304,21 @@ async def test_a_repeated_edit_is_known_as_such_once_the_old_order_is_pruned(
     assert (await edit(price=20)).id == first.id
     with pytest.raises(hl.DuplicateId):
         await edit(price=30)
+
+
+async def test_a_taker_follows_a_cancel_of_its_batch_in_a_request_of_its_own(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client, forms = await trader([liar.url]), list[str]()
+    bid = await client.create_order(MARKET, "limit", "buy", 100, 1000, time_in_force="PO")
+
+    async def note(request: web.Request) -> web.Response:
+        forms.append("seal" if "seal" in await request.json() else "request")
+        return await liar.relay(request)
+
+    liar.instead["/requests"], old = note, wire.Id.parse(bid.id)
+    # It needs the funds that the cancel frees.
+    taker = client._place(hl.OrderRequest(MARKET, "buy", 100, 10, "IOC"))
+    outcomes = await client.batch([(old.group, wire.Cancel(old)), (old.group, taker)])
+    assert not any(isinstance(outcome, hl.HarbourlineError) for outcome in outcomes)
+    assert forms == ["request", "seal"]

@@ -21,6 +21,10 @@ fn one_bad_broker_in_four_leaves_the_p99_alone() {
     ];
     for (latency, manner) in [20, 400].into_iter().flat_map(|ms| faults.map(|fault| (ms, fault))) {
         let mut world = World::new(&LOCAL, latency * MS);
+        // Until the members are confirmed, an order that takes waits whatever the brokers do.
+        while world.core.witnesses().is_none() {
+            world.run(1);
+        }
         world.load(100, 3000, &LOCAL);
         world.set(5, manner);
         world.load(100, 60_000, &LOCAL);

@@ -331,7 +331,11 @@ class Client(Reader):
         return result.first if isinstance(result, AlreadyRan) else str(_raising(result).id)
 
     async def batch(self, actions: Sequence[Item]) -> list[Outcome]:
-        """Runs any actions, each as `(group, action, *extras)`, with one signature for 256."""
+        """Runs any actions, each as `(group, action, *extras)`, with one signature for 256.
+
+        An order that can take shares no request with a cancel, a replacement or a stop. It is sent
+        once an earlier one has its answer, or after 2 s. A later one does not wait for it.
+        """
         return await self._sender.batch(actions)
 
     async def sign(

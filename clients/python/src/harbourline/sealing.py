@@ -106,9 +106,9 @@ class Sealers:
         self._reading = defaultdict[int, asyncio.Lock](asyncio.Lock)
 
     def want(self, actions: Iterable[wire.Action]) -> bool:
-        return self.hides or any(map(self._may_take, actions))
+        return self.hides or any(map(self.may_take, actions))
 
-    def _may_take(self, action: wire.Action) -> bool:
+    def may_take(self, action: wire.Action) -> bool:
         if not isinstance(action, wire.Place):
             is_live_take = isinstance(action, wire.Take) and action.offer not in self.gone
             return is_live_take or isinstance(action, wire.Sweep)

@@ -5,6 +5,7 @@ import itertools
 import secrets
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
 from . import wire
@@ -23,10 +24,24 @@ from .wire import Action, Extra, SignedRequest
 
 _ADMIT_WITHIN_MS = 15_000
 _OTHER_PAYERS_WITHIN = 2.0
+_AFTER_CANCEL_WITHIN = 2.0
+_LONGEST_CANCEL_DELAY_MS = 1000
 _MOST_ACTIONS = 256
 _REQUESTS_AT_ONCE = 4
 # A group, an action for it, and that action's options.
 Item = tuple[int, Action, *tuple[Extra, ...]]
+
+
+@dataclass
+class _Part:
+    """The actions of a batch that share a request. It is sent once `after` has `ended`."""
+
+    group: int
+    after: "_Part | None" = None
+    positions: list[int] = field(default_factory=list)
+    takes: bool = False
+    waits: bool = False
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Sender:
@@ -51,19 +66,33 @@ class Sender:
         results: dict[int, Outcome] = {}
         turns = {group: asyncio.Semaphore(_REQUESTS_AT_ONCE) for group in by_group}
 
-        async def run(group: int, positions: list[int], sequence: int) -> None:
-            async with turns[group]:
-                outcomes = await self._run([items[n] for n in positions], sequence)
-                results.update(zip(positions, outcomes, strict=True))
+        async def run(part: _Part, sequence: int) -> None:
+            if part.after:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(part.after.ended.wait(), _AFTER_CANCEL_WITHIN)
+            async with turns[part.group]:
+                outcomes = await self._run([items[n] for n in part.positions], sequence)
+                results.update(zip(part.positions, outcomes, strict=True))
+            part.ended.set()
 
-        await asyncio.gather(
-            *(
-                run(group, positions[start : start + _MOST_ACTIONS], next(self._sequences))
-                for group, positions in by_group.items()
-                for start in range(0, len(positions), _MOST_ACTIONS)
-            )
-        )
+        parts = (part for own in by_group.values() for part in self._parts(items, own))
+        await asyncio.gather(*(run(part, next(self._sequences)) for part in parts))
         return [results[position] for position in range(len(items))]
+
+    def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
+        """A request that takes an offer back waits once it has been opened (J7, J9). A member could
+        trade ahead of a taker in it, so the two kinds never share one."""
+        parts = [_Part(items[positions[0]][0])]
+        for position in positions:
+            last, action = parts[-1], items[position][1]
+            waits = _takes_back(action)
+            takes = not waits and self.sealers.may_take(action)
+            follows = takes and last.waits
+            if follows or (waits and last.takes) or len(last.positions) == _MOST_ACTIONS:
+                parts.append(last := _Part(last.group, last if follows else None))
+            last.positions.append(position)
+            last.waits, last.takes = last.waits or waits, last.takes or takes
+        return parts
 
     async def sign(self, items: Sequence[Item]) -> SignedRequest:
         for item in items:
@@ -152,6 +181,15 @@ class Sender:
             async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
                 await read_balances(self._brokers, self._owner, [assets[group]])
         return now
+
+
+def _takes_back(action: Action) -> bool:
+    match action:
+        case wire.Place():
+            return action.replaces is not None
+        case wire.CancelAllAfter(int(after_ms)):
+            return after_ms < _LONGEST_CANCEL_DELAY_MS
+    return isinstance(action, wire.Cancel | wire.CancelAll | wire.RevokeKey)
 
 
 def _reverses(action: Action) -> bool:

@@ -207,6 +207,10 @@ impl Core {
     }
 
     fn overdue(&mut self, number: u64) {
+        // It has waited long enough for an earlier job.
+        if self.jobs.table[&number].sends == 0 {
+            return self.resend(number);
+        }
         if self.awaits_admit_by(number) || self.wait_on(number) || self.accept_excuses(number) {
             return;
         }

@@ -62,6 +62,7 @@ impl Core {
     /// Makes the sealer for `group` from the locks on offer, if two of its members vouch for them.
     pub(super) fn use_offered_locks(&mut self, group: GroupId) {
         if self.sealer(group).is_none()
+            && !self.is_surveying()
             && let Some(signed) = self.sealers.offered.remove(&group)
             && let Some(committee) = self.verifier.committee(group, self.roster.lineage(group))
             && signed.verify(self.genesis.id(), &committee)
@@ -80,7 +81,8 @@ impl Core {
         epoch as usize >= self.roster.lineage(group).len()
     }
 
-    /// Whether the job must wait for its group's locks. It is never sent plain instead.
+    /// Whether the job must wait for its group's locks. It is never sent plain instead. Retired members
+    /// could read a seal for their locks, so none is made until the members are confirmed (T3).
     pub(super) fn awaits_locks(&mut self, number: u64) -> bool {
         let job = &self.jobs.table[&number];
         let group = job.group;
@@ -88,11 +90,12 @@ impl Core {
             return false;
         }
         self.use_offered_locks(group);
-        if self.sealer(group).is_some() {
+        let is_surveying = self.is_surveying();
+        if self.sealer(group).is_some() && !is_surveying {
             return false;
         }
         self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Locks);
-        if self.sealers.asked.insert(group) {
+        if !is_surveying && self.sealers.asked.insert(group) {
             self.ask(group, Query::Locks, Purpose::Locks, None);
         }
         true
@@ -108,7 +111,7 @@ impl Core {
         self.resend_those_without_locks();
     }
 
-    fn resend_those_without_locks(&mut self) {
+    pub(super) fn resend_those_without_locks(&mut self) {
         let waiting = self.jobs.table.iter().filter(|(_, job)| job.wait == Wait::Locks);
         for number in waiting.map(|(number, _)| *number).collect::<Vec<_>>() {
             self.resend(number);

@@ -117,6 +117,7 @@ impl Core {
             (self.survey.round, self.survey.ended) = (None, Some((now, self.now.wall)));
             self.survey.settled = self.roster.clone();
             self.inbox.append(&mut self.survey.held);
+            self.resend_those_without_locks();
         }
     }
 
@@ -124,7 +125,7 @@ impl Core {
     fn hold(&mut self, peer: PeerId, message: BrokerMessage) {
         match &message {
             BrokerMessage::Lineage(lineage) if self.learn_lineage(lineage) => return,
-            // Those of retired members could cost a first order its secrecy, and nothing else.
+            // They are checked, and used, only once the survey has ended.
             BrokerMessage::Locks(all) => return self.offer_locks(all.clone()),
             BrokerMessage::Extracts(extracts) => {
                 let mut deliveries = self.verify(vec![(peer, None, extracts.clone())]);
@@ -162,7 +163,7 @@ impl Core {
             let by_wall = self.now.wall.saturating_sub(wall).saturating_mul(1000);
             by_wall.max(self.now.monotonic - monotonic)
         });
-        let is_at_work = self.survey.ended.is_none() || self.jobs.len() > 0;
+        let is_at_work = self.survey.ended.is_none() || self.jobs.len() + self.actions.len() > 0;
         if age < REFRESH_AFTER || !is_at_work || self.config.local.is_some() {
             return;
         }

@@ -3,7 +3,7 @@
 use crate::*;
 use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, decode_frame};
-use harbourline_types::{Fetch, Select, codec, fixture::trader_key};
+use harbourline_types::{BrokerMessage, ClientMessage, Fetch, Select, codec, fixture::trader_key};
 
 /// Has `liar` take every fetch for one of its commit's last public record.
 fn mislead(net: &mut Net, liar: PeerId) {
@@ -30,8 +30,13 @@ fn a_broker_turns_from_a_member_that_sends_another_part_of_the_commit() {
         mislead(&mut net, liar);
         let select = Select::Account { account: trader_key(0).public(), commits: 4 };
         let fetch = Fetch { group: BASE, height: answer.at.height, select };
-        let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
-        let reply = net.reply(ticket);
-        assert!(matches!(reply, Some(Ok(Reply::Account(_)))), "{liar}: {reply:?}");
+        let session = net.connect(BROKER);
+        net.say(BROKER, session, &[ClientMessage::Fetch { token: 1, fetch }]);
+        net.run(300);
+        let fetched = net.heard[&session].iter().find_map(|message| match message {
+            BrokerMessage::Fetched { extracts, .. } => extracts.first(),
+            _ => None,
+        });
+        assert!(fetched.unwrap().decoded().any(|(at, _)| at == answer.at), "{liar}");
     }
 }

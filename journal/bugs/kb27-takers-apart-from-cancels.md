@@ -1,0 +1,38 @@
+# An order that shared a request with a cancel could be jumped
+
+## Found
+
+Known as part of KB27, from a reading of the rules (entry 200). A review of the design proposed the fix.
+
+## How it showed
+
+A request that takes an offer back waits for the next commit's claims, and for the market's delay. If it also held a sealed order, that order lay open meanwhile, and a member could buy first.
+
+## Cause
+
+The Rust client signed all of a trader's actions of one turn together, and Python all of a batch.
+
+## Fix
+
+Both put an order that can take in another request than any cancel, replacement, stop, revocation or short switch. One that comes after such an action is sent when that has its answer, so it can still spend what was freed. It waits at most 2 s, since a cancel can wait for a fill that is in doubt.
+A cancel that comes after the order is sent at once.
+
+## Cost
+
+One more signature, and for the order one more round trip. A later cancel or stop can now overtake an order of its own batch.
+
+## Test
+
+`crates/client/tests/secrecy.rs`, and `test_a_taker_follows_a_cancel_of_its_batch_in_a_request_of_its_own` in Python.
+
+## Tried, and left
+
+**A replacement that crosses can still be jumped.** `a_replacement_that_can_take_is_not_opened_before_it_runs` shows it, and is expected to fail. Three ways were worked through, and none was built:
+
+| Way | Why not |
+|---|---|
+| The client sends a cancel, and then a new order | Every edit needs a read of the book first. A refused edit would have cancelled the old order, a crash between the two leaves neither, and a repeat under a client id would sign a different action. Those are wrong answers with no liar, to stop a liar's trade that stays within the limit. |
+| Try it as post-only first | That shows the price to the member all the same. |
+| The ledger holds later takers of that side behind it | A maker could then hold up its own takers with a crossing replacement, which is the last look that the delay is there to stop. |
+
+What would close it is to open such a seal only when its delay has passed. That is a change to seals and to the order, not to clients.
