@@ -1,6 +1,7 @@
 //! Merges the members' copies of a history into one verified chain of commits.
 
 use crate::violation::{Check, Violation, fault, require};
+use harbourline_console::eprintln;
 use harbourline_types::{
     Genesis, GroupId, Header, Height, Record, RecordRef, StoredCommit, Verifier, codec,
 };
@@ -69,8 +70,30 @@ impl<'a> Reader<'a> {
         checked.into_iter().map_while(keep).collect()
     }
 
+    /// Where one of several copies goes on alone, only what the group signed counts. The rest is a
+    /// stray file or a forgery, which says nothing against the group.
+    fn pass_over_a_false_end(&mut self) {
+        let (group, has_others) = (self.group, self.copies.len() > 1);
+        let mut going_on =
+            self.copies.iter_mut().filter_map(|it| it.peek().is_some().then_some(it));
+        let (Some(copy), None, true) = (going_on.next(), going_on.next(), has_others) else {
+            return;
+        };
+        let mut is_false = |StoredCommit { header: signed, .. }: &StoredCommit| {
+            signed.header.group != group || !Verifier::new(self.genesis.clone()).all_valid([signed])
+        };
+        let count = std::iter::from_fn(|| copy.next_if(&mut is_false)).count();
+        if count > 0 {
+            let symbol = &self.genesis.assets[group.index()].symbol;
+            eprintln!(
+                "warning: one copy of {symbol}'s history has {count} commits that are not that group's"
+            );
+        }
+    }
+
     /// The distinct versions of the next height.
     fn next_height(&mut self) -> Option<Vec<StoredCommit>> {
+        self.pass_over_a_false_end();
         let (wanted, mut versions) = (self.next, Vec::new());
         for copy in &mut self.copies {
             while let Some(commit) = copy.next_if(|commit| commit.header.header.height <= wanted) {

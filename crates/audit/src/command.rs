@@ -83,8 +83,13 @@ fn audit_live(url: &str, args: &Args) -> anyhow::Result<(Network, Report)> {
     let broker = Broker::new(url, ca.as_deref())?.serving(&genesis, key.as_ref(), now)?;
     let network =
         Network::gather(genesis, (&scope, &args.openings), |asset| broker.opening(asset))?;
-    let report = audit_url(&broker, &network, (&mut roster, is_confirmed), scope)?;
-    if let Err(error) = roster_file::save(&roster_path, &network.genesis, &roster) {
+    let (report, is_confirmed_now) =
+        audit_url(&broker, &network, (&mut roster, is_confirmed), scope)?;
+    if let Err(error) = roster_file::save_dated(
+        &roster_path,
+        &network.genesis,
+        (&roster, is_confirmed_now.then_some(now)),
+    ) {
         eprintln!("warning: {error}");
     }
     println!("network {:?}, id {}", network.genesis.name, network.genesis.id());

@@ -2,19 +2,24 @@
 
 use crate::{Commits, History, Network, Report, Scope, Witness, audit};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use arrayvec::ArrayVec;
 use base64::prelude::*;
 use harbourline_console::eprintln;
 use harbourline_link::tls;
 use harbourline_types::{
     CONFIRMING_GROUPS, Digest, Extract, Genesis, GroupId, Handover, Header, Height, Kinship,
-    LONGEST_PASS_MS, Leave, Millis, Pass, Query, Reading, Record, Roster, SecretKey, StoredCommit,
-    Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
+    LONGEST_PASS_MS, Leave, Millis, Pass, PeerId, Query, Reading, Record, Roster, SecretKey,
+    StoredCommit, Tag, Verifier, Warrant, codec, limits::MAX_PAGE, lineage_digest,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
-const LARGEST_ANSWER: u64 = 1 << 30;
+/// Bytes in an answer: opening balances or commits, and any other.
+const LARGEST_BULK: u64 = 1 << 30;
+const LARGEST_OTHER: u64 = 64 << 20;
+/// Extracts in an answer: one for each group, which is more than a page of commits.
+const MOST_EXTRACTS: usize = harbourline_types::limits::MAX_GROUPS;
 const PATIENCE: Duration = Duration::from_secs(300);
 /// Tries for one answer. The pauses between them double, from 100 ms.
 const TRIES: u32 = 7;
@@ -38,7 +43,12 @@ struct RemoteHistory<'a> {
 
 #[derive(serde::Deserialize)]
 struct Answer {
-    evidence: Vec<String>,
+    evidence: ArrayVec<String, MOST_EXTRACTS>,
+}
+
+#[derive(serde::Deserialize)]
+struct About {
+    broker: PeerId,
 }
 
 /// Repeats `attempt` while it gives `None`, which is a broker that is busy or behind.
@@ -91,9 +101,9 @@ impl Broker {
         let served = Genesis::from_json(&String::from_utf8(self.get("/v1/genesis", &[])?)?)?;
         ensure!(genesis.id() == served.id(), "the broker serves another network, {}", served.id());
         let Some(key) = key else { return Ok(self) };
-        let mut about: serde_json::Value = serde_json::from_slice(&self.get("/v1/network", &[])?)?;
-        let (broker, secret) =
-            (serde_json::from_value(about["broker"].take())?, Tag(rand::random()));
+        let about = serde_json::from_slice(&self.get("/v1/network", &[])?);
+        let About { broker } = about.context("the broker does not say who it is")?;
+        let secret = Tag(rand::random());
         let scope = harbourline_types::Scope::of_secret(&secret);
         let leave = Leave { key: key.public(), account: None, broker, until: now + PASS_MS, scope };
         self.pass = Some(leave.sign(genesis.id(), key, Some(secret)));
@@ -106,6 +116,8 @@ impl Broker {
 
     fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<u8>> {
         let url = format!("{}{path}", self.url);
+        let is_bulk = ["/v1/opening", "/v1/commits"].contains(&path);
+        let largest = if is_bulk { LARGEST_BULK } else { LARGEST_OTHER };
         let request = || {
             let request = self.agent.get(&url).query_pairs(query.iter().copied());
             self.pass
@@ -120,9 +132,7 @@ impl Broker {
             }
             Err(ureq::Error::StatusCode(429 | 503 | 504)) => Ok(None),
             Ok(answer) if answer.status() != 200 => bail!("HTTP status {}", answer.status()),
-            answer => {
-                Ok(Some(answer?.body_mut().with_config().limit(LARGEST_ANSWER).read_to_vec()?))
-            }
+            answer => Ok(Some(answer?.body_mut().with_config().limit(largest).read_to_vec()?)),
         };
         let body = persist(attempt).and_then(|body| body.context("the broker is too busy"));
         body.with_context(|| format!("cannot read {url}"))
@@ -269,24 +279,23 @@ impl History for RemoteHistory<'_> {
 
 /// Audits `network`, from its founding to now, through `broker`. The
 /// handovers that it learns are added to `roster`. One that `is_confirmed` needs no second group.
+/// It also returns whether a second group has confirmed it now.
 pub fn audit_url(
     broker: &Broker,
     network: &Network,
     (roster, is_confirmed): (&mut Roster, bool),
     scope: Scope,
-) -> Result<Report> {
+) -> Result<(Report, bool)> {
     let genesis = &network.genesis;
     let answered = broker.survey(genesis, roster, &scope)?;
-    ensure!(
-        is_confirmed || answered >= CONFIRMING_GROUPS.min(genesis.assets.len()),
-        "no second group has confirmed who the members are"
-    );
+    let is_confirmed_now = answered >= CONFIRMING_GROUPS.min(genesis.assets.len());
+    ensure!(is_confirmed || is_confirmed_now, "no second group has confirmed who the members are");
     let heads = broker.heads(genesis, roster, &scope)?;
     let witnesses: Vec<_> = heads.iter().map(|head| Witness::of(head, genesis.id())).collect();
     let history = RemoteHistory { broker, genesis, heads, failure: OnceLock::new() };
     let report = audit(network, &history, &witnesses, &Scope { live: true, ..scope });
     match history.failure.into_inner() {
         Some(error) => Err(error),
-        None => Ok(report),
+        None => Ok((report, is_confirmed_now)),
     }
 }

@@ -83,6 +83,10 @@ fn a_broker_cannot_cut_an_audit_short_or_have_a_group_blamed() {
         let said = through(manner).unwrap_err();
         assert!(said.contains(expected) && !said.contains("audit failed"), "{said}");
     }
+    let nameless: Manner = |path, ask| if path == "/v1/network" { b"[]".into() } else { ask(path) };
+    let url = format!("http://{}", proxy(api.urls[0].clone(), nameless, |plain| plain));
+    let said = audit(&api, &url, &["--key", "net/setup/alice.key"]).unwrap_err();
+    assert!(said.contains("the broker does not say who it is"), "{said}");
     let unanchored = api.command(&["audit", "--from", &api.urls[0]]);
     assert!(String::from_utf8(unanchored.stderr).unwrap().contains("give --genesis"));
 }
@@ -125,6 +129,9 @@ fn one_asset_is_audited_with_its_totals_while_another_group_is_down() {
     );
 
     (4..8).for_each(|peer| api.signal(peer, rustix::process::Signal::STOP));
+    let remembering = api.command(&line.split(' ').collect::<Vec<_>>());
+    assert!(remembering.status.success(), "two groups have just confirmed the members");
+    std::fs::remove_file(api.dir.path().join("net/genesis.roster.json")).unwrap();
     let alone = api.command(&line.split(' ').collect::<Vec<_>>());
     let said = String::from_utf8(alone.stderr).unwrap();
     assert!(!alone.status.success() && said.contains("no second group"), "{said}");

@@ -71,8 +71,12 @@ impl Gateway {
         };
         let loaded = config.sessions.iter().map(load).collect::<Result<Vec<_>>>()?;
         let labels: Vec<_> = loaded.iter().map(|(_, state, _)| state.labels.clone()).collect();
-        let roster_file = Some(roster_file::beside(&config.genesis));
-        let client = harbourline_client::Config { roster_file, ..Default::default() };
+        let roster_path = roster_file::beside(&config.genesis);
+        if let (_, Some(error)) = roster_file::load_or_set_aside(&roster_path, &genesis)? {
+            remark!("{error}; it is set aside, and will be learnt again");
+        }
+        let client =
+            harbourline_client::Config { roster_file: Some(roster_path), ..Default::default() };
         let mut sessions = Vec::new();
         for ((name, settings), (key, state, journal)) in config.sessions.iter().zip(loaded) {
             let (sender, events) = mpsc::channel(UNREAD_EVENTS);

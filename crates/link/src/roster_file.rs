@@ -36,6 +36,22 @@ pub fn load(path: &Path, genesis: &Arc<Genesis>) -> io::Result<Roster> {
     Ok(load_dated(path, genesis)?.0)
 }
 
+/// As [`load`], for a server, which can learn it all again. A damaged file is renamed to `.damaged`,
+/// and its fault is given beside an empty roster.
+pub fn load_or_set_aside(
+    path: &Path,
+    genesis: &Arc<Genesis>,
+) -> io::Result<(Roster, Option<io::Error>)> {
+    match load(path, genesis) {
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
+            // Another program may have done so, or the folder may be read-only.
+            drop(fs::rename(path, path.with_added_extension("damaged")));
+            Ok((Roster::default(), Some(error)))
+        }
+        loaded => Ok((loaded?, None)),
+    }
+}
+
 /// As [`load`], with the time at which the roster was last confirmed.
 pub fn load_dated(path: &Path, genesis: &Arc<Genesis>) -> io::Result<(Roster, Option<Millis>)> {
     let read = || {
@@ -125,5 +141,17 @@ mod tests {
 
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("peer", "beer")).unwrap();
         assert!(load(&path, &genesis).unwrap_err().to_string().contains("does not verify"));
+    }
+}
+
+#[test]
+fn a_damaged_file_keeps_no_server_down() {
+    let (folder, genesis) =
+        (tempfile::tempdir().unwrap(), harbourline_types::fixture::small_network(1, 1, 1).0);
+    let path = folder.path().join("roster.json");
+    for text in ["", "{\"network\": 7}"] {
+        fs::write(&path, text).unwrap();
+        assert!(load_or_set_aside(&path, &genesis).unwrap().1.is_some());
+        assert!(load(&path, &genesis).is_ok() && path.with_added_extension("damaged").exists());
     }
 }

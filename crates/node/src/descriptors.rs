@@ -11,7 +11,8 @@ const OWN: usize = 128;
 /// With fewer than this for callers, a peer does not start.
 const LEAST_SHARED: usize = 64;
 
-/// Lowers the config's limits on connections in proportion, if they do not fit `max_files`. Returns
+/// Lowers the config's limits on connections in proportion, if they do not fit `max_files`. However
+/// large one is, the other keeps a quarter of the room, if it wants that much. Returns
 /// the limit on handshakes.
 pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<usize> {
     // The HTTP API may hold a session with each peer, to see which answer.
@@ -26,8 +27,12 @@ pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<
     let (sessions, http) = (&mut config.limits.sessions, &mut config.http_limits.connections);
     let wanted = *sessions as u128 + config.http.map_or(0, |_| u128::from(*http));
     if wanted > left {
-        *sessions = (*sessions as u128 * left / wanted) as usize;
-        *http = (u128::from(*http) * left / wanted) as u32;
+        let least = |asked: u128| asked.min(left / 4);
+        let (for_sessions, for_http) = (*sessions as u128, wanted - *sessions as u128);
+        let share =
+            (for_sessions * left / wanted).clamp(least(for_sessions), left - least(for_http));
+        *sessions = share as usize;
+        *http = u128::from(*http).min(left - share) as u32;
         tracing::warn!(
             max_files,
             sessions,
@@ -41,6 +46,17 @@ pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_huge_limit_does_not_starve_the_other() {
+        for (sessions, connections) in [(4096, 1_000_000_000), (1_000_000_000, 2048)] {
+            let mut config = Config::new("", "", "");
+            config.http = "127.0.0.1:1".parse().ok();
+            (config.limits.sessions, config.http_limits.connections) = (sessions, connections);
+            share_out(&mut config, 8, 65_536).unwrap();
+            assert!(config.limits.sessions >= 4096 && config.http_limits.connections >= 2048);
+        }
+    }
 
     #[test]
     fn all_limits_together_fit_the_files_and_none_is_starved() {

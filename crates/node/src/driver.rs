@@ -80,7 +80,11 @@ impl Driver {
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
         let clock = Clock::new();
-        let roster = roster_file::load(&roster_file::beside(&config.genesis), &setup.genesis)?;
+        let roster_path = roster_file::beside(&config.genesis);
+        let (roster, fault) = roster_file::load_or_set_aside(&roster_path, &setup.genesis)?;
+        if let Some(error) = fault {
+            tracing::warn!(%error, "the roster file is set aside, and will be learnt again");
+        }
         for lineage in roster.lineages() {
             handle.send(Message::Event(Event::Lineage(lineage.to_vec())));
         }

@@ -7,9 +7,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// An archive counts as absent while a look at it takes longer than this.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// The rate of filling is measured over the last hour, and not before this many seconds have passed.
 const WINDOW: usize = 3600;
 const LEAST_WINDOW: usize = 10;
@@ -88,6 +90,8 @@ struct Gauge {
 impl Gauge {
     fn read(&mut self, Sample { bytes, inodes, checkpoint }: Sample) -> Space {
         let reserve = self.reserve.unwrap_or(RESERVE.min(bytes.total / 4)) + 2 * checkpoint;
+        // A file system that gives no size, as ramfs does, gives no free space either.
+        let reserve = if bytes.total == 0 { 0 } else { reserve };
         let left = [
             self.bytes.read(bytes.free, reserve),
             self.inodes.read(inodes.free, RESERVE_INODES.min(inodes.total / 4)),
@@ -132,10 +136,10 @@ impl Gauge {
     }
 }
 
-/// What was last seen of the archive. It has a thread of its own, since a look at a network's
+/// What was last seen of the archive, and when. It has a thread of its own, since a look at a network's
 /// file system may never end.
-fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<Space>>> {
-    let seen = Arc::new(Mutex::new(Space::default()));
+fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
+    let seen = Arc::new(Mutex::new((Space::default(), Instant::now())));
     let shared = seen.clone();
     let run = move || {
         loop {
@@ -143,7 +147,9 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<Space>>> {
             let is_full = |[bytes, inodes]: [Room; 2]| {
                 bytes.free < Archive::ROOM.min(bytes.total / 4) || inodes.free < inodes.total.min(1)
             };
-            let mut seen = shared.lock().expect("these threads do not panic");
+            let mut last = shared.lock().expect("these threads do not panic");
+            last.1 = Instant::now();
+            let seen = &mut last.0;
             let before = (seen.archive_is_absent, seen.archive_is_full);
             let (is_absent, is_full) = (found.is_none(), found.is_some_and(is_full));
             if (is_absent, is_full) != before {
@@ -151,11 +157,18 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<Space>>> {
             }
             (seen.archive_is_absent, seen.archive_is_full) = (is_absent, is_full);
             seen.archive_free_bytes = found.map(|[bytes, _]| bytes.free);
-            drop(seen);
+            drop(last);
             std::thread::sleep(LOOK_EVERY);
         }
     };
     std::thread::Builder::new().name("archive-space".into()).spawn(run).map(|_| seen)
+}
+
+/// `own`, with what was seen of the archive this long ago.
+fn with_archive(own: Space, seen: Space, ago: Duration) -> Space {
+    let Space { archive_free_bytes, archive_is_absent, archive_is_full, .. } = seen;
+    let archive_is_absent = archive_is_absent || ago > LOOK_EVERY + ANSWER_WITHIN;
+    Space { archive_free_bytes, archive_is_absent, archive_is_full, ..own }
 }
 
 /// Starts a thread that gives `report` a reading every second.
@@ -166,20 +179,17 @@ pub fn watch(
 ) -> Result<()> {
     let [Room { total, .. }, _] = rooms(&data)?;
     ensure!(
-        reserve.is_none_or(|reserve| reserve < total),
+        total == 0 || reserve.is_none_or(|reserve| reserve < total),
         "disk_reserve_mb must be less than the size of the data directory's file system, {} MiB",
         total >> 20
     );
-    let archive = Archive::linked_from(&data).map(watch_archive).transpose()?.unwrap_or_default();
+    let archive = Archive::linked_from(&data).map(watch_archive).transpose()?;
     let mut gauge = Gauge { reserve, ..Gauge::default() };
     let run = move || {
         loop {
-            let Space { archive_free_bytes, archive_is_absent, archive_is_full, .. } =
-                *archive.lock().expect("these threads do not panic");
+            let seen = archive.as_ref().map(|it| *it.lock().expect("these threads do not panic"));
             match Sample::take(&data).map(|sample| gauge.read(sample)) {
-                Ok(own) => {
-                    report(Space { archive_free_bytes, archive_is_absent, archive_is_full, ..own })
-                }
+                Ok(own) => report(seen.map_or(own, |(it, at)| with_archive(own, it, at.elapsed()))),
                 Err(error) => tracing::debug!(%error, "could not measure the disk's space"),
             }
             std::thread::sleep(LOOK_EVERY);
@@ -208,6 +218,20 @@ mod tests {
         let short = [1_300, 1_199, 1_300, 1_350].map(|free| read(free).is_short);
         assert_eq!(short, [false, true, true, false]);
         assert_eq!(read(9_000).seconds_left, None);
+    }
+
+    #[test]
+    fn a_file_system_with_no_size_is_not_short() {
+        let mut gauge = Gauge { reserve: Some(100), ..Gauge::default() };
+        assert!(!gauge.read(Sample { checkpoint: 100, ..Sample::default() }).is_short);
+    }
+
+    #[test]
+    fn an_archive_that_does_not_answer_is_absent() {
+        let after = |seconds| {
+            with_archive(Space::default(), Space::default(), Duration::from_secs(seconds))
+        };
+        assert_eq!([2, 7].map(|seconds| after(seconds).archive_is_absent), [false, true]);
     }
 
     #[test]

@@ -106,6 +106,11 @@ impl<'a> Table<'a> {
         scales: &[Scale],
         mark: Option<DecimalMark>,
     ) -> Result<((Account, GroupId), Atoms)> {
+        let swallows = |cell: &str| cell.lines().skip(1).any(is_like_an_account);
+        ensure!(
+            !row.iter().any(|cell| swallows(&cell.replace('\r', "\n"))),
+            "a cell opens with a quote mark, and runs on over other accounts' rows"
+        );
         // An unquoted 1,250 would otherwise read as 1.
         let headed = |column| self.header.get(column).is_some_and(|name| !name.is_empty());
         let spills = (self.columns[2] + 1..row.len()).any(|i| !headed(i) && !row[i].is_empty());
@@ -205,6 +210,11 @@ mod tests {
     fn what_could_be_misread_is_refused_with_its_line() {
         for (rows, mark, cause) in [
             (",asset,amount\r\n\r\n@a,A0,1,250", None, "line 3: a cell has no column"),
+            (
+                ",asset,amount,name\n@a,A0,1,\"Al\n@b,A0,1,Bo",
+                None,
+                "line 2: a cell opens with a quote",
+            ),
             (",asset,amount,note\n@a,A0,1,250,", None, "line 2: a cell has no column"),
             (",asset,amount\n@a,A0,\"1,250\"", None, "--decimal-mark"),
             (";asset;amount\n@a;A0;1.250", None, "--decimal-mark"),

@@ -53,7 +53,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let search = |hundredth: u64| {
         let (offer, started) = (1 + offers * hundredth / 100, Instant::now());
         let mention = Mention::Order(request(owner, offer).action_id(offer));
-        assert!(index.read(mention, 1, u32::MAX).len() >= 2, "its receipt and its close");
+        assert!(
+            index.read(mention, 1, u32::MAX).is_some_and(|found| found.len() >= 2),
+            "its receipt and its close"
+        );
         started.elapsed()
     };
     let mut times: Vec<Duration> = (0..100).map(search).collect();

@@ -44,6 +44,8 @@ pub struct DirectReader {
     /// The part of the file that is in `pages`.
     held: Range<u64>,
     pages: Pages,
+    /// Whether any page could not be read. It may yet be, so its zeros prove no damage.
+    pub has_failed: bool,
 }
 
 impl DirectReader {
@@ -52,7 +54,14 @@ impl DirectReader {
         let length = file.metadata()?.len();
         // For a file system without direct reads.
         files::uncache(&file, length.next_multiple_of(PAGE as u64));
-        Ok(DirectReader { file, length, read_ahead, held: 0..0, pages: Pages::default() })
+        Ok(DirectReader {
+            file,
+            length,
+            read_ahead,
+            held: 0..0,
+            pages: Pages::default(),
+            has_failed: false,
+        })
     }
 
     fn load(&mut self, wanted: Range<u64>) -> io::Result<()> {
@@ -64,6 +73,7 @@ impl DirectReader {
             for (page, offset) in pages.chunks_mut(PAGE).zip((start..).step_by(PAGE)) {
                 if !read_pages(&self.file, page, offset)? {
                     page.fill(0);
+                    self.has_failed = true;
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files;
-use harbourline_types::{Digest, NetworkId, PeerId, version};
+use harbourline_types::{Digest, NetworkId, PeerId, codec, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -15,6 +15,9 @@ const LOCK_WAIT: Duration = Duration::from_secs(2);
 /// The file that names the disk's version and its owner.
 const IDENTITY: &str = "identity";
 
+/// Holds the status time of the last `identity` while a log's fingerprints may still rest on that.
+const EARLIER: &str = "earlier-identity";
+
 /// A hash of a network and a peer in it.
 pub type Owner = Digest;
 
@@ -22,7 +25,7 @@ pub type Owner = Digest;
 pub struct Claim {
     lock: File,
     pub owner: Owner,
-    /// The status time of `identity`, and what that was before this start.
+    /// The status time of `identity`, and what that was before an upgrade that is not yet done.
     pub labelled_at: (i64, i64),
     pub first_labelled_at: (i64, i64),
     /// The path and the text of `identity`, if that has yet to be written.
@@ -34,9 +37,20 @@ impl Claim {
     /// the directory as it was, so the next is judged alike.
     pub fn label(&mut self) -> Result<()> {
         let Some((path, text)) = self.label.take() else { return Ok(()) };
+        let earlier = codec::encode(&self.first_labelled_at);
+        files::replace(&path.with_file_name(EARLIER), [Ok(earlier)])?;
         files::replace(&path, [Ok(text)])?;
         self.labelled_at = status_time(&path);
         Ok(())
+    }
+
+    /// Nothing rests on the earlier `identity` any more.
+    pub fn settle(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(EARLIER);
+        match fs::remove_file(&path) {
+            Ok(()) => files::sync_directory(directory),
+            Err(error) => files::unless_gone(error).at(&path),
+        }
     }
 }
 
@@ -88,7 +102,9 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
         }
     };
     let owner = Digest::of(owner.as_bytes());
-    Ok(Claim { lock, owner, labelled_at, first_labelled_at: labelled_at, label })
+    let earlier = fs::read(directory.join(EARLIER)).ok().filter(|_| label.is_none());
+    let first_labelled_at = earlier.and_then(|it| codec::decode(&it).ok()).unwrap_or(labelled_at);
+    Ok(Claim { lock, owner, labelled_at, first_labelled_at, label })
 }
 
 fn version_and_owner(line: &str) -> Option<(u16, &str)> {

@@ -23,6 +23,7 @@ const PLACE: usize = 32 << 10;
 const NAP: Duration = Duration::from_millis(100);
 /// How long a commit may wait in memory for its block to fill.
 const LINGER: Duration = Duration::from_secs(1);
+const SCRUBBER_STOPS_WITHIN: Duration = Duration::from_secs(5);
 /// Unsynced log entries go to the log's thread early past this many.
 const MAX_HELD: usize = 1024;
 
@@ -196,6 +197,7 @@ fn recover(data: &Path, claim: &mut Claim) -> Result<(Checkpoints, Log, Recovere
         checkpoints.remove_others()?;
     }
     let (log, segments) = log.open(claim)?;
+    claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
     let recovered = Recovered { checkpoint, log: segments, damaged, evidence, last_commit: None };
     Ok((checkpoints, log, recovered))
@@ -245,7 +247,7 @@ fn spawn_history(
         Background::Soon.enter();
         let ended = run_history(&history, ops, [&reader, &index, &checkpoints], notify);
         stop();
-        scrubbing.finish();
+        scrubbing.finish_within(SCRUBBER_STOPS_WITHIN);
         [reader, index, checkpoints].into_iter().for_each(Worker::finish);
         ended.and_then(|()| lock(&history).close())
     })
@@ -259,8 +261,14 @@ fn run_history(
     [reader, index, checkpoints]: [&Worker<DiskOp>; 3],
     notify: &Notify,
 ) -> Result<()> {
-    let mut flushed = Instant::now();
+    let (mut flushed, mut told) = (Instant::now(), None);
     loop {
+        let kept_from = lock(history).kept_from();
+        if let Some(first) =
+            kept_from.filter(|_| std::mem::replace(&mut told, kept_from) != kept_from)
+        {
+            notify(Ok(DiskReply::HistoryTrimmed { first }));
+        }
         let patience = if lock(history).has_unwritten() { LINGER } else { Duration::MAX };
         let first = match inbox.recv_timeout(patience) {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -278,11 +286,11 @@ fn run_history(
                 }
                 DiskOp::FindGaps { end } => notify(Ok(DiskReply::Gaps(history.holdings(end)?))),
                 DiskOp::ReadHistory { .. } | DiskOp::ReadHistoryDown { .. } => reader.send(op),
-                DiskOp::IndexHistory { .. } => index.offer(op),
-                // The first wake makes room in a full queue.
-                DiskOp::ReadMentions { .. } => {
-                    index.wake();
-                    index.send(op);
+                DiskOp::IndexHistory { .. } => _ = index.offer(op),
+                DiskOp::ReadMentions { token, .. } => {
+                    if !index.offer(op) {
+                        notify(Ok(DiskReply::HistoryBusy { token }));
+                    }
                     index.wake();
                 }
                 DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } => {
@@ -301,7 +309,12 @@ fn run_history(
 fn look_up(lookup: &mut Lookup, op: DiskOp) -> DiskReply {
     match op {
         DiskOp::ReadHistory { token, from, commits, bytes } => {
-            DiskReply::History { token, commits: lookup.read(from, commits, bytes) }
+            lookup.take_failure();
+            let commits = lookup.read(from, commits, bytes);
+            match commits.is_empty() && lookup.take_failure() {
+                true => DiskReply::HistoryBusy { token },
+                false => DiskReply::History { token, commits },
+            }
         }
         DiskOp::ReadHistoryDown { token, heights, bytes } => {
             let commits = lookup.read_down(heights.clone(), bytes);

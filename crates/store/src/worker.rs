@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 /// Operations that may wait for one thread. Past that, the caller waits for the disk.
 pub const QUEUE: usize = 2048;
@@ -37,14 +38,22 @@ impl<T: Send + 'static> Worker<T> {
         drop(self.queue.send(item));
     }
 
-    /// Drops `item` if the queue is full.
-    pub fn offer(&self, item: T) {
-        drop(self.queue.try_send(item));
+    /// Drops `item` if the queue is full, and returns whether it did not.
+    pub fn offer(&self, item: T) -> bool {
+        self.queue.try_send(item).is_ok()
     }
 
     /// Ends the thread's nap, if it is taking one.
     pub fn wake(&self) {
         self.thread.thread().unpark();
+    }
+
+    /// Leaves the thread behind if it is stuck, as on an archive that hangs.
+    pub fn finish_within(self, patience: Duration) {
+        let deadline = Instant::now() + patience;
+        while !self.thread.is_finished() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn finish(self) {

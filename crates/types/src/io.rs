@@ -148,6 +148,14 @@ pub enum DiskReply {
         token: u64,
         commits: Vec<Bytes>,
     },
+    /// In place of [`DiskReply::History`]: what was asked for may be here, but cannot be given now.
+    HistoryBusy {
+        token: u64,
+    },
+    /// Comes unasked, when the retention has moved the lowest height that is kept.
+    HistoryTrimmed {
+        first: Height,
+    },
     /// `next_end` follows the highest commit that is held below the top one that was asked for.
     HistoryDown {
         token: u64,

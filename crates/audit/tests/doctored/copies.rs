@@ -36,6 +36,20 @@ fn copies_with_gaps_and_damage_make_one_history() {
 }
 
 #[test]
+fn one_copy_that_goes_on_with_what_the_group_never_signed_accuses_nobody() {
+    let story = Story::trade();
+    for height in [5, 9] {
+        let mut history = story.sign();
+        let mut longer = history.0[0][0].clone();
+        let mut stray = longer[3].clone();
+        Arc::make_mut(&mut stray.header).header.height = height;
+        longer.push(stray);
+        history.0[0].push(longer);
+        assert_eq!(story.audit(&history).verdict(), "ok");
+    }
+}
+
+#[test]
 fn a_header_signed_twice_by_one_member() {
     let story = Story::trade();
     let mut history = story.sign();

@@ -159,6 +159,13 @@ impl Searches {
         }
     }
 
+    /// The disk cannot go on, so the search ends as one that has run out of time.
+    pub fn history_busy(&mut self, cx: &mut Context, token: u64) {
+        if let Some(search) = self.reading.remove(&token) {
+            self.history_searched(cx, Searched(Search { deadline: 0, ..search }));
+        }
+    }
+
     pub fn history_searched(&mut self, cx: &mut Context, Searched(search): Searched) {
         let now = cx.now.monotonic;
         if let Some(height) = search.next.filter(|_| now < search.deadline) {

@@ -111,6 +111,7 @@ impl Member {
             Some(DiskReply::History { token, commits }) => {
                 self.searches.history_read(cx, token, commits)
             }
+            Some(DiskReply::HistoryBusy { token }) => self.searches.history_busy(cx, token),
             Some(DiskReply::Space(space)) => self.disk.space = Some(space),
             Some(DiskReply::Probed) => self.disk.synced(cx.now.monotonic),
             Some(reply) => {

@@ -28,7 +28,7 @@ impl Member {
             (space.lacks_inodes, "its disk is short of inodes; delete other files there"),
             (
                 space.archive_is_absent,
-                "its history_archive is not mounted, so older history is not served or moved there",
+                "its history_archive is not mounted or does not answer, so older history is not served or moved there",
             ),
             (
                 space.archive_is_full,

@@ -157,3 +157,27 @@ fn a_member_whose_disk_is_stuck_is_gone_round_and_is_not_ready() {
     let found = status(&net, MEMBER);
     assert!(!found.ready && !found.working && found.problems[0].contains("its disk has stopped"));
 }
+
+#[test]
+fn a_member_fetches_history_only_while_its_disk_has_room_for_it() {
+    let (mut net, peer) = (with_a_past(), MEMBERS[3]);
+    let with_room = |bytes: u64| {
+        let space = Space { free_bytes: 1250 + bytes, reserve_bytes: 1000, ..Space::default() };
+        Event::Disk(DiskReply::Space(space))
+    };
+    net.tell(peer, with_room(0));
+    lose(&mut net, peer, 1..100);
+    net.run(3_000);
+    assert_eq!((status(&net, peer).history.repaired_commits, status(&net, peer).ready), (0, false));
+    net.tell(peer, with_room(1 << 30));
+    await_ready(&mut net, peer);
+    assert_eq!(status(&net, peer).history.repaired_commits, 99);
+}
+
+#[test]
+fn status_gives_the_first_height_that_the_retention_has_left() {
+    let mut net = with_a_past();
+    net.tell(MEMBERS[0], Event::Disk(DiskReply::HistoryTrimmed { first: 40 }));
+    net.run(1);
+    assert_eq!(status(&net, MEMBERS[0]).history.first_height, 40);
+}

@@ -76,6 +76,10 @@ pub struct ClosedFile {
 }
 
 impl ClosedFile {
+    pub fn is_archived(&self) -> bool {
+        self.path.parent().is_some_and(|directory| directory.ends_with(super::ARCHIVE))
+    }
+
     /// Takes the file at its name's word. `None` if that is not a closed file's.
     pub fn named(Name(first, last): Name, path: &Path) -> Option<ClosedFile> {
         let heights = first..last.filter(|last| *last >= first)?.checked_add(1)?;
@@ -122,6 +126,10 @@ pub struct Catalog {
     pub unwritten: Run,
     /// Heights that could not be read, whose files the scrubber checks next.
     pub suspects: BTreeSet<Height>,
+    /// Files that a read failed on. They count as gaps, but stay until those are filled.
+    pub unreadable: Vec<ClosedFile>,
+    /// Files of the archive that are past the retention.
+    pub to_delete: Vec<PathBuf>,
     /// Whether a file has been closed since the scrubber last cleared this.
     pub has_grown: bool,
     /// The files that hold many passing records: when those can go, and the first height.
@@ -178,11 +186,24 @@ impl Catalog {
             total > bytes
         });
         let Some(newest) = newest.map(|file| file.heights.start) else { return Vec::new() };
-        self.closed.extract_if(..=newest, |_, _| true).map(|(_, file)| file).collect()
+        let closed = self.closed.extract_if(..=newest, |_, _| true).map(|(_, file)| file);
+        closed.chain(self.unreadable.extract_if(.., |file| file.heights.end <= newest)).collect()
     }
 
     pub fn closed_at(&self, height: Height) -> Option<&ClosedFile> {
         self.closed_below(height.saturating_add(1)).filter(|file| height < file.heights.end)
+    }
+
+    /// Whether closed files other than `file` have all its heights.
+    pub fn can_spare(&self, file: &ClosedFile) -> bool {
+        let mut next = file.heights.start;
+        while next < file.heights.end {
+            let Some(other) = self.closed_at(next).filter(|it| it.path != file.path) else {
+                return false;
+            };
+            next = other.heights.end;
+        }
+        true
     }
 
     /// The last closed file that starts below `height`.
@@ -214,6 +235,11 @@ impl Catalog {
         let closed = self.closed_below(height).map(|file| file.heights.clone());
         let parts = closed.into_iter().chain(self.newest_parts().map(|part| part.0));
         parts.filter(|part| part.start < height).map(|part| part.end.min(height)).max().unwrap_or(0)
+    }
+
+    pub fn first(&self) -> Option<Height> {
+        let closed = self.closed.keys().next().copied();
+        closed.or_else(|| self.newest_parts().next().map(|part| part.0.start))
     }
 
     pub fn end(&self) -> Height {

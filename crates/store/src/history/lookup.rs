@@ -2,22 +2,54 @@
 
 use super::block::Block;
 use super::catalog::{ClosedFile, Run, Shared};
+use super::remote::Remote;
 use bytes::Bytes;
 use harbourline_types::{Height, io::up_to};
 use std::fs::File;
-use std::io;
 use std::ops::Range;
 
 pub struct Lookup {
     catalog: Shared,
-    /// The closed file and the block that were read last.
-    file: Option<(ClosedFile, File, Vec<Block>)>,
+    local: Files,
+    archive: Option<Remote>,
+    /// The block that was read last.
     cached: Run,
+    has_failed: bool,
+}
+
+/// Reads closed files, and keeps the last one open.
+#[derive(Default)]
+pub(super) struct Files(Option<(ClosedFile, File, Vec<Block>)>);
+
+impl Files {
+    /// The block of `closed` that has `height`.
+    pub fn read(&mut self, closed: ClosedFile, height: Height) -> Option<Run> {
+        let (closed, file, blocks) =
+            self.0.take().filter(|last| last.0 == closed).or_else(|| {
+                let file = File::open(&closed.path).ok()?;
+                let blocks = Block::list(&mut &file).ok()?;
+                Some((closed, file, blocks))
+            })?;
+        let run = find(&blocks, height)?.run(&mut &file).ok()??;
+        self.0 = Some((closed, file, blocks));
+        Some(run)
+    }
 }
 
 impl Lookup {
     pub(super) fn new(catalog: Shared) -> Lookup {
-        Lookup { catalog, file: None, cached: Run::default() }
+        let (local, archive, cached) = Default::default();
+        Lookup { catalog, local, archive, cached, has_failed: false }
+    }
+
+    /// Whether, since this was last asked, a commit was left out that is here but could not be read.
+    pub fn take_failure(&mut self) -> bool {
+        std::mem::take(&mut self.has_failed)
+    }
+
+    /// Whether a file that cannot be read may have commits from the height `from` up.
+    pub fn has_unreadable(&self, from: Height) -> bool {
+        self.catalog.lock().unreadable.iter().any(|file| from < file.heights.end)
     }
 
     /// Up to `commits` consecutive commits, stopping after the one that passes `bytes`.
@@ -56,30 +88,26 @@ impl Lookup {
         let open = catalog.open.as_ref();
         let open = open.and_then(|open| Some((open.file.clone(), find(&open.blocks, height)?)));
         let closed = catalog.closed_at(height).cloned();
+        let is_unreadable = catalog.unreadable.iter().any(|file| file.heights.contains(&height));
         drop(catalog);
-        let run = match open {
-            Some((file, block)) => block.run(&mut &*file),
-            None => self.read_closed(closed?, height),
+        let run = match (open, closed) {
+            (Some((file, block)), _) => block.run(&mut &*file).ok().flatten(),
+            (None, Some(closed)) if closed.is_archived() => {
+                self.archive.get_or_insert_with(Remote::start).read(closed, height)
+            }
+            (None, Some(closed)) => self.local.read(closed, height),
+            (None, None) => {
+                self.has_failed |= is_unreadable;
+                return None;
+            }
         };
-        self.cached = run.ok().flatten().unwrap_or_default();
+        self.cached = run.unwrap_or_default();
         let commit = self.cached.get(height).cloned();
         if commit.is_none() {
-            self.file = None;
+            self.has_failed = true;
             self.catalog.announce(|catalog| _ = catalog.suspects.insert(height));
         }
         commit
-    }
-
-    fn read_closed(&mut self, closed: ClosedFile, height: Height) -> io::Result<Option<Run>> {
-        let (_, file, blocks) = match &mut self.file {
-            Some(last) if last.0 == closed => last,
-            other => {
-                let file = File::open(&closed.path)?;
-                let blocks = Block::list(&mut &file)?;
-                other.insert((closed, file, blocks))
-            }
-        };
-        find(blocks, height).map_or(Ok(None), |block| block.run(&mut &*file))
     }
 }
 

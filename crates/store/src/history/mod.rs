@@ -9,6 +9,7 @@ mod catalog;
 mod lookup;
 mod open_file;
 mod reader;
+mod remote;
 mod salvage;
 mod scrub;
 mod thinning;
@@ -40,6 +41,8 @@ const MEND_BYTES: u64 = 16 << 20;
 /// Writes a data directory's history.
 pub struct History {
     directory: PathBuf,
+    /// Where the link to the archive leads.
+    archive: Option<PathBuf>,
     retention: Option<u64>,
     catalog: Shared,
     open: Option<OpenFile>,
@@ -75,7 +78,35 @@ impl History {
         }
         let (catalog, mended) = (Shared::new(catalog), Run::default());
         let (open, surplus) = Default::default();
-        Ok(History { directory, retention, catalog, open, surplus, mended, trimmed_below: 0 })
+        let archive = fs::read_link(directory.join(ARCHIVE)).ok();
+        let mut history = History {
+            directory,
+            archive,
+            retention,
+            catalog,
+            open,
+            surplus,
+            mended,
+            trimmed_below: 0,
+        };
+        history.trim();
+        Ok(history)
+    }
+
+    /// The lowest height that is held, if that is because of the retention.
+    pub fn kept_from(&self) -> Option<Height> {
+        let first = || self.catalog.lock().first().unwrap_or(self.trimmed_below);
+        (self.trimmed_below > 0).then(first)
+    }
+
+    /// Makes the directory and its link again, if somebody has deleted them.
+    fn restore_directory(&self) -> Result<()> {
+        files::make_directory(&self.directory)?;
+        let link = self.directory.join(ARCHIVE);
+        match self.archive.as_ref().filter(|_| !link.is_symlink()) {
+            Some(archive) => std::os::unix::fs::symlink(archive, &link).at(&link),
+            None => Ok(()),
+        }
     }
 
     /// Looks commits up, on any thread.
@@ -165,6 +196,9 @@ impl History {
             self.close_file()?;
             self.trim();
         }
+        if self.open.is_none() {
+            self.restore_directory()?;
+        }
         let open = match &mut self.open {
             Some(open) => open,
             none => none.insert(OpenFile::create(&self.directory, run.heights().start)?),
@@ -190,6 +224,7 @@ impl History {
         if run.commits.is_empty() {
             return Ok(());
         }
+        self.restore_directory()?;
         let blocks = run.blocks().map(|(first, commits)| Block::compress(first, commits));
         let blocks = blocks.map(|block| block.at(&self.directory));
         let file = ClosedFile::write(&self.directory.join("mended"), run.heights(), blocks)?;
@@ -212,15 +247,22 @@ impl History {
         last.map_or(1, |(heights, _)| heights.start).max(self.trimmed_below)
     }
 
-    /// Deletes the oldest files, leaving room within the retention for one more.
+    /// Deletes the oldest files, leaving room within the retention for one more. Those in the archive
+    /// are left to the scrubber, which nothing waits for.
     fn trim(&mut self) {
         let Some(retention) = self.retention else { return };
         let expired = self.catalog.lock().expire(retention - self.file_limit());
-        for ClosedFile { path, heights, .. } in expired {
-            self.trimmed_below = self.trimmed_below.max(heights.end);
-            if let Err(error) = fs::remove_file(&path).or_else(unless_gone).at(&path) {
+        for file in expired {
+            self.trimmed_below = self.trimmed_below.max(file.heights.end);
+            if file.is_archived() {
+                self.catalog.lock().to_delete.push(file.path);
+            } else if let Err(error) = delete(&file.path) {
                 tracing::warn!(%error, "could not delete old history");
             }
         }
     }
+}
+
+fn delete(path: &Path) -> Result<()> {
+    fs::remove_file(path).or_else(unless_gone).at(path)
 }

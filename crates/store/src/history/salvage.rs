@@ -32,6 +32,11 @@ pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
             let closed = ClosedFile::beside(path, heights, bytes);
             files::rename(path, &closed.path).map(|()| vec![closed])
         }
+        None if reader.has_failed => {
+            let pieces = pieces(path, &mut reader, &blocks)?;
+            tracing::warn!(file = %path.display(), "a history file cannot all be read, and has been renamed to .unread");
+            files::rename(path, &path.with_extension("unread")).map(|()| pieces)
+        }
         None => replace(path, &mut reader, &blocks),
     }
 }
@@ -42,13 +47,18 @@ pub fn replace(
     reader: &mut DirectReader,
     blocks: &[Block],
 ) -> Result<Vec<ClosedFile>> {
-    let draft = path.with_file_name("salvaged");
-    let runs = blocks.chunk_by(|block, next| block.next_height() == next.first);
-    let pieces = runs.map(|run| copy(path, reader, run, &draft)).collect::<Result<Vec<_>>>()?;
+    let pieces = pieces(path, reader, blocks)?;
     if pieces.iter().all(|piece| piece.path != path) {
         fs::remove_file(path).at(path)?;
     }
     Ok(pieces)
+}
+
+/// Writes a file for each run of `blocks`, beside the file that has them.
+pub fn pieces(path: &Path, reader: &mut DirectReader, blocks: &[Block]) -> Result<Vec<ClosedFile>> {
+    let draft = path.with_file_name("salvaged");
+    let runs = blocks.chunk_by(|block, next| block.next_height() == next.first);
+    runs.map(|run| copy(path, reader, run, &draft)).collect()
 }
 
 /// Writes one or more blocks of consecutive commits to a new file, beside `draft`.
@@ -60,7 +70,12 @@ pub fn copy(
 ) -> Result<ClosedFile> {
     let read = |block: &Block| {
         let corrupt = || StoreError::Corrupt { path: from.into(), offset: block.offset };
-        Ok((*block, block.unchecked_body(reader).at(from)?.ok_or_else(corrupt)?))
+        let had_failed = std::mem::take(&mut reader.has_failed);
+        let body = block.unchecked_body(reader).at(from)?;
+        // A page that could be read a moment ago may fail now, and its zeros must not be copied.
+        let is_whole = !reader.has_failed || block.body(reader).at(from)?.is_some();
+        reader.has_failed |= had_failed;
+        Ok((*block, body.filter(|_| is_whole).ok_or_else(corrupt)?))
     };
     ClosedFile::write(draft, run[0].first..run[run.len() - 1].next_height(), run.iter().map(read))
 }

@@ -5,12 +5,12 @@
 use super::block::Block;
 use super::catalog::{ClosedFile, Shared};
 use super::salvage::{self, READ_AHEAD};
-use super::{ARCHIVE, Archive, History, archive};
+use super::{ARCHIVE, Archive, History, archive, delete};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
 use harbourline_types::Height;
-use std::fs;
+use std::cell::Cell;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -25,6 +25,23 @@ const TICK: Duration = Duration::from_secs(1);
 /// Between passes it rests ten times as long as the last one took, within these bounds.
 const LEAST_REST: Duration = Duration::from_secs(10);
 const MOST_REST: Duration = Duration::from_secs(24 * 3600);
+
+/// A chore that has failed waits ten times as long as it took, and at least this.
+const LEAST_PAUSE: Duration = Duration::from_secs(5);
+
+/// When a chore may next be tried.
+#[derive(Default)]
+struct Pause(Cell<Option<Instant>>);
+
+impl Pause {
+    /// Runs `chore` if it is due. It returns whether it has left nothing undone.
+    fn run(&self, chore: impl FnOnce() -> bool) {
+        let started = Instant::now();
+        if self.0.get().is_none_or(|until| until <= started) && !chore() {
+            self.0.set(Some(Instant::now() + LEAST_PAUSE.max(10 * started.elapsed())));
+        }
+    }
+}
 
 /// Whether an encoded commit is the one that this peer's group certified at that height.
 pub type IsGenuine = Arc<dyn Fn(Height, &[u8]) -> bool + Send + Sync>;
@@ -56,6 +73,8 @@ pub struct Scrubber {
     local_bytes: Option<u64>,
     /// Called when history has been found missing.
     on_loss: Box<dyn Fn() + Send>,
+    archiving: Pause,
+    rereading: Pause,
 }
 
 impl Scrubber {
@@ -71,7 +90,17 @@ impl Scrubber {
             (history.catalog.clone(), history.directory.clone())
         };
         let (local_bytes, shared) = (archive.map(|archive| archive.local_bytes), catalog.clone());
-        let scrubber = Scrubber { history, catalog, directory, is_genuine, local_bytes, on_loss };
+        let (archiving, rereading) = Default::default();
+        let scrubber = Scrubber {
+            history,
+            catalog,
+            directory,
+            is_genuine,
+            local_bytes,
+            on_loss,
+            archiving,
+            rereading,
+        };
         (scrubber, move || shared.announce(|catalog| catalog.stopping = true))
     }
 
@@ -84,7 +113,9 @@ impl Scrubber {
                 self.scrub_all()?;
                 due = Instant::now() + (10 * due.elapsed()).clamp(LEAST_REST, MOST_REST);
             } else {
-                self.catalog.rest(if self.local_bytes.is_some() { left.min(TICK) } else { left });
+                let has_chores =
+                    self.local_bytes.is_some() || !self.catalog.lock().unreadable.is_empty();
+                self.catalog.rest(if has_chores { left.min(TICK) } else { left });
             }
         }
         Ok(())
@@ -105,9 +136,13 @@ impl Scrubber {
         if let Err(error) = self.thin() {
             tracing::warn!(%error, "could not drop passing records from history");
         }
-        if let Err(error) = self.archive() {
-            tracing::warn!(%error, "could not move history to the archive");
-        }
+        self.archiving.run(|| {
+            let Err(error) = self.archive() else { return true };
+            tracing::warn!(%error, "could not move history to the archive, or delete it there");
+            self.catalog.lock().has_grown = true;
+            false
+        });
+        self.rereading.run(|| self.read_again());
         Ok(!self.is_stopping())
     }
 
@@ -152,16 +187,20 @@ impl Scrubber {
     }
 
     fn scrub_closed(&self, file: &ClosedFile) {
+        if let Err(error) = crate::lock(&self.history).restore_directory() {
+            tracing::warn!(%error, "could not make the directory of history again");
+        }
+        let mut is_unreadable = false;
         let (problem, pieces) = match self.read(&file.path, true) {
             _ if self.is_stopping() => return,
             // It will be back, and would not fit here.
-            Err(_)
-                if file.path.parent() != Some(&self.directory)
-                    && archive::is_absent(&self.directory) =>
-            {
-                return;
-            }
+            Err(_) if file.is_archived() && archive::is_absent(&self.directory) => return,
             Ok(found) if found.holds_only(&file.heights) => return,
+            Ok(Findings { mut reader, whole, is_foreign }) if reader.has_failed => {
+                is_unreadable = true;
+                let whole = if is_foreign { &[][..] } else { &whole };
+                ("cannot all be read", salvage::pieces(&file.path, &mut reader, whole))
+            }
             // It is left for the operator, since it may be somebody's only copy of something.
             Ok(Findings { is_foreign: true, .. }) => {
                 let aside = file.path.with_extension("foreign");
@@ -178,15 +217,44 @@ impl Scrubber {
             }
             Err(error) => ("cannot be read", Err(error)),
         };
+        is_unreadable |= pieces.is_err();
         // The file may have been moved to the archive by hand, or have hidden others.
         let others = self.other_files(&file.path);
         let pieces =
             pieces.inspect_err(|error| tracing::warn!(%error, "could not salvage history"));
         let mut catalog = self.catalog.lock();
         catalog.remove(file);
+        catalog.unreadable.extend(Some(file).filter(|_| is_unreadable).cloned());
+        let is_readable =
+            |other: &ClosedFile| catalog.unreadable.iter().all(|it| it.path != other.path);
+        let others = others.into_iter().filter(is_readable).collect();
         pieces.into_iter().chain([others]).flatten().for_each(|file| catalog.insert(file));
         drop(catalog);
         self.report(&file.path, problem);
+    }
+
+    /// Takes back each unreadable file that can be read again, and deletes each whose commits have
+    /// all been fetched. Returns whether none is left.
+    fn read_again(&self) -> bool {
+        let files = self.catalog.lock().unreadable.clone();
+        for file in files.iter().take_while(|_| !self.is_stopping()) {
+            let catalog = self.catalog.lock();
+            let (is_spare, is_replaced) =
+                (catalog.can_spare(file), catalog.closed_files().any(|it| it.path == file.path));
+            drop(catalog);
+            if is_spare {
+                delete(&file.path)
+                    .unwrap_or_else(|error| tracing::warn!(%error, "could not delete history"));
+            } else if !is_replaced {
+                if !self.read(&file.path, true).is_ok_and(|found| !found.reader.has_failed) {
+                    continue;
+                }
+                // The next pass judges what it holds.
+                self.catalog.lock().insert(file.clone());
+            }
+            self.catalog.lock().unreadable.retain(|other| other != file);
+        }
+        self.catalog.lock().unreadable.is_empty()
     }
 
     fn other_files(&self, except: &Path) -> Vec<ClosedFile> {
@@ -245,15 +313,19 @@ impl Scrubber {
         }
     }
 
-    /// Moves the files that are past the data directory's share, oldest first.
+    /// Deletes what has expired there, and moves the files that are past the data directory's share,
+    /// oldest first.
     fn archive(&self) -> Result<()> {
         let local_bytes = self.local_bytes.filter(|_| !archive::is_absent(&self.directory));
         let Some(local_bytes) = local_bytes else { return Ok(()) };
+        let expired = self.catalog.lock().to_delete.clone();
+        expired.iter().try_for_each(|path| delete(path))?;
+        self.catalog.lock().to_delete.drain(..expired.len());
         let (mut total, mut catalog) = (0, self.catalog.lock());
         if !std::mem::take(&mut catalog.has_grown) {
             return Ok(());
         }
-        let local = catalog.closed_files().filter(|f| f.path.parent() == Some(&self.directory));
+        let local = catalog.closed_files().filter(|file| !file.is_archived());
         let is_past = |file: &&ClosedFile| {
             total += file.bytes;
             total > local_bytes
@@ -281,6 +353,6 @@ impl Scrubber {
         catalog.remove(file);
         catalog.insert(copy);
         drop(catalog);
-        fs::remove_file(&file.path).or_else(files::unless_gone).at(&file.path)
+        delete(&file.path)
     }
 }

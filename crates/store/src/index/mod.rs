@@ -29,6 +29,8 @@ const PIECE_BYTES: u32 = 1 << 20;
 pub struct Index {
     directory: PathBuf,
     lookup: Lookup,
+    /// What history held at the last step. It may have grown since a search was sent.
+    held: Vec<Range<Height>>,
     /// By first height.
     closed: Vec<ClosedRun>,
     /// The newest commits, and older ones that are being caught up with.
@@ -41,7 +43,13 @@ impl Index {
         let directory = data.join(DIRECTORY);
         let names = files::names(&directory, EXTENSION).unwrap_or_default().into_iter();
         let closed = names.filter_map(|name| ClosedRun::named(name, &directory)).collect();
-        Index { directory, lookup, closed, open: [OpenRun::at(0), OpenRun::at(0)] }
+        Index {
+            directory,
+            held: lookup.held(),
+            lookup,
+            closed,
+            open: [OpenRun::at(0), OpenRun::at(0)],
+        }
     }
 
     /// Serves [`DiskOp::ReadMentions`], and indexes in between, until `ops` is closed. Whoever
@@ -57,8 +65,10 @@ impl Index {
                     }
                     Ok(DiskOp::ReadMentions { token, mention, from, bytes }) => {
                         self.catch_up();
-                        let commits = self.read(mention, from, bytes);
-                        reply(DiskReply::History { token, commits });
+                        reply(match self.read(mention, from, bytes) {
+                            Some(commits) => DiskReply::History { token, commits },
+                            None => DiskReply::HistoryBusy { token },
+                        });
                     }
                     Ok(_) => unreachable!("only the index's operations are sent here"),
                     Err(TryRecvError::Empty) => break,
@@ -96,16 +106,23 @@ impl Index {
     }
 
     /// The commits from the height `from` up that may have `mention`, to the one that passes `bytes`.
-    pub fn read(&mut self, mention: Mention, from: Height, bytes: u32) -> Vec<Bytes> {
+    /// `None` if some that are held may be left out, since they are not indexed or cannot be read.
+    pub fn read(&mut self, mention: Mention, from: Height, bytes: u32) -> Option<Vec<Bytes>> {
         let mut heights: Vec<_> = self.open.iter().flat_map(|run| run.find(mention)).collect();
         // A run that cannot be read is forgotten, and so made again.
         self.closed.retain(|run| {
             run.heights.end <= from || run.find(mention).map(|found| heights.extend(found)).is_ok()
         });
+        let is_behind = self.uncovered(&self.held).last().is_some_and(|last| from < last.end);
+        if is_behind || self.lookup.has_unreadable(from) {
+            return None;
+        }
         heights.retain(|height| *height >= from);
         heights.sort_unstable();
         heights.dedup();
-        up_to(bytes, heights.into_iter().flat_map(|height| self.lookup.read(height, 1, 0)))
+        self.lookup.take_failure();
+        let found = up_to(bytes, heights.into_iter().flat_map(|at| self.lookup.read(at, 1, 0)));
+        (!self.lookup.take_failure()).then_some(found)
     }
 
     /// The stretches of `held` that no run covers, ascending.
@@ -123,6 +140,7 @@ impl Index {
     /// Indexes a piece of the newest stretch that can be read. Returns whether there was one.
     fn step(&mut self) -> Result<bool> {
         let held = self.lookup.held();
+        self.held.clone_from(&held);
         self.forget_below(held.first().map_or(0, |first| first.start));
         let top = held.last().map_or(0, |last| last.end);
         for gap in self.uncovered(&held).into_iter().rev() {

@@ -19,7 +19,7 @@ fn commit(genesis: &Genesis, height: Height) -> Bytes {
 
 fn heights(index: &mut Index, number: u64, from: Height) -> Vec<Height> {
     while index.catch_up() {}
-    let commits = index.read(Mention::Order(order(number)), from, u32::MAX).into_iter();
+    let commits = index.read(Mention::Order(order(number)), from, u32::MAX).into_iter().flatten();
     commits
         .map(|bytes| codec::decode::<StoredCommit>(&bytes).unwrap().header.header.height)
         .collect()
@@ -66,4 +66,14 @@ fn fingerprints_in_hand_stand_for_the_next_commit_and_what_they_skip_is_read() {
     }
     assert_eq!(heights(&mut index, 7, 1), [2, 3]);
     assert_eq!([4000, 5000].map(|number| heights(&mut index, number, 1)), [[4], [5]]);
+}
+
+#[test]
+fn history_that_is_not_yet_indexed_is_not_denied() {
+    let (data, genesis) = (tempfile::tempdir().unwrap(), small_network(2, 1, 1).0);
+    let mut history = History::open(data.path(), None).unwrap();
+    (98..=101).for_each(|height| history.append(height, commit(&genesis, height)).unwrap());
+    let mut index = Index::open(data.path(), history.lookup());
+    assert_eq!(index.read(Mention::Order(order(0)), 1, u32::MAX), None);
+    assert_eq!(heights(&mut index, 0, 1), [100]);
 }

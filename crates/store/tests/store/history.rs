@@ -48,6 +48,12 @@ impl Disk {
         replies.find(|reply| *reply != DiskReply::HistoryLost).unwrap()
     }
 
+    /// Whether it neither gives the commit at `from` nor says that it has none.
+    fn is_busy(&mut self, from: u64) -> bool {
+        let read = DiskOp::ReadHistory { token: 0, from, commits: 1, bytes: 0 };
+        self.ask_history(read) == DiskReply::HistoryBusy { token: 0 }
+    }
+
     fn gaps(&mut self, end: u64) -> Vec<(u64, u64)> {
         let DiskReply::Gaps(found) = self.ask_history(DiskOp::FindGaps { end }) else { panic!() };
         found.gaps.iter().map(|gap| (gap.start, gap.end)).collect()
@@ -225,7 +231,7 @@ fn a_file_that_cannot_be_read_at_all_is_a_gap_and_no_failure() {
     fs::remove_file(&unreadable).and_then(|()| fs::create_dir(&unreadable)).unwrap();
     let mut disk = open_with(&options(directory.path())).unwrap().0;
     disk.await_loss();
-    assert!(disk.read(1).is_empty() && disk.gaps(7) == [(1, 4)]);
+    assert!(disk.is_busy(1) && disk.gaps(7) == [(1, 4)]);
     disk.store.close();
 }
 
@@ -252,7 +258,7 @@ fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
     let (mut disk, unmounted) = (open_with(&options).unwrap().0, data.join("unmounted"));
     fs::rename(&own, &unmounted).unwrap();
     for _ in 0..20 {
-        assert!(disk.read(1).is_empty() && disk.gaps(10).is_empty());
+        assert!(disk.is_busy(1) && disk.gaps(10).is_empty());
         std::thread::sleep(Duration::from_millis(5));
     }
     disk.store.close();
@@ -267,4 +273,88 @@ fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
 
     drop(elsewhere);
     assert!(open_with(&options).is_err(), "a missing archive is not taken for lost history");
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = std::time::Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < Duration::from_secs(60), "{what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Options with an archive that takes every closed file, and this peer's part of it.
+fn archived(data: &Path, elsewhere: &Path) -> (Options, PathBuf) {
+    let archive = Archive { directory: elsewhere.into(), local_bytes: 0 };
+    let options = Options { history_archive: Some(archive), ..options(data) };
+    let Err(StoreError::NoArchive(own)) = open_with(&options) else {
+        panic!("no bare mount point")
+    };
+    fs::create_dir(&own).unwrap();
+    (options, own)
+}
+
+#[test]
+fn a_file_that_could_not_be_read_for_a_while_is_kept_and_comes_back() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..4, 4..7]);
+    let (file, away) = (sorted_files(directory.path()).remove(0), directory.path().join("away"));
+    fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
+    let mut disk = open_with(&options(directory.path())).unwrap().0;
+    disk.await_loss();
+    fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
+    eventually("it is read again", || disk.gaps(7).is_empty());
+    assert!(disk.read(1) == commits(1..7));
+    disk.store.close();
+}
+
+#[test]
+fn a_new_retention_frees_space_at_the_start_and_says_where_history_begins() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..11, 11..21, 21..31]);
+    let options =
+        Options { history_retention: Some(25 * SIZE as u64), ..options(directory.path()) };
+    let disk = open_with(&options).unwrap().0;
+    assert_eq!(sorted_files(directory.path()).len(), 2);
+    assert_eq!(disk.replies.recv().unwrap().unwrap(), DiskReply::HistoryTrimmed { first: 11 });
+    disk.store.close();
+}
+
+#[test]
+fn a_move_to_the_archive_that_failed_is_tried_again() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    write_files(directory.path(), &[1..4, 4..7]);
+    let (options, own) = archived(directory.path(), elsewhere.path());
+    fs::create_dir(own.join("moved")).unwrap();
+    let disk = open_with(&options).unwrap().0;
+    std::thread::sleep(Duration::from_millis(500));
+    fs::remove_dir(own.join("moved")).unwrap();
+    eventually("both files move", || sorted_files(directory.path()).is_empty());
+    disk.store.close();
+}
+
+#[test]
+fn a_directory_that_is_deleted_is_made_again_with_its_link_to_the_archive() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    write_files(directory.path(), &[1..4, 4..7]);
+    let mut disk = open_with(&archived(directory.path(), elsewhere.path()).0).unwrap().0;
+    eventually("both files move", || sorted_files(directory.path()).is_empty());
+    // The scrubber may make it again before it has all gone.
+    drop(fs::remove_dir_all(directory.path().join("history")));
+    let mend = DiskOp::MendHistory { first: 7, commits: commits(7..9) };
+    assert_eq!(disk.ask_history(mend), DiskReply::Mended { has_room: true });
+    eventually("all is served", || disk.gaps(9).is_empty() && !disk.is_busy(1));
+    disk.store.close();
+}
+
+#[test]
+fn an_archive_that_hangs_holds_up_neither_other_reads_nor_a_stop() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (options, own) = archived(directory.path(), elsewhere.path());
+    // Opening a pipe that has no writer never returns.
+    shell(&own, &format!("mkfifo {:020}-{:020}.history", 1, 3));
+    let mut disk = open_with(&options).unwrap().0;
+    disk.store.submit(DiskOp::AppendHistory { height: 4, commit: item(4, SIZE) });
+    assert!((0..50).all(|_| disk.is_busy(1)) && disk.read(4) == commits([4]));
+    disk.store.close();
 }

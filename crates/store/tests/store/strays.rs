@@ -268,3 +268,17 @@ fn an_upgrade_is_refused_each_time_if_the_checkpoint_may_need_files_beyond_a_gap
         assert!(try_open(&data, 0).err().unwrap().to_string().contains(name.to_str().unwrap()));
     }
 }
+
+#[test]
+fn an_upgrade_that_is_cut_short_casts_no_doubt() {
+    let root = tempdir().unwrap();
+    let data = root.path().join("data");
+    run(&data, 0..3);
+    make_version_2(&data, 0);
+    std::thread::sleep(Duration::from_millis(20));
+    // The start fails where it would write the log's mark.
+    fs::create_dir(data.join("log/draft-mark")).unwrap();
+    assert!(try_open(&data, 0).is_err());
+    fs::remove_dir(data.join("log/draft-mark")).unwrap();
+    assert!(!run(&data, 3..4));
+}

@@ -64,14 +64,19 @@ impl Passing {
 }
 
 impl Extract {
-    /// Whether it has every record of its commit but passing ones.
+    /// Whether it has every record of its commit but passing ones. Of the passing requests and their
+    /// answers it has all or none, since a part would look like a commit that breaks the rules.
     pub fn is_whole(&self) -> bool {
         let count = self.header.header.records;
         if self.records.len() == count as usize {
             return true;
         }
         let passing = Passing::among(self.records.iter().map(|(_, record)| &record[..]));
+        let is_request =
+            |index: &u32| passing.requests.contains(*index) && !passing.reads.contains(*index);
+        let mut requests = (0..count).filter(is_request).map(|index| self.get(index).is_some());
         count as usize <= crate::limits::MAX_FRAME_FIELDS
+            && requests.next().is_none_or(|first| requests.all(|is_kept| is_kept == first))
             && (0..count).all(|index| passing.contains(index) || self.get(index).is_some())
     }
 }
@@ -214,7 +219,7 @@ mod tests {
             StoredCommit::from_whole(commit().select(&others).unwrap())
         };
         let passes: Vec<_> = (0..10).filter(|index| without(*index).is_true()).collect();
-        assert_eq!(passes, [1, 2, 4, 5, 7]);
+        assert_eq!(passes, [1, 2, 7]);
         let mut forged =
             StoredCommit::from_whole(commit().select(&[0, 3, 4, 5, 6, 7, 8, 9]).unwrap());
         forged.records[2] = forged.records[0].clone();

@@ -70,6 +70,11 @@ impl Repair {
             DiskReply::Mended { has_room } => self.pass.mended(has_room, cx),
             DiskReply::Gaps(holdings) => self.pass.surveyed(holdings, cx),
             DiskReply::HistoryLost => self.pass.lost(),
+            DiskReply::HistoryTrimmed { first } => self.pass.trimmed(first),
+            DiskReply::Space(space) => {
+                self.pass.measured(&space);
+                return Some(reply);
+            }
             other => return Some(other),
         }
         None

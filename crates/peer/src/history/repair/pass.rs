@@ -8,7 +8,7 @@ use super::page::{Checked, Page};
 use super::{RepairMessage, send};
 use crate::context::Context;
 use harbourline_replica::Replica;
-use harbourline_types::io::{DiskOp, Effect, Holdings};
+use harbourline_types::io::{DiskOp, Effect, Holdings, Space};
 use harbourline_types::{Bytes, Digest, Height, Micros, SEATS, Seat, StoredCommit, codec};
 use harbourline_upgrade::Ledger;
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,10 @@ pub struct Pass {
     is_due: bool,
     repaired_commits: u64,
     damaged_files: u64,
+    /// The bytes that the disk had above its reserve at the last look, and that have been fetched since
+    /// the last survey, which may not show in that yet.
+    room: Option<u64>,
+    unsurveyed: u64,
 }
 
 impl Pass {
@@ -119,6 +123,8 @@ impl Pass {
             is_due: false,
             repaired_commits: 0,
             damaged_files: 0,
+            room: None,
+            unsurveyed: 0,
         }
     }
 
@@ -142,6 +148,7 @@ impl Pass {
     pub fn next_wake(&self) -> Option<Micros> {
         match &self.step {
             Step::Asking { deadline, .. } => Some(*deadline),
+            Step::Choosing if !self.has_room() => None,
             Step::Choosing => self.best_source().map(|seat| self.sources[seat.index()].free_at),
             _ => self.retry_at,
         }
@@ -154,6 +161,21 @@ impl Pass {
 
     pub fn lost(&mut self) {
         (self.is_stale, self.damaged_files) = (true, self.damaged_files + 1);
+    }
+
+    pub fn trimmed(&mut self, first: Height) {
+        self.holdings.first = Some(first);
+    }
+
+    /// It keeps clear of the reserve, so that fetching never makes the member short.
+    pub fn measured(&mut self, space: &Space) {
+        let kept = space.reserve_bytes.saturating_add(space.reserve_bytes / 4);
+        let has_size = space.free_bytes > 0 || kept > 0;
+        self.room = has_size.then(|| space.free_bytes.saturating_sub(kept));
+    }
+
+    fn has_room(&self) -> bool {
+        self.room.is_none_or(|room| self.unsurveyed < room)
     }
 
     /// A member that comes back may have what the others lack.
@@ -200,6 +222,8 @@ impl Pass {
     pub fn surveyed(&mut self, holdings: Holdings, cx: &mut Context) {
         let Step::Surveying { is_last } = self.step else { return };
         (self.holdings, self.given_up) = (holdings, Vec::new());
+        let written = std::mem::take(&mut self.unsurveyed);
+        self.room = self.room.map(|room| room.saturating_sub(written));
         if is_last || self.holdings.gaps.is_empty() {
             let HistoryStatus { missing_commits, missing, .. } = self.status();
             if missing_commits > 0 && !self.is_settled {
@@ -254,6 +278,13 @@ impl Pass {
 
     /// Asks a member for the top of the gap, or gives that up. Returns whether it did either.
     fn choose(&mut self, cx: &mut Context) -> bool {
+        if !self.has_room() {
+            // A survey writes out what has been fetched. An archive may then make room.
+            if self.unsurveyed > 0 {
+                self.survey(false, cx);
+            }
+            return false;
+        }
         let misses: Vec<_> = self.candidates().map(|(_, source)| source.misses).collect();
         if matches!(misses[..], [] | [MISSES..=u32::MAX]) {
             self.give_up_top(cx);
@@ -344,6 +375,7 @@ impl Pass {
         match checked {
             Checked::Genuine(lowest, commits) => {
                 self.repaired_commits += commits.len() as u64;
+                self.unsurveyed += commits.iter().map(Bytes::len).sum::<usize>() as u64;
                 self.anchor = Some((lowest.height - 1, lowest.previous));
                 (self.step, self.is_settled) = (Step::Mending, false);
                 cx.disk(DiskOp::MendHistory { first: lowest.height, commits });
