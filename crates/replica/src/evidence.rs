@@ -1,7 +1,7 @@
 //! Evidence of lying as it is stored: a file that proves itself against the genesis file (K7).
 
 use bytes::Bytes;
-use harbourline_types::{Committee, Digest, GroupId, Handover, Member, Verifier};
+use harbourline_types::{Committee, Digest, Genesis, GroupId, Handover, Member, PeerId, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Evidence, SignedHead, decode_inputs};
@@ -45,10 +45,13 @@ impl Evidence {
         &self.heads()[0]
     }
 
-    /// Whether the seat has not changed hands since.
-    pub fn is_against(&self, committee: &Committee) -> bool {
-        let mut later = committee.lineage().iter().skip(self.block().head.epoch as usize);
-        later.all(|handover| handover.replacement.seat != self.culprit())
+    /// Whether the key that lied holds the seat in `committee`. One of an epoch that is still to come counts.
+    pub fn is_against(&self, genesis: &Genesis, committee: &Committee) -> bool {
+        let (seat, lineage) = (self.culprit(), committee.lineage());
+        let Some(earlier) = lineage.get(..self.block().head.epoch as usize) else { return true };
+        let seated = earlier.iter().map(|it| &it.replacement).rfind(|new| new.seat == seat);
+        let founder = genesis.member(PeerId::new(committee.group(), seat));
+        seated.map(|new| &new.member).or(founder).map(|liar| liar.key) == committee.key(seat)
     }
 }
 

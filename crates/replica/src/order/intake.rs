@@ -264,7 +264,7 @@ impl Order {
         self.members.iter_mut().for_each(|member| member.relay_until[culprit.index()] = until);
         let kind = std::mem::discriminant(&evidence);
         if !self
-            .evidence()
+            .evidence(cx)
             .any(|known| known.culprit() == culprit && std::mem::discriminant(known) == kind)
         {
             tracing::warn!(seat = %culprit, ?evidence, "a member has broken the rules");
@@ -276,8 +276,8 @@ impl Order {
     }
 
     /// What is held against the present members.
-    pub fn evidence(&self) -> impl Iterator<Item = &Evidence> {
-        self.evidence.iter().filter(|evidence| evidence.is_against(&self.committee))
+    pub fn evidence<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Evidence> {
+        self.evidence.iter().filter(|it| it.is_against(cx.verifier.genesis(), &self.committee))
     }
 
     pub(super) fn has_ancestors(&self, block: &Block) -> bool {

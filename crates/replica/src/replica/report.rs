@@ -143,7 +143,7 @@ impl<M: Machine> Replica<M> {
             last_heard_micros: Seat::ALL
                 .map(|seat| Some(self.cx.now.monotonic - self.last_heard(seat)?)),
             round_trip_micros: self.round_trip(),
-            evidence: self.order.evidence().cloned().collect(),
+            evidence: self.order.evidence(&self.cx).cloned().collect(),
             awaited: self.order.unanswered(&self.cx),
             has_lost_data: self.order.is_in_doubt(),
             awaits_clocks: self.order.awaits_clocks(self.cx.now.monotonic),
