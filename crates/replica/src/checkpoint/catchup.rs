@@ -54,7 +54,7 @@ impl<M: Machine> Catchup<M> {
     pub fn link_up(&mut self, seat: usize) {
         if let Catchup::Fetching(transfer) = self {
             transfer.drop_source(seat);
-            transfer.add_source(seat);
+            transfer.offered_by(seat);
         }
     }
 
@@ -68,7 +68,6 @@ impl<M: Machine> Catchup<M> {
         offer: Offer,
     ) -> Option<Height> {
         let now = cx.now.monotonic;
-        cx.fetcher.answered(from);
         cx.fetcher.want(from, now + RETRY);
         let position = &offer.manifest.position;
         let ahead = position.is_beyond(order.position());
@@ -112,7 +111,7 @@ impl<M: Machine> Catchup<M> {
             }
             Catchup::Fetching(mut transfer) => {
                 if offer.manifest.number() == transfer.number() {
-                    transfer.add_source(from);
+                    transfer.offered_by(from);
                 }
                 Catchup::Fetching(transfer)
             }
@@ -121,11 +120,17 @@ impl<M: Machine> Catchup<M> {
         None
     }
 
-    pub fn on_chunk(&mut self, from: usize, checkpoint: u64, index: u32, chunk: Option<Bytes>) {
+    pub fn on_chunk(
+        &mut self,
+        (from, now): (usize, Micros),
+        checkpoint: u64,
+        index: u32,
+        chunk: Option<Bytes>,
+    ) {
         if let Catchup::Fetching(transfer) = self
             && transfer.number() == checkpoint
         {
-            transfer.receive(from, index, chunk);
+            transfer.receive((from, now), index, chunk);
         }
     }
 
@@ -156,7 +161,7 @@ impl<M: Machine> Catchup<M> {
             for (seat, index) in transfer.requests(now) {
                 cx.send(seat, Body::GetChunk { checkpoint, index });
             }
-            match transfer.next_timeout() {
+            match transfer.next_timeout(now) {
                 Some(at) => cx.wake_at(at),
                 None => cx.fetch_from_all(now + RETRY),
             }

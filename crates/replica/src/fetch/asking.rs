@@ -5,7 +5,7 @@ use harbourline_types::{Digest, Height, Micros, SEATS, codec};
 use crate::block::EpochRound;
 use crate::certify::Certifier;
 use crate::context::Context;
-use crate::message::{Body, Fetch, FetchResponse, Page, Purpose};
+use crate::message::{Body, FetchResponse, Purpose};
 use crate::order::Order;
 
 /// A group with work that makes no progress for this long, beyond its slot waits, has lost a message.
@@ -69,11 +69,8 @@ impl Asker {
         for seat in cx.others().iter() {
             order.watch_for_gap(cx, seat);
             if cx.fetcher.due(seat).is_some_and(|at| cx.is_due(at)) {
-                let purpose = cx.fetcher.ask(seat, cx.now.monotonic);
-                let fetch = order.fetch(cx, self.run, certified, cx.fetcher.page(seat));
-                let page =
-                    if purpose == Purpose::Certificates { Page::default() } else { fetch.page };
-                let fetch = Fetch { purpose, page, ..fetch };
+                let asking = cx.fetcher.ask(seat, cx.now.monotonic);
+                let fetch = order.fetch(cx, (self.run, asking), certified, cx.fetcher.page(seat));
                 cx.counters.fetches_sent += 1;
                 cx.send(seat, Body::Fetch(fetch));
                 cx.wake_at(cx.fetcher.due(seat).unwrap_or(0));
@@ -150,7 +147,8 @@ impl Asker {
         if !self.is_run(run) {
             return;
         }
-        if let Some(asked_at) = cx.fetcher.answered(from) {
+        if let Some(asked_at) = cx.fetcher.answered(from, response.number, bytes, cx.now.monotonic)
+        {
             order.time_answer(cx, from, asked_at, bytes);
         }
         if purpose != Purpose::Certificates || !complete {

@@ -5,5 +5,5 @@ mod schedule;
 mod serving;
 
 pub use asking::Asker;
-pub use schedule::{Fetcher, RETRY};
+pub use schedule::{Asking, Fetcher, RETRY};
 pub use serving::{Holdings, Server};

@@ -1,18 +1,34 @@
 //! When to ask each member for what this one lacks. A request without an answer is always repeated.
+//!
+//! Answers are sized to what each link has carried, so that a slow one is not taken for a lossy one
+//! and filled with copies.
 
 use harbourline_types::{Micros, SEATS};
 
 use crate::block::EpochRound;
-use crate::message::Purpose;
+use crate::message::{Purpose, RESPONSE_BYTES};
 
-/// How long a request may go unanswered. It doubles each time, up to [`LONGEST_TIMEOUT`].
+/// How long a request may go unanswered, if answers have been quick. It doubles each time, up to
+/// [`LONGEST_TIMEOUT`].
 const FIRST_TIMEOUT: Micros = 500_000;
 const LONGEST_TIMEOUT: Micros = 4_000_000;
 /// The longest and least pause before asking again of a member whose last answer did not help.
 pub const RETRY: Micros = 250_000;
 const LEAST_PAUSE: Micros = 20_000;
-/// While one member supplies a long catch-up, the others are still asked this often.
+/// While one member supplies a long catch-up, the others are still asked this often, or less if
+/// their answers would take more than an eighth of the time.
 const SECOND_OPINION: Micros = 1_000_000;
+/// An answer is to take about this long, and is at first and at least this large.
+const ANSWER_TIME: Micros = 1_000_000;
+const FIRST_BYTES: usize = 64 << 10;
+const LEAST_BYTES: usize = 16 << 10;
+
+/// What a fetch asks for, beside what the member lacks.
+pub struct Asking {
+    pub purpose: Purpose,
+    pub number: u32,
+    pub bytes: u32,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Source {
@@ -23,8 +39,20 @@ struct Source {
     /// When the open request counts as lost.
     open_until: Option<Micros>,
     timeout: Micros,
+    /// The number of the last request, and when the first was made that has had no answer.
+    number: u32,
+    open_since: Option<Micros>,
+    /// How long the last answer took, and how large the next may be.
+    took: Micros,
+    bytes: Option<usize>,
     /// Where the page begins that it is to be asked for.
     page: EpochRound,
+}
+
+impl Source {
+    fn patience(&self) -> Micros {
+        (4 * self.took).clamp(FIRST_TIMEOUT, LONGEST_TIMEOUT)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -47,7 +75,8 @@ impl Fetcher {
 
     /// A request on the old link may have been lost.
     pub fn link_up(&mut self, seat: usize) {
-        self.sources[seat] = Source::default();
+        let Source { number, took, bytes, .. } = self.sources[seat];
+        self.sources[seat] = Source { number, took, bytes, ..Source::default() };
         self.want(seat, 0);
     }
 
@@ -57,11 +86,31 @@ impl Fetcher {
         self.link_up(seat);
     }
 
-    /// Returns when the request was made, if it was open.
-    pub fn answered(&mut self, seat: usize) -> Option<Micros> {
+    /// An answer of `bytes` has come to the request `number`. Returns when that was made, if it was open.
+    pub fn answered(
+        &mut self,
+        seat: usize,
+        number: u32,
+        bytes: usize,
+        now: Micros,
+    ) -> Option<Micros> {
         let source = &mut self.sources[seat];
-        source.timeout = 0;
-        source.open_until.take().map(|_| source.asked_at)
+        source.open_until?;
+        let took = now.saturating_sub(source.open_since.replace(now)?);
+        // A small answer that is late says nothing of the link's rate.
+        source.took = if bytes >= LEAST_BYTES { took } else { took.min(source.took) };
+        let limit = source.bytes.unwrap_or(FIRST_BYTES);
+        let carried = (bytes as u64 * ANSWER_TIME / took.max(1)) as usize;
+        if bytes >= limit / 2 || (bytes >= LEAST_BYTES && carried < bytes) {
+            source.bytes = Some(carried.min(2 * limit).clamp(LEAST_BYTES, RESPONSE_BYTES));
+        }
+        if number != source.number {
+            // The link has lost nothing, and the answer to the repeat follows this one.
+            source.open_until = Some(now + source.timeout.max(source.patience()));
+            return None;
+        }
+        (source.open_until, source.open_since, source.timeout) = (None, None, 0);
+        Some(source.asked_at)
     }
 
     pub fn page(&self, seat: usize) -> EpochRound {
@@ -79,12 +128,11 @@ impl Fetcher {
     /// The member has more to give. It is asked again at once if its answer `helped`.
     pub fn has_more(&mut self, seat: usize, helped: bool, now: Micros) {
         // A few times what this answer took, so that a supplier that dies is soon passed over.
-        let took = now.saturating_sub(self.sources[seat].asked_at);
-        let pause = (LEAST_PAUSE + 3 * took).min(RETRY);
+        let pause = (LEAST_PAUSE + 3 * self.sources[seat].took).min(LONGEST_TIMEOUT);
         if helped {
             self.supplier = Some((seat, now + pause));
         }
-        self.want(seat, if helped { now } else { now + pause });
+        self.want(seat, if helped { now } else { now + pause.min(RETRY) });
     }
 
     /// The member had no more to give, so there is no reason to keep the others waiting.
@@ -98,21 +146,24 @@ impl Fetcher {
         let at = source.open_until.or(source.wanted_at)?;
         Some(match self.supplier {
             Some((supplier, until)) if supplier != seat => {
-                at.max(until.min(source.asked_at + SECOND_OPINION))
+                at.max(until.min(source.asked_at + SECOND_OPINION.max(8 * source.took)))
             }
             _ => at,
         })
     }
 
     /// Notes that `seat` is being asked, and says what for.
-    pub fn ask(&mut self, seat: usize, now: Micros) -> Purpose {
+    pub fn ask(&mut self, seat: usize, now: Micros) -> Asking {
         let source = &mut self.sources[seat];
         let repeated = source.open_until.map_or(Purpose::default(), |_| source.asked);
+        let limit = source.bytes.unwrap_or(FIRST_BYTES);
+        let bytes = if source.open_until.is_some() { LEAST_BYTES } else { limit };
         source.asked = std::mem::take(&mut source.wanted).max(repeated);
-        source.timeout = (source.timeout * 2).clamp(FIRST_TIMEOUT, LONGEST_TIMEOUT);
+        source.timeout = (source.timeout * 2).clamp(source.patience(), LONGEST_TIMEOUT);
         source.open_until = Some(now + source.timeout);
-        source.asked_at = now;
-        source.wanted_at = None;
-        source.asked
+        source.open_since.get_or_insert(now);
+        (source.asked_at, source.wanted_at) = (now, None);
+        source.number = source.number.wrapping_add(1);
+        Asking { purpose: source.asked, number: source.number, bytes: bytes as u32 }
     }
 }

@@ -11,7 +11,7 @@ use crate::certify::Certifier;
 use crate::checkpoint::{CHUNK_WINDOW, Checkpoints, Offer};
 use crate::context::Context;
 use crate::log::Logged;
-use crate::message::{Body, Fetch, FetchResponse, MAX_ENTRIES, Purpose, RESPONSE_BYTES, Standing};
+use crate::message::{Body, Fetch, FetchResponse, MAX_ENTRIES, Purpose, Standing};
 use crate::order::Order;
 use crate::work_budget::Supplied;
 
@@ -129,13 +129,14 @@ impl Server {
         };
         let is_better = |offer: &&Offer| !in_reach || saves_much(offer) || is_safer(offer);
         if let Some(offer) = held.checkpoints.saved().filter(is_better) {
-            return cx.send(to, Body::Offer { run: fetch.run, offer: Box::new(offer.clone()) });
+            let (Fetch { run, number, .. }, offer) = (fetch, Box::new(offer.clone()));
+            return cx.send(to, Body::Offer { run, number, offer });
         }
         let Some(((segment, from), _)) = first else {
             return self.respond(cx, held, to, &fetch, Vec::new(), true);
         };
+        let bytes = self.requests[to].read_bytes.min(fetch.bytes as usize).max(LEAST_READ) as u32;
         self.requests[to].reading = Some(Request::Fetch(fetch));
-        let bytes = self.requests[to].read_bytes.clamp(LEAST_READ, RESPONSE_BYTES) as u32;
         cx.disk(DiskOp::ReadLog { token: to as u64, segment, from, bytes });
     }
 
@@ -166,7 +167,7 @@ impl Server {
             }
             Some((Entry::Signed(_), _)) | None => false,
         };
-        let (entries, _) = one_message(entries.into_iter().filter(wanted));
+        let (entries, _) = one_message(&fetch, entries.into_iter().filter(wanted));
         let requests = &mut self.requests[to];
         requests.supplied.entries(&entries, read, cx.now.monotonic);
         requests.read_bytes = 2 * answerable;
@@ -202,6 +203,7 @@ impl Server {
             to,
             Body::FetchResponse(FetchResponse {
                 run: fetch.run,
+                number: fetch.number,
                 purpose: fetch.purpose,
                 entries,
                 endorsements,
@@ -233,17 +235,17 @@ impl Holdings<'_> {
             .map(|(height, signed)| Entry::Certificate(*height, Box::new(*signed)).encode(&[]));
         let epoch = self.order.position().epoch();
         if fetch.purpose == Purpose::Certificates || fetch.epoch > epoch {
-            return Some(one_message(certificates));
+            return Some(one_message(fetch, certificates));
         }
-        let (entries, all) = one_message(certificates.chain(self.order.blocks_for(fetch)?));
+        let (entries, all) = one_message(fetch, certificates.chain(self.order.blocks_for(fetch)?));
         Some((entries, all && (fetch.epoch == epoch || fetch.page.until.is_some())))
     }
 }
 
-/// As many of `entries` as fit one message, and whether that is all of them.
-fn one_message(mut entries: impl Iterator<Item = Bytes>) -> (Vec<Bytes>, bool) {
+/// As many of `entries` as fit one answer to `fetch`, and whether that is all of them.
+fn one_message(fetch: &Fetch, mut entries: impl Iterator<Item = Bytes>) -> (Vec<Bytes>, bool) {
     let (mut taken, mut bytes) = (Vec::new(), 0);
-    while taken.len() < MAX_ENTRIES && bytes < RESPONSE_BYTES {
+    while taken.len() < MAX_ENTRIES && bytes < fetch.bytes as usize {
         let Some(entry) = entries.next() else { break };
         bytes += entry.len();
         taken.push(entry);

@@ -12,7 +12,7 @@ use harbourline_types::{
 
 use super::Distortion;
 use crate::block::{Entry, Head};
-use crate::message::{Body, Broadcast, Fetch, Purpose, Standing};
+use crate::message::{Body, Broadcast, Fetch, Purpose, RESPONSE_BYTES, Standing};
 use crate::order::{BlockRef, Frontier, Round, Seats};
 
 /// The delays that a delaying member takes in turn, for a second each.
@@ -171,6 +171,8 @@ impl Liar {
         let (frontier, relay) = (Frontier::default(), Seats::ALL);
         let fetch = Fetch {
             run: 0,
+            number: 0,
+            bytes: RESPONSE_BYTES as u32,
             epoch: 0,
             frontier,
             certified: 0,

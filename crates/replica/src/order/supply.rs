@@ -8,22 +8,35 @@ use super::spare::{LARGE_ANSWER, SPARE};
 use super::{BlockRef, Order, Round};
 use crate::block::{Block, EpochRound};
 use crate::context::Context;
+use crate::fetch::Asking;
 use crate::message::{Fetch, MAX_HAVE, Page, Purpose, Standing};
 
 impl Order {
     /// A request for all that this member lacks, beyond the certificate at `certified` and `from` a round on.
-    pub fn fetch(&self, cx: &Context, run: u64, certified: Height, from: EpochRound) -> Fetch {
-        let (page, have) = self.unsettled(if from.0 == self.position.epoch() { from.1 } else { 0 });
+    pub fn fetch(
+        &self,
+        cx: &Context,
+        (run, asking): (u64, Asking),
+        certified: Height,
+        from: EpochRound,
+    ) -> Fetch {
+        let Asking { purpose, number, bytes } = asking;
+        let (page, have) = match purpose {
+            Purpose::Certificates => Default::default(),
+            _ => self.unsettled(if from.0 == self.position.epoch() { from.1 } else { 0 }),
+        };
         let withholds = |&seat: &usize| self.members[seat].withheld.is_some();
         Fetch {
             run,
+            number,
+            bytes,
             epoch: self.position.epoch(),
             frontier: self.position.frontier.clone(),
             certified,
             page,
             have,
             relay: cx.others().iter().filter(withholds).collect(),
-            purpose: Purpose::Everything,
+            purpose,
             standing: self.signing.standing(self.reached()),
         }
     }

@@ -147,6 +147,7 @@ impl Alone {
             let (entries, endorsements) = Default::default();
             let response = FetchResponse {
                 run: self.run,
+                number: 1,
                 purpose: Purpose::Everything,
                 entries,
                 endorsements,

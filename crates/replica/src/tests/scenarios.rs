@@ -414,6 +414,22 @@ fn k3_a_member_back_from_a_short_absence_reads_the_log() {
 }
 
 #[test]
+fn g3_a_member_behind_a_slow_link_is_not_sent_the_log_over_and_over() {
+    const RATE: u64 = 40_000;
+    let mut world = healthy();
+    world.crash(1);
+    world.load(&[0, 2], 100, 8 * SECOND);
+    world.run_for(SECOND);
+    world.processes.iter_mut().for_each(|process| process.reads_in_full = true);
+    let least = world.processes[0].disk.log_bytes() as u64 * SECOND / RATE;
+    world.processes[1].line = Some((RATE, 0));
+    world.start(1);
+    world.run_for(2 * least);
+    assert_eq!(world.replica(1).certified_height(), world.replica(0).certified_height());
+    assert!(world.replica(1).is_caught_up());
+}
+
+#[test]
 fn members_are_replaced_under_load_and_the_new_ones_carry_the_quorum() {
     let mut world = with_frequent_checkpoints();
     let mut members = ALL;
@@ -532,10 +548,15 @@ fn evidence_outlasts_checkpoints_and_restarts_and_counts_until_the_liar_is_repla
     assert_eq!(proof.culprit(&mut verifier), Err(crate::Unproved::NoConflict));
 
     world.crash(3);
-    world.replace(Seat(3), 1, 1);
+    world.hand_over(Seat(3), (1, world.processes[3].key.clone()), 1);
     world.run_for(5 * SECOND);
     let status = world.replica(0).status();
-    assert_eq!((status.epoch, status.evidence), (1, Vec::new()));
+    assert_eq!((status.epoch, status.evidence), (1, evidence), "only its address is new");
+
+    world.replace(Seat(3), 2, 1);
+    world.run_for(5 * SECOND);
+    let status = world.replica(0).status();
+    assert_eq!((status.epoch, status.evidence), (2, Vec::new()));
 }
 
 #[test]

@@ -60,6 +60,7 @@ pub struct Process {
     pub bug: toy::Bug,
     /// Whether its past may be another group's, so that what it certifies is not checked.
     pub is_on_a_fork: bool,
+    pub reads_in_full: bool,
     pub may_halt: bool,
     /// Why it has halted, which otherwise only one with a bug may do.
     pub halted: Option<String>,
@@ -67,6 +68,8 @@ pub struct Process {
     pub skew: i64,
     pub slowness: Micros,
     pub paused_until: Micros,
+    /// The bytes a second that can reach it, if there is a limit, and when that link is free.
+    pub line: Option<(u64, Micros)>,
     /// The members that it links with.
     linked: Option<Arc<Committee>>,
     run: u64,
@@ -84,7 +87,7 @@ impl Process {
         let mut ops = std::iter::from_fn(|| self.log_queue.pop_front());
         let mut reply = ops.find_map(|op| self.disk.apply(op))?;
         if let DiskReply::Log { entries, .. } = &mut reply {
-            entries.truncate(READ_ENTRIES);
+            entries.truncate(if self.reads_in_full { usize::MAX } else { READ_ENTRIES });
         }
         Some(reply)
     }
@@ -176,6 +179,8 @@ impl World {
             lie,
             bug: None,
             is_on_a_fork: false,
+            line: None,
+            reads_in_full: false,
             may_halt: false,
             halted: None,
             linked: None,
@@ -492,19 +497,28 @@ impl World {
                 let delay =
                     self.conditions.delay + self.rng.random_range(0..=self.conditions.jitter);
                 link.free_at = link.free_at.max(self.now + delay + self.processes[from].slowness);
+                let bytes = codec::encode(message);
+                if let Some((rate, free_at)) = &mut self.processes[to].line {
+                    link.free_at = link.free_at.max(*free_at) + bytes.len() as u64 * SECOND / *rate;
+                    *free_at = link.free_at;
+                }
                 let (at, connection) = (link.free_at, link.connection);
-                self.schedule(
-                    to,
-                    at,
-                    Delivery::Message { from, connection, bytes: codec::encode(message) },
-                );
+                self.schedule(to, at, Delivery::Message { from, connection, bytes });
             }
         }
     }
 
     /// Replaces the holder of `seat` by a new process with an empty disk, and returns that.
     pub fn replace(&mut self, seat: Seat, epoch: u32, through: usize) -> usize {
-        let key = SecretKey::from_seed([epoch as u8; 32]);
+        self.hand_over(seat, (epoch, SecretKey::from_seed([epoch as u8; 32])), through)
+    }
+
+    pub fn hand_over(
+        &mut self,
+        seat: Seat,
+        (epoch, key): (u32, SecretKey),
+        through: usize,
+    ) -> usize {
         let member = Member { firm: "new".into(), key: key.public(), address: String::new() };
         let replacement = Replacement { group: GroupId(0), epoch, seat, member };
         for by in Seat::ALL.into_iter().filter(|by| *by != seat) {
