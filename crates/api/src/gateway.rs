@@ -28,6 +28,7 @@ const HANG_UP_AFTER: Duration = Duration::from_millis(LONGEST_WAIT_MS);
 /// Calls are refused at once when the peer has not been ready for this long.
 const READY_WITHIN: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
+const CHECK_AT_FIRST: Duration = Duration::from_millis(2);
 /// A peer answers fetches past its rate as if it lacked the records, so they are kept well under it.
 const FETCH_GAP: Duration = Duration::from_micros(250);
 const FETCH_BURST: Duration = Duration::from_millis(500);
@@ -52,6 +53,8 @@ struct Connection {
     /// When each peer was last found connected and ready.
     served: Mutex<HashMap<PeerId, Instant>>,
     unready: AtomicBool,
+    /// Set once it is known whether a peer is ready.
+    greeted: tokio::sync::OnceCell<()>,
 }
 
 /// A certified answer to a read.
@@ -79,6 +82,21 @@ impl Feed {
 }
 
 impl Connection {
+    fn unless_unready(self: Arc<Self>) -> Result<Arc<Self>> {
+        let refusal = || Code::CatchingUp.because("this broker's peer is not serving clients");
+        (!self.unready.load(Relaxed)).then_some(self).ok_or_else(refusal)
+    }
+
+    /// Waits until a peer serves it, or has had time to.
+    async fn await_peer(&self) {
+        while self.serving().await.is_empty() {
+            if !self.is_young() {
+                return self.unready.store(true, Relaxed);
+            }
+            sleep(CHECK_AT_FIRST).await;
+        }
+    }
+
     /// The peers that have served it within [`READY_WITHIN`].
     async fn serving(&self) -> Vec<PeerId> {
         let answering = self.client.answering_brokers().await;
@@ -152,9 +170,11 @@ impl Gateway {
         Gateway { pass: Some(pass.into()), ..self.clone() }
     }
 
-    /// The connection's client, as this caller.
-    fn client(&self) -> Result<Client> {
-        let client = &self.connection()?.client;
+    /// The connection's client, as this caller. Nothing is sent on a new one until its peer is ready.
+    async fn client(&self) -> Result<Client> {
+        let connection = self.connection()?;
+        connection.greeted.get_or_init(|| connection.await_peer()).await;
+        let client = &connection.unless_unready()?.client;
         Ok(self.pass.clone().map_or_else(|| client.clone(), |pass| client.reading_with(pass)))
     }
 
@@ -163,14 +183,13 @@ impl Gateway {
         // Only a panic closes a client that is in use.
         if let Some(connection) = held.upgrade().filter(|it| !it.client.is_closed()) {
             connection.used.store(true, Relaxed);
-            let refusal = || Code::CatchingUp.because("this broker's peer is not serving clients");
-            return (!connection.unready.load(Relaxed)).then_some(connection).ok_or_else(refusal);
+            return connection.unless_unready();
         }
         let client = Client::connect(self.genesis.clone(), Config::clone(&self.config));
         let client = client.map_err(|e| Code::Unavailable.because(e))?.with_timeout(READ_PATIENCE);
         let (used, unready, opened) = (true.into(), false.into(), Instant::now());
-        let connection =
-            Arc::new(Connection { client, used, opened, served: Mutex::default(), unready });
+        let (served, greeted) = Default::default();
+        let connection = Arc::new(Connection { client, used, opened, served, unready, greeted });
         *held = Arc::downgrade(&connection);
         tokio::spawn(tend(connection.clone()));
         Ok(connection)
@@ -196,12 +215,12 @@ impl Gateway {
             sleep(ahead - FETCH_BURST).await;
         }
         *paid = Instant::now().max(*paid) + FETCH_GAP;
-        self.client()
+        self.client().await
     }
 
     /// A caller hears of an overload at once, so that it can slow down or turn to another broker.
-    fn sender(&self, place: Place) -> Result<Client> {
-        let client = self.client()?.ending_at_overload().occupying(place);
+    async fn sender(&self, place: Place) -> Result<Client> {
+        let client = self.client().await?.ending_at_overload().occupying(place);
         Ok(client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS)))
     }
 
@@ -211,7 +230,7 @@ impl Gateway {
         options: Options,
         place: Place,
     ) -> Result<Vec<Sent>> {
-        Ok(self.sender(place)?.send_signed_with(Arc::new(signed), options).await?)
+        Ok(self.sender(place).await?.send_signed_with(Arc::new(signed), options).await?)
     }
 
     pub async fn submit_sealed(
@@ -220,17 +239,17 @@ impl Gateway {
         options: Options,
         place: Place,
     ) -> Result<Vec<Sent>> {
-        Ok(self.sender(place)?.send_sealed(Arc::new(signed), options).await?)
+        Ok(self.sender(place).await?.send_sealed(Arc::new(signed), options).await?)
     }
 
     /// The time of `group`, from its certified headers.
     pub async fn time(&self, group: GroupId) -> Result<Millis> {
-        Ok(self.client()?.time(group).await?)
+        Ok(self.client().await?.time(group).await?)
     }
 
     /// The heights that `request` should cite, from a fresh read.
     pub async fn seen(&self, request: &Request) -> Result<Seen> {
-        Ok(self.client()?.seen(request).await?)
+        Ok(self.client().await?.seen(request).await?)
     }
 
     /// How the action that `retry`, the record of `answer`, repeats has ended; `None` if the peer cannot be asked.
@@ -239,7 +258,7 @@ impl Gateway {
         answer: &Answer,
         retry: &Duplicate,
     ) -> Option<std::result::Result<Answer, Failure>> {
-        let client = self.client().ok()?.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
+        let client = self.client().await.ok()?.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
         Some(client.holding_duplicate(answer).first_answer(retry.first, retry.fate.clone()).await)
     }
 
@@ -267,7 +286,7 @@ impl Gateway {
     }
 
     pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {
-        let (_connection, client) = (self.connection()?, self.client()?);
+        let (_connection, client) = (self.connection()?, self.client().await?);
         Ok(Feed { follower: client.follow(topic, vigilance).await?, client, _connection })
     }
 
@@ -291,7 +310,7 @@ impl Gateway {
     }
 
     pub async fn read(&self, group: GroupId, query: Query, nonce: Option<Tag>) -> Result<Read> {
-        let ((tag, options), asked, via) = (with_tag(nonce), query.clone(), self.client()?);
+        let ((tag, options), asked, via) = (with_tag(nonce), query.clone(), self.client().await?);
         let reply = via.request(move |core, now| core.read(now, group, asked, options));
         Read::find(reply.await?, |id, answered| id.tag == tag && *answered == query)
     }
@@ -302,7 +321,7 @@ impl Gateway {
         offers: (ActionId, ActionId),
         nonce: Option<Tag>,
     ) -> Result<Read> {
-        let ((tag, options), via) = (with_tag(nonce), self.client()?);
+        let ((tag, options), via) = (with_tag(nonce), self.client().await?);
         let reply = via.request(move |core, now| core.match_offers(now, market, offers, options));
         Read::find(reply.await?, |id, _| id.tag == tag)
     }

@@ -94,7 +94,7 @@ fn the_peer_is_left_alone_until_a_call_needs_it() {
     (0..50).for_each(|_| assert_refused(&server.get("/ready"), 503, "catching_up"));
     assert!(u128::from(server.statuses.load(Relaxed)) <= 1 + started.elapsed().as_millis() / 200);
 
-    assert_refused(&server.get("/v1/depth?market=A0/A1"), 504, "timeout");
+    assert_refused(&server.get("/v1/depth?market=A0/A1"), 503, "catching_up");
     assert!(server.peer.accept().is_ok());
     assert_refused(&server.get("/v1/depth?market=A0/A1"), 503, "catching_up");
 }
