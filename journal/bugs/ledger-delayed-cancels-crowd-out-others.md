@@ -6,7 +6,7 @@
 
 **Cause.** Delayed actions shared the group's room for 16,384 actions that wait for funds or prices. Owner and key were checked only after the delay.
 
-**Fix.** `Rule::OwnDelays`. A delayed action is limited only by its own account's 262,144, and takes none of the shared room. A delay ends within a second, so the rate of commits bounds the whole. A stranger or an ungranted key is refused before it waits. A cancel also no longer looks through all of its owner's waiting actions, unless its order is among them.
+**Fix.** `Rule::OwnDelays`. A delayed action is limited only by its own account's 262,144, and takes none of the shared room. A delay ends within a second, so the rate of commits bounds the whole. A stranger or an ungranted key is refused before it waits. A cancel also no longer looks through all of its owner's waiting actions, unless its order is among them. That had made 10,000 single cancels stall the group, as an independent test of the core found (`core-cancels-scan-waiting-requests`).
 
 **Cost.** A key's request that overtakes its grant is refused, as it always was in a market with no delay.
 

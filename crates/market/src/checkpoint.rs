@@ -6,6 +6,7 @@ use crate::actions::{Actions, SavedActions};
 use crate::book::offers::{Offers, SavedOffers, Stored};
 use crate::bounds::Room;
 use crate::claims::Claims;
+use crate::clocks::Clocks;
 use crate::context::Context;
 use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
@@ -50,6 +51,8 @@ pub enum Section {
     IdsKnownFrom,
     Hasty,
     Tidings,
+    LastingStops(Millis),
+    Clocks,
 }
 
 /// The chunks of a section that holds one value.
@@ -159,7 +162,8 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
             .chain(account_tables)
             .chain(offer_tables)
             .chain(action_tables)
-            .chain(ledger.purges.haste.save()),
+            .chain(ledger.purges.haste.save())
+            .chain(ledger.cx.clocks.save()),
     )
 }
 
@@ -169,14 +173,15 @@ pub(crate) struct Parts {
     accounts: Accounts,
     actions: Actions,
     offers: Stored,
+    clocks: Clocks,
 }
 
 impl Parts {
     /// The state at genesis.
     pub fn new(origin: &Origin) -> Parts {
         let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
-        let (head, actions, offers) = Default::default();
-        Parts { head, accounts, actions, offers }
+        let (head, actions, offers, clocks) = Default::default();
+        Parts { head, accounts, actions, offers, clocks }
     }
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
@@ -192,6 +197,7 @@ impl Parts {
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
             parts.offers.load(section, bytes)?;
+            parts.clocks.load(section, bytes)?;
             haste.load(section, bytes)?;
         }
         parts.head = codec::decode(&head)?;
@@ -202,7 +208,7 @@ impl Parts {
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
-        let (Parts { head, accounts, actions, offers }, Origin { genesis, group, .. }) =
+        let (Parts { head, accounts, actions, offers, clocks }, Origin { genesis, group, .. }) =
             (self, origin);
         let cx = Context {
             genesis: genesis.clone(),
@@ -210,6 +216,7 @@ impl Parts {
             room: Room::of(genesis),
             now: head.now,
             rules: head.rules,
+            clocks,
             engine: Engine::restore(genesis.clone(), *group, head.engine),
             waits: Waits::restore(head.waits),
         };

@@ -4,6 +4,7 @@
 use crate::accounts::stops::Signing;
 use crate::actions::Verdict;
 use crate::bounds::Room;
+use crate::clocks::Clocks;
 use crate::money;
 use crate::waits::Waits;
 use harbourline_commit::Engine;
@@ -24,6 +25,7 @@ pub struct Context {
     pub now: Millis,
     /// The rules of the last commit.
     pub rules: Rules,
+    pub clocks: Clocks,
     pub engine: Engine,
     pub waits: Waits,
 }
@@ -116,7 +118,8 @@ impl Context {
         Ok(Signing::of(request, self.group, out.height()))
     }
 
-    /// The last time at which this group funds an attempt at another group's sweep.
+    /// The last time at which this group funds an attempt at another group's sweep, unless that
+    /// group's clock is behind.
     pub fn fundable_until(&self, sweep: &ActionId) -> Millis {
         sweep.admit_by.saturating_add(self.genesis.timings.retry_for_ms)
     }

@@ -25,6 +25,7 @@ impl Exchange {
             }
             Input::Stream(extract) => {
                 self.members.follow(&self.cx, &extract.header);
+                self.cx.clocks.hear(&extract.header.header);
                 self.cx.engine.receive(extract, out);
             }
             Input::Read(read) => self.hold_read(seat, read, out),
@@ -95,6 +96,7 @@ impl Exchange {
     fn begin(&mut self, out: &mut Output) {
         self.cx.now = out.time();
         self.adopt_rules(out);
+        self.cx.clocks.begin_commit(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
         self.claims.begin_commit();

@@ -132,6 +132,12 @@ pub enum Rule {
     MarketPurges,
     /// Dead offers leave the books faster while a claim waits behind them (O11).
     UrgentWithdrawals,
+    /// A stop or a revocation bars what was signed before it for good, whatever that signer's clock (O5, O8).
+    LastingStops,
+    /// Times from another group are judged by what was last heard of its clock (M2, C5).
+    HeardClocks,
+    /// An order waits for the funds of its client id's bond, as for its own (S1).
+    AwaitedBonds,
 }
 
 impl Rule {
@@ -153,7 +159,10 @@ impl Rule {
             | Rule::OwnDelays
             | Rule::DelayedSelfTrades
             | Rule::MarketPurges
-            | Rule::UrgentWithdrawals => Rules(4),
+            | Rule::UrgentWithdrawals
+            | Rule::LastingStops
+            | Rule::HeardClocks
+            | Rule::AwaitedBonds => Rules(4),
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             Rule::Revised
             | Rule::FreshClocks

@@ -9,10 +9,13 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Millis, PublicKey, Reason, Rule, Rules,
-    SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, GroupId, Millis, PublicKey, Reason, Rule,
+    Rules, SignedRequest, Stamp,
 };
 use std::sync::Arc;
+
+/// How far the time of a sweep's home may be behind that of a group which funds it (C5).
+const MOST_SKEW_MS: Millis = 600_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum End {
@@ -155,10 +158,14 @@ impl Actions {
         self.cancelled_first.contains(&(order, owner))
     }
 
-    pub fn forget_old(&mut self, time: Millis) {
+    /// Another home's sweep may be funded for `grace` past its admit-by time.
+    pub fn forget_old(&mut self, group: GroupId, time: Millis, grace: Millis) {
         if self.ended.len() >= self.forget_at {
-            self.ended.retain(|id, _| id.admit_by >= time);
-            self.cancelled_first.retain(|(id, _)| id.admit_by >= time);
+            let skew = |id: &ActionId| if id.group == group { 0 } else { MOST_SKEW_MS };
+            let is_kept =
+                |id: &ActionId| id.admit_by >= time.saturating_sub(grace.saturating_add(skew(id)));
+            self.ended.retain(|id, _| is_kept(id));
+            self.cancelled_first.retain(|(id, _)| is_kept(id));
             self.forget_at = (2 * self.ended.len()).max(1 << 16);
         }
     }
@@ -173,7 +180,9 @@ impl Replay {
     }
 
     pub(super) fn admitted(&mut self, signed: Arc<SignedRequest>, skipped: &[u8]) -> Check {
-        let grace = if signed.request.group == self.group { 0 } else { self.grace() };
+        let skew = if self.rules.has(Rule::HeardClocks) { MOST_SKEW_MS } else { 0 };
+        let grace =
+            if signed.request.group == self.group { 0 } else { self.grace().saturating_add(skew) };
         let (request, actions) = (&signed.request, &mut self.actions);
         let delegate = request.signer.filter(|key| *key != request.owner);
         let stranger = delegate.filter(|key| !actions.keys.contains(&(request.owner, *key)));

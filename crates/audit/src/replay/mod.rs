@@ -99,7 +99,7 @@ impl Replay {
             self.actions.client_ids.ended(&id, self.time);
         }
         self.actions.client_ids.forget_old(self.time);
-        self.actions.forget_old(self.time.saturating_sub(self.grace()));
+        self.actions.forget_old(self.group, self.time, self.grace());
         let taped = self.tape.end_commit(self.rules >= tape::SINCE);
         self.accounts
             .end_commit()

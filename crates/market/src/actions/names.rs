@@ -66,9 +66,12 @@ pub struct Named {
     pub action: Fingerprint,
     pub text: Box<str>,
     pub term: Term,
-    /// Where its bond is filed, if it is an order that has posted one.
+    /// Where its bond is filed, if it is an order that has posted one, or [`BOND_OWED`].
     pub bonded_until: Option<Millis>,
 }
+
+/// No bond is filed at this time. It marks an order that must post one before it runs.
+pub const BOND_OWED: Millis = 0;
 
 /// An action that had a client id, and is over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,6 +148,12 @@ impl Names {
 
     pub fn of(&self, key: &Key) -> Option<&Named> {
         self.open.get(self.position(key)?)
+    }
+
+    pub fn note_bond(&mut self, key: &Key, until: Millis) {
+        if let Some(named) = self.position(key).and_then(|at| self.open.cell(at).as_mut()) {
+            named.bonded_until = Some(until);
+        }
     }
 
     /// Frees the action's client id at once, if it has one.

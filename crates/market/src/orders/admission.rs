@@ -99,6 +99,9 @@ impl Exchange {
             }
             self.check_stops(&party.owner, action, signing)?;
         }
+        if !request.extras.is_empty() {
+            self.post_owed_bond(party, out)?;
+        }
         let serial = signing.serial;
         match action {
             Action::Place(order) => {

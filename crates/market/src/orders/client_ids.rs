@@ -1,7 +1,7 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
-use crate::actions::Ended;
-use crate::actions::names::{Fingerprint, Name, Named, Term};
+use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
+use crate::actions::{Ended, Verdict};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule};
@@ -76,10 +76,28 @@ impl Exchange {
             self.actions.names.cut_short_at = Some(now);
             return Ok((Term::Minute, None));
         }
-        let (bond, until) =
-            (self.afford_bond(&party.owner, self.accounts.bond(&self.cx), 0)?, now + ORDER_ID_MS);
+        match self.post_id_bond(party, out) {
+            Err(Reason::InDoubt) if self.cx.has(Rule::AwaitedBonds) => Ok((term, Some(BOND_OWED))),
+            until => Ok((term, Some(until?))),
+        }
+    }
+
+    /// Gives the time at which it comes back.
+    fn post_id_bond(&mut self, party: Party, out: &mut Output) -> Result<Millis, Reason> {
+        let bond = self.afford_bond(&party.owner, self.accounts.bond(&self.cx), 0)?;
+        let until = self.cx.now + ORDER_ID_MS;
         self.accounts.post_bond_until(party, bond, until, out);
-        Ok((term, Some(until)))
+        Ok(until)
+    }
+
+    /// Posts the bond of an order's client id, if that has had to wait for funds (S1).
+    pub(super) fn post_owed_bond(&mut self, party: Party, out: &mut Output) -> Verdict {
+        let key = (&party.order).into();
+        if self.actions.names.of(&key).is_some_and(|it| it.bonded_until == Some(BOND_OWED)) {
+            let until = self.post_id_bond(party, out)?;
+            self.actions.names.note_bond(&key, until);
+        }
+        Ok(())
     }
 
     /// Whether an action that was first tried at `time` could have run, and lost its id since.

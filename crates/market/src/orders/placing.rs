@@ -131,7 +131,11 @@ impl Exchange {
         out: &mut Output,
     ) {
         let Limit { market, side, price, lots } = order.limit;
-        let takes = self.tops.crosses(&order.limit) && self.cx.can_claim(&order.limit).is_ok();
+        let (crosses, now) = (self.tops.crosses(&order.limit), self.cx.now);
+        // M2: it is newer than the price that it crosses, even if the other group's clock is ahead.
+        let escrowed_at =
+            if crosses { self.cx.clocks.after(self.cx.half(market).1, now) } else { now };
+        let takes = crosses && self.cx.can_claim(&order.limit).is_ok();
         if takes {
             self.desk().let_resting_go_first(market, out);
         }
@@ -148,7 +152,7 @@ impl Exchange {
             price,
             lots,
             receipt: out.push(Record::Escrowed(receipt)).into(),
-            escrowed_at: self.cx.now,
+            escrowed_at,
             expires_at: order.expires_at.unwrap_or(NEVER),
             activity: None,
             serial,

@@ -3,11 +3,12 @@
 use crate::accounts::AccountNo;
 use crate::accounts::stops::{Serial, Signing};
 use crate::actions::Verdict;
+use crate::clocks::MOST_SKEW_MS;
 use crate::exchange::Exchange;
 use crate::money;
 use harbourline_types::{
-    Action, Fee, FillId, FillKind, Lots, Open, Output, Party, Reason, Record, SignedRequest,
-    SweepLeg, participants,
+    Action, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record, Rule,
+    SignedRequest, SweepLeg, participants,
 };
 use std::sync::Arc;
 
@@ -65,16 +66,15 @@ impl Exchange {
             return Err(Reason::Malformed);
         };
         let party = open.legs[0].claimant;
-        let until = self.cx.fundable_until(&party.order);
+        let signing = Signing::of(&signed.request, self.cx.group, out.height());
         self.accounts.authorise(&signed.request, action)?;
         if party.order.group != fill.home {
             return Err(Reason::WrongGroup);
-        } else if self.cx.now > until || self.actions.is_barred(until, &party) {
+        } else if !self.may_fund(party, signing) {
             return Err(Reason::TooLate);
         } else if self.takers.get(&party.order).is_some() {
             return Err(Reason::Contended);
         }
-        let signing = Signing::of(&signed.request, self.cx.group, out.height());
         self.check_stops(&party.owner, action, signing)?;
         let owner = self.afford(&open, fee)?;
         out.push(Record::Admitted(signed.clone()));
@@ -84,10 +84,24 @@ impl Exchange {
         Ok(())
     }
 
+    /// Whether another home's sweep is in time, by this group's clock or by its home's, and has yet to fill.
+    fn may_fund(&self, sweep: Party, signed: Signing) -> bool {
+        let (until, now) = (self.cx.fundable_until(&sweep.order), self.cx.now);
+        let has_filled = |until| self.actions.is_barred(until, &sweep);
+        (now <= until || self.cx.clocks.is_behind(sweep.order.group, (until, signed.seen), now))
+            && !has_filled(until)
+            && !has_filled(self.barred_until(&sweep))
+    }
+
+    fn barred_until(&self, sweep: &Party) -> Millis {
+        let skew = if self.cx.has(Rule::HeardClocks) { MOST_SKEW_MS } else { 0 };
+        self.cx.fundable_until(&sweep.order).saturating_add(skew)
+    }
+
     /// Ends this group's part in an attempt at another group's sweep.
     pub(crate) fn after_funding(&mut self, party: Party, out: &mut Output) {
         if !self.unstake(&party.order, true, out).fills.is_empty() {
-            self.actions.bar(self.cx.fundable_until(&party.order), party);
+            self.actions.bar(self.barred_until(&party), party);
         }
     }
 }

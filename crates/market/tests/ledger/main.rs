@@ -7,6 +7,7 @@ mod answers;
 mod audited;
 mod claims;
 mod client_ids;
+mod clocks;
 mod closing;
 mod crowds;
 mod delays;

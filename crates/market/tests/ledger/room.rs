@@ -232,3 +232,20 @@ fn a_key_with_no_funds_cannot_grant_and_revoke_without_end() {
     assert_eq!([40, 40].map(|owner| turn(&mut s, owner)), [Ok(0), Err(Reason::BondNeeded)]);
     s.finish();
 }
+
+#[test]
+fn an_order_waits_for_the_proceeds_that_pay_its_client_ids_bond() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 2), 0);
+        s.set_room(Room { free_order_ids: 0, ..Room::STANDARD });
+        s.act(1, BASE, Action::Transfer { to: account(0), amount: FUNDS });
+        s.rest(0, sell(100, 50));
+        s.place(1, buy(100, 50), Ioc);
+        s.run_for(8);
+        let order =
+            crate::client_ids::named(&mut s, 1, "a", &Action::Place(Order::new(sell(200, 1), Gtc)));
+        s.finish();
+        (s.outcome(order), s.records(BASE).filter(|it| matches!(it, Record::Bonded { .. })).count())
+    });
+    assert_eq!(outcomes, [(Err(Reason::InDoubt), 0), (Ok(0), 1)]);
+}
