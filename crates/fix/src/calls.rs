@@ -3,9 +3,9 @@
 use crate::desk::Event;
 use crate::state::Call;
 use crate::trading::News;
-use harbourline_client::{Answer, Client, Effect, Error, Options, SubmitError};
+use harbourline_client::{Answer, Client, Effect, Error, Options, SubmitError, may_take};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, Stamp, TimeInForce,
+    Account, Action, ActionId, Atoms, Fate, GroupId, Reason, Request, Seen, Stamp,
 };
 use std::collections::HashMap;
 use std::time::Duration;
@@ -101,7 +101,7 @@ impl Line {
         let mut open: HashMap<_, _> =
             request.request.identified().map(|it| it.0).zip(steps).collect();
         let mut endings: JoinSet<_> = (request.request.identified())
-            .map(|(id, action)| self.clone().await_forgetting(id, action.is_protective()))
+            .map(|(id, action)| self.clone().await_forgetting(id, action.clone()))
             .collect();
         while !open.is_empty() {
             let mut answers = JoinSet::new();
@@ -135,18 +135,22 @@ impl Line {
         }
     }
 
-    /// Waits until the group has forgotten `id`. For an order it gives the number of the account's last
-    /// change by then, up to which history has all that the order will ever do. A cancel needs no history.
-    async fn await_forgetting(self, id: ActionId, is_cancel: bool) -> (ActionId, u64) {
+    /// Waits until the group has forgotten `id`, and gives the number of the account's last change by
+    /// then, up to which history has all that the action will ever do. A cancel does no harm twice,
+    /// so it needs no history, and a mass cancel goes without if it must.
+    async fn await_forgetting(self, id: ActionId, action: Action) -> (ActionId, u64) {
         loop {
             sleep(FATES_EVERY).await;
             let fate = self.client.fate(id).await.map(|standing| standing.fate.value);
             if !matches!(fate, Ok(Fate::Forgotten)) {
                 continue;
-            } else if is_cancel {
+            } else if let Action::Cancel { .. } = action {
                 return (id, 0);
-            } else if let Ok(Balance::Known { after, .. }) = self.balance(id.group).await {
-                return (id, after);
+            }
+            match self.balance(id.group).await {
+                Ok(Balance::Known { after, .. }) => return (id, after),
+                Ok(Balance::Private(_)) if action.is_protective() => return (id, 0),
+                _ => {}
             }
         }
     }
@@ -168,9 +172,7 @@ impl Line {
 
 /// An order that can take is sealed, so that no member or broker can buy ahead of it (J8).
 pub fn options_for(request: &Request) -> Options {
-    let may_take =
-        |action: &Action| matches!(action, Action::Place(it) if it.tif != TimeInForce::PostOnly);
-    Options { seal: request.actions.iter().any(|it| may_take(&it.1)), ..Options::default() }
+    Options { seal: request.actions.iter().any(|it| may_take(&it.1, false)), ..Options::default() }
 }
 
 /// `None` if the action may have run, or may yet.

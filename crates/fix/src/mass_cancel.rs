@@ -5,14 +5,16 @@ use crate::entry::{MOST_STEPS, check_new, note_refused, too_many};
 use crate::message::{Flaw, Message, time_text, wall_clock};
 use crate::orders::Order;
 use crate::reports::cancel_reject;
-use crate::state::{Change, Named, State, Task};
+use crate::state::{Call, Change, Named, State, Step, Task};
 use crate::tags::*;
 use crate::terms::{self, Cause, Refusal};
 use crate::trading::{Trading, add_step};
 use crate::wire::Wire;
-use harbourline_types::{GroupId, MarketId};
+use harbourline_types::{Action, GroupId, MarketId, Millis, Request};
 use serde::{Deserialize, Serialize};
 
+/// How far a stamp, or a cancel that has waited its delay, may be from the group's time.
+const TIME_SLACK_MS: Millis = 1_000;
 /// Bytes of the groups' reasons in a report. Each order that is left has its own too.
 const LONGEST_TEXT: usize = 2048;
 
@@ -93,6 +95,52 @@ impl Trading {
         }
     }
 
+    /// A cancel-all closed an order at `time`. The record does not say which, so it counts for the
+    /// session's first that could have run by then.
+    pub fn note_swept(&self, wire: &mut Wire, group: GroupId, time: Millis) {
+        let delay = self.genesis.longest_cancel_delay(group) + TIME_SLACK_MS;
+        let calls = wire.state.calls.values().filter(|call| call.request.request.group == group);
+        let step = calls.into_iter().find_map(|Call { request, steps, .. }| {
+            let Request { actions, stamp, admit_by, .. } = &request.request;
+            let step = steps.last().filter(|step| wire.state.steps.contains_key(step))?;
+            let has_begun = wire.state.swept.contains_key(step);
+            let could_begin = (*stamp)?.time <= time + TIME_SLACK_MS && time <= admit_by + delay;
+            let is_stop = matches!(actions.last()?.1, Action::CancelAll { .. });
+            (is_stop && (has_begun || could_begin)).then_some(*step)
+        });
+        step.into_iter().for_each(|step| wire.change(Change::Swept(step)));
+    }
+
+    /// How many orders a forgotten mass cancel closed, if history shows that it ran. One that closed
+    /// none leaves no trace, and running it late is the same as if it had come late.
+    pub fn swept_by(&self, state: &State, number: u64) -> Option<u32> {
+        let Step { group, task: Task::CancelAll { name, .. }, .. } = state.steps.get(&number)?
+        else {
+            return None;
+        };
+        let Named::MassCancel(all) = state.use_of(name)? else { return None };
+        state
+            .swept
+            .get(&number)
+            .copied()
+            .filter(|_| self.left_by(state, all, *group).next().is_none())
+    }
+
+    /// The session's orders in `group` that `all` is meant to close, and that are open.
+    fn left_by<'a>(
+        &self,
+        state: &'a State,
+        all: &MassCancel,
+        group: GroupId,
+    ) -> impl Iterator<Item = &'a Order> {
+        state.orders.values().filter(move |order| {
+            let limit = &order.terms.limit;
+            let is_covered = all.market.is_none_or(|market| market == limit.market);
+            let is_earlier = order.end.is_none() && order.number < all.number;
+            is_earlier && is_covered && self.payer(limit) == group
+        })
+    }
+
     /// Takes one group's result: how many orders it closed, or why it would not.
     pub fn take_mass_cancel(
         &self,
@@ -108,13 +156,7 @@ impl Trading {
             Err(Failure { text, .. }) => {
                 let text = format!("{}: {text}", self.genesis.assets[group.index()].symbol);
                 let refusal = Cause::MassCancelFailed.because(&text);
-                let is_left = |order: &&Order| {
-                    let limit = &order.terms.limit;
-                    let is_covered = all.market.is_none_or(|market| market == limit.market);
-                    let is_earlier = order.end.is_none() && order.number < all.number;
-                    is_earlier && is_covered && self.payer(limit) == group
-                };
-                let left = wire.state.orders.values().filter(is_left);
+                let left = self.left_by(&wire.state, &all, group);
                 let reject =
                     |it: &Order| cancel_reject(Some(it), (&name, &it.terms.name), true, &refusal);
                 left.map(reject).collect::<Vec<_>>().into_iter().for_each(|it| wire.report(it));

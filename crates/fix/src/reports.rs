@@ -36,6 +36,9 @@ impl Trading {
         let unfilled = match record {
             Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
             Record::Closed(closed) => {
+                if closed.cause == CloseCause::CancelAll {
+                    self.note_swept(wire, closed.order.group, time);
+                }
                 let end =
                     if closed.cause == CloseCause::Expired { End::Expired } else { End::Canceled };
                 let close = Execution::Close { end, why: closed.cause.to_string(), time };

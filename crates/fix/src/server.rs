@@ -63,6 +63,7 @@ impl Gateway {
         let genesis =
             Arc::new(read().with_context(|| format!("reading {}", config.genesis.display()))?);
         fs::create_dir_all(&config.data_dir)?;
+        File::open(config.data_dir.join(".."))?.sync_all()?;
         let lock = File::open(&config.data_dir)?;
         ensure!(lock.try_lock().is_ok(), "another gateway uses {}", config.data_dir.display());
         let mut doors = Doors { comp_id: config.comp_id.clone(), sessions: HashMap::new() };

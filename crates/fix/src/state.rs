@@ -47,6 +47,8 @@ pub struct State {
     pub serial: u64,
     /// When a drop copy first ran, by this machine's clock.
     pub copies_since: Option<Millis>,
+    /// For the step of each mass cancel that is signed, the orders that history shows it to have closed.
+    pub swept: BTreeMap<u64, u32>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -125,6 +127,7 @@ pub enum Change {
     Name(String, Named, Millis),
     /// The oldest report that was held is sent at this time.
     Passed(Millis),
+    Swept(u64),
 }
 
 impl Call {
@@ -158,6 +161,7 @@ impl State {
             labels: Labels::default(),
             serial: 0,
             copies_since: None,
+            swept: BTreeMap::new(),
         }
     }
 
@@ -198,6 +202,7 @@ impl State {
                 let report = self.held.pop_front();
                 self.use_number(report.map(|report| (time, report)));
             }
+            Change::Swept(step) => *self.swept.entry(step).or_default() += 1,
             Change::Reset => {
                 (self.next_in, self.next_out, self.dropped) = (1, 1, 0);
                 self.kept.clear();
@@ -240,6 +245,7 @@ impl State {
     }
 
     fn set_step(&mut self, number: u64, step: Option<Step>) {
+        self.swept.remove(&number);
         let old = match step {
             Some(step) => self.steps.insert(number, step),
             None => self.steps.remove(&number),

@@ -6,7 +6,7 @@ use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
 use crate::net::{self, Network};
 use crate::syncs::Syncs;
-use crate::{Config, descriptors, disk, logging, process};
+use crate::{Config, descriptors, disk, process};
 use anyhow::{Context, Result, bail, ensure};
 use harbourline_link::roster_file;
 use harbourline_peer::sampling::Sighting;
@@ -242,7 +242,10 @@ impl Driver {
             peer: self.peer.status(),
             links: self.net.linked(),
             sessions: self.net.session_count(),
-            counters: Counters { log_lines_dropped: logging::dropped(), ..self.net.counters },
+            counters: Counters {
+                log_lines_dropped: harbourline_console::queue::dropped(),
+                ..self.net.counters
+            },
         }
     }
 }

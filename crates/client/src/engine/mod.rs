@@ -27,6 +27,7 @@ mod vouching;
 
 pub use access::{Access, Reader};
 pub(crate) use delay::OUT_OF_REACH;
+pub use sealing::may_take;
 pub use submit::admitting_group;
 
 use crate::GoneOffers;
@@ -162,7 +163,7 @@ impl Core {
     /// The admit-by time of something signed now. It is rounded up, so that actions of one turn
     /// can share a signature.
     fn admit_by(&self, group: GroupId) -> Millis {
-        let ahead = self.config.valid_for_ms.min(self.genesis.timings.admit_window_ms / 2);
+        let ahead = self.genesis.timings.admit_within(self.config.valid_for_ms);
         self.group_time(self.now, group).saturating_add(ahead) | 0x7f
     }
 

@@ -5,6 +5,7 @@ use super::{DAMAGED, END, HEADER, read_marked};
 use crate::state::State;
 use anyhow::{Result, ensure};
 use harbourline_types::{Millis, codec};
+use std::collections::BTreeMap;
 
 pub const MAGIC: &[u8] = b"harbourline fix 2\n";
 /// The least that a disk writes at once.
@@ -12,7 +13,8 @@ const SECTOR: usize = 512;
 
 pub fn read(bytes: &[u8]) -> Result<State> {
     // Its state ended before `copies_since`.
-    let (state, whole) = read_marked(bytes, &codec::encode(&None::<Millis>))?;
+    let (state, whole) =
+        read_marked(bytes, &codec::encode(&(None::<Millis>, BTreeMap::<u64, u32>::new())))?;
     ensure!(is_torn(&bytes[whole..], whole), DAMAGED);
     Ok(state)
 }

@@ -223,7 +223,7 @@ impl Trading {
         Ok(())
     }
 
-    /// An order that history has given no receipt did nothing.
+    /// An order that history has given no receipt did nothing. A cancel that may not have run is lost.
     fn settle_forgotten(&mut self, wire: &mut Wire) {
         let is_read = |(_, id, last_change): &mut (u64, ActionId, u64)| {
             wire.state.cursors.get(&id.group).copied().unwrap_or(0) >= *last_change
@@ -233,10 +233,9 @@ impl Trading {
             let has_run = matches!(step.task, Task::Place { .. })
                 && !turns::awaits_receipt(&wire.state, step);
             let text = "it was refused, or never ran".into();
-            let outcome = match has_run {
-                true => Ok(Effect::Acknowledged { closed: 0 }),
-                false => Err(Failure { kind: FailureKind::Lost, text }),
-            };
+            let closed = self.swept_by(&wire.state, number).or(has_run.then_some(0));
+            let outcome = closed.map(|closed| Effect::Acknowledged { closed });
+            let outcome = outcome.ok_or(Failure { kind: FailureKind::Lost, text });
             self.take_outcome(wire, (number, id), outcome);
         }
     }

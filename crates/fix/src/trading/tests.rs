@@ -522,3 +522,19 @@ fn a_request_is_sealed_if_it_can_take() {
         assert_eq!(crate::calls::options_for(&call.request.request).seal, is_sealed, "{text}");
     }
 }
+
+#[test]
+fn a_forgotten_mass_cancel_runs_again_only_if_history_does_not_show_it() {
+    for has_run in [false, true] {
+        let (mut rig, live) = Rig::resting();
+        let [all] = rig.ask("35=q|11=all|530=1|55=A0/A1|54=2").sign(BASE);
+        if has_run {
+            rig.close(&live, CloseCause::CancelAll).expect(&["150=4"]);
+        }
+        rig.trading.take(&mut rig.wire, News::Forgotten(all.0, all.1, 0)).unwrap();
+        match has_run {
+            true => _ = rig.expect(&["35=r|533=1"]).sign::<0>(BASE),
+            false => _ = rig.expect(&[]).sign::<1>(BASE),
+        }
+    }
+}
