@@ -56,6 +56,8 @@ struct Asked {
     tries: usize,
     /// The members that have said that they lack it.
     denials: usize,
+    /// Whether a member has said that it cannot tell now. It may be the only one that keeps this.
+    is_undecided: bool,
     /// The members that have refused it to this asker.
     refusals: u8,
     deadline: Micros,
@@ -135,6 +137,7 @@ impl Fetches {
             member,
             tries,
             denials,
+            is_undecided: false,
             refusals,
             deadline,
         };
@@ -170,10 +173,10 @@ impl Fetches {
         self.asked.insert(token, asked);
     }
 
-    /// History is said not to exist only on the word of a quorum. Silence is not such a word.
+    /// History is said not to exist only on the word of a quorum, and if no member is busy.
     fn ask_next(&mut self, cx: &mut Context, mut asked: Asked) {
         if asked.tries == SEATS {
-            let is_denied = asked.denials >= SEATS - 1;
+            let is_denied = asked.denials >= SEATS - 1 && !asked.is_undecided;
             return self.end_fetch(cx, asked, is_denied.then(Vec::new));
         }
         let seat = Seat::wrapping(asked.member.seat().index() + 1);
@@ -219,6 +222,7 @@ impl Fetches {
         found: Option<Vec<Extract>>,
     ) {
         let Some(mut asked) = self.answered_by(from, token) else { return };
+        asked.is_undecided |= found.is_none();
         let Some(extracts) = found else { return self.ask_next(cx, asked) };
         if answers(verifier, &asked.fetch, &extracts) {
             self.end_fetch(cx, asked, Some(extracts));

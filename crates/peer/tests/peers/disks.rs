@@ -181,3 +181,32 @@ fn status_gives_the_first_height_that_the_retention_has_left() {
     net.run(1);
     assert_eq!(status(&net, MEMBERS[0]).history.first_height, 40);
 }
+
+/// Asks for the first commit, which three members have pruned.
+fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<harbourline_client::Unserved> {
+    let mut net = with_a_past();
+    net.disks[1..4].iter_mut().for_each(|disk| disk.history.retain(|height, _| *height > 9));
+    ail(&mut net);
+    let select = harbourline_types::Select::Commits(1);
+    let fetch = harbourline_types::Fetch { group: BASE, height: 1, select };
+    let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+    net.reply(ticket).and_then(Result::err)
+}
+
+#[test]
+fn history_is_not_denied_while_its_one_keeper_cannot_give_it() {
+    let answer = ask_with_one_keeper(|net| {
+        let full = Space { reserve_bytes: 1000, free_bytes: 1000, ..Space::default() };
+        net.tell(MEMBERS[0], Event::Disk(DiskReply::Space(full)));
+        lose(net, MEMBERS[0], 1..9);
+    });
+    assert_ne!(answer, Some(harbourline_client::Unserved::NoSuchHistory));
+}
+
+#[test]
+#[should_panic(expected = "it is called no longer kept")]
+fn history_is_not_denied_while_its_one_keeper_is_down() {
+    let answer = ask_with_one_keeper(|net| _ = net.silent.insert(MEMBERS[0]));
+    let is_denied = answer == Some(harbourline_client::Unserved::NoSuchHistory);
+    assert!(!is_denied, "it is called no longer kept");
+}
