@@ -159,6 +159,14 @@ pub struct Job {
     pub access: Option<Box<super::Access>>,
 }
 
+impl Job {
+    /// Whether a broker has turned it away for want of room.
+    pub fn has_met_load(&self) -> bool {
+        self.turned_away.is_some()
+            || self.attempts.iter().any(|it| it.excuse.is_some_and(Excuse::is_overload))
+    }
+}
+
 /// Names an answer that a broker owes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Subject {

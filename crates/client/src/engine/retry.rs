@@ -133,6 +133,12 @@ impl Core {
             Work::Request { body: Body::Plain(signed), .. } => {
                 ClientMessage::Submit(signed.clone())
             }
+            // Under load a seal is refused like an order, since nobody can see what it holds.
+            Work::Request { body: Body::ToSeal(signed), .. }
+                if signed.request.is_protective() && job.has_met_load() =>
+            {
+                ClientMessage::Submit(signed.clone())
+            }
             Work::Request { body: Body::ToSeal(signed), .. } => {
                 let seal = self.sealer(group).and_then(|sealer| sealer.seal(signed));
                 return seal.into_iter().map(|it| ClientMessage::Sealed(it.into())).collect();

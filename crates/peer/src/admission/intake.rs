@@ -1,7 +1,7 @@
 //! An input's way in: limits first, and then signatures, in batches.
 
 use super::Admission;
-use super::quota::{Traffic, weight};
+use super::quota::{Traffic, is_protective, weight};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::routing::route_health::RouteHealth;
@@ -12,6 +12,9 @@ use std::collections::BTreeSet;
 
 /// What a bad signature costs its sender, in actions, since it spoils a whole batch's check.
 const FORGERY_COST: u64 = 100;
+
+/// A session that is past its rate may send one part in this many of it more, in protective requests.
+const RESERVE_SHARE: u64 = 10;
 
 /// Inputs whose signatures are checked without waiting for more.
 const FULL_BATCH: usize = 256;
@@ -98,7 +101,13 @@ impl Admission {
                 }
             }
             (Asker::Peer(peer), _) => self.charge_input(cx, health, peer, input),
-            _ => self.charge(cx, from, Traffic::Inputs, weight(input)),
+            (Asker::Client(session), _) => {
+                let (now, rate) = (cx.now.monotonic, cx.tuning.limits.session_rate / RESERVE_SHARE);
+                self.charge(cx, from, Traffic::Inputs, weight(input))
+                    || is_protective(input)
+                        && (cx.outbox.sessions.reserve(session))
+                            .is_some_and(|it| it.take(now, weight(input), rate))
+            }
         };
         if !is_within_rate {
             return Err(Reason::RateLimited);

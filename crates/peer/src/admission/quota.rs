@@ -110,13 +110,7 @@ impl<K: Hash + Eq> Usage<K> {
     }
 }
 
-pub fn only_cancels(input: &Input) -> bool {
-    let Input::Request { request, .. } = input else { return false };
-    let cancels = |(_, action): &(u64, Action)| {
-        matches!(
-            action,
-            Action::Cancel { .. } | Action::CancelAll { .. } | Action::RevokeKey { .. }
-        )
-    };
-    request.request.actions.iter().all(cancels)
+/// Whether `input` is among those that load refuses last. A seal hides what it holds.
+pub fn is_protective(input: &Input) -> bool {
+    matches!(input, Input::Request { request, .. } if request.request.is_protective())
 }

@@ -1,8 +1,9 @@
 //! How this member's disk is doing, and which members are short of space (K6).
 
+use crate::admission::quota::is_protective;
 use crate::wire::DiskReport;
 use harbourline_types::io::Space;
-use harbourline_types::{Action, Input, Micros, SEATS, Seat};
+use harbourline_types::{Input, Micros, SEATS, Seat};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
@@ -93,21 +94,7 @@ impl DiskHealth {
 
 /// Whether `input` starts something new. What ends an order, a key or a fill does not.
 pub fn starts_business(input: &Input) -> bool {
-    let starts = |action: &Action| {
-        use Action::*;
-        matches!(
-            action,
-            Place(_)
-                | Take { .. }
-                | Sweep { .. }
-                | Transfer { .. }
-                | GrantKey { .. }
-                | Action::GrantViewingKey { .. }
-        )
-    };
-    input.is_sealed()
-        || matches!(input, Input::Request { request, .. }
-        if request.request.actions.iter().any(|(_, action)| starts(action)))
+    matches!(input, Input::Request { .. } | Input::Sealed { .. }) && !is_protective(input)
 }
 
 #[cfg(test)]

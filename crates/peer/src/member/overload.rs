@@ -1,6 +1,6 @@
 //! Who gives way when a member has more input than it can order.
 
-use crate::admission::quota::{Usage, only_cancels, weight};
+use crate::admission::quota::{Usage, is_protective, weight};
 use crate::outbox::Asker;
 use harbourline_types::{Account, Input, Micros, Millis};
 
@@ -50,7 +50,7 @@ impl Overload {
         let heavy = used > 2 * self.usage.mean();
         let is_paid_for = input.is_sealed()
             || matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
-        let limit = match (is_paid_for, only_cancels(input), heavy) {
+        let limit = match (is_paid_for, is_protective(input), heavy) {
             (false, ..) if heavy || 2 * used > self.usage.total() => FIRST_TO_GIVE_WAY,
             (false, ..) | (true, false, true) => 100,
             (true, true, true) if 2 * used > self.usage.total() => 140,
@@ -81,6 +81,13 @@ mod tests {
         let waits = [(10, 0), (11, 150), (12, 150), (13, 20), (14, 150)];
         let pressures = waits.map(|(at, wait)| overload.pressure(at * 1_000_000, wait * 1000, 300));
         assert_eq!(pressures, [0, 50, 150, 6, 50]);
+    }
+
+    #[test]
+    fn a_switchs_renewal_gives_way_no_sooner_than_a_cancel() {
+        let renewal = request(Action::CancelAllAfter { after_ms: Some(5_000) });
+        let mut overload = Overload::default();
+        assert!(overload.admits(0, (Asker::Peer(PeerId(0)), &renewal), 399, |_| true));
     }
 
     #[test]

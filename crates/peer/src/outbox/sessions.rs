@@ -11,6 +11,7 @@ struct Session {
     messages: Vec<BrokerMessage>,
     bundle: Bundle,
     rate: RateLimiter,
+    reserve: RateLimiter,
     closing: bool,
     /// Whether it has asked to be told what its seals held.
     relays: bool,
@@ -50,6 +51,11 @@ impl Sessions {
     /// The session's rate limit; `None` once it is closed.
     pub fn rate(&mut self, id: SessionId) -> Option<&mut RateLimiter> {
         self.open.get_mut(&id).filter(|session| !session.closing).map(|session| &mut session.rate)
+    }
+
+    /// Its further rate for protective requests.
+    pub fn reserve(&mut self, id: SessionId) -> Option<&mut RateLimiter> {
+        self.open.get_mut(&id).map(|session| &mut session.reserve)
     }
 
     fn touch(&mut self, id: SessionId) -> Option<&mut Session> {

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::admission::intake::ids;
-use crate::admission::quota::{only_cancels, weight};
+use crate::admission::quota::{is_protective, weight};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
@@ -24,7 +24,7 @@ impl Shared {
         input: &Input,
     ) -> Result<bool, Reason> {
         let (now, admission) = (cx.now.monotonic, &mut self.admission);
-        if !admission.backpressure.allow(now, group, (from, only_cancels(input)), weight(input)) {
+        if !admission.backpressure.allow(now, group, (from, is_protective(input)), weight(input)) {
             return Err(Reason::Overloaded);
         }
         let Input::Request { request, .. } = input else { return Ok(true) };

@@ -124,7 +124,7 @@ fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
         net.run(100);
     };
     set_short(&mut net, MEMBER, true);
-    let [first, _] = [11, 10].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
+    let [first, second, _] = [11, 11, 10].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
 
     set_short(&mut net, MEMBERS[3], true);
     let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
@@ -134,6 +134,12 @@ fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
     assert!(net.events.iter().any(|(_, event)| is_told(event)));
     assert!(status(&net, MEMBERS[0]).problems[0].contains("the group is short of disk space"));
     act(&mut net, 0, Action::Cancel { order: first });
+    let sealed = net.submit(
+        0,
+        Action::Cancel { order: second },
+        Options { seal: true, ..Options::default() },
+    );
+    assert!(matches!(net.outcome(sealed), Some((_, Outcome::Answered(_)))));
     let buy = order(limit(0, Side::Buy, 11, 2), TimeInForce::Ioc);
     let buy = net.submit(1, buy, Options::default());
     let Some((_, Outcome::Answered(bought))) = net.outcome(buy) else { panic!("no answer") };

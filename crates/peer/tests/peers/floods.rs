@@ -2,8 +2,8 @@
 
 use crate::*;
 use harbourline_types::{
-    BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Feed, Fetch, Reason, Record, Select,
-    Topic, fixture, limits,
+    BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Feed, Fetch, Reason, Record, Request,
+    Select, Topic, fixture, limits,
 };
 
 /// What the broker says to a new session that sends these frames, after its welcome.
@@ -53,4 +53,26 @@ fn fetches_with_large_credentials_are_held_within_a_bound_and_small_ones_still_p
     assert!(is_held(&mut net, 1));
     net.run(5_000);
     assert!(is_held(&mut net, 100_000), "the room comes back");
+}
+
+#[test]
+fn a_session_that_is_past_its_rate_can_still_cancel_and_renew_its_switch() {
+    let (mut net, key) = (network(), fixture::trader_key(0));
+    let submit = |action| {
+        let request = Request::new(key.public(), BASE, net.now().wall + 9_000, vec![(1, action)]);
+        ClientMessage::Submit(fixture::stamped(request).sign(net.genesis.id(), &key).into())
+    };
+    let query = Query::OpenOrders { owner: key.public(), after: None, limit: 4 * (300_000 - 4) };
+    let all =
+        ClientMessage::Read(Read { id: ActionId { group: GroupId(99), ..made_up_id(0) }, query });
+    let renew = submit(Action::CancelAllAfter { after_ms: Some(5_000) });
+    let sell = submit(order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc));
+    for (message, refusals) in [(sell, 1), (renew, 0)] {
+        let is_limited =
+            |it: &&_| matches!(it, BrokerMessage::Rejected { reason: Reason::RateLimited, .. });
+        assert_eq!(
+            replies(&mut net, &[&[all.clone(), message]]).iter().filter(is_limited).count(),
+            refusals
+        );
+    }
 }
