@@ -16,6 +16,14 @@ const LOOSEN_EVERY: Micros = 1_000_000;
 /// A stream sender sends no extract that is older than this beside its group's newest.
 const STREAM_AGE: Millis = 10_000;
 
+/// Whom a peer holds back. A gateway has one way to a group, so it must take that member's word. A
+/// broker has three, and holds its clients back only on the word of two.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Senders {
+    Clients,
+    Brokers,
+}
+
 struct Throttle {
     rate: u64,
     changed: Micros,
@@ -28,7 +36,7 @@ struct Throttle {
 /// turns inputs away, each peer on the way holds all its own senders to one rate toward it. That
 /// slows the heaviest and spares the rest.
 pub struct Backpressure {
-    on: Map<GroupId, Throttle>,
+    on: Map<(GroupId, Senders), Throttle>,
     first_rate: u64,
     least_rate: u64,
 }
@@ -44,15 +52,15 @@ impl Backpressure {
         }
     }
 
-    /// Notes that the next hop toward `group` has had too much.
-    pub fn tighten(&mut self, now: Micros, group: GroupId) {
+    /// Notes that the next hop on this `way` has had too much.
+    pub fn tighten(&mut self, now: Micros, way: (GroupId, Senders)) {
         let first = || Throttle {
             rate: self.first_rate,
             changed: now,
             is_pressed: false,
             buckets: Map::default(),
         };
-        let throttle = self.on.entry(group).or_insert_with(first);
+        let throttle = self.on.entry(way).or_insert_with(first);
         if now >= throttle.changed + TIGHTEN_EVERY {
             (throttle.rate, throttle.changed) = ((throttle.rate / 2).max(self.least_rate), now);
         }
@@ -60,7 +68,9 @@ impl Backpressure {
 
     /// Whether a sender may pass on `cost` more toward `group`.
     pub fn allow(&mut self, now: Micros, group: GroupId, sender: (Asker, bool), cost: u64) -> bool {
-        let Some(throttle) = self.on.get_mut(&group) else { return true };
+        let is_client = matches!(sender.0, Asker::Client(_));
+        let way = (group, if is_client { Senders::Clients } else { Senders::Brokers });
+        let Some(throttle) = self.on.get_mut(&way) else { return true };
         let calm_spells = (now - throttle.changed) / LOOSEN_EVERY;
         if calm_spells > 0 {
             let is_pressed = std::mem::take(&mut throttle.is_pressed) && calm_spells == 1;
@@ -73,7 +83,7 @@ impl Backpressure {
             throttle.buckets.retain(|_, bucket| bucket.paid_off_at() > now);
         }
         if throttle.rate > self.first_rate {
-            return self.on.remove(&group).is_some();
+            return self.on.remove(&way).is_some();
         }
         let allowed = throttle.buckets.entry(sender).or_default().take(now, cost, throttle.rate);
         throttle.is_pressed |= !allowed;

@@ -1,6 +1,6 @@
 //! What is let in: rates, signatures and floods.
 
-mod backpressure;
+pub mod backpressure;
 pub mod intake;
 pub mod passes;
 mod peer_score;

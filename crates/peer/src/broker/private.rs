@@ -1,10 +1,8 @@
 //! A broker's side of a read of accounts (A2). It goes straight to the member on its route.
 
-use super::{Broker, send_by};
 use crate::Map;
 use crate::context::Context;
 use crate::outbox::links::Priority;
-use crate::routing::pairing::{ROUTES, route_after};
 use crate::shared::Shared;
 use crate::wire::{PeerMessage, PrivateRead};
 use harbourline_flow::Generations;
@@ -43,26 +41,4 @@ pub(super) fn send_read(cx: &mut Context, shared: &mut Shared, member: PeerId, r
     let asked = PrivateRead { read: read.clone(), pass, follows };
     cx.send(member, Priority::Urgent, &PeerMessage::ReadAs(asked.into()));
     cx.outbox.links.expect_answer(member);
-}
-
-impl Broker {
-    /// Takes a read that the gate of `by` has refused to another member; false if enough have. The
-    /// route stays, or any stranger could move it.
-    pub(super) fn try_another_gate(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        by: PeerId,
-        id: &ActionId,
-    ) -> bool {
-        let now = cx.now.monotonic;
-        let Some(again) = self.requests.turned_away(now, id, REFUSALS) else { return false };
-        let closed = shared.routing.health.closed(now, id.group);
-        let mut others =
-            (1..ROUTES).map(|step| route_after((cx.group(), id.group), by.seat(), step));
-        let seat = others.find(|seat| !closed[seat.index()]).unwrap_or(by.seat());
-        self.requests.went_by(id, seat);
-        send_by(cx, shared, (id.group, seat), again);
-        true
-    }
 }

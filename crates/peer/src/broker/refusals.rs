@@ -1,14 +1,17 @@
 //! What a broker does when the next hop turns a client's input away.
 
-use super::Broker;
-use super::private::is_private;
+use super::private::{REFUSALS, is_private};
+use super::requests::Outgoing;
+use super::{Broker, send_by};
+use crate::admission::backpressure::Senders;
+use crate::admission::quota::is_protective;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
-use crate::routing::pairing::ROUTES;
+use crate::routing::pairing::{ROUTES, route_after};
 use crate::shared::Shared;
-use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, Verifier};
+use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, Seat, Verifier};
 
 fn clients_of(shared: &Shared, id: &ActionId) -> Vec<Asker> {
     let askers = shared.routing.watches.of_any(id);
@@ -26,31 +29,72 @@ impl Broker {
         ids: &[ActionId],
     ) {
         let (now, Some(first)) = (cx.now.monotonic, ids.first()) else { return };
-        // One member's word is not enough, since it may be behind or lying. But a member that
-        // still answers other requests is believed when it says that it is overloaded.
+        let (group, clients) = (first.group, clients_of(shared, first));
+        let is_full = matches!(reason, Reason::Overloaded | Reason::RateLimited)
+            && !clients.is_empty()
+            && shared.routing.table.says_full(now, group, by.seat());
+        if is_full {
+            shared.admission.backpressure.tighten(now, (group, Senders::Clients));
+        }
+        // One route's word is not enough, however often it is said, since it may be behind or lying.
+        match self.requests.route(first) {
+            Some(seat) if seat != by.seat() => return,
+            None if reason == Reason::Overloaded && !is_full => return,
+            _ => {}
+        }
+        let awaited = self.requests.awaited(first);
         let tries = match reason {
-            Reason::Overloaded if shared.routing.table.is_answering(now, first.group) => 1,
-            Reason::Overloaded => 2,
+            Reason::Private | Reason::BadPass if awaited.is_some_and(|it| is_private(cx, it)) => {
+                REFUSALS
+            }
+            Reason::Overloaded if !awaited.is_some_and(is_protective) => {
+                if is_full {
+                    1
+                } else {
+                    2
+                }
+            }
             _ => ROUTES as u8,
         };
-        let is_denial = matches!(reason, Reason::Private | Reason::BadPass)
-            && self.requests.awaited(first).is_some_and(|input| is_private(cx, input));
-        if is_denial && self.try_another_gate(cx, shared, by, first) {
-            return;
-        }
-        let again = self.requests.turned_away(now, first, tries);
-        if let Some(again) = again.filter(|(input, _)| verifier.all_valid([input])) {
-            if shared.routing.seat(now, first.group) == by.seat() {
-                shared.routing.table.fail(now, first.group, by.seat());
+        // The route stays if any stranger could draw such a refusal, or if it still serves others.
+        let stays = match reason {
+            Reason::Private | Reason::BadPass => tries == REFUSALS,
+            Reason::Overloaded => shared.routing.table.is_answering(now, group, by.seat()),
+            _ => false,
+        };
+        match self.requests.turned_away(now, first, tries) {
+            Some(again) if stays => return self.send_round(cx, shared, (by.seat(), first), again),
+            Some(again) if verifier.all_valid([&again.0]) => {
+                if shared.routing.seat(now, group) == by.seat() {
+                    shared.routing.table.fail(now, group, by.seat());
+                }
+                return self.send_again(cx, shared, vec![again]);
             }
-            return self.send_again(cx, shared, vec![again]);
+            _ => {}
         }
         // A client would take that one to be about its broker, and leave it.
         if reason != Reason::CatchingUp {
-            for client in clients_of(shared, first) {
+            for client in clients {
                 cx.outbox.reject(now, client, ids.to_vec(), reason);
             }
         }
+    }
+
+    /// Sends one input, whose first action is `first`, by the next open route after `refuser`.
+    fn send_round(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (refuser, first): (Seat, &ActionId),
+        outgoing: Outgoing,
+    ) {
+        let closed = shared.routing.health.closed(cx.now.monotonic, first.group);
+        let mut others =
+            (1..ROUTES).map(|step| route_after((cx.group(), first.group), refuser, step));
+        let seat = others.find(|seat| !closed[seat.index()]).unwrap_or(refuser);
+        let Some(sealed) = self.seals.seal(&outgoing) else { return self.requests.withdraw(first) };
+        self.requests.went_by(first, seat);
+        send_by(cx, shared, (first.group, seat), (sealed, outgoing.1));
     }
 
     /// Passes on the `proofs` that the request whose first action is `id` can never fill (M5).

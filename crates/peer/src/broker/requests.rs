@@ -141,6 +141,11 @@ impl Requests {
         self.outstanding.get(id).map(|entry| &entry.outgoing.0)
     }
 
+    /// The route by which that input last went.
+    pub fn route(&self, id: &ActionId) -> Option<Seat> {
+        self.outstanding.get(id).map(|entry| entry.route)
+    }
+
     /// Forgets an input that was refused with proof. That took no commit, so it says nothing of
     /// how well the route works.
     pub fn withdraw(&mut self, id: &ActionId) {

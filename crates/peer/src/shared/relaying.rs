@@ -1,6 +1,7 @@
 //! Passes inputs on towards the group that must order them, as brokers and gateways both do.
 
 use super::Shared;
+use crate::admission::backpressure::Senders;
 use crate::admission::intake::ids;
 use crate::admission::quota::{is_protective, weight};
 use crate::context::Context;
@@ -68,7 +69,7 @@ impl Shared {
         }
         let is_ours = self.routing.watches.of_any(first).next().is_some();
         if is_ours && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
-            self.admission.backpressure.tighten(now, first.group);
+            self.admission.backpressure.tighten(now, (first.group, Senders::Brokers));
         }
         if reason == Reason::CatchingUp && by.group() == first.group && self.routing.depends_on(by)
         {

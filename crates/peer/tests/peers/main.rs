@@ -8,6 +8,7 @@ mod losses;
 mod matchers;
 mod omissions;
 mod privacy;
+mod refusals;
 mod relayed_seals;
 mod restarts;
 mod stale;
