@@ -196,7 +196,8 @@ impl Peer {
     fn let_in(&mut self, from: PeerId, question: Question) {
         let (cx, shared, asker) = (&mut self.cx, &mut self.shared, Asker::Peer(from));
         match question {
-            Question::Read(PrivateRead { read, follows, .. }) => {
+            Question::Read(PrivateRead { read, pass, follows }) => {
+                shared.shown.keep(cx.now.monotonic, read.id, (pass, follows));
                 // A working member of this group has its commits already.
                 if let Query::Balances(accounts) = &read.query
                     && let [account] = accounts[..]
@@ -219,6 +220,21 @@ impl Peer {
                 );
             }
         }
+    }
+
+    /// Whether `record` answers a read whose key may have been revoked since it was let in. Only
+    /// after a revocation is the ledger asked again, and waited for.
+    pub(crate) fn is_withheld(&self, record: &Record) -> bool {
+        let Some(answer) = record.reading() else { return false };
+        let (viewers, ours) = (&self.shared.feeds.viewers, self.cx.group());
+        answer.query.accounts().iter().any(|account| {
+            viewers.revoked_at(&(ours, *account)).is_some() && {
+                let pass = self.shared.shown.get(&answer.id).and_then(|(pass, _)| pass.as_ref());
+                let may_read =
+                    |key| key == *account || self.member.replica.machine().may_read(account, &key);
+                !self.sees_all(pass) && !pass.map(|pass| pass.leave.key).is_some_and(may_read)
+            }
+        })
     }
 
     /// A member that is behind may lack a grant as well as a revocation, so it says neither yes nor no.

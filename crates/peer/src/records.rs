@@ -25,6 +25,9 @@ impl Peer {
         let fingerprints = fingerprints(header.header.group, &records);
         let bytes = commit.stored.records.iter().map(|record| record.len()).sum();
         self.cx.effects.push(Effect::Disk(DiskOp::IndexHistory { height, fingerprints, bytes }));
+        if self.cx.genesis.guards_accounts() {
+            records.iter().for_each(|it| self.shared.feeds.viewers.note(now, &header.header, it));
+        }
         if !self.member.has_news(now) {
             return;
         }
@@ -56,7 +59,9 @@ impl Peer {
         self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
         let cache = std::mem::take(&mut self.member.cache);
         for (index, record) in (0..).zip(&records) {
-            self.deliver(&cache, (&source, index, record), self.cx.id);
+            if !self.is_withheld(record) {
+                self.deliver(&cache, (&source, index, record), self.cx.id);
+            }
         }
         self.member.cache = cache;
     }

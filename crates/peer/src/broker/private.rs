@@ -23,6 +23,10 @@ impl Shown {
     pub fn keep(&mut self, now: Micros, id: ActionId, shown: (Option<Pass>, bool)) {
         self.0.at(now, KEPT_FOR, |newer| newer.len() >= MAX_KEPT).insert(id, shown);
     }
+
+    pub fn get(&self, id: &ActionId) -> Option<&(Option<Pass>, bool)> {
+        self.0.iter().find_map(|kept| kept.get(id))
+    }
 }
 
 /// Whether `input` must pass a member's gate.
@@ -36,8 +40,7 @@ pub(super) fn send_read(cx: &mut Context, shared: &mut Shared, member: PeerId, r
         cx.counters.rejected += 1;
         return shared.withheld.push((member, vec![read.id]));
     }
-    let shown = shared.shown.0.iter().find_map(|kept| kept.get(&read.id));
-    let (pass, follows) = shown.cloned().unwrap_or_default();
+    let (pass, follows) = shared.shown.get(&read.id).cloned().unwrap_or_default();
     let asked = PrivateRead { read: read.clone(), pass, follows };
     cx.send(member, Priority::Urgent, &PeerMessage::ReadAs(asked.into()));
     cx.outbox.links.expect_answer(member);

@@ -4,11 +4,14 @@
 
 use crate::Map;
 use crate::outbox::Asker;
-use harbourline_types::{Account, GroupId, Height, Micros};
+use harbourline_flow::Generations;
+use harbourline_types::{Account, Action, GroupId, Header, Height, Micros, Record};
 use smallvec::SmallVec;
 
 /// How long one read keeps a stream open: over twice the WebSocket's gap between heartbeats.
 const OPEN_FOR: Micros = 12_000_000;
+/// A revocation is remembered for between one and two of these, which outlasts any read under way.
+const REVOKED_FOR: Micros = 60_000_000;
 
 struct View {
     asker: Asker,
@@ -21,6 +24,8 @@ struct View {
 pub struct Viewers {
     views: Map<(GroupId, Account), SmallVec<[View; 1]>>,
     swept_at: Micros,
+    /// The height at which each account last revoked a key, if that was lately.
+    revoked: Generations<Map<(GroupId, Account), Height>>,
 }
 
 impl Viewers {
@@ -30,11 +35,21 @@ impl Viewers {
         views.push(View { asker, until: now + OPEN_FOR, through: Height::MAX });
     }
 
-    /// A key was revoked at `height`, so each follower must read again to see any later commit.
-    pub fn close(&mut self, account: &(GroupId, Account), height: Height) {
-        for view in self.views.get_mut(account).into_iter().flatten() {
-            view.through = view.through.min(height);
+    /// If `record` revokes a key, each follower must read again to see any later commit.
+    pub fn note(&mut self, now: Micros, &Header { group, height, .. }: &Header, record: &Record) {
+        let Record::Noted { owner, action, .. } = record else { return };
+        if matches!(**action, Action::RevokeKey { .. }) {
+            let (account, latest) =
+                ((group, *owner), self.revoked_at(&(group, *owner)).max(Some(height)));
+            self.revoked.at(now, REVOKED_FOR, |_| false).extend(latest.map(|at| (account, at)));
+            for view in self.views.get_mut(&account).into_iter().flatten() {
+                view.through = view.through.min(height);
+            }
         }
+    }
+
+    pub fn revoked_at(&self, account: &(GroupId, Account)) -> Option<Height> {
+        self.revoked.iter().find_map(|revoked| revoked.get(account)).copied()
     }
 
     /// Whether anyone follows an account, without which records need not be searched for them.

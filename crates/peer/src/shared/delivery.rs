@@ -8,7 +8,7 @@ use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::routing::pairing::serves_from_commits;
 use crate::routing::watches::{Askers, of_read};
-use harbourline_types::{Account, Action, Feed, GroupId, Header, PeerId, Query, Record, Topic};
+use harbourline_types::{Account, Feed, GroupId, Header, PeerId, Query, Record, Topic};
 use std::sync::Arc;
 
 /// Whether a watch must outlast `answer`: a resting order may yet prove to be a taker, and two
@@ -121,7 +121,7 @@ impl Shared {
     fn viewing(
         &mut self,
         cx: &Context,
-        &Header { group, height, .. }: &Header,
+        header @ &Header { group, height, .. }: &Header,
         record: &Record,
         waiting: &Askers,
     ) -> Askers {
@@ -131,18 +131,18 @@ impl Shared {
             Vec::from_iter(topics.subscribers(&Topic { group, feed: Feed::Account(*account) }))
         };
         let mut askers = Askers::new();
+        viewers.note(now, header, record);
         if let Some(Query::Balances(accounts)) = record.reading().map(|it| it.query)
             && let [account] = &accounts[..]
         {
-            for client in subscribers(account).into_iter().filter(|it| waiting.contains(it)) {
+            // An answer can come late, by another route than a revocation that followed it.
+            let is_current = viewers.revoked_at(&(group, *account)).is_none_or(|at| at < height);
+            for client in
+                subscribers(account).into_iter().filter(|it| is_current && waiting.contains(it))
+            {
                 viewers.open(now, (group, *account), client);
             }
         } else if viewers.are_any(now) {
-            if let Record::Noted { owner, action, .. } = record
-                && matches!(**action, Action::RevokeKey { .. })
-            {
-                viewers.close(&(group, *owner), height);
-            }
             record.for_each_account(|account| {
                 let wants =
                     |it: &Asker| matches!(it, Asker::Peer(_)) || subscribers(account).contains(it);

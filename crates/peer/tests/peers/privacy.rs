@@ -234,6 +234,41 @@ fn a_granted_key_reads_and_follows_until_it_is_revoked() {
 }
 
 #[test]
+fn reads_that_race_a_revocation_open_nothing_past_it_at_any_broker() {
+    let (mut net, key) = (guarded(), account(3));
+    act(&mut net, 0, Action::GrantViewingKey { key });
+    let topic = Topic { group: BASE, feed: Feed::Account(account(0)) };
+    let sessions: Vec<_> = net.genesis.clone().peers().map(|it| (it, net.connect(it))).collect();
+    for (broker, session) in &sessions {
+        net.say(*broker, *session, &[ClientMessage::Subscribe(topic)]);
+    }
+    let passes: Vec<_> = sessions.iter().map(|(broker, _)| pass(&net, 3, *broker)).collect();
+    let mut revocation = None;
+    for step in 0..150 {
+        for ((broker, session), pass) in sessions.iter().zip(&passes) {
+            let read = free_read(100 * step + session, Query::Balances(vec![account(0)]));
+            let pass = Some(pass.clone().into());
+            net.say(*broker, *session, &[ClientMessage::ReadAs { read, pass, follows: true }]);
+        }
+        if step == 50 {
+            revocation = Some(net.submit(0, Action::RevokeKey { key }, Options::in_group(BASE)));
+        }
+        net.run(1);
+    }
+    let Some((_, Outcome::Answered(revoked))) = net.outcome(revocation.unwrap()) else { panic!() };
+    act(&mut net, 0, Action::Transfer { to: account(2), amount: 1 });
+    net.run(300);
+    for (broker, session) in sessions {
+        let extracts = net.heard[&session].iter().flat_map(|message| match message {
+            BrokerMessage::Extracts(extracts) => &extracts[..],
+            _ => &[],
+        });
+        let last = extracts.map(|extract| extract.header.header.height).max();
+        assert!(last.is_some_and(|last| last <= revoked.at.height), "{broker}: {last:?}");
+    }
+}
+
+#[test]
 fn one_member_that_refuses_or_is_silent_keeps_no_owner_out() {
     let mut net = guarded();
     net.tap = Box::new(|wire, frame| {
