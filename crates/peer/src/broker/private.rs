@@ -37,8 +37,7 @@ pub fn is_private(cx: &Context, input: &Input) -> bool {
 
 pub(super) fn send_read(cx: &mut Context, shared: &mut Shared, member: PeerId, read: &Read) {
     if member != cx.id && !shared.admission.may_send(cx, member, &Input::Read(read.clone())) {
-        cx.counters.rejected += 1;
-        return shared.withheld.push((member, vec![read.id]));
+        return shared.withhold(cx, member, vec![read.id]);
     }
     let (pass, follows) = shared.shown.get(&read.id).cloned().unwrap_or_default();
     let asked = PrivateRead { read: read.clone(), pass, follows };

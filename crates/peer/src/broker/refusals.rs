@@ -43,34 +43,28 @@ impl Broker {
             _ => {}
         }
         let awaited = self.requests.awaited(first);
-        let tries = match reason {
-            Reason::Private | Reason::BadPass if awaited.is_some_and(|it| is_private(cx, it)) => {
-                REFUSALS
-            }
-            Reason::Overloaded if !awaited.is_some_and(is_protective) => {
-                if is_full {
-                    1
-                } else {
-                    2
-                }
-            }
-            _ => ROUTES as u8,
+        let is_denial = matches!(reason, Reason::Private | Reason::BadPass)
+            && awaited.is_some_and(|input| is_private(cx, input));
+        let is_load = reason == Reason::Overloaded;
+        let tries = match is_load && !awaited.is_some_and(is_protective) {
+            true => 2 - u8::from(is_full),
+            false if is_denial => REFUSALS,
+            false => ROUTES as u8,
         };
-        // The route stays if any stranger could draw such a refusal, or if it still serves others.
-        let stays = match reason {
-            Reason::Private | Reason::BadPass => tries == REFUSALS,
-            Reason::Overloaded => shared.routing.table.is_answering(now, group, by.seat()),
-            _ => false,
-        };
-        match self.requests.turned_away(now, first, tries) {
-            Some(again) if stays => return self.send_round(cx, shared, (by.seat(), first), again),
-            Some(again) if verifier.all_valid([&again.0]) => {
-                if shared.routing.seat(now, group) == by.seat() {
-                    shared.routing.table.fail(now, group, by.seat());
-                }
-                return self.send_again(cx, shared, vec![again]);
+        let again = self.requests.turned_away(now, first, tries);
+        if let Some(again) =
+            again.filter(|(it, _)| is_denial || is_load || verifier.all_valid([it]))
+        {
+            // The route stays if any stranger could draw this refusal, or if it still serves others.
+            let stays =
+                is_denial || is_load && shared.routing.table.is_answering(now, group, by.seat());
+            if !stays && shared.routing.seat(now, group) == by.seat() {
+                shared.routing.table.fail(now, group, by.seat());
             }
-            _ => {}
+            return match is_denial || is_load {
+                true => self.send_round(cx, shared, (by.seat(), first), again),
+                false => self.send_again(cx, shared, vec![again]),
+            };
         }
         // A client would take that one to be about its broker, and leave it.
         if reason != Reason::CatchingUp {

@@ -40,8 +40,7 @@ impl Shared {
 
     pub fn forward(&mut self, cx: &mut Context, to: PeerId, input: Input, urgent: bool) {
         if !self.admission.may_send(cx, to, &input) {
-            cx.counters.rejected += 1;
-            return self.withheld.push((to, ids(&input)));
+            return self.withhold(cx, to, ids(&input));
         }
         let refusable = &mut self.admission.refusable;
         let is_refusable =
@@ -52,6 +51,15 @@ impl Shared {
         let soon = if cx.is_mate(to) { Priority::Now } else { Priority::Urgent };
         cx.send(to, if urgent { soon } else { Priority::Lazy }, &message);
         cx.outbox.links.expect_answer(to);
+    }
+
+    /// Keeps back what `to` would refuse for its rate. That needs no second word to be believed.
+    pub fn withhold(&mut self, cx: &mut Context, to: PeerId, ids: Vec<ActionId>) {
+        cx.counters.rejected += 1;
+        if let Some(first) = ids.first() {
+            self.admission.backpressure.tighten(cx.now.monotonic, (first.group, Senders::Clients));
+        }
+        self.withheld.push((to, ids));
     }
 
     /// Takes note that `by` has refused the input whose first action is `first`; false if it is in
