@@ -185,6 +185,19 @@ async def test_a_broker_cannot_read_a_sealed_order(trader: NewTrader, liar: Liar
     assert len({decode(wire.Seal, seal).sealer for seal in seals}) == 2
 
 
+async def test_a_sealed_cancel_that_meets_load_goes_plain(trader: NewTrader, liar: Liar) -> None:
+    async def refuse_seals(request: web.Request) -> web.Response:
+        if "seal" in await request.json():
+            return web.json_response({"error": {"code": "disk_full"}})
+        return await liar.relay(request)
+
+    maker = await trader([liar.url], seal=True)
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 2000)
+    liar.instead["/requests"] = refuse_seals
+    await maker.cancel_order(offer.id)
+    assert not await maker.fetch_open_orders(MARKET)
+
+
 async def test_orders_run_once_while_brokers_stall_and_die(dev: Dev, trader: NewTrader) -> None:
     """This is last, since peer 0 stays dead."""
     urls = [dev.urls[0], dev.urls[4], dev.urls[9]]

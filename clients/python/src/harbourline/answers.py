@@ -54,6 +54,12 @@ def outcomes(signed: SignedRequest, evidence: Evidence) -> dict[Id, Outcome]:
     return found
 
 
+def is_protective(request: wire.Request) -> bool:
+    """Whether it only takes things back or tends the switch. Load refuses such requests last."""
+    kinds = wire.Cancel, wire.CancelAll, wire.CancelAllAfter, wire.RevokeKey
+    return all(isinstance(action, kinds) for _, action in request.actions)
+
+
 def may_end_early(request: Request) -> bool:
     """Under a client id, it may be the action's own first use that took the offers (M5, O9)."""
     return not any(isinstance(extra, wire.ClientId) for _, extra in request.extras)

@@ -11,6 +11,7 @@ from .answers import (
     Outcome,
     actions_by_id,
     first_uses,
+    is_protective,
     may_end_early,
     missing_records,
     outcomes,
@@ -110,6 +111,9 @@ class Submission:
                 raise BrokerError("it proved no outcome")
 
     async def _post(self, url: str, query: Query) -> dict[str, Any]:
+        # Under load a seal is refused like an order, since nobody can see what it holds.
+        if self._causes.refusal() and is_protective(self._signed.request):
+            self._sealers = None
         name, sealers = "seal" if self._sealers else "request", self._sealers
         plain = self._signed.request, self._signed.signature
         value, signature = await sealers.seal(self._signed) if sealers else plain
