@@ -62,10 +62,11 @@ fn dispatch(
     shared: &mut Shared,
     (group, seat): (GroupId, Seat),
     outgoing: Outgoing,
+    was_lost: bool,
 ) {
     let (now, routing) = (cx.now.monotonic, &mut shared.routing);
     if outgoing.1
-        && let Some(third) = routing.table.hedge(now, group, seat, &routing.health)
+        && let Some(third) = routing.table.hedge(now, group, (seat, was_lost), &routing.health)
     {
         send_by(cx, shared, (group, third), outgoing.clone());
     }
@@ -136,7 +137,8 @@ impl Broker {
         if let Some(first) = first {
             self.requests.sent(now, &shared.routing.table, *first, outgoing, seat);
         }
-        dispatch(cx, shared, (group, seat), (sent, urgent));
+        let was_lost = first.is_some_and(|first| self.requests.is_lost_seal(first));
+        dispatch(cx, shared, (group, seat), (sent, urgent), was_lost);
     }
 
     /// Sends the requests that have waited for the locks of `group`.

@@ -42,6 +42,8 @@ pub struct Requests {
     queues: Vec<VecDeque<ActionId>>,
     /// For each group and route, when the latest taker that it has answered was sent.
     takers_served: Vec<[Micros; SEATS]>,
+    /// For each group, the route that last passed on the answer to a seal that it may have dropped.
+    late: Vec<Option<Seat>>,
     due: Due,
 }
 
@@ -59,7 +61,13 @@ impl Requests {
     pub fn new(groups: usize) -> Requests {
         let queues = vec![VecDeque::new(); groups];
         let takers_served = vec![[0; SEATS]; groups];
-        Requests { outstanding: Map::default(), queues, takers_served, due: Due::default() }
+        Requests {
+            outstanding: Map::default(),
+            queues,
+            takers_served,
+            late: vec![None; groups],
+            due: Due::default(),
+        }
     }
 
     /// Notes that an input, whose first action is `id`, is on its way.
@@ -120,7 +128,10 @@ impl Requests {
         }
         // A broker cannot tell which orders will fill, so it allows each the time of a fill.
         let as_a_fill = if answer == Answer::Fill { now - sent } else { 2 * (now - sent) };
-        table.answered(now, (id.group, by), sent, as_a_fill);
+        // One route could so raise the timeout step by step. If the group is slow, the next is too.
+        let is_timed = !may_have_dropped
+            || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
+        table.answered(now, (id.group, by), sent, is_timed.then_some(as_a_fill));
         Some(entry.first_sent)
     }
 
@@ -139,6 +150,11 @@ impl Requests {
     /// The input whose first action is `id`, if it has had no answer.
     pub fn awaited(&self, id: &ActionId) -> Option<&Input> {
         self.outstanding.get(id).map(|entry| &entry.outgoing.0)
+    }
+
+    /// Whether that input is a taker, and this is not its first copy.
+    pub fn is_lost_seal(&self, id: &ActionId) -> bool {
+        self.outstanding.get(id).is_some_and(|it| it.attempts > 1 && is_taker(&it.outgoing.0))
     }
 
     /// The route by which that input last went.
@@ -238,7 +254,7 @@ impl Requests {
 mod tests {
     use super::*;
     use crate::routing::table::SHUN_FOR;
-    use harbourline_types::{PeerId, Query, Read, Tag};
+    use harbourline_types::{Action, Digest, PeerId, Query, Read, Request, Tag, fixture};
 
     const FAR: GroupId = GroupId(1);
     const LEAST: Micros = 50_000;
@@ -312,6 +328,35 @@ mod tests {
         assert_eq!(bench.resent(200_000), 1);
         bench.answer(201_000, &id, Seat(1));
         assert_eq!(bench.routing.seat(202_000, FAR), Seat(1));
+    }
+
+    #[test]
+    fn seals_that_one_route_drops_go_by_both_others_and_raise_no_timeout() {
+        let mut bench = Bench::warm();
+        let seal_answered_late = |bench: &mut Bench, now: Micros, by: Seat| {
+            let (key, sweep) =
+                (fixture::trader_key(0), Action::Sweep { legs: Vec::new(), fee: None });
+            let request = Request::new(key.public(), FAR, now, vec![(1, sweep)]);
+            let (id, request) = (request.action_id(1), request.sign(&Digest::ZERO, &key).into());
+            let input = Input::Request { request, broker: PeerId(0) };
+            bench.requests.sent(now, &bench.routing.table, id, (input, true), by);
+            let due = bench.routing.table.deadline(FAR, by, now);
+            assert!(bench.resent(due) == 1 && bench.requests.is_lost_seal(&id));
+            bench.requests.answered(due + 5_000, &mut bench.routing.table, &id, Answer::Fill, by);
+            due - now
+        };
+        let waits =
+            Vec::from_iter((1..30).map(|n| seal_answered_late(&mut bench, n * 4_000_000, Seat(1))));
+        assert_eq!(waits, [LEAST; 29]);
+        let Routing { table, health, .. } = &mut bench.routing;
+        table.answered(120_000_000, (FAR, Seat(2)), 0, None);
+        let hedges = [false, true]
+            .map(|was_lost| table.hedge(120_000_000, FAR, (Seat(2), was_lost), health));
+        assert_eq!(hedges, [None, Some(Seat(0))]);
+
+        let slow =
+            (31..60).map(|n| seal_answered_late(&mut bench, n * 4_000_000, Seat(n as u8 % 3)));
+        assert!(slow.last() > Some(2 * LEAST), "a group that is slow by every route is learnt");
     }
 
     #[test]

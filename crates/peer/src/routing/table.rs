@@ -99,17 +99,18 @@ impl RouteTable {
 
     /// The route to use as well as `seat`, if that has yet to prove itself. A detour may end at the
     /// other faulty member, and the third route is then sure to be sound. A usual route that has
-    /// just reopened is backed by its detour.
+    /// just reopened is backed by its detour. Answers prove nothing for a seal that `was_lost`, since
+    /// a member may drop only seals.
     pub fn hedge(
         &mut self,
         now: Micros,
         group: GroupId,
-        seat: Seat,
+        (seat, was_lost): (Seat, bool),
         health: &RouteHealth,
     ) -> Option<Seat> {
         let route = &self.routes[group.index()];
         let heard = |seat: &Seat| route.heard[seat.index()];
-        if heard(&seat) > 0 && now < heard(&seat) + PROVEN_FOR {
+        if !was_lost && heard(&seat) > 0 && now < heard(&seat) + PROVEN_FOR {
             return None;
         }
         let mut others =
@@ -123,19 +124,21 @@ impl RouteTable {
     }
 
     /// Notes that the route `by` has answered what was `sent` to `group`, as if a fill had taken
-    /// `wait`.
+    /// `wait`, if that is known.
     pub fn answered(
         &mut self,
         now: Micros,
         (group, by): (GroupId, Seat),
         sent: Micros,
-        wait: Micros,
+        wait: Option<Micros>,
     ) {
         let route = &mut self.routes[group.index()];
         (route.failures, route.heard[by.index()]) = (0, now);
         route.proven[by.index()] = route.proven[by.index()].max(sent);
-        route.estimator.observe(wait);
-        self.overall.observe(wait);
+        if let Some(wait) = wait {
+            route.estimator.observe(wait);
+            self.overall.observe(wait);
+        }
     }
 
     /// Goes back to a route that was given up on and won all the same: it was slow and not faulty.
