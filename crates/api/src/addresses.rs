@@ -268,6 +268,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its callers have no limit")]
+    fn a_proxy_on_this_machine_that_is_not_listed_and_names_nobody_is_limited() {
+        let (addresses, now) = (addresses(), Instant::now());
+        let proxy = Arc::new(addresses.admit(ip("127.0.0.1"), now).unwrap());
+        let caller = proxy.caller(&HeaderMap::new(), now).unwrap();
+        assert!((0..10_000).any(|_| caller.charge(now).is_err()), "its callers have no limit");
+    }
+
+    #[test]
     fn past_visitors_are_forgotten() {
         let (addresses, now) = (addresses(), Instant::now());
         for number in 0..10_000 {

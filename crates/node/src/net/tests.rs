@@ -453,3 +453,21 @@ fn a_peer_with_a_host_name_listens_on_both_kinds_of_address() {
         assert_eq!(std::net::TcpStream::connect((host, port)).is_ok(), machine_has_it, "{host}");
     }
 }
+
+#[test]
+#[should_panic(expected = "strangers pushed it out")]
+fn a_handshake_outlasts_a_flood_from_many_addresses() {
+    use socket2::{Domain, Socket, Type};
+    let mut host = Host::new(0);
+    host.net.settings.max_strangers = 8;
+    let dial = |last: u8| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+        socket.connect(&host.net.listening().unwrap().into()).unwrap();
+        socket
+    };
+    let _sockets: Vec<_> = (1..=9).map(dial).collect();
+    until(&mut [&mut host], |hosts| hosts[0].net.counters.over_limit > 0);
+    let is_first = |(_, source): &(Id, IpAddr)| *source == IpAddr::from([127, 0, 0, 1]);
+    assert!(host.net.strangers.iter().any(is_first), "strangers pushed it out");
+}

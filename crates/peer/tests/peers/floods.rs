@@ -1,10 +1,13 @@
 //! What one session can make its broker decode, hold or pass on.
 
 use crate::*;
+use harbourline_fuzz::Wire;
+use harbourline_peer::wire::PeerMessage;
 use harbourline_types::{
     BrokerMessage, Bytes, ClientMessage, Credentials, Digest, Feed, Fetch, Reason, Record, Request,
     Select, Topic, fixture, limits,
 };
+use harbourline_types::{Input, codec};
 
 /// What the broker says to a new session that sends these frames, after its welcome.
 fn replies(net: &mut Net, frames: &[&[ClientMessage]]) -> Vec<BrokerMessage> {
@@ -75,4 +78,18 @@ fn a_session_that_is_past_its_rate_can_still_cancel_and_renew_its_switch() {
             refusals
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "every made-up read was ordered")]
+fn a_peer_that_makes_up_reads_within_its_rate_is_found() {
+    let mut net = network();
+    for step in 0..100u64 {
+        let read =
+            |n: u64| PeerMessage::Input(Input::Read(free_read(100 * step + n, Query::Health)));
+        let frame = (0..90).flat_map(|n| codec::encode(&read(n))).collect();
+        net.inject(Wire::Peers { from: GATEWAY, to: MEMBER }, frame);
+        net.run(10);
+    }
+    assert!(counter(&net, MEMBER, "rejected") > 0, "every made-up read was ordered");
 }

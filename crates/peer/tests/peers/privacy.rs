@@ -377,3 +377,35 @@ fn a_revoked_key_learns_the_answer_to_its_forgotten_order() {
     }
     assert_eq!(send(&mut net), first);
 }
+
+#[test]
+#[should_panic(expected = "a public proof confirms a guess")]
+fn a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof() {
+    use harbourline_types::{Digest, Record, fixture};
+    let (genesis, _) = fixture::small_network(2, 2, 1);
+    let proof_beside = |owner| {
+        let private = Record::Acknowledged { id: made_up_id(1), owner: account(owner), closed: 0 };
+        let records = [Record::Gone(Vec::new()), private];
+        fixture::certify(&genesis, (BASE, 1, 0), Digest::ZERO, &records).extract(&[0]).proof
+    };
+    let (public, right, wrong) = (proof_beside(0), proof_beside(0), proof_beside(1));
+    assert_eq!(public == right, public == wrong, "a public proof confirms a guess");
+}
+
+#[test]
+#[should_panic(expected = "a maker is shown another maker")]
+fn a_maker_learns_nothing_of_the_other_makers_in_its_fill() {
+    let mut net = guarded();
+    rest(&mut net, 0, Side::Sell, 10, 1);
+    rest(&mut net, 2, Side::Sell, 11, 1);
+    act(&mut net, 1, order(limit(0, Side::Buy, 11, 2), TimeInForce::Ioc));
+    net.run(300);
+    let Ok(Reply::Reading(Reading::Balances(own), _)) = balance_as(&mut net, &reader(0, 0)) else {
+        panic!()
+    };
+    let select = Select::Account { account: account(0), commits: 9 };
+    let fetch = Fetch { group: BASE, height: own[0].height, select };
+    let Ok(Reply::Account(page)) = fetch_as(&mut net, &reader(0, 0), fetch) else { panic!() };
+    let mut records = page.iter().flat_map(|commit| commit.proven.records());
+    assert!(!records.any(|(_, it)| it.concerns(&account(2))), "a maker is shown another maker");
+}

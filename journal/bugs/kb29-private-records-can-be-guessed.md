@@ -1,0 +1,26 @@
+# Private records can be confirmed by guessing
+
+**Open.**
+
+## Found
+
+When private accounts were built (KB29).
+
+## How it shows
+
+The proof of a public record holds the plain hashes of its neighbours. Someone who can guess a private record whole, with its account, can confirm the guess. A pass from the command line cannot be withdrawn.
+
+## Cause
+
+Leaves are not salted. A pass is checked by its signature and end alone, with no word from the ledger.
+
+## Ways that were weighed
+
+None was built. A salt must be the same at all four members and unknown outside, so it needs a secret of the group in the ledger, and a new form of extract in every client. Withdrawing a pass needs a new action; a pass
+that a viewing key has signed ends with that key's revocation today.
+
+Liars can be switched on only in a test network, which has no private accounts. So `crates/peer/tests/peers/privacy.rs` and `relayed_seals.rs` play the lying peers and strangers of a private network by hand.
+
+## Test
+
+`a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof` in `crates/peer/tests/peers/privacy.rs`, which is expected to fail.
