@@ -394,3 +394,23 @@ fn members_sign_again_what_their_history_holds() {
     world.submit(0, Urgency::Urgent);
     world.settle(&SOUND, false);
 }
+
+/// KB6, which has no fix. Seat 1 is back on a snapshot that lacks a block which only seat 2 has heard,
+/// and seat 2 stays silent. Seat 1 sees just what it would after a power cut that seat 2 did not survive.
+#[test]
+#[should_panic(expected = "a round is signed twice")]
+fn a_restored_snapshot_waits_for_the_only_member_that_knows_better() {
+    let mut world = healthy();
+    world.load(&SOUND, 200, 200 * MS);
+    world.run_for(SECOND);
+    let snapshot = world.processes[1].disk.clone();
+    [(1, 0), (1, 3), (2, 0), (2, 1), (2, 3)].into_iter().for_each(|(a, b)| world.cut(a, b));
+    world.submit(1, Urgency::Urgent);
+    world.run_for(5 * MS);
+    crash(&mut world, 1, Fate::Old, &snapshot);
+    world.processes[2].paused_until = world.now + 10 * SECOND;
+    world.heal();
+    world.start(1);
+    world.run_for(5 * SECOND);
+    assert!(world.checker.equivocators.is_empty(), "a round is signed twice");
+}
