@@ -13,7 +13,7 @@ use crate::log::Logged;
 use crate::unseal::parts_in;
 
 /// With more rounds than this undecided, the waits are too short for the network. The member then
-/// waits for every slot holder, twice as long every second round, up to [`LONGEST_SLOT_WAIT`].
+/// waits for every slot holder that has not lied, twice as long every second round, up to [`LONGEST_SLOT_WAIT`].
 const PATIENCE_ROUNDS: Round = 8;
 const LONGEST_SLOT_WAIT: Micros = 2_000_000;
 
@@ -149,7 +149,9 @@ impl Order {
         if round == 1 || epoch.quorum > parent_round || epoch.dag.authors(round).count() >= 2 {
             return (Seats::NONE, 0);
         }
-        let excused = if overdue > 0 { Seats::NONE } else { epoch.attendance.absent(parent_round) };
+        // A member that was taken for absent may only be far away. One that has lied is faulty.
+        let liars = || self.evidence(cx).map(|evidence| evidence.culprit().index()).collect();
+        let excused = if overdue > 0 { liars() } else { epoch.attendance.absent(parent_round) };
         let missing =
             |&seat: &usize| !excused.contains(seat) && epoch.attendance.latest(seat) < parent_round;
         let wait = (self.slot_wait(cx) << (overdue / 2).min(16))

@@ -409,3 +409,31 @@ fn a_full_queue_refuses() {
     assert_eq!(refusal, Some(SubmitError::Full));
     assert!((1_000..1_100).contains(&replica.backlog().bytes));
 }
+
+/// Each round's first slot gets two votes, so that none is decided and the waits grow.
+#[test]
+fn g2_no_backlog_makes_a_member_wait_for_one_that_has_lied() {
+    for has_lied in [false, true] {
+        let mut alone = Alone::new();
+        alone.join();
+        let mut last = Vec::from_iter((1..4).map(|author| block(1, author, &[], &[])));
+        if has_lied {
+            alone.give(1, &[&last[0], &block(1, 1, &[], &[toy::input(1)])]);
+        }
+        for round in 2..=17 {
+            alone.give(2, &Vec::from_iter(&last));
+            alone.run();
+            let own = alone.sent.iter().find(|head| head.round == round - 1).unwrap();
+            last.push(sign(own.clone(), &[]));
+            let first = Seat::wrapping(round as usize - 1);
+            let make = |author| {
+                let votes = |made: &&Made| author == 3 || made.head.author != first;
+                block(round, author, &Vec::from_iter(last.iter().filter(votes)), &[])
+            };
+            last = (1..4).map(make).collect();
+        }
+        alone.give(2, &[&last[1], &last[2]]);
+        assert_eq!(alone.replica.status().decided_round, 0);
+        assert_eq!(alone.sent.iter().any(|head| head.round == 18), has_lied);
+    }
+}
