@@ -36,6 +36,8 @@ plant 'F7: relayed pledges are not verified' commit/src/pledges.rs \
     'worth != Worth::Genuine' 'worth == Worth::Unknown'
 plant "F8: the home's word counts for a partner's pledge" commit/src/pledges/star.rs \
     '&& !self.are_neighbours(world.genesis(), relayed.group, me)' ''
+plant 'F9: a group that has proposed to abort joins its partner' commit/src/round.rs \
+    'it.may_abort()' 'it.may_abort() && false'
 plant 'N1: a home gives up whatever its members have signed' commit/src/fill.rs \
     'self.past_deadline && !self.guarded' 'self.past_deadline'
 plant 'P1: quorums share one group' types/src/panel.rs \

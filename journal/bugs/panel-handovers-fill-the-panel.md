@@ -16,14 +16,16 @@ Early steps and reordered messages were weighed in the same way. Even with no ha
 ## Fix
 
 Witnesses are [abridged as they arrive](panel-oversize-decision-splits-a-sweep.md), which holds for all three stores. The panel does not charge for the one handover that is left, and charges a proposal to abort a quarter of its record (`charge` in `commit/src/acceptor.rs`).
+What rules 3 stored is abridged and charged anew at the upgrade, so a panel that is full has room at once.
 
 ## Cost
 
-An over-faulted proposer can make a panel group store about five times the nominal 128 MiB. A panel that rules 3 have already filled has room again only as its cases close, when the partner is back, as it is after an upgrade.
+An over-faulted proposer can make a panel group store about five times the nominal 128 MiB.
 
 ## Test
 
 `the_panel_holds_a_full_window_in_each_direction_at_the_last_epoch` in `crates/commit/tests/engine/handovers.rs`: 32,768 fills at 256 handovers. Under rules 3, 10,180 of 16,384 stayed open at 20. The script frees all escrow in 7.1 s on busy cores.
+Also `a_panel_that_rules_3_have_filled_has_room_after_the_upgrade`.
 
 ## Tried, and left
 

@@ -3,7 +3,7 @@
 use crate::{
     limits::{MESSAGE_BYTES, PANEL_BYTES, PANEL_SHARE_BYTES, weight},
     proposer::send,
-    world::{Origin, World},
+    world::{Origin, World, sole_message},
 };
 use harbourline_types::{
     Ballot, Case, GroupId, Millis, PanelStep, Report, Rule, codec, limits::MAX_LEGS,
@@ -158,6 +158,22 @@ impl Acceptor {
         match self.charged.remove(&share).map(|charged| charged - paid) {
             None | Some(0) => {}
             Some(left) => drop(self.charged.insert(share, left)),
+        }
+    }
+
+    /// Abridges what earlier rules stored, and frees what they charged for it (P7).
+    pub fn abridge(&mut self, world: &impl World) {
+        for (case, Docket { accepted, callers, .. }) in &mut self.dockets {
+            let Some(Report::Signed(witness)) = accepted else { continue };
+            witness.abridge();
+            let author = witness.header.header.group;
+            let step = sole_message(witness).and_then(|(_, it)| it.panel_step().cloned());
+            let commits = matches!(step, Some(PanelStep::Propose(_, Some(_))));
+            let due = 2 * weight(case) + charge(world, &Report::Signed(witness.clone()), commits);
+            if let Some(paid) = callers.get_mut(&author).filter(|paid| **paid > due) {
+                let freed = std::mem::replace(paid, due) - due;
+                self.charged.entry(share(author, case)).and_modify(|bytes| *bytes -= freed);
+            }
         }
     }
 

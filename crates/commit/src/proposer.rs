@@ -191,6 +191,11 @@ impl Proposer {
         hearsay.harmless(*best, stance)
     }
 
+    /// Whether it may have proposed to abort. Nothing is kept of its earlier ballots.
+    pub fn may_abort(&self) -> bool {
+        self.ballot.number > 1 || matches!(self.phase, Phase::Proposing(None, _))
+    }
+
     /// The panel groups that may be keeping this case for us.
     pub fn called(&self) -> Vec<GroupId> {
         let places = self.panel.groups.iter().enumerate();

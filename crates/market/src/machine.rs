@@ -60,6 +60,7 @@ impl Exchange {
     fn adopt_rules(&mut self, out: &mut Output) {
         if std::mem::replace(&mut self.cx.rules, out.rules()) != out.rules() {
             out.push(Record::Rules(out.rules()));
+            self.cx.engine.adopt_rules(out);
         }
     }
 

@@ -105,6 +105,37 @@ fn two_groups_that_lose_only_each_other_agree_through_the_panel() {
     network.heal_and_check();
 }
 
+/// The maker proposes to commit while the home is cut off. Then the two reach only each other.
+pub fn meet_without_a_panel(home_proposes: bool) -> Network {
+    let mut network = Network::new(5, 0);
+    network.order(0, 1);
+    network.tick();
+    network.cut_off(0);
+    network.cuts.extend((2..5).map(|from| (from, 1)));
+    network.run(4_000);
+    // The promises come again, and the proposal does not get out.
+    network.cuts.retain(|(from, to)| *to != 1 || *from == 0);
+    network.cuts.extend((2..5).map(|to| (1, to)));
+    network.run_until_it_proposes(1);
+    if home_proposes {
+        network.cuts.clear();
+        network.cut_off(1);
+        network.run_until_it_proposes(0);
+    }
+    network.cuts.clear();
+    network.split(|group| group < 2);
+    network.run(10_000);
+    network
+}
+
+#[test]
+fn a_group_that_gave_up_joins_a_partner_that_has_proposed_to_commit() {
+    let mut network = meet_without_a_panel(false);
+    assert!(others_are_done(&network, &[]));
+    network.heal_and_check();
+    assert_eq!(network.tally(0), (1, 0));
+}
+
 #[test]
 fn a_refusals_reason_reaches_the_home_even_after_its_consequences() {
     let mut network = Network::new(3, 0);

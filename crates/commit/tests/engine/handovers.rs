@@ -8,7 +8,8 @@ use harbourline_commit::{
 };
 use harbourline_types::{
     Appeal, Ballot, Case, Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId,
-    Message, PanelStep, Record, Report, Rules, Step, Terms, codec, fixture, limits::MAX_EPOCHS,
+    Message, Output, PanelStep, Record, Report, Rules, Step, Terms, codec, fixture,
+    limits::MAX_EPOCHS,
 };
 use std::sync::Arc;
 
@@ -81,6 +82,25 @@ fn the_panel_holds_a_full_window_in_each_direction_at_the_last_epoch() {
     assert_eq!(network.ledgers[0].engine.open_fills(), 2 * WINDOW as usize);
     network.run(10_000 - 2 * TICK);
     assert_eq!(network.ledgers[0].engine.open_fills(), 0);
+}
+
+#[test]
+fn a_panel_that_rules_3_have_filled_has_room_after_the_upgrade() {
+    let mut network = Network::new(4, 0);
+    network.set_rules(Rules(3));
+    network.hand_over(0, MAX_EPOCHS as u16);
+    network.pin_all();
+    network.cut_off(1);
+    (0..1_000).for_each(|_| network.order(0, 1));
+    network.run(5_000);
+    assert!(network.ledgers[0].engine.open_fills() > 300);
+    network.set_rules(Rules::NEWEST);
+    for ledger in &mut network.ledgers {
+        ledger.engine.adopt_rules(&mut Output::new(ledger.id, ledger.height, network.now));
+    }
+    network.run(2_000);
+    assert_eq!(network.ledgers[0].engine.open_fills(), 0);
+    network.heal_and_check();
 }
 
 /// Group 0 misses the pledges, and comes back when the others have committed and replaced members.

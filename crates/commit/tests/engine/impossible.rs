@@ -1,4 +1,4 @@
-//! What no protocol can give. The journal has each argument, in `bugs/kb16-*` and `bugs/kb5-*`.
+//! What the protocol cannot give. The journal's `bugs` has each argument.
 
 use crate::network::Network;
 use harbourline_types::{Envelope, Genesis, GroupId, Message, PanelStep, Record};
@@ -51,4 +51,12 @@ fn known_issue_one_over_faulted_group_of_three_splits_the_others_fill() {
     network.cuts.extend([(0, 1), (1, 0)]);
     network.run(10_000);
     network.heal_and_check();
+}
+
+/// Neither may take the other's proposal while its own could still win at the panel.
+#[test]
+#[should_panic(expected = "only the panel")]
+fn known_issue_two_groups_that_have_both_proposed_cannot_end_their_fill_alone() {
+    let network = crate::faults::meet_without_a_panel(true);
+    assert_eq!(network.ledgers[0].engine.open_fills(), 0, "only the panel can end it");
 }

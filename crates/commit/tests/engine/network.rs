@@ -4,7 +4,7 @@ use crate::ledger::Ledger;
 use harbourline_commit::samples;
 use harbourline_types::{
     CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId, Height,
-    Message, Millis, Record, Seat, Verifier,
+    Message, Millis, PanelStep, Record, Seat, Verifier,
     fixture::{self, Succession},
     version::Rules,
 };
@@ -164,6 +164,16 @@ impl Network {
         let (to, records) = (envelope.to, [Record::Sent(envelope)]);
         let commit = fixture::certify(&self.genesis, (from, 1, 0), Digest::ZERO, &records);
         self.flying.push((self.now, to, commit.extract(&[0])));
+    }
+
+    /// Runs until `group` has proposed an outcome in an appeal.
+    pub fn run_until_it_proposes(&mut self, group: u16) {
+        let proposes = |it: &Message| matches!(it.panel_step(), Some(PanelStep::Propose(..)));
+        let deadline = self.now + 10_000;
+        while !self.said(group).iter().any(proposes) {
+            assert!(self.now < deadline);
+            self.tick();
+        }
     }
 
     /// Every message that `group` has signed, repeats included.
