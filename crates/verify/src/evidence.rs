@@ -237,3 +237,52 @@ pub fn fetches(places: &[RecordRef]) -> impl Iterator<Item = harbourline_types::
         harbourline_types::Fetch { group: same[0].group, height: same[0].height, select }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::fixture::{self, Succession};
+    use harbourline_types::{
+        ActionId, Decision, FillId, FillStage, MarketId, Party, Seat, Side, Tag, Terms, Trade,
+    };
+
+    #[test]
+    fn an_abridged_vote_is_made_whole_from_the_known_handovers_or_else_fetched() {
+        let (genesis, home) = (fixture::small_network(3, 1, 1).0, GroupId(0));
+        let sent = |message| Record::Sent(Envelope { to: home, sequence: 1, ack: 0, message });
+        let mut panel = Succession::new(&genesis, GroupId(2));
+        (0..3).for_each(|seat| panel.replace(Seat(seat), 1));
+        let mut vote = panel.certify((1, 1), Digest::ZERO, &[sent(Message::Ack)]).extract(&[0]);
+        vote.abridge();
+
+        let order = ActionId { admit_by: 0, group: home, tag: Tag([0; 16]) };
+        let party = Party { order, owner: fixture::trader_key(0).public() };
+        let (market, side, claimant, offer) = (MarketId(0), Side::Sell, party, party);
+        let trade = Trade {
+            leg: 0,
+            market,
+            side,
+            price: 1,
+            lots: 1,
+            claimant,
+            offer,
+            offer_is_taker: false,
+        };
+        let (fill, vote_at) = (FillId { home, sequence: 1 }, vote.place(0));
+        let decision = Decision { terms: None, proof: Vec::new(), pledges: vec![vote] };
+        let proof = vec![vote_at, RecordRef { group: home, height: 1, index: 0 }];
+        let (terms, stage) = (Terms { fill, trades: vec![trade] }, FillStage::Settled);
+        let records = [
+            sent(Message::Fill(fill, Step::Decided(decision.into()))),
+            Record::Filled(Filled { terms, proof, stage, held_ms: 0 }),
+        ];
+        let own = fixture::certify(&genesis, (home, 1, 1), Digest::ZERO, &records).extract(&[0, 1]);
+
+        let mut verifier = Verifier::new(genesis.clone());
+        let (root, mut evidence) = (own.place(1), Evidence::default());
+        evidence.add(Proven::new(verifier.verify(own).unwrap(), genesis.id()));
+        assert_eq!(evidence.gather(root, &mut verifier, |_| None), [vote_at]);
+        verifier.committee(GroupId(2), panel.lineage());
+        assert_eq!(evidence.gather(root, &mut verifier.sibling(), |_| None), []);
+    }
+}
