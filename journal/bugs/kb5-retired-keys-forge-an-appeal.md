@@ -30,7 +30,7 @@ Nothing is lost, and it could already stall wide fills by filling the panel's st
 ## Test
 
 In `crates/commit/tests/engine/handovers.rs`, `retired_keys_cannot_pledge_for_their_group` and `retired_keys_cannot_propose_for_their_group` each run rules 3 and 4. Two more there hold honest fills whole across retirements.
-Four model checks run with retired signers, and `plant-bugs.sh` breaks P7 in three ways.
+Five model checks run with retired signers, and `plant-bugs.sh` breaks P7 in three ways.
 
 Expected to fail: `known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked`, and `known_issue_one_over_faulted_group_of_three_splits_the_others_fill` in `impossible.rs`.
 
