@@ -442,7 +442,7 @@ paths:
     get:
       operationId: fill
       summary: A fill's certificate, with its legs, steps and signers.
-      description: "`at` is the place of a `filled` record, as answers, trades and histories give it."
+      description: "`at` is the place of a `filled` record, as answers, trades and histories give it. For one pair's settlement of a wider sweep, the answer is the whole fill, at its own place."
       parameters: [$ref: "#/components/parameters/At", $ref: "#/components/parameters/Evidence"]
       responses:
         "200":

@@ -66,3 +66,19 @@ async def test_a_huge_ioc_has_totals_and_pages_of_trades(dev: Dev, trader: NewTr
     assert (len({trade.id for trade in trades}), sum(trade.fee for trade in trades)) == (8000, 80)
     with pytest.raises(hl.Forged, match="does not keep to the order"):
         await anext(taker.fetch_order_trades(replace(order, price=990)))
+
+
+async def test_a_proof_from_when_the_order_was_open_is_not_taken_for_the_present(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader([liar.url, dev.urls[0]]), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 500)
+    url = f"{liar.honest}/v1/proofs/limit/{offer.id}"
+    async with liar.session.get(url) as response:
+        old = await response.json()
+    await taker.take(offer.id, MARKET, "buy", "0.1", 500)
+    await maker.fetch_balance()
+    maker._brokers.urls.sort(key=lambda it: it != liar.url)
+    liar.lie = lambda answer: old if "proof" in answer else answer
+    proof = await maker.prove("limit", offer.id)
+    assert (len(proof.trades), proof.open_at) == (1, None)

@@ -337,9 +337,10 @@ fn trades_give_the_balances_to_the_atom_and_can_be_paged_and_resumed() {
         format!("{}/v1/fills/{}", urls.lines().next().unwrap(), made["record"].as_str().unwrap());
     let served = ureq::get(url).call().unwrap().body_mut().read_to_vec().unwrap();
     std::fs::write(dev.dir.path().join("pair.json"), served).unwrap();
-    dev.fails("alice", "verify pair.json", "get the whole with `harbourline certificate");
-    let certified = &dev.json("alice", "verify maker.json")["trades"];
-    assert_eq!(calling::column(certified, "id"), calling::column(&swept["trades"], "id"));
+    for file in ["maker.json", "pair.json"] {
+        let certified = &dev.json("alice", &format!("verify {file}"))["trades"];
+        assert_eq!(calling::column(certified, "id"), calling::column(&swept["trades"], "id"));
+    }
 
     dev.text("bob", "statement bob.csv --asset EUR");
     dev.text("bob", "verify bob.csv");

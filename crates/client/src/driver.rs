@@ -10,7 +10,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
 /// Frames that may wait for one broker to read them. Past this it is hung up on.
@@ -18,16 +18,20 @@ const UNSENT_FRAMES: usize = 8192;
 /// Frames that may wait for the next turn. Past this the sockets are not read.
 const UNREAD_FRAMES: usize = 256;
 
+/// The bytes of one broker's frames that a turn takes, or else one larger frame. So a broker that
+/// floods the client lengthens each turn only by so much, and the others are still heard.
+const BYTES_IN_A_TURN: usize = 1 << 20;
+
 /// How long a seed has to answer, and how soon it is tried again.
 const SEED_TIME: Duration = Duration::from_secs(4);
 const SEED_GAP: Duration = Duration::from_secs(1);
 
 enum Incoming {
-    /// A frame from a connection, or `None` at its end.
+    /// A frame from a connection with its share of a turn, or `None` at its end.
     Frame {
         peer: PeerId,
         connection: u64,
-        frame: Option<Bytes>,
+        frame: Option<(Bytes, Option<OwnedSemaphorePermit>)>,
     },
     Stranger(Bytes),
     Unfit(Mismatch),
@@ -59,6 +63,8 @@ pub struct Driver {
     mismatch: Option<Mismatch>,
     sender: mpsc::Sender<Incoming>,
     incoming: mpsc::Receiver<Incoming>,
+    /// The shares of the frames in this turn.
+    taken: Vec<OwnedSemaphorePermit>,
     outputs: Vec<Output>,
 }
 
@@ -86,6 +92,7 @@ impl Driver {
             dialled: 0,
             sender,
             incoming,
+            taken: Vec::new(),
             outputs: Vec::new(),
         })
     }
@@ -136,6 +143,7 @@ impl Driver {
         }
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
+        self.taken.clear();
         self.store_roster();
         std::mem::take(&mut self.seeds).into_iter().for_each(|seed| self.ask_seed(seed));
         for output in outputs.drain(..) {
@@ -171,7 +179,8 @@ impl Driver {
         match incoming {
             Incoming::Frame { peer, connection, .. }
                 if self.connections.get(&peer).is_none_or(|open| open.number != connection) => {}
-            Incoming::Frame { peer, frame: Some(frame), .. } => {
+            Incoming::Frame { peer, frame: Some((frame, share)), .. } => {
+                self.taken.extend(share);
                 self.core.handle_frame(now, peer, &frame)
             }
             Incoming::Frame { peer, frame: None, .. } => self.closed(now, peer),
@@ -193,7 +202,13 @@ impl Driver {
         let sender = self.sender.clone();
         let task = tokio::spawn(async move {
             let deliver = |frame| sender.send(Incoming::Frame { peer, connection, frame });
-            let pass_on = |frame| async { drop(deliver(Some(frame)).await) };
+            let room = Arc::new(Semaphore::new(BYTES_IN_A_TURN));
+            let pass_on = |frame: Bytes| async {
+                let share =
+                    room.clone().acquire_many_owned(frame.len().min(BYTES_IN_A_TURN) as u32);
+                let share = share.await.ok();
+                drop(deliver(Some((frame, share))).await)
+            };
             let talk = async {
                 match dial(&network, &member.address, Some(member.key)).await? {
                     Dialled::Broker(stream) => converse(*stream, outgoing, pass_on).await?,

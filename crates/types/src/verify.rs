@@ -97,6 +97,15 @@ impl Verifier {
         if self.all_valid([&item]) { Ok(Verified(item)) } else { Err(item) }
     }
 
+    /// Verifies `items` in one batch, or gives them all back.
+    pub fn verify_all<T: Verifiable>(&mut self, items: Vec<T>) -> Result<Vec<Verified<T>>, Vec<T>> {
+        if self.all_valid(&items) {
+            Ok(items.into_iter().map(Verified).collect())
+        } else {
+            Err(items)
+        }
+    }
+
     /// Verifies `items` in one batch, and one by one only if that fails. Keeps their order.
     pub fn verify_each<T: Verifiable>(&mut self, items: Vec<T>) -> Vec<Result<Verified<T>, T>> {
         if items.len() > 1 && self.all_valid(&items) {

@@ -1,6 +1,6 @@
 //! Checks that fetched history is what was asked for, with nothing left out.
 
-use crate::{Proven, chain::Delta};
+use crate::{Proven, Signed, chain::Delta};
 use harbourline_types::{
     Account, AccountChange, Fetch, Reading, Record, RecordRef, Select, limits,
 };
@@ -42,6 +42,23 @@ impl AccountCommit {
         })?;
         let commit = AccountCommit { change, proven };
         (commit.records().count() == commit.change.records as usize).then_some(commit)
+    }
+
+    /// How many of the account's own actions here are without their signed requests. That of one which
+    /// had to wait is in an earlier commit. Any other has been left out.
+    pub fn unsigned(&self) -> usize {
+        let (account, records) = (self.change.account, self.proven.records().iter());
+        let signed = records.flat_map(|(_, record)| Signed::all_in(record));
+        let signed: hashbrown::HashSet<_> = signed.map(|signed| signed.id).collect();
+        let own_action = |(_, record): &(RecordRef, Record)| match *record {
+            Record::Escrowed(ref receipt) => Some(receipt.id),
+            Record::Transferred { id, from, .. } | Record::Trickled { id, from, .. } => {
+                (from == account).then_some(id)
+            }
+            Record::Noted { id, .. } => Some(id),
+            _ => None,
+        };
+        self.records().filter_map(own_action).filter(|id| !signed.contains(id)).count()
     }
 
     /// The account's records other than its change, in order.

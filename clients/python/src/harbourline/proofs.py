@@ -12,6 +12,7 @@ from .errors import Forged
 from .evidence import Evidence
 from .facts import legs_of
 from .lives import Course, Life, PublicLife, in_order, opened_for, rank
+from .reading import Read
 from .results import Trade
 from .steps import Declined, Fill, FillId, Granted, Leg, Stage
 from .trades import own_trades
@@ -46,9 +47,11 @@ class Proof:
 
 async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id | None) -> Proof:
     query: Query = {"claimant": str(claimant)} if claimant else {}
+    asked_at = await _height_now(brokers, order)
 
     async def attempt(url: str) -> Proof:
         answer, evidence = await _records(brokers, f"{url}/v1/proofs/{kind}/{order}", query)
+        _check_fresh(Course(evidence, order), asked_at)
         question = {"network": brokers.network.id, "proof": kind, "order": str(order), **query}
         public = {"public": True} if answer.get("public") else {}
         file = json.dumps({**question, **public, "records": answer["records"]})
@@ -59,14 +62,30 @@ async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id
 
 async def fetch_life(brokers: Brokers, order: Id) -> Life:
     """What the order's group has recorded of it, also after it has ended."""
+    asked_at = await _height_now(brokers, order)
 
     async def attempt(url: str) -> Life:
         _, evidence = await _records(brokers, f"{url}/v1/proofs/limit/{order}", {})
         life = Life(evidence, order)
+        _check_fresh(life, asked_at)
         life.signed()
         return life
 
     return await brokers.race(attempt)
+
+
+async def _height_now(brokers: Brokers, order: Id) -> int:
+    def use(read: Read) -> int:
+        read.reading(order.group, r.FateQuery(order), r.FateReading)
+        return read.extracts[order.group].header.height
+
+    return await brokers.read(f"/v1/actions/{order}", {}, use)
+
+
+def _check_fresh(life: Course, asked_at: int) -> None:
+    """A broker may have kept a true proof from when the order was still open."""
+    if life.still_open and [*life.records][-1].height < asked_at:
+        raise Forged("the proof ends before it was asked for")
 
 
 async def _records(brokers: Brokers, url: str, query: Query) -> tuple[dict[str, Any], Evidence]:
@@ -88,7 +107,7 @@ def examine(
         holds, rate = _kept_limit(life), fee.ppm if fee else 0
     else:
         grants = life.grants()
-        holds = _are_in_turn(claims) if kind == "claims" else _all_precede(grants, _cancel(life))
+        holds = _are_in_turn(claims) if kind == "claims" else _all_precede(evidence, life, grants)
     attempts = _attempts(evidence, life, claimant) if claimant else ()
     open_at = evidence.time([*life.records][-1]) if life.still_open else None
     return Proof(
@@ -164,8 +183,15 @@ def _cancel(life: Life) -> Ref:
     raise Forged("there is no record that the order was cancelled")
 
 
-def _all_precede(places: Iterable[Ref], later: Ref) -> bool:
-    return all(rank(at) < rank(later) for at in places)
+def _all_precede(evidence: Evidence, life: Life, grants: Iterable[Ref]) -> bool:
+    """An unanswered claim is said again, maybe after the cancel. Only its first saying dates it."""
+    cancel, paired = rank(_cancel(life)), zip(grants, life.trades.values(), strict=True)
+    late = [(grant, filled) for grant, (filled, _, _) in paired if rank(grant) >= cancel]
+    for grant, filled in late:
+        opened = evidence.time(filled) - evidence.get(filled, r.Filled).held_ms
+        if opened_for(life.records[grant], life.order) and opened < evidence.time(grant):
+            raise Forged("the records leave out the claim behind a fill")
+    return not late
 
 
 def _attempts(evidence: Evidence, life: Course, claimant: Id) -> tuple[FillId, ...]:

@@ -5,7 +5,7 @@ use crate::render::{self, merge, text};
 use crate::{app::App, bundle::Bundle, call::Call, limits};
 use axum::response::Response;
 use harbourline_client::{Proven, SavedCertificate};
-use harbourline_types::{FillId, GroupId, Height, Record, RecordRef, Trade};
+use harbourline_types::{FillId, FillStage, GroupId, Height, Record, RecordRef, Trade};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -79,10 +79,22 @@ pub async fn file(call: Call) -> Result<Response> {
     call.plain(json!(SavedCertificate::of_fills(&app.genesis, &[fill])))
 }
 
+/// The record at `at`, or for one pair's settlement of a wider fill the record of the whole (F7).
+async fn whole_fill(app: &App, at: RecordRef) -> Result<(RecordRef, Arc<Proven>)> {
+    let proven = app.gateway.records(&[at], &Default::default()).await?;
+    if !matches!(proven.get(at), Some(Record::Filled(it)) if it.stage == FillStage::PairSettled) {
+        return Ok((at, proven));
+    }
+    let missing =
+        || Code::NotFound.because(format!("the certificate of the fill at {at} is not kept"));
+    let whole = app.gateway.fill(at).await?.ok_or_else(missing)?;
+    Ok((whole.at, whole.evidence.holder(whole.at).ok_or_else(Error::senseless)?.clone()))
+}
+
 pub async fn certificate(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
     let _turn = app.history_turn(Some(at.group)).await?;
-    let proven = app.gateway.records(&[at], &Default::default()).await?;
+    let (at, proven) = whole_fill(app, at).await?;
     let Some(Record::Filled(filled)) = proven.get(at) else {
         return Err(no_fill(at));
     };

@@ -282,3 +282,21 @@ fn a_batch_lists_a_bounded_number_of_trades_and_sums_the_rest() {
         [[(1000, false); 8].as_slice(), &[(0, true); 2]].concat()
     );
 }
+
+#[test]
+fn the_place_of_one_leg_of_a_sweep_gives_the_whole_fill() {
+    let api = Api::start();
+    api.act(0, order("sell", "1", "100", json!({})));
+    api.act(2, order("buy", "1", "100", json!({ "market": "GOLD/EUR" })));
+    let leg = |market, side| json!({ "market": market, "side": side, "size": "1", "price": "100" });
+    api.act(
+        1,
+        json!({ "type": "sweep", "legs": [leg("BTC/EUR", "buy"), leg("GOLD/EUR", "sell")] }),
+    );
+    let trade = once(|| items(&api.get("/v1/trades?market=BTC/EUR")["trades"]).first().cloned());
+    let fill = api.get(&format!("/v1/fills/{}", trade["at"].as_str().unwrap()));
+    assert_eq!(column(&fill["legs"], "market"), json!(["BTC/EUR", "GOLD/EUR"]));
+    std::fs::write(api.dir.path().join("fill.json"), fill.to_string()).unwrap();
+    let verified = api.command(&["verify", "fill.json", "--genesis", "net/genesis.json"]);
+    assert!(verified.status.success(), "{}", String::from_utf8_lossy(&verified.stderr));
+}

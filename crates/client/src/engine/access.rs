@@ -4,8 +4,8 @@ use super::Core;
 use super::jobs::Job;
 use crate::{Ticket, Trader};
 use harbourline_types::{
-    ActionId, ClientMessage, Credentials, Extract, Feed, GroupId, Leave, Millis, Pass, PeerId,
-    Read, Scope, Select, SignedRequest, Tag, Topic,
+    ActionId, ClientMessage, Credentials, Extract, GroupId, Leave, Millis, Pass, PeerId, Scope,
+    Select, SignedRequest, Tag,
 };
 use std::sync::Arc;
 
@@ -72,7 +72,7 @@ impl Core {
             (ClientMessage::Read(read), _)
                 if self.genesis.guards_accounts() && !read.query.accounts().is_empty() =>
             {
-                let follows = self.follows(&read);
+                let follows = self.followed_by(job).is_some();
                 let scope = Scope::of_read(job.group, &read.query, follows);
                 let pass = reader.map(|it| self.pass(it, (job.group, broker), scope, false).into());
                 ClientMessage::ReadAs { read, pass, follows }
@@ -91,11 +91,6 @@ impl Core {
             }
             (message, _) => message,
         }
-    }
-
-    fn follows(&self, read: &Read) -> bool {
-        let topic = |account| Topic { group: read.id.group, feed: Feed::Account(account) };
-        matches!(read.query.accounts(), [account] if self.is_subscribed(&topic(*account)))
     }
 
     /// The pass `names_owner` if the question itself does not say whose records are wanted.

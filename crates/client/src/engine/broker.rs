@@ -267,6 +267,12 @@ impl Broker {
         self.outbox.clear();
     }
 
+    pub fn stay_down_until_trial(&mut self) {
+        if let (Link::Down { dial_at }, Some(trial)) = (&mut self.link, self.trial) {
+            *dial_at = trial.from.max(*dial_at);
+        }
+    }
+
     pub fn last_heard(&self) -> Micros {
         self.heard
     }

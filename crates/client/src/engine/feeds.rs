@@ -1,6 +1,7 @@
 //! Keeps the subscriptions with one sound broker (M4).
 
 use super::Core;
+use super::jobs::{Job, Work};
 use crate::{Event, Proven, Ticket};
 use harbourline_types::{ClientMessage, Feed, GroupId, PeerId, Record, Topic, io::Now};
 use std::collections::BTreeMap;
@@ -12,6 +13,8 @@ pub struct Feeds {
     topics: BTreeMap<Topic, u32>,
     /// The broker and session that have them all.
     source: Option<(PeerId, u32)>,
+    /// How many of the reads that open a private account's stream have gone to that broker.
+    openings: BTreeMap<Topic, u8>,
 }
 
 impl Core {
@@ -30,19 +33,46 @@ impl Core {
             Some(count @ 2..) => *count -= 1,
             Some(_) => {
                 self.feeds.topics.remove(&topic);
+                self.feeds.openings.remove(&topic);
                 self.tell_source(ClientMessage::Unsubscribe(topic));
             }
             None => {}
         }
     }
 
-    pub(super) fn is_subscribed(&self, topic: &Topic) -> bool {
+    fn is_subscribed(&self, topic: &Topic) -> bool {
         self.feeds.topics.contains_key(topic)
     }
 
     /// The broker that serves the subscriptions.
     pub fn feed_source(&self) -> Option<PeerId> {
         self.feeds.source.map(|(peer, _)| peer)
+    }
+
+    /// The private account's subscription that `job` opens or renews, if it is such a read (A3).
+    pub(super) fn followed_by(&self, job: &Job) -> Option<Topic> {
+        let Work::Read(read, _) = &job.work else { return None };
+        let [account] = read.query.accounts() else { return None };
+        let topic = Topic { group: job.group, feed: Feed::Account(*account) };
+        (self.genesis.guards_accounts() && self.is_subscribed(&topic)).then_some(topic)
+    }
+
+    pub(super) fn note_opening(&mut self, topic: Topic, via: PeerId) {
+        if self.feed_source() == Some(via) {
+            let count = self.feeds.openings.entry(topic).or_default();
+            *count = count.saturating_add(1);
+        }
+    }
+
+    /// Reports that a check has found `topic` behind. A broker cannot serve a private account until a
+    /// read has opened it there, so the first check through it is not held against it.
+    pub fn report_behind(&mut self, now: Now, topic: Topic) {
+        let is_private = self.genesis.guards_accounts() && matches!(topic.feed, Feed::Account(_));
+        let was_open =
+            !is_private || self.feeds.openings.get(&topic).is_some_and(|count| *count > 1);
+        if let Some(peer) = self.feed_source().filter(|_| was_open) {
+            self.report_stale(now, peer);
+        }
     }
 
     /// Reports that `peer` has left a subscription behind what its group certifies.
@@ -94,6 +124,7 @@ impl Core {
             session = self.pool.send(peer, ClientMessage::Subscribe(topic));
         }
         self.feeds.source = Some((peer, session));
+        self.feeds.openings.clear();
     }
 
     pub(super) fn feed(&mut self, group: GroupId, record: &Record, proven: &Arc<Proven>) {

@@ -149,6 +149,8 @@ pub struct Job {
     pub group: GroupId,
     pub work: Work,
     pub preferred: Option<PeerId>,
+    /// The broker that its next copy must go to, and wait for, unless that cannot be reached.
+    pub insists_on: Option<PeerId>,
     /// Oldest first.
     pub attempts: SmallVec<[Attempt; 2]>,
     pub sends: u32,
@@ -224,8 +226,20 @@ impl Jobs {
         self.seals.extend(listed.map(|id| (*id, number)));
         let (attempts, wait) = (SmallVec::new(), Wait::Broker);
         let (sends, first_sent, turned_away, access) = (0, 0, None, None);
-        let job =
-            Job { group, work, preferred, attempts, sends, first_sent, turned_away, wait, access };
+        // Not every search can be proved complete, so it matters who answers one.
+        let insists_on = preferred.filter(|_| matches!(work.effort(), Effort::Search));
+        let job = Job {
+            group,
+            work,
+            preferred,
+            insists_on,
+            attempts,
+            sends,
+            first_sent,
+            turned_away,
+            wait,
+            access,
+        };
         self.table.insert(number, job);
         self.unplaced.push_back(number);
         Ticket(number)

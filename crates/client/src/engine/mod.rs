@@ -262,6 +262,9 @@ impl Core {
         self.sign();
         self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
         self.retry();
+        if self.pool.has_undialled {
+            self.pool.tick(now.monotonic, self.jobs.patience.of(Effort::Plain), out);
+        }
         self.ask_broker_for_locks();
         self.stop_following_gone();
         self.place_feeds();

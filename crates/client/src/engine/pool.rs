@@ -31,6 +31,8 @@ pub struct Pool {
     /// Some job has been to every broker here.
     exhausted: bool,
     closing: Vec<PeerId>,
+    /// Whether a broker has been added since the last tick, which would dial it.
+    pub has_undialled: bool,
     /// Brokers that have just failed, whose jobs should move.
     pub deserted: Vec<PeerId>,
 }
@@ -50,6 +52,7 @@ impl Pool {
             time_at: 0,
             exhausted: false,
             closing: Vec::new(),
+            has_undialled: false,
             deserted: Vec::new(),
         };
         config.brokers.iter().for_each(|peer| pool.add(*peer, true));
@@ -63,6 +66,7 @@ impl Pool {
             Some(place) => {
                 *place = Some(Box::new(Broker::new(chosen)));
                 self.order.push(peer);
+                self.has_undialled = true;
             }
             None => {}
         }
@@ -195,6 +199,13 @@ impl Pool {
         }
     }
 
+    /// Does not dial a forger again while it is avoided, if another broker is sound.
+    pub fn shun(&mut self, peer: PeerId) {
+        if self.iter().any(|(_, broker)| broker.is_sound()) {
+            self.get_mut(peer).into_iter().for_each(Broker::stay_down_until_trial);
+        }
+    }
+
     /// Follows a group to a later epoch.
     pub fn reseat(&mut self, committee: &Committee, now: Micros) {
         for (seat, member) in Seat::ALL.into_iter().zip(committee.members()) {
@@ -219,6 +230,17 @@ impl Pool {
             self.make_room(now);
             self.add(peer, false);
         }
+    }
+
+    /// Whether `peer` is being dialled for the first time, and may soon be ready.
+    pub fn is_coming(&self, peer: PeerId, now: Micros) -> bool {
+        self.get(peer).is_some_and(|it| !it.is_ready() && it.is_promising(now, 500 * MS))
+    }
+
+    /// Whether `peer` answers, or is not known not to.
+    pub fn may_reach(&self, peer: PeerId, now: Micros) -> bool {
+        let answers = |broker: &Broker| broker.is_ready() && !broker.is_mute();
+        self.get(peer).map_or(self.roam, answers) || self.is_coming(peer, now)
     }
 
     /// Drops the least useful broker if there are too many, and says whether there were.
@@ -263,6 +285,7 @@ impl Pool {
             self.roam(now);
         }
         out.extend(self.closing.drain(..).map(Output::Close));
+        self.has_undialled = false;
         let any_heard = self.any_heard();
         for position in 0..self.order.len() {
             let peer = self.order[position];

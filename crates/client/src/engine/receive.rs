@@ -10,6 +10,10 @@ use harbourline_types::{
 use hashbrown::HashMap;
 use std::sync::Arc;
 
+/// The extracts of one frame that are looked at, so that no broker can make a turn long. It is far
+/// more than a turn of a peer gives. A page that is cut is only shorter, and other answers are asked again.
+const MOST_EXTRACTS: usize = 4096;
+
 /// The records that have come in this turn and that others may reference.
 #[derive(Default)]
 pub struct AtHand(HashMap<RecordRef, Arc<Proven>>);
@@ -36,7 +40,18 @@ impl Core {
         let Ok(messages) = codec::Frame::new(frame).only::<Vec<BrokerMessage>>() else {
             return self.caught_lying(peer);
         };
-        for message in messages {
+        let mut room = MOST_EXTRACTS;
+        for mut message in messages {
+            if let BrokerMessage::Extracts(extracts) | BrokerMessage::Fetched { extracts, .. } =
+                &mut message
+                && !extracts.is_empty()
+            {
+                if room == 0 {
+                    continue;
+                }
+                extracts.truncate(room);
+                room -= extracts.len();
+            }
             if let (BrokerMessage::Extracts(_) | BrokerMessage::Fetched { .. }, Some(broker)) =
                 (&message, self.pool.get_mut(peer))
             {
@@ -133,7 +148,8 @@ impl Core {
         }
     }
 
-    /// Checks the whole turn in one batch, and message by message only if that fails.
+    /// Checks the whole turn in one batch, and message by message only if that fails. A broker's
+    /// first forgery ends the checking of what it has sent.
     pub(super) fn verify(
         &mut self,
         parcels: Vec<(PeerId, Option<u64>, Vec<Extract>)>,
@@ -141,18 +157,31 @@ impl Core {
         let shapes: Vec<_> =
             parcels.iter().map(|(peer, token, all)| (*peer, *token, all.len())).collect();
         let extracts = parcels.into_iter().flat_map(|(.., extracts)| extracts).collect();
-        let mut verdicts = self.verifier.verify_each(extracts).into_iter();
-        let mut deliveries = Vec::with_capacity(shapes.len());
+        let (mut all, network) = (
+            self.verifier.verify_all(extracts).map(Vec::into_iter).map_err(Vec::into_iter),
+            *self.genesis.id(),
+        );
+        let (mut deliveries, mut forgers) = (Vec::with_capacity(shapes.len()), Vec::new());
         for (peer, token, count) in shapes {
-            let valid = verdicts.by_ref().take(count).flatten();
-            let extracts: Vec<_> =
-                valid.map(|valid| Proven::new(valid, self.genesis.id())).collect();
-            let is_true = extracts.len() == count;
-            if !is_true {
-                self.caught_lying(peer);
+            let valid = match &mut all {
+                Ok(valid) => Some(valid.take(count).collect()),
+                Err(unchecked) => Some(unchecked.take(count).collect())
+                    .filter(|_| !forgers.contains(&peer))
+                    .and_then(|own| self.verifier.verify_all(own).ok()),
+            };
+            match valid {
+                Some(valid) => {
+                    let extracts =
+                        Vec::into_iter(valid).map(|it| Proven::new(it, &network)).collect();
+                    deliveries.push(Delivery { peer, token, extracts });
+                }
+                None if forgers.contains(&peer) => {}
+                None => forgers.push(peer),
             }
-            // A forgery answers no fetch. With its token, it would pass for word that nobody keeps that.
-            deliveries.push(Delivery { peer, token: token.filter(|_| is_true), extracts });
+        }
+        for peer in forgers {
+            self.caught_lying(peer);
+            self.pool.shun(peer);
         }
         deliveries
     }

@@ -8,12 +8,14 @@ use super::broker::Broker;
 use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
 use super::pace::{Effort, MS, SECOND};
 use crate::{Event, Ticket, Unserved};
-use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason};
+use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason, Seat};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 
 /// The gap between copies doubles up to this.
 pub const LONGEST_GAP: Micros = 2 * SECOND;
+/// How often a job looks whether the broker that it waits for has connected.
+const DIAL_CHECK: Micros = 2 * MS;
 const FREE_COPIES: u32 = 2;
 const REMEMBERED_ATTEMPTS: usize = 8;
 /// Brokers that must give an excuse before it is passed on to the caller.
@@ -49,16 +51,26 @@ impl Core {
     /// Sends one more copy; false if no broker is ready.
     fn send(&mut self, number: u64) -> bool {
         let now = self.now.monotonic;
-        if self.awaits_admit_by(number) || self.awaits_locks(number) {
+        if self.awaits_admit_by(number) || self.awaits_locks(number) || self.awaits_broker(number) {
             return true;
         }
-        let Some(job) = self.jobs.table.get(&number) else { return true };
+        let Some(job) = self.jobs.table.get_mut(&number) else { return true };
+        let insisted = job.insists_on.take().filter(|peer| self.pool.may_reach(*peer, now));
+        let job = &self.jobs.table[&number];
+        // Only a read through the broker that has a private subscription opens it (A3).
+        let follows = self.followed_by(job);
+        let source = follows
+            .and(self.feed_source())
+            .filter(|it| self.sound_brokers().any(|sound| sound == *it));
         let tried: SmallVec<[_; 8]> = job.attempts.iter().map(|attempt| attempt.peer).collect();
         let choice = match job.sends {
+            _ if insisted.is_some() => insisted,
+            0 if source.is_some() => source,
             0 => self.pool.first_choice(job.preferred, now),
             _ => self.pool.next_choice(job.preferred, &tried),
         };
         let Some(peer) = choice else { return false };
+        follows.into_iter().for_each(|topic| self.note_opening(topic, peer));
         let mut session = 0;
         for message in self.messages(number) {
             let message = self.dress(&self.jobs.table[&number], peer, message);
@@ -90,6 +102,20 @@ impl Core {
         (job.sends, job.wait) = (job.sends + 1, Wait::Until(due));
         self.jobs.timers.push(Reverse((due, number)));
         true
+    }
+
+    /// Whether the job waits for the one broker that it must go to, which is dialled if need be.
+    fn awaits_broker(&mut self, number: u64) -> bool {
+        let now = self.now.monotonic;
+        let Some(job) = self.jobs.table.get_mut(&number) else { return false };
+        let Some(peer) = job.insists_on else { return false };
+        self.pool.visit(peer, now);
+        let waits = self.pool.is_coming(peer, now);
+        if waits {
+            job.wait = Wait::Until(now + DIAL_CHECK);
+            self.jobs.timers.push(Reverse((now + DIAL_CHECK, number)));
+        }
+        waits
     }
 
     /// Whether the job is an order that was turned away, and whose fate is not yet worth asking.
@@ -213,8 +239,9 @@ impl Core {
     }
 
     fn overdue(&mut self, number: u64) {
-        // It has waited long enough for an earlier job.
-        if self.jobs.table[&number].sends == 0 {
+        // It was only held back, for an earlier job or for a broker.
+        let job = &self.jobs.table[&number];
+        if job.sends == 0 || job.insists_on.is_some() {
             return self.resend(number);
         }
         if self.awaits_admit_by(number) || self.wait_on(number) || self.accept_excuses(number) {
@@ -292,6 +319,24 @@ impl Core {
         }
     }
 
+    /// Who else must be asked before `excuse` is believed. Each group may have a liar, so only two
+    /// brokers of one group include an honest one. Failing that, all that can be reached are asked.
+    fn further_witness(&self, job: &Job, excuse: Excuse) -> Option<PeerId> {
+        let given = job.attempts.iter().filter(|attempt| attempt.excuse == Some(excuse));
+        let groups: SmallVec<[_; 8]> = given.map(|attempt| attempt.peer.group()).collect();
+        let has_pair = groups.iter().enumerate().any(|(at, group)| groups[..at].contains(group));
+        if has_pair || job.attempts.len() == REMEMBERED_ATTEMPTS {
+            return None;
+        }
+        let connected = || self.answering_brokers();
+        let mates = Seat::ALL.map(|seat| PeerId::new(groups[0], seat));
+        let candidates = connected().filter(|peer| groups.contains(&peer.group()));
+        candidates.chain(mates).chain(connected()).find(|peer| {
+            self.pool.may_reach(*peer, self.now.monotonic)
+                && job.attempts.iter().all(|attempt| attempt.peer != *peer)
+        })
+    }
+
     /// Tells the caller an excuse that enough brokers have given. That ends any job but a request.
     /// Returns whether the job is now not to be sent.
     fn accept_excuses(&mut self, number: u64) -> bool {
@@ -341,6 +386,12 @@ impl Core {
                 };
                 if !agreed(least, excuses().filter(|excuse| *excuse == last).count()) {
                     return false;
+                }
+                let ends_it = matches!(purpose, Purpose::Caller(_));
+                if let Some(peer) = self.further_witness(job, last).filter(|_| ends_it) {
+                    self.jobs.table.entry(number).and_modify(|job| job.insists_on = Some(peer));
+                    self.resend(number);
+                    return true;
                 }
                 match *purpose {
                     Purpose::Caller(tag) => self.reply(number, tag, Err(why)),

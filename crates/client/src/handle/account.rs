@@ -2,11 +2,13 @@
 
 use super::past::unless_pruned;
 use super::reads::distinct;
+use super::repair::Schedule;
 use super::{Client, Error};
 use crate::statement::{AssetStatement, Statement};
-use crate::{AccountCommit, Bookmark, SettledTrade};
-use harbourline_types::{Account, FillId, GroupId, Height, Millis};
+use crate::{ACCOUNT_PAGE, AccountCommit, Bookmark, Core, Options, Reply, SettledTrade};
+use harbourline_types::{Account, Fetch, FillId, GroupId, Height, Millis, Seat, Select};
 use std::collections::VecDeque;
+use tokio::time::timeout;
 
 /// Some of an account's trades, oldest first.
 #[derive(Clone, Debug)]
@@ -50,15 +52,59 @@ impl Client {
         from: Height,
         mut visit: impl FnMut(AccountCommit) -> bool,
     ) -> Result<bool, Error> {
-        let (mut next, mut most) = (Some(from), 4);
-        while next.is_some() {
-            let page = unless_pruned(self.history(asset, account, next, most).await)?;
-            let Some(page) = page else { return Ok(true) };
-            let goes_on = page.commits.into_iter().all(&mut visit);
-            next = page.next.filter(|_| goes_on);
-            most = most.saturating_mul(4);
+        let (mut height, mut commits) = (from, 4);
+        // A broker that serves a long history in short pages is left, like one that is slow with a page.
+        let mut schedule = Schedule::new(Core::report_slow);
+        while height > 0 {
+            let fetch =
+                Fetch { group: asset, height, select: Select::Account { account, commits } };
+            let start = |core: &mut Core, now| core.fetch(now, fetch, Options::default());
+            let page = timeout(self.read_timeout, self.request_on_schedule(&mut schedule, start));
+            let page = page.await.map_err(|_| Error::Timeout)?;
+            let Some(Reply::Account(page)) = unless_pruned(page)? else { return Ok(true) };
+            // Short pages at the start are the walk's own choice, so a full one earns as much as any.
+            schedule.earn(if page.len() == commits as usize {
+                ACCOUNT_PAGE
+            } else {
+                page.len() as u32
+            });
+            height = page.last().map_or(0, |last| last.change.previous);
+            if !page.into_iter().all(&mut visit) {
+                break;
+            }
+            commits = ACCOUNT_PAGE.min(4 * commits);
         }
         Ok(false)
+    }
+
+    /// Nothing signed counts an account's requests, so a broker can leave them out. Asks two of the
+    /// asset's members, one of which is honest, for each of `commits` that may lack some. These are
+    /// newest first.
+    async fn restore_requests(
+        &self,
+        (group, account): (GroupId, Account),
+        commits: &mut [AccountCommit],
+    ) -> Result<(), Error> {
+        for seat in &Seat::ALL[..2] {
+            let mut rest = &mut *commits;
+            while let Some(first) = rest.iter().position(|commit| commit.unsigned() > 0) {
+                rest = &mut rest[first..];
+                let span =
+                    rest.iter().take(ACCOUNT_PAGE as usize).rposition(|it| it.unsigned() > 0);
+                let select = Select::Account { account, commits: 1 + span.unwrap_or(0) as u32 };
+                let fetch = Fetch { group, height: rest[0].proven.header().height, select };
+                let page = unless_pruned(self.fetch_from(fetch, Some(*seat)).await)?;
+                let Some(Reply::Account(page)) = page else { break };
+                let (served, older) = rest.split_at_mut(page.len().min(rest.len()));
+                for (held, other) in served.iter_mut().zip(page) {
+                    if other.unsigned() < held.unsigned() {
+                        *held = other;
+                    }
+                }
+                rest = older;
+            }
+        }
+        Ok(())
     }
 
     /// An account's history in `assets`, from the group time `since` up to the present, or from
@@ -77,6 +123,7 @@ impl Client {
                 is_wanted
             };
             let is_pruned = client.walk_back((asset, account), closing.value.height, keep).await?;
+            client.restore_requests((asset, account), &mut commits).await?;
             commits.reverse();
             Ok(AssetStatement { asset, commits, closing, is_pruned })
         };

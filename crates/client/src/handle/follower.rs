@@ -198,9 +198,10 @@ impl Follower {
             self.take(records).await?;
         }
         if end.0 > self.reached {
-            self.client.tell(|hub| {
-                let (now, core) = (hub.driver.now(), hub.driver.core());
-                core.feed_source().into_iter().for_each(|peer| core.report_stale(now, peer));
+            let topic = self.topic;
+            self.client.tell(move |hub| {
+                let now = hub.driver.now();
+                hub.driver.core().report_behind(now, topic);
             });
         }
         self.catch_up(end).await

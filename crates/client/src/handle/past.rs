@@ -9,7 +9,7 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Claimed, Extract, Fetch, FillId, FillStage, Filled, GroupId, Header,
-    Height, Mention, Order, Record, RecordRef, Seat, Select, Verifier, limits::MAX_PAGE,
+    Height, Mention, Order, PeerId, Record, RecordRef, Seat, Select, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -39,6 +39,21 @@ pub(super) fn unless_pruned<T>(fetched: Result<T, Error>) -> Result<Option<T>, E
 impl Client {
     async fn start_fetch(&self, fetch: Fetch) -> Result<oneshot::Receiver<ReplyResult>, Error> {
         self.ask(move |core, now| core.fetch(now, fetch, Options::default())).await
+    }
+
+    /// Fetches through the member in `seat`, if this client may roam. A broker can leave out of a search
+    /// what its custodians have given it.
+    pub(super) async fn fetch_from(
+        &self,
+        fetch: Fetch,
+        seat: Option<Seat>,
+    ) -> Result<Reply, Error> {
+        self.request(move |core, now| {
+            let is_known = core.roams() && core.genesis().asset(fetch.group).is_some();
+            let broker = seat.filter(|_| is_known).map(|seat| PeerId::new(fetch.group, seat));
+            core.fetch(now, fetch, Options { broker, ..Options::default() })
+        })
+        .await
     }
 
     /// One record of history.
@@ -113,8 +128,8 @@ impl Client {
     ) -> Result<Vec<Arc<Proven>>, Error> {
         for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
             let select = Select::Mentions { mention: Mention::Order(order), seat };
-            let asked = self.start_fetch(Fetch { group: order.group, height: 1, select }).await?;
-            let Some(Reply::Commits(page)) = unless_pruned(self.reply(asked).await)? else { break };
+            let page = self.fetch_from(Fetch { group: order.group, height: 1, select }, seat).await;
+            let Some(Reply::Commits(page)) = unless_pruned(page)? else { break };
             if page.iter().flat_map(|proven| proven.records()).any(|(_, it)| is_wanted(it)) {
                 return Ok(page);
             }

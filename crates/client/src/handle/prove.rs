@@ -3,8 +3,9 @@
 use super::past::unless_pruned;
 use super::{Client, Error};
 use crate::proof::{Detail, Finding, ProofError, Question, SavedProof, attempts};
-use crate::{Evidence, Options, Reply, SubmitError};
-use harbourline_types::{Fate, Fetch, GroupId, Height, Mention, PeerId, Seat, Select};
+use crate::{Evidence, Proven, Reply, SubmitError};
+use harbourline_types::{Fate, Fetch, GroupId, Height, Mention, Seat, Select};
+use std::sync::Arc;
 
 /// The records found so far, and who is asked for more.
 struct Inquiry<'a> {
@@ -38,13 +39,13 @@ impl Inquiry<'_> {
         seat: Option<Seat>,
     ) -> Result<Option<Height>, Error> {
         let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
-        let page = self.client.request(move |core, now| {
-            let broker = seat.filter(|_| core.roams()).map(|seat| PeerId::new(group, seat));
-            core.fetch(now, fetch, Options { broker, ..Options::default() })
-        });
+        let page = self.client.fetch_from(fetch, seat);
         let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { return Ok(None) };
         let next = page.last().map_or(height, |last| last.header().height).saturating_add(1);
-        page.into_iter().for_each(|proven| self.evidence.add(proven));
+        // A search gives no reading. An old one that finds the order open would end its life there.
+        let is_history =
+            |proven: &Arc<Proven>| proven.records().iter().all(|(_, it)| it.reading().is_none());
+        page.into_iter().filter(is_history).for_each(|proven| self.evidence.add(proven));
         Ok(Some(next))
     }
 
@@ -119,8 +120,7 @@ impl Client {
             Inquiry { client: self, evidence: Evidence::default(), seat: None, is_public };
         inquiry.evidence.add(fate.proof);
         let mut result = inquiry.pursue(question).await;
-        // The first round only starts to dial the members, so its answers may all pass one broker.
-        for seat in [Seat::ALL; 2].concat() {
+        for seat in Seat::ALL {
             if let Ok(_) | Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel)) =
                 result
             {

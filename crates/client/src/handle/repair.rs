@@ -28,6 +28,11 @@ impl Schedule {
     pub fn new(turn: fn(&mut Core, Now, Ticket)) -> Schedule {
         Schedule { due: Instant::now() + GRACE, grace: GRACE, turn }
     }
+
+    /// Gives the broker the time that it has earned with this many links.
+    pub fn earn(&mut self, links: u32) {
+        self.due += EARNED_BY_A_LINK * links;
+    }
 }
 
 impl Client {
@@ -74,7 +79,7 @@ impl Client {
                 Ok(links) => {
                     for link in links.into_iter().take(left as usize) {
                         gap.fill(link)?;
-                        schedule.due += EARNED_BY_A_LINK;
+                        schedule.earn(1);
                         deadline += 2 * EARNED_BY_A_LINK;
                     }
                 }

@@ -29,6 +29,12 @@ pub enum Manner {
     Gappy,
     /// Answers pings at once and all else after 0.2 s, and sends each link of a chain alone.
     Trickle,
+    /// Turns every read down.
+    Deny,
+    /// Leaves the signed requests out of history.
+    Thin,
+    /// Adds the old readings to a search, and leaves out what came after the first.
+    Rewind,
 }
 
 pub struct Brokers {
@@ -94,6 +100,10 @@ impl Brokers {
                     let ids = signed.request.identified().map(|(id, _)| id).collect();
                     self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
                 }
+                (Manner::Deny, ClientMessage::Read(Read { id, .. })) => {
+                    let (ids, reason) = (vec![id], Reason::GroupUnreachable);
+                    self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
+                }
                 (_, ClientMessage::Locks) => {
                     let all = self.ledger.locksmiths.iter().map(|it| it.locks.clone());
                     self.out.push((peer, BrokerMessage::Locks(all.collect())));
@@ -101,9 +111,16 @@ impl Brokers {
                 (_, ClientMessage::Subscribe(topic)) => self.topics.extend([(peer, topic)]),
                 (_, ClientMessage::Unsubscribe(topic)) => drop(self.topics.remove(&(peer, topic))),
                 (manner, ClientMessage::Fetch { token, fetch }) => {
-                    let top = fetch.height;
+                    let (group, top) = (fetch.group, fetch.height);
                     let mut places =
                         self.ledger.fetch(fetch).split_off(usize::from(manner == Manner::Partial));
+                    let is_request = |at| matches!(self.ledger.record(at), Record::Admitted(_));
+                    places.retain(|at| manner != Manner::Thin || !is_request(*at));
+                    if let (Manner::Rewind, Some(first)) = (manner, places.first().copied()) {
+                        places.retain(|at| at.height == first.height);
+                        let is_reading = |record: &Record| record.reading().is_some();
+                        places.extend(self.ledger.select((group, first.height), is_reading));
+                    }
                     let lowest = if manner == Manner::Trickle { top } else { self.kept_from };
                     places.retain(|at| at.height >= lowest);
                     self.out.push((

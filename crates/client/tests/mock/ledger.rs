@@ -236,7 +236,7 @@ impl Ledger {
         self.history[group.index()].get(height.checked_sub(1)? as usize)
     }
 
-    fn record(&self, at: RecordRef) -> Record {
+    pub fn record(&self, at: RecordRef) -> Record {
         codec::decode(&self.stored(at.group, at.height).unwrap().stored.records[at.index as usize])
             .unwrap()
     }
@@ -291,7 +291,10 @@ impl Ledger {
                 let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
                 found.take(commits.min(3) as usize).flatten().collect()
             }
-            Select::Mentions { .. } | Select::Public { .. } => Vec::new(),
+            Select::Mentions { mention, .. } => (height..=self.history[group.index()].len() as u64)
+                .flat_map(|h| self.select((group, h), |record| record.mentions(group, mention)))
+                .collect(),
+            Select::Public { .. } => Vec::new(),
             Select::Deltas { commits, .. } => {
                 let commit =
                     |height| self.select((group, height), |r| matches!(r, Record::Depth(_)));

@@ -409,3 +409,28 @@ fn a_maker_learns_nothing_of_the_other_makers_in_its_fill() {
     let mut records = page.iter().flat_map(|commit| commit.proven.records());
     assert!(!records.any(|(_, it)| it.concerns(&account(2))), "a maker is shown another maker");
 }
+
+#[test]
+fn a_private_stream_is_opened_at_the_broker_that_has_it_before_that_is_blamed() {
+    let mut net = Net::guarded(3, &[BROKER, RIVAL], BTreeMap::new());
+    let (owner, topic) = (reader(0, 0), Topic { group: BASE, feed: Feed::Account(account(0)) });
+    let check = |net: &mut Net| {
+        balance_as(net, &owner).unwrap();
+        net.client.report_behind(net.now(), topic);
+        net.run(50);
+        net.client.feed_source()
+    };
+    read(&mut net, BASE, Query::Health);
+    net.client.subscribe(topic);
+    net.run(50);
+    let first = net.client.feed_source();
+    assert_eq!(check(&mut net), first);
+    let second = check(&mut net);
+    assert_ne!(second, first);
+    // What was missed during the move is not the new broker's fault.
+    assert_eq!(check(&mut net), second);
+    net.events.clear();
+    rest(&mut net, 0, Side::Sell, 10, 1);
+    net.run(100);
+    assert!(net.events.iter().any(|(_, event)| matches!(event, Event::Feed { .. })));
+}

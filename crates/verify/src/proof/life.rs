@@ -140,6 +140,17 @@ impl<'a> Life<'a> {
         (is_chain && is_current).then_some(claims).ok_or(Incomplete("a claim"))
     }
 
+    /// Whether `grant` is the order's own claim, from later than the opening of the fill at `filled`.
+    pub fn is_said_again(&self, grant: &Dated<()>, filled: RecordRef) -> bool {
+        let record = |at| self.records.iter().find(|record| record.at == at);
+        let opened = record(filled).and_then(|record| match record.value {
+            Record::Filled(fill) => Some(record.time.saturating_sub(fill.held_ms)),
+            _ => None,
+        });
+        record(grant.at).is_some_and(|record| opened_for(record.value, self.order).is_some())
+            && opened.is_some_and(|opened| opened < grant.time)
+    }
+
     /// Where each trade's size was set aside for its fill: by a claim on this order, or by its own.
     pub fn grants(&self, claims: &[Dated<&Claimed>]) -> Result<Vec<Dated<()>>, ProofError> {
         let opens = self

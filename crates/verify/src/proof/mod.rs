@@ -235,6 +235,11 @@ fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict 
     let grants = life.grants(&claims)?;
     places.extend(claims.iter().map(|claim| claim.at).chain(grants.iter().map(|grant| grant.at)));
     places.push(cancel.at);
+    // An unanswered claim is said again, maybe after the cancel. Only its first saying dates it.
+    let mut granted = grants.iter().zip(&life.trades);
+    if granted.any(|(grant, trade)| grant.at > cancel.at && life.is_said_again(grant, trade.at)) {
+        return Err(ProofError::Incomplete("the claim behind a fill"));
+    }
     let holds = grants.iter().all(|grant| grant.at < cancel.at);
     Ok((Detail::Cancel { cancel, grants }, holds))
 }

@@ -367,3 +367,23 @@ fn a_nameless_proof_takes_only_public_records_and_so_shows_only_a_claim_that_tra
     assert_eq!(Finding::nameless(lost, &HISTORY).err(), Some(ProofError::PrivateClaim));
     assert!(Finding::public(lost, &HISTORY).unwrap().0.names_claimant);
 }
+
+#[test]
+fn a_claim_that_is_said_again_after_the_cancel_shows_no_broken_promise() {
+    let question = question(Kind::Cancel, "ioc");
+    let (life, mut records) = proof(Question { kind: Kind::Limit, ..question });
+    let (order, owner) = (question.order, life.owner.unwrap());
+    let is_its_open = |record: &Record| {
+        matches!(record, Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. })
+            if open.legs[0].claimant.order == order)
+    };
+    let all = HISTORY.extracts().iter().flat_map(|proven| proven.records());
+    let (first, open) = all.into_iter().find(|(_, record)| is_its_open(record)).unwrap();
+    let cancel = Record::NothingToCancel { id: order, owner, order, fate: Fate::Forgotten };
+    let place = (order.group, life.end.at.height + 1, life.end.time + 1000);
+    let later = fixture::certify(&CORPUS.genesis, place, Digest::ZERO, &[cancel, open.clone()]);
+    records.push(CORPUS.proven(&later.extract(&[0, 1])));
+    assert_eq!(answer(question, &records), Err(ProofError::Incomplete("the claim behind a fill")));
+    records.push(CORPUS.proven(&HISTORY.cut(&[*first])[0]));
+    assert!(answer(question, &records).unwrap().holds);
+}

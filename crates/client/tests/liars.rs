@@ -1,0 +1,111 @@
+//! Lying brokers that send nothing false, or that send very much.
+
+mod mock;
+
+use harbourline_client::proof::{End, Kind, Question};
+use harbourline_client::{Client, Event, Options, Start, Trader, Unserved};
+use harbourline_types::{TimeInForce::*, *};
+use mock::*;
+use std::time::{Duration, Instant};
+
+/// It pays for the orders here. Its members are the peers 4 to 7.
+const PAYER: GroupId = GroupId(1);
+
+fn trader() -> Trader {
+    Trader::new(fixture::trader_key(0))
+}
+
+/// Only an order with a client id has its request in the toy history.
+async fn place_named(client: &Client) -> ActionId {
+    let options = Options { client_id: Some(7.into()), ..Options::default() };
+    client.act(&trader(), order(PostOnly), options).await.unwrap().id
+}
+
+#[test]
+fn a_read_is_turned_down_only_on_the_word_of_two_brokers_of_one_group() {
+    for (liars, is_served) in [(&[0, 4, 8, 12][..], true), (&Vec::from_iter(0..16), false)] {
+        let mut world = World::new(&[0, 4], 10 * MS);
+        world.run(100);
+        liars.iter().for_each(|liar| world.set(*liar, Manner::Deny));
+        world.core.read(world.now(), PAYER, Query::Health, Options::default()).unwrap();
+        world.is_stirred = true;
+        world.run(200);
+        let [Event::Reply { result, .. }] = &world.others[..] else { panic!("{:?}", world.others) };
+        let refusal = Some(Unserved::Rejected(Reason::GroupUnreachable)).filter(|_| !is_served);
+        assert_eq!(result.as_ref().err().copied(), refusal);
+    }
+}
+
+#[test]
+fn a_frame_of_forgeries_costs_few_checks_and_its_sender_is_not_dialled_at_once() {
+    remembering_signatures(|| {
+        let mut world = World::new(&[0, 4], 10 * MS);
+        world.run(100);
+        let genuine = world.brokers.ledger.history.iter().flatten().next().unwrap().extract(&[0]);
+        let forged = |time| {
+            let mut signed = SignedHeader::clone(&genuine.header);
+            signed.header.time = time;
+            Extract { header: signed.into(), ..genuine.clone() }
+        };
+        let frame = vec![BrokerMessage::Extracts((0..30_000).map(forged).collect())];
+        let (_, before) = signatures_so_far();
+        world.core.handle_frame(world.now(), PeerId(0), &codec::encode(&frame));
+        world.is_stirred = true;
+        world.run(900);
+        let checked = signatures_so_far().1 - before;
+        assert!((1..30_000).contains(&checked), "{checked}");
+        assert!(!world.connected.contains(&PeerId(0)));
+        world.run(200);
+        assert!(world.connected.contains(&PeerId(0)));
+    });
+}
+
+#[tokio::test]
+async fn a_broker_that_drips_history_is_left() {
+    let served = Served::start(Manner::Honest).await;
+    for _ in 0..150 {
+        served.client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+    }
+    served.brokers().manners.extend((0..8).step_by(4).map(|it| (PeerId(it), Manner::Trickle)));
+    let (started, start) = (Instant::now(), Start::Since(0));
+    let page = served.client.trades(trader().account(), &[PAYER], start, 999).await.unwrap();
+    assert_eq!(page.trades.len(), 150);
+    assert!(started.elapsed() < Duration::from_secs(20), "a dripping broker takes 30 s");
+}
+
+#[tokio::test]
+async fn a_request_that_a_broker_leaves_out_is_had_from_the_members() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, id) = (&served.client, place_named(&served.client).await);
+    served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
+    let statement = client.statement(trader().account(), &[PAYER], 0).await.unwrap();
+    assert_eq!(statement.assets[0].commits[0].unsigned(), 0);
+    assert!(client.order_as_signed(id).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn an_old_reading_does_not_end_a_proof() {
+    let served = Served::start(Manner::Honest).await;
+    let client = &served.client;
+    let (owner, now) = (trader().account(), client.time(PAYER).await.unwrap());
+    let mut request = Request::new(owner, PAYER, now + 9000, Vec::new());
+    request.push(1, order(PostOnly), [Extra::ClientId(7.into())]);
+    let id = request.action_id(1);
+    {
+        let ledger = &mut served.brokers().ledger;
+        let answer = ledger.submit(&request)[0];
+        let (filled, reserved, expires_at, last_claim) = Default::default();
+        let open = OpenOrder { id, limit: LIMIT, filled, reserved, expires_at, last_claim };
+        let reading = Reading::Fate(Fate::Answered { answer, filled, open: Some(open.into()) });
+        let read = ActionId { tag: Tag([9; 16]), ..id };
+        ledger.say(PAYER, Record::Reading { id: read, query: Query::Fate(id).into(), reading });
+        ledger.commit();
+        let closed = Closed { order: id, owner, cause: CloseCause::Expired, filled, released: 4 };
+        ledger.say(PAYER, Record::Closed(closed));
+        ledger.commit();
+    }
+    served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Rewind)));
+    let proof = client.prove(Question { kind: Kind::Limit, order: id, claimant: None }).await;
+    let finding = proof.unwrap().verify(client.genesis()).unwrap();
+    assert_eq!(finding.end.value, End::Closed(CloseCause::Expired));
+}

@@ -1,0 +1,29 @@
+# A broker could leave signed requests out of history
+
+## Found
+
+By an independent test of the clients against lying brokers, with the scripts `clients-liar-thins-a-statement` and `clients-liar-makes-a-repeat-look-different`.
+
+## How it showed
+
+A statement lost its signing keys, client ids and the limits of its iocs, and still verified. A repeated command could not find its first try.
+
+## Cause
+
+An account's change counts its records, but not its requests. A search for an order's records cannot be proved complete either. The client took one broker's answer to both, and where it named another broker it did not wait for that one to connect.
+
+## Fix
+
+A search that names a broker waits for it, for up to a second. A request that is not found is asked for at each member of the order's group. A statement asks two members, of which one is honest, for each commit in which an action lacks its request.
+
+## Cost
+
+A commit with an action that had to wait, such as a replacement, is fetched three times for a statement. A client that may not roam has only its own brokers to ask.
+
+## Test
+
+`a_request_that_a_broker_leaves_out_is_had_from_the_members` in `crates/client/tests/liars.rs`.
+
+## Tried, and left
+
+Whoever makes a statement file can still leave requests out, and `verify` cannot tell. That would take a count in the account's change, which old clients could not read.
