@@ -22,7 +22,7 @@ The bound on memory for history grows by one call for each asset. Beside such ca
 
 ## Test
 
-`callers_who_wait_for_one_group_leave_a_turn_at_anothers_history` in `crates/api/tests/limits.rs`.
+`callers_who_wait_for_one_group_leave_a_turn_at_anothers_history` in `crates/api/src/app.rs`.
 
 ## Tried, and left
 

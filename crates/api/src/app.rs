@@ -141,3 +141,30 @@ impl App {
         status.ok_or_else(|| Code::Unavailable.because("the peer's event loop does not answer"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+    use harbourline_types::fixture;
+
+    #[tokio::test]
+    async fn callers_who_wait_for_one_group_leave_a_turn_at_anothers_history() {
+        let (genesis, _) = fixture::small_network(2, 1, 1);
+        let setup = Setup {
+            listener: None,
+            admin_listener: None,
+            proxies: Vec::new(),
+            member: genesis.assets[0].members[0].clone(),
+            genesis,
+            opening_file: Default::default(),
+            peer: PeerId(0),
+            status: Arc::new(|| None),
+            limits: Limits::default(),
+        };
+        let app = App::new(&setup, Semaphore::new(0).into(), Handle::current());
+        let turn = |group| app.history_turn(Some(GroupId(group))).now_or_never()?.ok();
+        let _stuck = Vec::from_iter(std::iter::from_fn(|| turn(0)));
+        assert!(turn(1).is_some());
+    }
+}

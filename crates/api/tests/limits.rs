@@ -149,15 +149,3 @@ fn a_socket_that_pings_and_does_not_read_is_read_no_further() {
     // The kernel's buffers hold some megabytes each way.
     assert!((0..128).any(|_| socket.write_all(&pings).is_err()), "it took 128 MB of pings");
 }
-
-#[test]
-fn callers_who_wait_for_one_group_leave_a_turn_at_anothers_history() {
-    let server = Server::on(true, Limits { history_calls_in_flight: 1, ..Limits::default() });
-    let ask = |at: &str| {
-        server.send(&format!("GET /v1/records/{at} HTTP/1.1\r\nconnection: close\r\n\r\n"))
-    };
-    let _waiting = [(); 4].map(|()| ask("0-1-0"));
-    std::thread::sleep(Duration::from_millis(200));
-    let other = answer(ask("1-1-0"));
-    assert!(!other.contains("too many calls are reading history"), "{other}");
-}
