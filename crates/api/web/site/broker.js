@@ -10,6 +10,9 @@ const NO_ANSWER = "the broker does not answer";
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+/** @param {string} pass */
+export const showing = (pass) => ({ headers: { authorization: `Harbourline ${pass}` } });
+
 /**
  * An error's `cause` is the broker's code for it, if the broker answered.
  * @param {string} path
@@ -21,7 +24,7 @@ export async function call(path, parameters = {}, body, pass) {
   const query = new URLSearchParams({ ...parameters, evidence: "false" });
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const signal = AbortSignal.timeout(PATIENCE_MS + Number(parameters.wait_ms ?? 0));
-  const answer = await fetch(`v1/${path}?${query}`, { ...post, signal, ...(pass && { headers: { authorization: `Harbourline ${pass}` } }) })
+  const answer = await fetch(`v1/${path}?${query}`, { ...post, signal, ...(pass && showing(pass)) })
     .then((response) => response.json())
     .catch(() => ({ error: { message: NO_ANSWER } }));
   if (answer.error) throw new Error(answer.error.message, { cause: answer.error.code });
@@ -62,6 +65,7 @@ export function paced(work, pauseMs) {
  * @property {number} heardAt
  * @property {number} latest The update that it must reach to be current.
  * @property {number} [after]
+ * @property {boolean} [isCut] Its snapshot left levels out, and only a new one tells the broker which.
  * @property {string} [trouble]
  */
 
@@ -145,7 +149,7 @@ export class Streams {
   /** @param {string} id */
   #ask(id) {
     const wanted = this.#subscriptions.get(id);
-    if (wanted) this.#send({ op: "subscribe", id, after: wanted.after, evidence: false, ...wanted.request });
+    if (wanted) this.#send({ op: "subscribe", id, after: wanted.isCut ? undefined : wanted.after, evidence: false, ...wanted.request });
   }
 
   /** @param {StreamMessage} message */
@@ -159,6 +163,7 @@ export class Streams {
       return this.#mark(subscription, message.error.code === "timeout" ? "its group is out of reach" : message.error.message);
     }
     Object.assign(subscription, { after: message.sequence, heardAt: this.#heardAt });
+    if (message.type === "snapshot") subscription.isCut = message.complete === false;
     subscription.latest = message.latest ?? subscription.latest;
     if (message.type === "snapshot" || message.type === "update") subscription.listener.hear(message);
     this.#mark(subscription, message.sequence < subscription.latest ? "catching up" : undefined);

@@ -51,10 +51,10 @@ export function table(headings, rows) {
 /**
  * Runs `work` for a press, but not for the rest of a double click or for a key that is held down.
  * @param {HTMLElement} button
- * @param {() => void} work
+ * @param {(event: MouseEvent) => void} work
  */
 export function onPress(button, work) {
-  button.onclick = (event) => event.detail > 1 || work();
+  button.onclick = (event) => event.detail > 1 || work(event);
   button.onkeydown = (event) => !(event.repeat && event.key === "Enter");
 }
 

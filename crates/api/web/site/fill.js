@@ -1,7 +1,7 @@
 // The fill explorer. The page's fragment names the record shown.
 
 /** @import { Certificate, Money } from "./types.js" */
-import { RETRY_MS, call } from "./broker.js";
+import { RETRY_MS, call, showing } from "./broker.js";
 import { byId, el, empty, field, link, reason, row, shortKey, table, titled } from "./dom.js";
 
 /** @type {Record<string, string>} */
@@ -25,6 +25,22 @@ const pass = () => field("pass").value.trim();
  * @type {(text: string, path: string) => HTMLElement}
  */
 const linkIfPublic = (text, path) => (pass() ? el("span", "", text) : link(text, path));
+
+/** @param {string} at */
+function saver(at) {
+  const [path, text] = [`v1/fills/${at}/certificate`, "Certificate as JSON"];
+  if (!pass()) return link(text, path);
+  const button = el("button", "", text);
+  button.onclick = async () => {
+    const response = await fetch(path, showing(pass())).catch(() => undefined);
+    button.textContent = response?.ok ? text : "The broker did not give the certificate. Try again";
+    if (!response?.ok) return;
+    const file = URL.createObjectURL(await response.blob());
+    Object.assign(link("", file), { download: `certificate-${at}.json` }).click();
+    URL.revokeObjectURL(file);
+  };
+  return button;
+}
 
 /** @param {Money} money */
 const sum = ({ amount, asset }) => `${amount} ${asset}`;
@@ -52,7 +68,7 @@ function describe(fill) {
   });
   const held = el("span", "quiet", ` held its locks for ${fill.held_ms} ms. `);
   return [
-    el("div", "", el("strong", "", `Fill ${fill.fill}`), held, pass() ? "" : link("Certificate as JSON", `v1/fills/${fill.at}/certificate`)),
+    el("div", "", el("strong", "", `Fill ${fill.fill}`), held, saver(fill.at)),
     el("h3", "", "Legs"),
     table(["Order", "Trader", "Pays", "Gets", "Price", "Offers"], legs),
     el("h3", "", "Steps"),
@@ -79,7 +95,13 @@ async function load() {
 }
 
 export function showFills() {
-  addEventListener("hashchange", load);
+  addEventListener("hashchange", () => {
+    byId("fill").replaceChildren(empty("Loading…"));
+    load();
+  });
+  byId("trades").addEventListener("click", ({ target }) => {
+    if (target instanceof HTMLAnchorElement) byId("fill-panel").scrollIntoView({ block: "nearest" });
+  });
   byId("pass").addEventListener("change", load);
   byId("place").addEventListener("change", () => (location.hash = field("place").value.trim()));
   load();

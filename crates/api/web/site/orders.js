@@ -3,10 +3,10 @@
 /** @import { OpenOrder } from "./types.js" */
 import { byId, el, onPress, roughly, row, table } from "./dom.js";
 
-/** A closed order keeps its row for this long, and for as long as the list is pointed at. */
+/** A closed order keeps its row for this long, and for as long as the list is pointed at or has the keyboard. */
 const LINGER_MS = 3000;
 const MOST_LINGERING = 200;
-/** Rows that have just moved take no press for this long. */
+/** Rows that have just moved take no tap or click for this long, since it may have been meant for another. */
 const SETTLE_MS = 600;
 
 /**
@@ -16,6 +16,7 @@ const SETTLE_MS = 600;
  * @property {HTMLElement} filled
  * @property {HTMLButtonElement} button
  * @property {number} [closedAt]
+ * @property {number} [movedAt]
  */
 
 export class OrderList {
@@ -26,16 +27,16 @@ export class OrderList {
   #heading = el("h3", "");
   #table = table(["Price", "Size", "Filled", ""], []);
   #box = el("fieldset", "", this.#table);
-  #cancel;
+  #ticket;
 
   /**
    * @param {string[]} assets
-   * @param {(order: OpenOrder) => Promise<boolean>} cancel Says whether the order is over.
+   * @param {{cancel: (order: OpenOrder) => Promise<boolean>, warn: (text: string) => void}} ticket `cancel` says whether the order is over.
    * @param {AbortSignal} until
    */
-  constructor(assets, cancel, until) {
+  constructor(assets, ticket, until) {
     this.#isWhole = new Map(assets.map((asset) => [asset, false]));
-    this.#cancel = cancel;
+    this.#ticket = ticket;
     byId("orders").replaceChildren(this.#heading, this.#box);
     this.#count();
     const timer = setInterval(() => this.#tidy(), LINGER_MS / 6);
@@ -71,10 +72,15 @@ export class OrderList {
     const element = row([el("span", order.side, order.price), order.size, filled, button], `pays-${order.side}`);
     /** @type {Line} */
     const line = { asset, element, filled, button };
-    onPress(button, async () => {
-      button.disabled = true;
-      if (await this.#cancel(order)) this.#close(line);
-      button.disabled = line.closedAt !== undefined;
+    // A button that is truly disabled would lose the keyboard's focus.
+    onPress(button, async ({ detail: clicks }) => {
+      if (button.ariaDisabled === "true") return;
+      if (clicks > 0 && performance.now() - (line.movedAt ?? -Infinity) < SETTLE_MS) {
+        return this.#ticket.warn("The list had just moved, so nothing was cancelled. Press again.");
+      }
+      button.ariaDisabled = "true";
+      if (await this.#ticket.cancel(order)) this.#close(line);
+      button.ariaDisabled = String(line.closedAt !== undefined);
       this.#count();
     });
     this.#table.querySelector("tbody")?.append(element);
@@ -88,7 +94,7 @@ export class OrderList {
     line.element.classList.add("closed");
     // It may have filled further since it was last read.
     line.filled.textContent = "";
-    Object.assign(line.button, { disabled: true, textContent: "Closed" });
+    Object.assign(line.button, { ariaDisabled: "true", textContent: "Closed" });
   }
 
   #count() {
@@ -101,14 +107,16 @@ export class OrderList {
   #tidy() {
     const lingering = [...this.#lines].filter(([, line]) => line.closedAt !== undefined);
     const isOld = (/** @type {Line} */ { closedAt = 0 }) => performance.now() - closedAt > LINGER_MS;
-    const isInUse = this.#box.matches(":hover") || !lingering.every(([, line]) => isOld(line));
+    const isInUse = this.#box.matches(":hover, :has(:focus-visible)") || !lingering.every(([, line]) => isOld(line));
     if (lingering.length === 0 || (isInUse && lingering.length <= MOST_LINGERING)) return;
-    for (const [id, line] of lingering) {
-      line.element.remove();
-      this.#lines.delete(id);
+    let hasGap = false;
+    for (const [id, line] of this.#lines) {
+      if (line.closedAt !== undefined && !line.button.matches(":focus-visible")) {
+        line.element.remove();
+        this.#lines.delete(id);
+        hasGap = true;
+      } else if (hasGap) line.movedAt = performance.now();
     }
-    this.#box.toggleAttribute("disabled", true);
-    setTimeout(() => this.#box.removeAttribute("disabled"), SETTLE_MS);
     this.#count();
   }
 }

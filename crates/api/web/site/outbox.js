@@ -6,8 +6,10 @@ import { reason } from "./dom.js";
 import { sign } from "./signing.js";
 
 const WAIT_MS = "5000";
-/** Someone who asks the same again this soon after a late answer may not have seen that answer. */
-const UNSEEN_MS = 60_000;
+/** A late answer stays this long after the trader has first touched a tab that shows it. */
+const SHOWN_MS = 60_000;
+/** It is kept this long for tabs that have yet to show it, once any has. */
+const KEPT_MS = 86_400_000;
 /** A request that gets one of these errors cannot be admitted by anyone. */
 const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
 
@@ -18,7 +20,7 @@ const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
  * @property {number} sentAt
  * @property {SignedRequest} signed Sending it again cannot run it twice.
  * @property {Answer} [answer] Its outcome, once that is known.
- * @property {number} [answeredAt]
+ * @property {number} [seenAt] When some tab was first touched with that answer on show.
  */
 
 /**
@@ -28,10 +30,19 @@ const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
 const post = (signed) =>
   call("requests", { wait_ms: WAIT_MS }, signed).then(
     ({ answers }) => answers[0],
-    (error) => ({ status: "unknown", might_run: !HOPELESS.includes(error.cause), result: null, fills: [], error }),
+    (error) => ({ status: "unknown", might_run: !HOPELESS.includes(error.cause), result: null, fills: [], error: { code: error.cause, message: error.message } }),
   );
 
-/** Letters are kept in the browser's storage, under their network, their trader and what they ask. */
+/** @param {Answer | undefined} answer */
+const didNothing = (answer) =>
+  answer?.status === "never_ran" ||
+  HOPELESS.includes(answer?.error?.code ?? "") ||
+  ["refused", "unfilled"].includes(answer?.result?.status ?? "");
+
+/**
+ * Letters are kept in the browser's storage, under their network and when they were sent. Each tab notes in its own
+ * storage from when it need not show one, since an answer that one tab has shown is still news in another.
+ */
 export class Outbox extends EventTarget {
   #network;
   /** @type {Set<string>} The letters that this tab is sending for the first time. */
@@ -43,7 +54,9 @@ export class Outbox extends EventTarget {
   constructor(network) {
     super();
     this.#network = network;
+    sessionStorage.setItem("opened", sessionStorage.getItem("opened") ?? String(Date.now()));
     setInterval(() => this.#tend(), RETRY_MS);
+    for (const touch of ["pointerdown", "keydown"]) addEventListener(touch, () => this.#noteSeen());
   }
 
   /** @returns {[key: string, letter: Letter][]} */
@@ -52,9 +65,32 @@ export class Outbox extends EventTarget {
     return own.map(([key, text]) => [key, JSON.parse(text)]);
   }
 
+  /** Those that this tab has yet to be done with. */
+  #current() {
+    const isOver = (/** @type {[string, Letter]} */ [key, { seenAt = Infinity }]) =>
+      seenAt < Number(sessionStorage.getItem("opened")) || Number(sessionStorage.getItem(key) ?? Infinity) <= Date.now();
+    return this.#stored().filter((stored) => !isOver(stored));
+  }
+
+  #noteSeen() {
+    for (const [key, letter] of this.#current()) {
+      if (letter.answer && sessionStorage.getItem(key) === null) this.#showUntil(key, letter, Date.now() + SHOWN_MS);
+    }
+  }
+
+  /**
+   * @param {string} key
+   * @param {Letter} letter
+   * @param {number} time
+   */
+  #showUntil(key, letter, time) {
+    sessionStorage.setItem(key, String(time));
+    this.#store(key, { seenAt: Date.now(), ...letter });
+  }
+
   /** Those that have had their first try, oldest first. */
   letters() {
-    const late = this.#stored().filter(([key]) => !this.#new.has(key));
+    const late = this.#current().filter(([key]) => !this.#new.has(key));
     return late.map(([, letter]) => letter).sort((a, b) => a.sentAt - b.sentAt);
   }
 
@@ -70,7 +106,7 @@ export class Outbox extends EventTarget {
 
   #tend() {
     for (const [key, letter] of this.#stored()) {
-      if (letter.answeredAt && Date.now() - letter.answeredAt > UNSEEN_MS) this.#store(key);
+      if (letter.seenAt && Date.now() - letter.seenAt > KEPT_MS) this.#store(key);
       else if (!letter.answer && !this.#new.has(key) && !this.#busy.has(key)) this.#askAgain(key, letter);
     }
     this.dispatchEvent(new Event("change"));
@@ -84,24 +120,23 @@ export class Outbox extends EventTarget {
     this.#busy.add(key);
     const answer = await post(letter.signed);
     const isWaiting = localStorage.getItem(key) === JSON.stringify(letter);
-    if (isWaiting && !answer.might_run) this.#store(key, { ...letter, answer: { ...answer, fills: [] }, answeredAt: Date.now() });
+    if (isWaiting && !answer.might_run) this.#store(key, { ...letter, answer: { ...answer, fills: [] } });
     await sleep(RETRY_MS);
     this.#busy.delete(key);
   }
 
   /**
-   * Runs an action, unless an earlier one that asks the same is unanswered, or has only just been. That one is then
-   * given as `earlier`, with its answer, and nothing new is sent.
+   * Runs an action, unless an earlier one that asks the same is unanswered, or has an answer that is still on show.
+   * That one is then given as `earlier`, with its answer, and nothing new is sent.
    * @param {DemoTrader} trader
    * @param {object} action
    * @param {string} what The action in words. Two with the same words ask the same.
    * @returns {Promise<{answer: Answer, earlier?: Letter}>}
    */
   async send(trader, action, what) {
-    const key = `${this.#network} ${trader.account} ${what}`;
-    const stored = this.#stored().find(([other]) => other === key)?.[1];
-    const isLive = stored && Date.now() - (stored.answeredAt ?? Date.now()) <= UNSEEN_MS;
-    const earlier = isLive && stored.answer?.status !== "never_ran" ? stored : undefined;
+    const label = `Trader ${trader.number}'s ${what}`;
+    const [key = `${this.#network} ${Date.now()} ${label}`, earlier] =
+      this.#current().find(([, letter]) => letter.what === label && !didNothing(letter.answer)) ?? [];
     const signed =
       earlier?.signed ??
       (await sign(this.#network, trader, action).catch((error) => {
@@ -109,9 +144,10 @@ export class Outbox extends EventTarget {
       }));
     if (!earlier) this.#new.add(key);
     try {
-      if (!earlier) this.#store(key, { what: `Trader ${trader.number}'s ${what}`, sentAt: Date.now(), signed });
+      if (!earlier) this.#store(key, { what: label, sentAt: Date.now(), signed });
       const answer = earlier?.answer ?? (await post(signed));
-      if (!answer.might_run) this.#store(key);
+      if (!answer.might_run && earlier) this.#showUntil(key, { ...earlier, answer: { ...answer, fills: [] } }, 0);
+      else if (!answer.might_run) this.#store(key);
       return { answer, earlier };
     } finally {
       this.#new.delete(key);

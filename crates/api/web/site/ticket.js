@@ -13,19 +13,25 @@ const ORDERS_PAGE = "500";
 /** An answer can come between the two presses of a double click, so the buttons stay off for this long. */
 const DOUBLE_CLICK_MS = 500;
 
-/** @type {Record<string, (result: Result) => string>} */
+/** @type {Record<string, (result: Result, isFresh: boolean) => string>} */
 const ENDINGS = {
   filled: () => "",
-  resting: ({ resting, trades }) => (trades.length > 0 ? `The other ${resting} is in the book.` : "Escrowed, and resting in the book."),
+  resting: ({ resting, trades }, isFresh) =>
+    trades.length > 0
+      ? `The other ${resting} ${isFresh ? "is in" : "went into"} the book.`
+      : `Escrowed, and ${isFresh ? "resting in" : "went into"} the book.`,
   unfilled: () => "Nothing was offered at that price.",
   cancelled: ({ order, released }) => (order ? "Cancelled." : `The other ${released} did not fill, and is released.`),
   refused: ({ message }) => `Refused: ${message}.`,
   nothing_to_cancel: () => "The order was no longer open.",
 };
 
-/** @param {Answer} answer */
-function summary({ status, result, might_run, error }) {
-  if (might_run) return `It may still run: ${error?.message}. The page keeps asking, and it will not run twice.`;
+/**
+ * @param {Answer} answer
+ * @param {boolean} isFresh Whether what it says is still so.
+ */
+function summary({ status, result, might_run, error }, isFresh) {
+  if (might_run) return `It may still run, and it will not run twice. The page keeps asking: ${error?.message}.`;
   if (status === "never_ran") return "It was not admitted in time, and never will be.";
   if (!result) return `It has no result: ${error?.message ?? "the broker gave none"}.`;
   const isLong = result.paged || result.trades.length > TRADES_NAMED;
@@ -33,10 +39,28 @@ function summary({ status, result, might_run, error }) {
   const own = result.own_offers_cancelled?.length;
   return [
     trades && `${result.status === "filled" ? "Filled" : "Traded"} ${trades}.`,
-    ENDINGS[result.status]?.(result) ?? result.status,
+    ENDINGS[result.status]?.(result, isFresh) ?? result.status,
     own && `It cancelled ${own} of your own offers.`,
   ].filter(Boolean).join(" ");
 }
+
+/**
+ * What has since become of an order that went into the book.
+ * @param {Answer} answer
+ */
+async function sequel({ id, result }) {
+  if (result?.status !== "resting") return "";
+  return call(`actions/${id}`).then(
+    ({ fate }) => (fate.open ? " It is resting in the book now." : " It is no longer open."),
+    () => " Whether it is still open is not known.",
+  );
+}
+
+/**
+ * @param {string} state
+ * @param {string} text
+ */
+const say = (state, text) => byId("result").replaceChildren(el("span", state, text));
 
 /**
  * Lists the actions that were not answered at once, each with what has become of it.
@@ -46,7 +70,7 @@ export function showOutbox(outbox) {
   const draw = () => {
     const letters = outbox.letters();
     const lines = letters.map(
-      ({ what, sentAt, answer }) => `${what}, sent at ${clock(sentAt)}, ${answer ? `got this answer: ${summary(answer)}` : "may still run."}`,
+      ({ what, sentAt, answer }) => `${what}, sent at ${clock(sentAt)}, ${answer ? `got this answer: ${summary(answer, false)}` : "may still run."}`,
     );
     if (lines.join("") !== byId("outbox").textContent) byId("outbox").replaceChildren(...lines.map((line) => el("li", "", line)));
     if (letters.every((letter) => letter.answer)) document.querySelector("#result .open")?.remove();
@@ -58,21 +82,24 @@ export function showOutbox(outbox) {
 /**
  * @param {Outbox} outbox
  * @param {Parameters<Outbox["send"]>} action
+ * @param {AbortSignal} until Past this the form is another trader's or market's, so the answer says whose it is.
  * @returns {Promise<Answer | undefined>}
  */
-async function send(outbox, ...action) {
-  const say = (/** @type {string} */ state, /** @type {string} */ text) => byId("result").replaceChildren(el("span", state, text));
-  say("", "Signing and sending…");
+async function send(outbox, [trader, action, what], until) {
+  const isCancel = "order" in action;
+  const tell = (/** @type {string} */ state, /** @type {string} */ text) =>
+    say(state, until.aborted || isCancel ? `Trader ${trader.number}'s ${what}: ${text}` : text);
+  tell("", "Signing and sending…");
   try {
-    const { answer, earlier } = await outbox.send(...action);
-    const text = summary(answer);
+    const { answer, earlier } = await outbox.send(trader, action, what);
+    const text = summary(answer, !earlier) + (earlier ? await sequel(answer) : "");
     const again = answer.might_run ? "" : " Press again to send another.";
     const state = answer.might_run ? "open" : answer.result?.status === "refused" ? "bad" : "";
-    say(state, earlier ? `Nothing new was sent. You sent the same at ${clock(earlier.sentAt)}. ${text}${again}` : text);
+    tell(state, earlier ? `Nothing new was sent. You sent the same at ${clock(earlier.sentAt)}. ${text}${again}` : text);
     if (answer.fills[0]) location.hash = answer.fills[0].at;
     return answer;
   } catch (error) {
-    say("bad", reason(error));
+    tell("bad", reason(error));
   }
 }
 
@@ -102,10 +129,11 @@ async function readOrders(trader, asset, pages) {
 function showAccount({ streams, outbox }, market, trader, until) {
   const cancel = async (/** @type {OpenOrder} */ { id, side, size, price }) => {
     const what = `cancel of the order to ${side} ${size} at ${price} (${id.slice(-8)})`;
-    const answer = await send(outbox, trader, { type: "cancel", order: id }, what);
+    const answer = await send(outbox, [trader, { type: "cancel", order: id }, what], until);
     return ["cancelled", "nothing_to_cancel"].includes(answer?.result?.status ?? "");
   };
-  const [list, mark] = [new OrderList([market.base, market.quote], cancel, until), staleMarker("ticket")];
+  const warn = (/** @type {string} */ text) => say("bad", text);
+  const [list, mark] = [new OrderList([market.base, market.quote], { cancel, warn }, until), staleMarker("ticket")];
   /** @type {Set<string>} */
   const hasMore = new Set();
   let pages = 1;
@@ -156,16 +184,17 @@ export function showTicket(broker, market, trader, until) {
   byId("size-label").textContent = `Size (${market.base})`;
   field("price").placeholder = `in steps of ${market.price_step}`;
   field("size").placeholder = `in steps of ${market.size_step}`;
+  until.addEventListener("abort", () => say("", ""));
   showAccount(broker, market, trader, until);
   for (const side of ["buy", "sell"]) {
     onPress(byId(side), async () => {
       if (!field("ticket").reportValidity()) return;
       const [price = "", size = "", tif] = ["price", "size", "tif"].map((id) => field(id).value.trim());
-      const plain = (/** @type {string} */ decimal) => decimal.replace(/^0+(?=\d)/, "").replace(/(\.\d*?)0+$/, "$1").replace(/\.$/, "");
+      const plain = (/** @type {string} */ decimal) => decimal.replace(/^\./, "0.").replace(/^0+(?=\d)/, "").replace(/(\.\d*?)0+$/, "$1").replace(/\.$/, "");
       const what = `${tif} order to ${side} ${plain(size)} ${market.name} at ${plain(price)}`;
       const action = { type: "place", market: market.name, side, price, size, tif };
       field("sides").disabled = true;
-      await Promise.all([send(broker.outbox, trader, action, what), sleep(DOUBLE_CLICK_MS)]);
+      await Promise.all([send(broker.outbox, [trader, action, what], until), sleep(DOUBLE_CLICK_MS)]);
       field("sides").disabled = false;
     });
   }

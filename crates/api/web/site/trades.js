@@ -23,9 +23,9 @@ const EARLIER = { loading: "Looking for earlier trades…", cut: "Earlier trades
 function tape(market, until) {
   /** @type {(Print & {line: HTMLElement})[]} */
   let trades = [];
-  const [list, earlier] = [table(["Time", "Price", "Size", "Fill"], []), empty(EARLIER.loading)];
+  const [list, earlier] = [table(["Time", "Price", "Size", "Record"], []), empty(EARLIER.loading)];
   const line = (/** @type {Print} */ trade) =>
-    row([clock(trade.time), el("span", trade.taker_side, trade.price), trade.size, link(trade.fill, `#${trade.at}`)]);
+    row([clock(trade.time), el("span", trade.taker_side, trade.price), trade.size, link(trade.at, `#${trade.at}`)]);
   /** @type {(found: Print[], areNewer: boolean) => void} */
   const merge = (found, areNewer) => {
     if (until.aborted) return;

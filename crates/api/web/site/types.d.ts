@@ -43,7 +43,7 @@ export interface Result {
   message?: string;
 }
 
-export interface Answer { status: string; might_run: boolean; result: Result | null; fills: Fill[]; error?: Failure }
+export interface Answer { id?: string; status: string; might_run: boolean; result: Result | null; fills: Fill[]; error?: Failure }
 
 export interface StreamMessage {
   type: "snapshot" | "resumed" | "update" | "heartbeat" | "unsubscribed" | "error";

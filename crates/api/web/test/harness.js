@@ -70,14 +70,14 @@ export async function act(trader, actions, asset) {
  * @param {{state?: string, origin?: string}} [options] What the page must say before this returns, and where it is.
  */
 export async function open(context, prepare, { state = "Live", origin = url } = {}) {
-  const page = await browser.newPage({ viewport: { width: 1400, height: 1050 } });
+  const page = await (await browser.newContext({ viewport: { width: 1400, height: 1050 } })).newPage();
   const faults = [];
   page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && faults.push(message.text()));
   page.on("request", (request) => request.url().startsWith(origin) || faults.push(request.url()));
   context.after(async () => {
-    await page.close();
+    await page.context().close();
     assert.deepEqual(faults, []);
   });
   await prepare?.(page);
