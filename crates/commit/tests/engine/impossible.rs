@@ -1,4 +1,4 @@
-//! What the protocol cannot give. The journal's `bugs` has each argument.
+//! What the protocol does not give. The journal's `bugs` has each argument.
 
 use crate::network::Network;
 use harbourline_types::{Envelope, Genesis, GroupId, Message, PanelStep, Record};
@@ -59,4 +59,23 @@ fn known_issue_one_over_faulted_group_of_three_splits_the_others_fill() {
 fn known_issue_two_groups_that_have_both_proposed_cannot_end_their_fill_alone() {
     let network = crate::faults::meet_without_a_panel(true);
     assert_eq!(network.ledgers[0].engine.open_fills(), 0, "only the panel can end it");
+}
+
+/// On a starved core that work takes over 10 s (journal/bugs/core-healed-split-*).
+#[test]
+#[should_panic(expected = "each fill appeals alone")]
+fn known_issue_fills_go_on_with_their_appeals_after_an_even_split_has_healed() {
+    const FILLS: usize = 500;
+    let mut network = Network::new(4, 0);
+    (0..FILLS).for_each(|_| network.order(1, 0));
+    network.tick();
+    network.split(|group| group % 2 == 0);
+    network.run(12_000);
+    // The home's streams are the slowest to drain, so a quorum promises before its GiveUp comes.
+    network.cuts.retain(|(from, _)| *from == 1);
+    network.run(3_000);
+    network.heal_and_check();
+    let is_alone = |message: &&Message| message.panel_step().is_some_and(|step| !step.is_bare());
+    let alone = network.said(0).iter().filter(is_alone).count();
+    assert!(alone < FILLS, "each fill appeals alone: {alone} messages");
 }
