@@ -79,10 +79,10 @@ impl<'a> Reader<'a> {
         let (Some(copy), None, true) = (going_on.next(), going_on.next(), has_others) else {
             return;
         };
-        let mut is_false = |StoredCommit { header: signed, .. }: &StoredCommit| {
+        let is_false = |StoredCommit { header: signed, .. }: &StoredCommit| {
             signed.header.group != group || !Verifier::new(self.genesis.clone()).all_valid([signed])
         };
-        let count = std::iter::from_fn(|| copy.next_if(&mut is_false)).count();
+        let count = std::iter::from_fn(|| copy.next_if(is_false)).count();
         if count > 0 {
             let symbol = &self.genesis.assets[group.index()].symbol;
             eprintln!(
