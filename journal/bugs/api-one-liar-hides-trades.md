@@ -17,6 +17,7 @@ A broker took any valid extract at the right height as the answer, and asked no 
 A broker checks that the answer begins with what was asked for, by the client's own function `reply_to`, and otherwise asks the next member. The client never takes a misfit for a denial, and turns to another broker.
 
 A page of the records that name an order cannot be proved complete. Where one record is wanted from it, such as the signed request for `/v1/actions/ID/request` or a certificate, each member is now asked in turn before it is said to be missing.
+A page of `/v1/offers/ID/claims` follows each claim's link to the one before, and fetches by its place any that a member has left out.
 
 ## Cost
 
@@ -25,3 +26,7 @@ A broker decodes the first commit of each answer that it passes on. `peer` now d
 ## Test
 
 `a_broker_turns_from_a_member_that_sends_another_part_of_the_commit` in `crates/peer/tests/peers/omissions.rs`, and `history_that_does_not_fit_the_question_is_not_taken_for_pruned` in `crates/client/tests/whole.rs`.
+
+## Tried, and left
+
+A page of claims that starts at a cursor knows only a height. A member can still leave out the last claims of that one commit, which shows as a gap in their places.

@@ -27,4 +27,4 @@ An id that is fixed by `admit_by` and a client id differs from the one that form
 
 ## Tried, and left
 
-A program that itself gives two actions one number and one admit-by time can still get the first one's answer, if that fits both. Only a fetch of the admitted request for every answer would rule that out, since a broker can withhold `Skipped`.
+A program that itself gives two actions one number and one admit-by time can still get the first one's answer, if that fits both. Only a fetch of the admitted request for every answer would rule that out, since a broker can withhold `Skipped`. `an_action_under_the_number_of_another_is_not_given_that_ones_answer` in `crates/verify/tests/belonging/known.rs` shows it, and is expected to fail.

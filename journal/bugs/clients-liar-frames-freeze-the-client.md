@@ -14,7 +14,7 @@ A turn took up to 256 frames of any size, and when its batch failed it checked e
 
 ## Fix
 
-A turn takes 1 MiB of each broker's frames, or one larger frame, and 4,096 extracts of a frame. After a failed batch each message is checked as a whole, and a broker's first forgery ends the checking of its messages. A forger is not dialled while it is avoided, which is 1 s at first and doubles, unless no other broker is sound.
+A turn takes 1 MiB of each broker's frames, or one larger frame, and 4,096 extracts of a frame. After a failed batch each message is checked as a whole, and a broker's first forgery ends the checking of its messages. A forger is not dialled while it is avoided, which is 1 s at first and doubles, unless no other broker is sound. What waits for a survey is bounded in bytes too.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 mod mock;
 
-use harbourline_client::proof::{End, Kind, Question};
+use harbourline_client::proof::{Detail, End, Kind, Question};
 use harbourline_client::{Client, Event, Options, Start, Trader, Unserved};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
@@ -108,4 +108,28 @@ async fn an_old_reading_does_not_end_a_proof() {
     let proof = client.prove(Question { kind: Kind::Limit, order: id, claimant: None }).await;
     let finding = proof.unwrap().verify(client.genesis()).unwrap();
     assert_eq!(finding.end.value, End::Closed(CloseCause::Expired));
+}
+
+#[tokio::test]
+async fn a_last_claim_that_one_broker_leaves_out_is_in_the_proof() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, offer) = (&served.client, place_named(&served.client).await);
+    {
+        let (ledger, owner) = (&mut served.brokers().ledger, trader().account());
+        let fill = FillId { home: GroupId(0), sequence: 1 };
+        let result = ClaimResult::Refused(Reason::NotEnoughOffered);
+        ledger
+            .say(PAYER, Record::Claimed(Claimed { offer, place: 1, previous: None, fill, result }));
+        let cause = CloseCause::Expired;
+        ledger.say(
+            PAYER,
+            Record::Closed(Closed { order: offer, owner, cause, filled: 0, released: 4 }),
+        );
+        ledger.commit();
+    }
+    served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
+    let proof = client.prove(Question { kind: Kind::Claims, order: offer, claimant: None }).await;
+    let finding = proof.unwrap().verify(client.genesis()).unwrap();
+    assert!(matches!(&finding.detail, Detail::Claims(claims) if claims.len() == 1));
+    assert!(finding.may_lack_claims());
 }

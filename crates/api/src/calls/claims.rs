@@ -10,17 +10,14 @@ use harbourline_types::{ActionId, Fate, Height, Query, Reading, Record, RecordRe
 use serde_json::json;
 use tokio::time::Instant;
 
-/// The claims on `offer` in a commit, newest first, each with the one before it.
-fn claims_in(commit: &Proven, offer: ActionId) -> Vec<(RecordRef, Option<RecordRef>)> {
-    let claim = |(at, record): &(RecordRef, Record)| match record {
-        Record::Claimed(claim) if claim.offer == offer => Some((*at, claim.previous)),
-        _ => None,
-    };
-    commit.records().iter().rev().filter_map(claim).collect()
+/// The last claim on `offer` in a commit.
+fn last_in(commit: &Proven, offer: ActionId) -> Option<RecordRef> {
+    let is_claim = |record: &Record| matches!(record, Record::Claimed(it) if it.offer == offer);
+    commit.records().iter().rfind(|(_, record)| is_claim(record)).map(|(at, _)| *at)
 }
 
-/// The height of the last claim on `offer` below `height`, from the members' index.
-async fn last_below(app: &App, offer: ActionId, height: Height) -> Result<Option<Height>> {
+/// The last claim on `offer` up to `height`, from the members' index.
+async fn last_up_to(app: &App, offer: ActionId, height: Height) -> Result<Option<RecordRef>> {
     let question = Question { kind: Kind::Claims, order: offer, claimant: None };
     let finding = match app.gateway.prove(question).await? {
         Err(Failure::Unproven(
@@ -32,17 +29,20 @@ async fn last_below(app: &App, offer: ActionId, height: Height) -> Result<Option
         proof => proof?.verify(&app.genesis).map_err(|_| Error::senseless())?,
     };
     let Detail::Claims(claims) = finding.detail else { return Err(Error::senseless()) };
-    Ok(claims.iter().map(|claim| claim.at.height).rfind(|found| *found < height))
+    Ok(claims.iter().map(|claim| claim.at).rfind(|at| at.height <= height))
 }
 
 pub async fn claims(call: Call) -> Result<Response> {
     let (offer, limit) = (call.required::<ActionId>("id")?, call.limit()? as usize);
     let (app, ceiling) = (&*call.app, call.height()?.unwrap_or(Height::MAX));
     let read = call.read(offer.group, Query::Fate(offer)).await?;
-    let mut next = match &read.reading {
-        Reading::Fate(Fate::NotYet | Fate::Never) => None,
-        Reading::Fate(Fate::Answered { open: Some(open), .. }) => open.last_claim.map(|c| c.height),
-        Reading::Fate(_) => Some(read.at.height),
+    // The height to go on from, and the last claim there if that is known.
+    let (mut next, mut known) = match &read.reading {
+        Reading::Fate(Fate::NotYet | Fate::Never) => (None, None),
+        Reading::Fate(Fate::Answered { open: Some(open), .. }) => {
+            (open.last_claim.map(|at| at.height), open.last_claim.filter(|at| at.height <= ceiling))
+        }
+        Reading::Fate(_) => (Some(read.at.height), None),
         _ => return Err(Error::senseless()),
     };
     next = next.map(|height| height.min(ceiling));
@@ -52,17 +52,27 @@ pub async fn claims(call: Call) -> Result<Response> {
         && started.elapsed() < limits::PAGE_TIME
     {
         // Only a caller who asks for the pruned part itself is told that it is not found.
-        let commit = match app.gateway.public((offer.group, height), Some(offer)).await {
+        let mut commit = match app.gateway.public((offer.group, height), Some(offer)).await {
             Err(error) if error.code == Code::NotFound && height != ceiling => break,
             commit => commit?,
         };
-        let found = claims_in(&commit, offer);
-        next = match found.last() {
-            Some((_, previous)) => previous.map(|at| at.height).filter(|below| *below < height),
-            None => last_below(app, offer, height).await?,
+        known = match known.or_else(|| last_in(&commit, offer)) {
+            None => last_up_to(app, offer, height).await?,
+            known => known,
         };
-        claims.extend(found.iter().map(|(at, _)| app.render.record(*at, &commit)));
-        found.into_iter().for_each(|(at, _)| bundle.add(at, &commit));
+        while let Some(at) = known.filter(|at| at.height == height) {
+            // A member can leave a claim out of what it finds, but not out of the chain.
+            if commit.get(at).is_none() {
+                commit = app.gateway.records(&[at], &Default::default()).await?;
+            }
+            let Some(Record::Claimed(claim)) = commit.get(at) else {
+                return Err(Error::senseless());
+            };
+            claims.push(app.render.record(at, &commit));
+            bundle.add(at, &commit);
+            known = claim.previous.filter(|previous| *previous < at);
+        }
+        next = known.map(|at| at.height);
     }
     call.proven(json!({ "claims": claims, "next": next }), bundle).await
 }

@@ -9,7 +9,8 @@ use super::jobs::{Purpose, Work};
 use super::pace::{MS, SECOND};
 use harbourline_types::{
     ActionId, BrokerMessage, CONFIRMING_GROUPS, Digest, GroupId, Handover, Kinship, Micros, Millis,
-    PeerId, Query, ROSTER_TRUSTED_FOR, Reading, Reason, Record, Roster, Seat, lineage_digest,
+    PeerId, Query, ROSTER_TRUSTED_FOR, Reading, Reason, Record, Roster, Seat, codec,
+    lineage_digest,
 };
 use std::collections::BTreeMap;
 
@@ -25,8 +26,10 @@ const REFRESH_AFTER: Micros = 60 * SECOND;
 const STALE_AFTER: Micros = 600 * SECOND;
 /// A confirmation is stored again once it has moved on by this much.
 const STORE_EVERY: Millis = 3_600_000;
-/// Messages that may wait for the survey. Others are dropped, and their jobs are sent again.
+/// Messages that may wait for the survey, and their encoded bytes. Others are dropped, and their jobs
+/// are sent again.
 const MOST_HELD: usize = 4096;
+const MOST_HELD_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Survey {
@@ -40,6 +43,7 @@ pub struct Survey {
     /// When the roster was last confirmed, by the wall clock and to within `STORE_EVERY`.
     pub confirmed_at: Option<Millis>,
     held: Vec<(PeerId, BrokerMessage)>,
+    held_bytes: usize,
 }
 
 struct Round {
@@ -117,6 +121,7 @@ impl Core {
             (self.survey.round, self.survey.ended) = (None, Some((now, self.now.wall)));
             self.survey.settled = self.roster.clone();
             self.inbox.append(&mut self.survey.held);
+            self.survey.held_bytes = 0;
             self.resend_those_without_locks();
         }
     }
@@ -147,7 +152,9 @@ impl Core {
             }
             _ => {}
         }
-        if self.survey.held.len() < MOST_HELD {
+        let bytes = self.survey.held_bytes + codec::size(&message);
+        if self.survey.held.len() < MOST_HELD && bytes <= MOST_HELD_BYTES {
+            self.survey.held_bytes = bytes;
             self.survey.held.push((peer, message));
         }
     }

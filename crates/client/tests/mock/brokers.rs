@@ -31,7 +31,7 @@ pub enum Manner {
     Trickle,
     /// Turns every read down.
     Deny,
-    /// Leaves the signed requests out of history.
+    /// Leaves the signed requests and the claims out of history.
     Thin,
     /// Adds the old readings to a search, and leaves out what came after the first.
     Rewind,
@@ -114,8 +114,10 @@ impl Brokers {
                     let (group, top) = (fetch.group, fetch.height);
                     let mut places =
                         self.ledger.fetch(fetch).split_off(usize::from(manner == Manner::Partial));
-                    let is_request = |at| matches!(self.ledger.record(at), Record::Admitted(_));
-                    places.retain(|at| manner != Manner::Thin || !is_request(*at));
+                    let is_left_out = |at| {
+                        matches!(self.ledger.record(at), Record::Admitted(_) | Record::Claimed(_))
+                    };
+                    places.retain(|at| manner != Manner::Thin || !is_left_out(*at));
                     if let (Manner::Rewind, Some(first)) = (manner, places.first().copied()) {
                         places.retain(|at| at.height == first.height);
                         let is_reading = |record: &Record| record.reading().is_some();

@@ -1,4 +1,4 @@
-//! A member that answers a fetch with genuine records, but not all of those that were asked for.
+//! Members that give less of history than was asked for.
 
 use crate::*;
 use harbourline_fuzz::Wire;
@@ -39,4 +39,19 @@ fn a_broker_turns_from_a_member_that_sends_another_part_of_the_commit() {
         });
         assert!(fetched.unwrap().decoded().any(|(at, _)| at == answer.at), "{liar}");
     }
+}
+
+/// Once two signers of a saved file are replaced, a stranger needs this word to believe it.
+#[test]
+#[should_panic(expected = "nobody vouches for a pruned commit")]
+fn members_vouch_for_a_commit_that_they_have_pruned() {
+    let mut net = network();
+    let (answer, _) = act(&mut net, 0, order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc));
+    let question = Query::Header(answer.at.height);
+    net.run(300);
+    let vouched = read(&mut net, BASE, question.clone());
+    assert!(matches!(vouched, Reading::Header(Some(_))));
+    net.run(300);
+    net.disks[..4].iter_mut().for_each(|disk| disk.trim_history(1));
+    assert!(read(&mut net, BASE, question) == vouched, "nobody vouches for a pruned commit");
 }

@@ -4,6 +4,7 @@
 mod corpus;
 mod disputes;
 mod files;
+mod known;
 mod lies;
 mod mutate;
 

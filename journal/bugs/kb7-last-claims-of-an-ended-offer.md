@@ -1,0 +1,32 @@
+# A proof of claims could leave out refused claims unnoticed
+
+## Found
+
+Known as the proofs' part of KB7, from a reading of the code (entries 83, 86 and 165).
+
+## How it showed
+
+For an offer that had ended, claims that were refused after its last trade could be missing, and the proof said nothing of that. One lying member or broker was enough, since `prove` stopped at the first complete answer. A public proof's limit is only its group's word.
+
+## Cause
+
+Each claim names the one before, and a read of an open offer names the last. No record of an offer's end does.
+
+## Fix
+
+`prove` and `claims` ask every member for claims after the last one found, so one honest member is enough to have them all. What a file cannot prove is printed under `not shown`: later claims, and in a public proof the owner's signature.
+
+## Cost
+
+Four more fetches for the claims on an ended offer.
+
+## Test
+
+`a_last_claim_that_one_broker_leaves_out_is_in_the_proof` in `crates/client/tests/liars.rs`.
+
+## Tried, and left
+
+Whoever makes a file can still leave those claims out. None of them traded, so no jump that settled can be hidden. To close it, the record of an offer's end would need a new field, which released clients could not read.
+`a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade` in `crates/verify/tests/belonging/known.rs` shows it, and is expected to fail.
+
+A signed limit names its account, so a public proof cannot have one.
