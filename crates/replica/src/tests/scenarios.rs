@@ -273,6 +273,26 @@ fn g5_clocks_that_fall_for_a_moment_of_a_quiet_spell_leave_no_lag() {
 }
 
 #[test]
+fn g5_a_start_after_a_long_silence_needs_other_clocks() {
+    let mut world = World::beside_another_group(Conditions::default());
+    let restart = |world: &mut World, members: &[usize]| {
+        world.run_for(700 * SECOND);
+        members.iter().for_each(|&p| world.crash(p));
+        members.iter().for_each(|&p| world.start(p));
+        world.run_for(60 * SECOND);
+        members.iter().all(|&p| world.replica(p).is_caught_up())
+    };
+    assert!(restart(&mut world, &ALL), "a new group does not wait");
+    assert!(restart(&mut world, &[0, 1]), "two running members bear a clock out");
+
+    let time = world.replica(0).group_time();
+    assert!(!restart(&mut world, &ALL) && world.replica(0).status().awaits_clocks);
+    assert_eq!(world.replica(0).group_time(), time);
+    world.conditions.settings.trust_clock = true;
+    assert!(restart(&mut world, &ALL));
+}
+
+#[test]
 fn k1_a_member_alone_neither_signs_nor_answers() {
     let mut world = healthy();
     [1, 2, 3].into_iter().for_each(|p| world.crash(p));

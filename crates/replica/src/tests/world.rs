@@ -159,6 +159,12 @@ impl World {
         world
     }
 
+    /// The same in a network with a second group, which is down.
+    pub fn beside_another_group(conditions: Conditions) -> World {
+        let (genesis, _) = fixture::small_network(2, 1, 1);
+        World { verifier: Verifier::new(genesis.clone()), genesis, ..World::new(1, conditions) }
+    }
+
     /// Four members that have found each other.
     pub fn running(seed: u64, conditions: Conditions) -> World {
         let mut world = World::new(seed, conditions);
