@@ -89,7 +89,7 @@ fn phase_problem(cx: &Context, replica: &Status) -> Option<String> {
         Phase::Joining if replica.awaits_clocks => {
             "its clock is over 10 minutes ahead of its group's last commit, and it waits for another \
              group to bear that out; check the clock and start another group, or, only if all are \
-             gone for good, set `trust_clock = true` under `[ordering]`"
+             gone for good, set `trust_clock = true` under `[tuning.ordering]`"
                 .into()
         }
         Phase::Joining if awaited.is_empty() => "it is catching up".into(),
