@@ -63,7 +63,9 @@ class Liar:
     async def relay(self, request: web.Request) -> web.Response:
         url, query = self.honest + request.path, {**request.query, **self.ask}
         body = await request.read()
-        async with self.session.request(request.method, url, params=query, data=body) as response:
+        headers = {name: text for name, text in request.headers.items() if name == "Authorization"}
+        call = self.session.request(request.method, url, params=query, data=body, headers=headers)
+        async with call as response:
             return web.json_response(self.tell(await response.json()))
 
     async def stream(self, request: web.Request) -> web.WebSocketResponse:

@@ -14,7 +14,9 @@ from typing import Any
 
 import ccxt
 import pytest
+from aiohttp import web
 from conftest import BINARY, Dev, NewTrader, run, until
+from liar import Liar
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -99,6 +101,31 @@ async def test_an_edit_that_waited_keeps_its_client_id_and_its_size(exchange: An
     facts = ("id", "clientOrderId", "timeInForce", "amount", "remaining", "timestamp")
     wanted = [new["id"], "again", "PO", 1, 0.9, new["timestamp"]]
     assert [[order[name] for name in facts] for order in seen] == [wanted] * 5
+
+
+async def test_a_hidden_key_is_in_no_call_before_its_order_has_a_place(
+    dev: Founded, trader: NewTrader, liar: Liar
+) -> None:
+    async def fish(request: web.Request) -> web.Response:
+        """It keeps the seal back, and waits for the trader to ask what became of it."""
+        calls.append((request.path, "Authorization" in request.headers))
+        is_post = request.path == "/v1/requests"
+        return web.json_response({"evidence": []}) if is_post else await liar.relay(request)
+
+    client, calls = await trader([liar.url, dev.urls[6]], seal=True, patience=20), list[Any]()
+    liar.instead[""] = fish
+    await client.create_order(MARKET, "limit", "buy", "0.1", 10, time_in_force="IOC")
+    assert any(path.startswith("/v1/actions/") for path, _ in calls)
+    assert [path for path, has_pass in calls if has_pass] == []
+
+
+async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, liar: Liar) -> None:
+    async def keep_the_answer(request: web.Request) -> web.Response:
+        await liar.relay(request)
+        return web.json_response({"evidence": []})
+
+    client, liar.instead["/requests"] = await trader([liar.url]), keep_the_answer
+    assert (await client.create_order(MARKET, "limit", "buy", "0.1", 10)).status == "open"
 
 
 async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader) -> None:

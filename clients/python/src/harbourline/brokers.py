@@ -1,31 +1,30 @@
 """Asks brokers in turn until one proves its answer."""
 
 import asyncio
-import base64
 import copy
 import logging
 import math
 import os
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlsplit
 
 from . import records as r
 from .clock import GroupClocks, Instant
+from .decoding import Decoding
 from .errors import BadRequest, Forged, NotKept, Private, Unavailable
 from .evidence import Evidence, Verifier
+from .faults import Faults
 from .keys import Key
 from .network import Network
 from .passes import Passes
 from .reading import Read
 from .roster import Roster
 from .survey import Survey
-from .tasks import in_turns
-from .transport import BROKER_FAULTS, BrokerError, Query, Transport
+from .transport import BROKER_FAULTS, Query, Transport
 from .vouching import Vouching
 from .wire import Extract, Header
 
@@ -33,9 +32,15 @@ T = TypeVar("T")
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
 # Seconds after which an action that cannot reach its group ends, with the cause.
 EXPLAIN_AFTER = 9.0
-_MOST_AT_ONCE = 4
-_NOT_KEPT = ("not_found", "pruned")
+_MOST_AT_ONCE = 16
+# A call that is given up sooner than this share of `patience` says nothing about its broker.
+_GIVEN_UP_AFTER = 0.1
 log = logging.getLogger("harbourline")
+
+
+class _Try(NamedTuple):
+    url: str
+    began: float
 
 
 class Brokers:
@@ -45,9 +50,11 @@ class Brokers:
         self, network: Network, urls: Sequence[str], timeout: float, patience: float
     ) -> None:
         self.urls: list[str] = []
+        self._shared_urls = self.urls
         self.network, self.patience, self._last_fault = network, patience, "none answered"
         self.configure(urls, timeout)
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
+        self._decoding = Decoding(self.verifier)
         self._passes: Passes | None = None
         self._roster = Roster(self.verifier)
         self._survey = Survey(network, self._roster, self.urls, self._ask_about_members)
@@ -94,36 +101,25 @@ class Brokers:
         return fault
 
     async def close(self) -> None:
+        self._decoding.close()
         await self._survey.close()
         await self.transport.close()
 
     async def verify(self, answer: Mapping[str, Any], into: Evidence | None = None) -> Evidence:
         """The answer's evidence. The JSON around it is never believed."""
-        extracts = await self._extracts(answer)
+        extracts = await self._decoding.extracts(answer)
         await self.confirm(extracts)
         for extract in extracts:
             header, heights = extract.header, self.clocks.heights
             self.clocks.reached(header.group, header.time)
             if not header.is_countersigned:
                 heights[header.group] = max(heights[header.group], header.height)
-        return await self._evidence(extracts, into)
+        return await self._decoding.evidence(extracts, into)
 
     async def confirm(self, extracts: Sequence[Extract]) -> None:
         """Raises unless each group's present members stand behind these signed headers."""
         await self._survey.catch_up(extracts)
         await self._vouching.check(extracts)
-
-    async def _extracts(self, answer: Mapping[str, Any]) -> list[Extract]:
-        texts = answer.get("evidence")
-        if not isinstance(texts, list):
-            raise Forged("the answer has no evidence")
-        return [self.verifier.decode(_from_base64(text)) async for text in in_turns(texts)]
-
-    async def _evidence(self, extracts: Sequence[Extract], into: Evidence | None) -> Evidence:
-        evidence = into or Evidence(self.verifier)
-        async for extract in in_turns(extracts):
-            evidence.add(extract)
-        return evidence
 
     async def read(
         self, path: str, query: Query, use: Callable[[Read], T], body: object = None
@@ -147,7 +143,7 @@ class Brokers:
         """As `ask`, but the caller judges who signed."""
         nonce = os.urandom(16)
         answer = await self.transport.call(url, {**query, "nonce": nonce.hex()})
-        evidence = await self._evidence(await self._extracts(answer), None)
+        evidence = await self._decoding.evidence(await self._decoding.extracts(answer))
         return Read(evidence, nonce, Instant.now(), self._passes.clocks if self._passes else None)
 
     async def _true_digest(self, header: Header) -> bytes | None:
@@ -166,57 +162,61 @@ class Brokers:
 
     async def race(self, attempt: Callable[[str], Awaitable[T]]) -> T:
         """Runs `attempt` at the best broker, and at the next whenever one fails or is slow."""
-        running: dict[asyncio.Future[T], str] = {}
-        fault, failures, denials = "none answered", 0, Counter[str]()
-        barred: set[str] = set()
-        deadline = time.monotonic() + self.timeout
+        running: dict[asyncio.Future[T], _Try] = {}
+        fault, faults = "none answered", Faults(self.urls)
+        deadline, slow_after = time.monotonic() + self.timeout, self.patience * _GIVEN_UP_AFTER
         self.transport.check_home()
+        if set(self.urls) != set(self._shared_urls):
+            self.urls[:] = self._shared_urls
         self._survey.refresh()
         try:
-            while (left := deadline - time.monotonic()) > 0:
+            while (left := deadline - time.monotonic()) > 0 and not faults.are_final():
                 if not any(task.done() for task in running):
                     self._start_next(attempt, running)
-                # Patience doubles with each copy, since more copies only slow a busy group.
-                done = await _first(running, min(left, self.patience * 2 ** (len(running) - 1)))
+                done = await _first(running, min(left, self.patience))
                 for task in done:
-                    url, error = running.pop(task), task.exception()
+                    url, error = running.pop(task).url, task.exception()
                     if not isinstance(error, BROKER_FAULTS):
+                        result, slow_after = task.result(), self.patience
                         self.urls.sort(key=lambda other: other != url)
-                        return task.result()
-                    if isinstance(error, BrokerError) and error.code == "private":
-                        barred.add(url)
-                        if len(barred) >= min(2, len(self.urls)):
-                            raise Private(f"this key may not read that ({url}: {error})")
-                    fault, failures = self.demote(url, error), failures + 1
-                    if isinstance(error, BrokerError) and error.code in _NOT_KEPT:
-                        denials[url] += 1
-                if all(denials[url] > 1 for url in self.urls):
-                    break
-                # A broker that denies is well, so only a whole round of denials earns a pause.
-                goes_on = failures == denials.total() and failures % len(self.urls)
-                if done and failures + len(running) >= len(self.urls) and not goes_on:
-                    await _first(running, min(left, FIRST_PAUSE * failures, LONGEST_PAUSE))
+                        return result
+                    fault = self.demote(url, error)
+                    faults.note(url, error)
+                all_tried = faults.count + len(running) >= len(self.urls)
+                if done and all_tried and faults.earn_a_pause() and not faults.are_final():
+                    await _first(running, min(left, FIRST_PAUSE * faults.count, LONGEST_PAUSE))
             if self.verifier.is_out_of_date:
                 fault += "; a group has signed records that this library cannot read, so upgrade it"
-            if denials:
+            if faults.mean_private():
+                raise Private(f"this key may not read that ({fault})")
+            if faults.mean_not_kept():
                 raise NotKept(f"no broker has that part of the history ({fault})")
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
-            for task in running:
-                if not task.cancel() and not task.cancelled():
-                    task.exception()
+            for task, (url, began) in running.items():
+                if not task.cancel():
+                    _ = task.cancelled() or task.exception()
+                elif time.monotonic() - began >= slow_after:
+                    self._pass_over(url)
 
     def _start_next(
-        self, attempt: Callable[[str], Awaitable[T]], running: dict[asyncio.Future[T], str]
+        self, attempt: Callable[[str], Awaitable[T]], running: dict[asyncio.Future[T], _Try]
     ) -> None:
-        url = next((url for url in self.urls if url not in running.values()), None)
+        busy = {each.url for each in running.values()}
+        url = next((url for url in self.urls if url not in busy), None)
         if url is None:
             return
         if len(running) >= _MOST_AT_ONCE:
             oldest = next(iter(running))
             oldest.cancel()
-            self.demote(running.pop(oldest), TimeoutError())
-        running[asyncio.ensure_future(attempt(url))] = url
+            self._pass_over(running.pop(oldest).url)
+        running[asyncio.ensure_future(attempt(url))] = _Try(url, time.monotonic())
+
+    def _pass_over(self, url: str) -> None:
+        """Makes a silent broker the last choice of every later call, also of those set `apart`."""
+        for urls in (self.urls, self._shared_urls):
+            urls.sort(key=lambda other: other == url)
+        log.info("%s: it has not answered", url)
 
 
 async def _first(tasks: Collection[asyncio.Future[T]], seconds: float) -> set[asyncio.Future[T]]:
@@ -225,10 +225,3 @@ async def _first(tasks: Collection[asyncio.Future[T]], seconds: float) -> set[as
         await asyncio.sleep(seconds)
         return set()
     return (await asyncio.wait(tasks, timeout=seconds, return_when=asyncio.FIRST_COMPLETED))[0]
-
-
-def _from_base64(text: Any) -> bytes:
-    try:
-        return base64.b64decode(text, validate=True)
-    except (TypeError, ValueError):
-        raise Forged("the answer's evidence is not base64") from None

@@ -83,12 +83,14 @@ class Evidence:
 
     def add(self, extract: Extract) -> None:
         """Raises `Forged` unless the extract is valid."""
+        self.verifier.check(extract)
+        self.add_checked(extract, [signed_record(encoded) for _, encoded in extract.records])
+
+    def add_checked(self, extract: Extract, records: Sequence[Record | None]) -> None:
+        """`records` are those of a valid extract, decoded."""
         header = extract.header
-        self.verifier.check_header(header, extract.signatures, extract.lineage)
-        if merkle_root(header.records, extract.records, extract.proof) != header.root:
-            raise Forged("records do not belong to their header")
-        for index, encoded in extract.records:
-            at, record = Ref(header.group, header.height, index), _signed_record(encoded)
+        for (index, _), record in zip(extract.records, records, strict=True):
+            at = Ref(header.group, header.height, index)
             if record is None:
                 self.is_whole, self.verifier.is_out_of_date = False, True
                 continue
@@ -97,7 +99,7 @@ class Evidence:
                 self.messages.setdefault(at, []).append((extract, record.message))
 
 
-def _signed_record(encoded: bytes) -> Record | None:
+def signed_record(encoded: bytes) -> Record | None:
     """`None` for a record of newer rules, or one that only an over-faulted group would sign."""
     with suppress(Forged):
         if len(encoded) <= _MOST_RECORD_BYTES:
@@ -122,6 +124,13 @@ class Verifier:
         if not evidence.is_whole:
             raise Forged("a signed record does not decode; this library may need an upgrade")
         return evidence
+
+    def check(self, extract: Extract) -> None:
+        """Raises `Forged` unless a quorum has signed the extract's records."""
+        header = extract.header
+        self.check_header(header, extract.signatures, extract.lineage)
+        if merkle_root(header.records, extract.records, extract.proof) != header.root:
+            raise Forged("records do not belong to their header")
 
     def decode(self, data: bytes) -> Extract:
         """Checks the header before it decodes the rest, which that bounds."""

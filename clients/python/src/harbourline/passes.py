@@ -78,6 +78,9 @@ class Passes:
         times = [t for a in self._network.assets if (t := self.clocks.time(a.group)) is not None]
         if not times:
             raise BrokerError("no group has said what the time is")
+        if len(times) % 2 == 0:
+            # Of two groups either may be the wrong one, so this machine's date picks between them.
+            times.append(Instant.now().wall)
         key, secret = bytes.fromhex(self._key.public), os.urandom(16)
         account, scope = self._account, AnyQuestion(blake3(secret).digest())
         until = statistics.median_low(times) + _LASTS_MS

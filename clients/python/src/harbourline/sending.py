@@ -8,14 +8,15 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
+from . import records as r
 from . import wire
 from .answers import Outcome
 from .balances import read_balances
 from .brokers import Brokers
 from .clock import Instant
-from .errors import BadRequest, Forgotten, HarbourlineError, NeverRan, Refused, Unavailable
+from .errors import BadRequest, CutOff, Forgotten, HarbourlineError, NeverRan, Refused, Unavailable
 from .keys import Key, is_usable
-from .network import Domain
+from .network import Asset, Domain
 from .old_transfers import dated
 from .postcard import encode
 from .sealing import Sealers
@@ -65,13 +66,21 @@ class Sender:
             by_group.setdefault(item[0], []).append(position)
         results: dict[int, Outcome] = {}
         turns = {group: asyncio.Semaphore(_REQUESTS_AT_ONCE) for group in by_group}
+        cut_off: dict[int, _Part] = {}
 
         async def run(part: _Part, sequence: int) -> None:
             if part.after:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(part.after.ended.wait(), _AFTER_CANCEL_WITHIN)
             async with turns[part.group]:
-                outcomes = await self._run([items[n] for n in part.positions], sequence)
+                # A taker may only have met a fill in doubt, which holds up no cancel.
+                if (other := cut_off.get(part.group)) and (part.takes or not other.takes):
+                    why = "an earlier request of its batch was cut off; nothing was signed"
+                    outcomes: list[Outcome] = [Unavailable(why)] * len(part.positions)
+                else:
+                    outcomes = await self._run([items[n] for n in part.positions], sequence)
+                    if all(isinstance(it, CutOff | Unavailable) for it in outcomes):
+                        cut_off[part.group] = part
                 results.update(zip(part.positions, outcomes, strict=True))
             part.ended.set()
 
@@ -179,8 +188,19 @@ class Sender:
             raise BadRequest(f"there is no group {group}")
         while (now := self._brokers.clocks.time(group)) is None:
             async with self._brokers.before_signing(f"the {assets[group].symbol} group"):
-                await read_balances(self._brokers, self._owner, [assets[group]])
+                await self._read_time(assets[group])
         return now
+
+    async def _read_time(self, asset: Asset) -> None:
+        """Any fresh read shows it. One that names the account would give away a hidden key."""
+        if not self.sealers.hides:
+            await read_balances(self._brokers, self._owner, [asset])
+            return
+        await self._brokers.read(
+            "/v1/locks",
+            {"asset": asset.symbol},
+            lambda read: read.reading(asset.group, r.LocksQuery(), r.LocksReading),
+        )
 
 
 def _takes_back(action: Action) -> bool:

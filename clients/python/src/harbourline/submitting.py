@@ -148,6 +148,10 @@ class Submission:
         fate = read.reading(id.group, r.FateQuery(ran), r.FateReading).fate
         if isinstance(fate, r.Forgotten) and ran == id:
             self._forgotten.add(id)
+        if isinstance(fate, r.Answered) and fate.answer not in evidence.records:
+            # A fate is read with no pass, so a private answer does not come with it.
+            with suppress(*BROKER_FAULTS):
+                await self._brokers.ask(f"{url}/v1/records/{fate.answer}", {}, into=evidence)
         await self._take(url, evidence)
         return id in self._found or id in self._forgotten
 

@@ -9,6 +9,7 @@ import logging
 import random
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from . import records as r
 from .clock import Instant
@@ -35,6 +36,12 @@ Ask = Callable[[str, Query], Awaitable[Read]]
 Testimony = tuple[Extract, tuple[Lineage, ...]]
 
 
+class _Question(NamedTuple):
+    group: int
+    asked: Instant
+    answer: asyncio.Task[list[Extract]]
+
+
 class Survey:
     """`ask` gets a URL's answer, with its signatures checked but not who made them."""
 
@@ -44,6 +51,8 @@ class Survey:
         # Those that have answered since the last round that counted.
         self._heard: set[int] = set()
         self._round: asyncio.Task[None] | None = None
+        # For each group, a question that outlived its round. Its answer counts in a later one.
+        self._late: dict[int, _Question] = {}
 
     def refresh(self) -> None:
         """Starts a round in the background, if one is due."""
@@ -63,6 +72,7 @@ class Survey:
         if self._round:
             self._round.cancel()
             await asyncio.wait([self._round])
+        await _end(self._late.values())
 
     def _is_within(self, milliseconds: int) -> bool:
         return self._began is not None and self._began.is_within(milliseconds)
@@ -73,24 +83,48 @@ class Survey:
         return self._round
 
     async def _run(self) -> None:
-        began, groups, heard = Instant.now(), len(self._network.assets), list[Extract]()
+        began, groups = Instant.now(), len(self._network.assets)
         silent = [group for group in range(groups) if group not in self._heard]
         witnesses = random.sample(silent, min(_ASKED, len(silent)))
         needed = 1 if self._heard else min(_NEEDED, max(_CONFIRMING, len(witnesses) - 1))
-        async with running(map(self._question, witnesses)) as asking:
-            with suppress(TimeoutError):
-                for answer in asyncio.as_completed(asking, timeout=_SECONDS):
-                    heard += await answer
-                    if sum(map(self._is_present, heard)) >= needed:
-                        break
+        heard = await self._hear(witnesses, needed)
         self._adopt(extract.lineage for extract in heard)
-        self._heard.update(each.header.group for each in heard if self._is_present(each))
+        self._heard |= self._present_groups(heard)
         is_confirmed = len(self._heard) >= min(_CONFIRMING, groups)
         if is_confirmed and not self._roster.is_confirmed_within(_STORE_EVERY_MS):
             self._roster.confirm()
             self._save()
         if heard and self._roster.is_confirmed_within(_TRUSTED_FOR_MS):
             self._began, self._heard = began, set()
+            late, self._late = self._late, {}
+            await _end(late.values())
+
+    async def _hear(self, witnesses: list[int], needed: int) -> list[Extract]:
+        """What is said within one round's time. A slow broker's answer is not thrown away."""
+        earlier, self._late, heard = [*self._late.values()], {}, list[Extract]()
+        new = [
+            _Question(g, Instant.now(), asyncio.create_task(self._in_time(g))) for g in witnesses
+        ]
+        asking = [it for it in earlier if it.asked.is_within(_REFRESH_AFTER_MS)] + new
+        unread = {question.answer for question in asking}
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_SECONDS):
+                    while unread and len(self._present_groups(heard)) < needed:
+                        done, unread = await asyncio.wait(unread, return_when="FIRST_COMPLETED")
+                        heard += (extract for answer in done for extract in answer.result())
+            self._late = {it.group: it for it in reversed(asking) if it.answer in unread}
+            return heard
+        finally:
+            await _end(it for it in earlier + new if it not in self._late.values())
+
+    def _present_groups(self, heard: Iterable[Extract]) -> set[int]:
+        return {each.header.group for each in heard if self._is_present(each)}
+
+    async def _in_time(self, group: int) -> list[Extract]:
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(self._question(group), _REFRESH_AFTER_MS / 1000)
+        return []
 
     async def _question(self, group: int) -> list[Extract]:
         """The group's last answer, if any. One with news may be cut short, so it is asked again."""
@@ -143,3 +177,10 @@ class Survey:
             self._roster.save()
         except OSError as error:
             log.warning("the roster could not be saved: %s", error)
+
+
+async def _end(questions: Iterable[_Question]) -> None:
+    answers = [question.answer for question in questions]
+    for answer in answers:
+        answer.cancel()
+    await asyncio.gather(*answers, return_exceptions=True)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, contextmanager, suppress
@@ -19,7 +20,8 @@ _MOST_VALUES = 500_000
 _HEADERS = {"Accept-Encoding": "identity", "Harbourline-Wire": "3"}
 _CLOSE_WITHIN = 0.05
 # Only these calls bear a pass, so a broker that serves market data learns of no account.
-_ABOUT_ACCOUNTS = ("balances", "accounts", "actions", "records", "fills", "proofs")
+# Nor do a request and the read of its fate, which would show whose a seal is before it has a place.
+_ABOUT_ACCOUNTS = re.compile("balances|accounts|actions/.*/request|records|fills|proofs")
 Query = Mapping[str, str | int]
 
 
@@ -43,6 +45,25 @@ class BrokerError(Exception):
 
 
 BROKER_FAULTS = (BrokerError, Forged, aiohttp.ClientError, OSError)
+
+
+@contextmanager
+def _as_its_fault() -> Iterator[None]:
+    """What a broker sends can make the HTTP library raise nearly anything."""
+    try:
+        yield
+    except BROKER_FAULTS:
+        raise
+    except Exception as error:
+        raise BrokerError(f"{type(error).__name__}: {error}") from error
+
+
+async def _refuse_redirect(
+    _session: object, _context: object, redirect: aiohttp.TraceRequestRedirectParams
+) -> None:
+    """No broker chooses where this machine connects. `ws_connect` has no option for that."""
+    redirect.response.close()
+    raise BrokerError("it answered with a redirect")
 
 
 def parse_answer(text: bytes | bytearray) -> dict[str, Any]:
@@ -89,7 +110,11 @@ class Transport:
     def session(self) -> aiohttp.ClientSession:
         if self._session is None:
             connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=5)
-            self._session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
+            hooks = aiohttp.TraceConfig()
+            hooks.on_request_redirect.append(_refuse_redirect)
+            self._session = aiohttp.ClientSession(
+                connector=connector, auto_decompress=False, trace_configs=[hooks]
+            )
         self.check_open()
         return self._session
 
@@ -109,16 +134,17 @@ class Transport:
     async def call(self, url: str, query: Query, body: object = None) -> dict[str, Any]:
         method, text = "GET" if body is None else "POST", bytearray()
         way, (broker, _, path) = self._way(method, url, self.route.proxy), url.rpartition("/v1/")
-        is_sealed = isinstance(body, dict) and "seal" in body
-        if self.passes and (is_sealed or path.startswith(_ABOUT_ACCOUNTS)):
+        if self.passes and _ABOUT_ACCOUNTS.match(path):
             way["headers"]["Authorization"] = f"Harbourline {await self.passes.for_broker(broker)}"
-        async with self.session.request(
-            method, url, params=query, json=body, allow_redirects=False, **way
-        ) as response:
-            async for chunk in response.content.iter_any():
-                text += chunk
-                if max(len(text), response.content_length or 0) > MOST_BYTES:
-                    raise BrokerError("the answer is too large")
+        session = self.session
+        with _as_its_fault():
+            async with session.request(
+                method, url, params=query, json=body, allow_redirects=False, **way
+            ) as response:
+                async for chunk in response.content.iter_any():
+                    text += chunk
+                    if max(len(text), response.content_length or 0) > MOST_BYTES:
+                        raise BrokerError("the answer is too large")
         with self._minding_pass(broker):
             return parse_answer(text)
 
@@ -136,9 +162,12 @@ class Transport:
         if self.passes and "account" in topic:
             topic = {**topic, "pass": await self.passes.for_broker(url)}
         way = self._way("GET", stream := url + "/v1/stream", self.route.socket_proxy)
-        socket = await self.session.ws_connect(stream, max_msg_size=MOST_BYTES, **way)
+        session = self.session
+        with _as_its_fault():
+            socket = await session.ws_connect(stream, max_msg_size=MOST_BYTES, **way)
         try:
-            await socket.send_json({"op": "subscribe", "id": "0", "records": False, **topic})
+            with _as_its_fault():
+                await socket.send_json({"op": "subscribe", "id": "0", "records": False, **topic})
             with self._minding_pass(url):
                 yield Subscription(socket)
         finally:
@@ -154,7 +183,8 @@ class Subscription:
 
     async def next_update(self) -> dict[str, Any]:
         while True:
-            message = await self._socket.receive()
+            with _as_its_fault():
+                message = await self._socket.receive()
             if message.type is not aiohttp.WSMsgType.TEXT:
                 raise BrokerError("the stream ended")
             answer = parse_answer(message.data.encode())

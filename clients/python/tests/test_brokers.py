@@ -1,0 +1,144 @@
+"""No broker that is silent, slow or odd decides a call, or spoils the next."""
+
+import asyncio
+import base64
+import time
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+import pytest
+from aiohttp import web
+from conftest import Dev, NewTrader
+from liar import Liar, extracts
+
+import harbourline as hl
+from harbourline import records as r
+from harbourline import sending, survey, wire
+from harbourline.brokers import Brokers
+from harbourline.clock import Instant
+from harbourline.evidence import merkle_root
+from harbourline.network import Domain
+from harbourline.passes import Pass, Passes
+from harbourline.postcard import decode, encode
+from harbourline.transport import BrokerError, Transport
+
+MARKET = "BTC/EUR"
+
+
+class Scripted(Brokers):
+    """Each broker answers, is silent, answers late, or fails with the code that is given for it."""
+
+    def __init__(self, dev: Dev, scripts: list[str], timeout: float, patience: float) -> None:
+        self.scripts = {f"http://{n}": script for n, script in enumerate(scripts)}
+        super().__init__(dev.network, [*self.scripts], timeout, patience)
+        self._survey.refresh = lambda: None
+
+    async def attempt(self, url: str) -> str:
+        script = self.scripts[url]
+        await asyncio.sleep({"silent": 600, "late": 0.2}.get(script, 0))
+        if script not in ("answers", "late"):
+            raise BrokerError({"code": script})
+        return url
+
+
+@pytest.mark.parametrize(("deniers", "silent"), [(1, 3), (2, 1), (3, 3), (3, 1)])
+async def test_history_has_ended_only_if_most_brokers_say_so(
+    dev: Dev, deniers: int, silent: int
+) -> None:
+    brokers = Scripted(dev, ["not_found"] * deniers + ["silent"] * silent, 1, 0.01)
+    with pytest.raises(hl.Unavailable) as raised:
+        await brokers.race(brokers.attempt)
+    assert isinstance(raised.value, hl.NotKept) == ((deniers, silent) == (3, 1))
+
+
+async def test_two_liars_do_not_make_an_account_private(dev: Dev) -> None:
+    brokers = Scripted(dev, ["private", "private", "late"], 30, 1)
+    assert await brokers.race(brokers.attempt) == "http://2"
+
+
+async def test_each_silent_broker_costs_the_same_time(dev: Dev) -> None:
+    brokers = Scripted(dev, ["silent"] * 12 + ["answers"], 20, 0.05)
+    assert await brokers.apart().race(brokers.attempt) == brokers.urls[0] == "http://12"
+
+
+async def test_a_call_that_is_given_up_leaves_its_silent_broker_last(dev: Dev) -> None:
+    brokers = Scripted(dev, ["silent", "answers"], 30, 2)
+    with suppress(TimeoutError):
+        await asyncio.wait_for(brokers.race(brokers.attempt), 0.5)
+    assert brokers.urls == ["http://1", "http://0"]
+
+
+async def test_an_odd_header_or_a_redirect_is_the_brokers_fault(dev: Dev, liar: Liar) -> None:
+    async def padded(request: web.Request) -> web.Response:
+        assert request.transport
+        head = b"HTTP/1.1 200 OK\r\nContent-Length: " + b"0" * 5000 + b"2\r\n\r\n"
+        request.transport.write(head + b"{}")
+        request.transport.close()
+        return web.Response()
+
+    async def redirect(_: web.Request) -> web.Response:
+        raise web.HTTPFound(dev.urls[0] + "/v1/stream")
+
+    liar.instead = {"/depth": padded, "/stream": redirect}
+    async with hl.Reader(dev.network, [liar.url, dev.urls[0]], patience=20) as reader:
+        assert (await reader.fetch_order_book(MARKET)).symbol == MARKET
+        with pytest.raises(BrokerError, match="redirect"):
+            async with reader._brokers.transport.subscribe(liar.url, {}):
+                pass
+
+
+async def test_slow_answers_about_the_members_count(
+    dev: Dev, liar: Liar, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def slowly(request: web.Request) -> web.Response:
+        await asyncio.sleep(0.3)
+        return await liar.relay(request)
+
+    monkeypatch.setattr(survey, "_SECONDS", 0.1)
+    liar.instead["/handovers"], liar.lies_about_members = slowly, True
+    async with hl.Reader(dev.network, [liar.url]) as reader:
+        assert (await reader.fetch_order_book(MARKET)).symbol == MARKET
+
+
+@pytest.mark.parametrize("wrong_by", [-1_800_000, 1_800_000])
+def test_one_wrong_group_of_two_does_not_date_a_pass(dev: Dev, wrong_by: int) -> None:
+    passes, now = Passes(dev.network, Transport(), (hl.Key.generate(), None), None), Instant.now()
+    passes.clocks.answered(0, now.wall, now)
+    passes.clocks.answered(1, now.wall + wrong_by, now)
+    until = decode(Pass, bytes.fromhex(passes._sign(0))).leave.until
+    assert abs(until - now.wall - 1_200_000) < 60_000
+
+
+async def test_the_rest_of_a_batch_ends_once_its_group_is_out_of_reach(
+    dev: Dev, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def cut_off(_: object, items: list[Any], sequence: int) -> list[Any]:
+        sent.append(sequence)
+        await asyncio.sleep(0.01)
+        return [hl.CutOff("", None, "")] * len(items)
+
+    sent: list[int] = []
+    monkeypatch.setattr(sending.Sender, "_run", cut_off)
+    async with hl.Client(dev.network, dev.urls, hl.Key.generate()) as client:
+        outcomes = await client.batch([(1, wire.CancelAll(None))] * 3000)
+    assert len(sent) == 4
+    assert [type(it) for it in outcomes] == [hl.CutOff] * 1024 + [hl.Unavailable] * 1976
+
+
+async def test_a_huge_record_does_not_hold_up_other_tasks(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    await client.fetch_balance(["BTC"])
+    depth = r.Depth(0, 1, None, (r.Level(1, 1),) * 200_000, ())
+    leaves = ((0, encode(depth, r.Record)),)
+    header = replace(extracts(liar.seen[-1])[0].header, records=1, root=merkle_root(1, leaves, ()))
+    message = dev.network.message(Domain.HEADER, header)
+    votes = tuple((seat, hl.Key.load(dev.key(str(seat))).sign(message)) for seat in range(3))
+    text = base64.b64encode(encode(wire.Extract(header, votes, (), leaves, ())))
+
+    checking = asyncio.ensure_future(client._brokers.verify({"evidence": [text]}))
+    on_the_loop, in_all = time.thread_time(), time.process_time()
+    assert len((await checking).records) == 1
+    assert time.thread_time() - on_the_loop < (time.process_time() - in_all) / 2

@@ -1,0 +1,25 @@
+# A broker that took over 2 s was useless to Python
+
+## Found
+
+By an independent test of the Python client, with the script `python-slow-broker-bars-everything`.
+
+## How it showed
+
+Through an honest broker that took 2.2 s, every read raised `Unavailable` after 30 s, even with a fresh roster.
+
+## Cause
+
+A survey of the members cancelled its questions after 2 s, and needed at least one answer.
+
+## Fix
+
+After a round that heard too little, each group's oldest question stays open for up to a minute, and its answer counts in a later round. Making rounds longer was rejected: one silent broker would then hold up the new questions that a recovering network can answer.
+
+## Cost
+
+None while answers come within 2 s.
+
+## Test
+
+`test_slow_answers_about_the_members_count` in `clients/python/tests/test_brokers.py`.
