@@ -15,6 +15,8 @@ import ccxt
 
 import harbourline.ccxt
 
+SWITCH_MS = 10_000
+
 
 def connect(options: argparse.Namespace) -> Any:
     where = {"genesis": options.genesis, "brokers": options.brokers}
@@ -68,9 +70,12 @@ class Books:
 
 
 def quote(exchange: Any, options: argparse.Namespace) -> None:
+    armed = time.monotonic()
+    exchange.cancel_all_orders_after(SWITCH_MS)
     resting = {order["side"] for order in exchange.fetch_open_orders(options.symbol)}
     for side, sign in (("buy", -1), ("sell", 1)):
-        if side not in resting:
+        # A switch that fires ends every order that was signed before, and no later one.
+        if side not in resting and 1000 * (time.monotonic() - armed) < SWITCH_MS / 2:
             price = options.price * (1 + sign * options.spread / 2)
             order = exchange.create_post_only_order(
                 options.symbol, "limit", side, options.size, price
@@ -91,7 +96,6 @@ def main(options: argparse.Namespace) -> None:
     print("reconciled", *(f"{amount} {code}" for code, amount in balances.items()))
     while True:
         try:
-            exchange.cancel_all_orders_after(10_000)
             quote(exchange, options)
             books.catch_up()
         except (ccxt.NetworkError, ccxt.InvalidOrder) as error:

@@ -9,6 +9,7 @@ from decimal import Decimal
 from pathlib import Path
 
 from harbourline import Client, HarbourlineError, Key, Network, Order, OrderRequest
+from harbourline.clock import Instant
 
 SWITCH_MS = 10_000
 
@@ -42,6 +43,7 @@ class Maker:
 
     async def requote(self) -> None:
         """Starts from the certified open orders, so an unknown outcome needs no special case."""
+        armed = Instant.now()
         await self.client.cancel_all_orders_after(SWITCH_MS, self.assets)
         resting = await self.client.fetch_open_orders(self.market.symbol)
         missing, stale = {(q.side, q.price, q.amount): q for q in self.quotes()}, []
@@ -49,6 +51,10 @@ class Maker:
             if not missing.pop((order.side, order.price, order.remaining), None):
                 stale.append(order.id)
         await self.client.cancel_orders(stale)
+        # A switch that fires ends every order that was signed before, and no later one.
+        if not armed.is_within(SWITCH_MS // 2):
+            print("too slow to quote before the switch might fire")
+            return
         for result in await self.client.create_orders(list(missing.values())):
             if isinstance(result, Order):
                 print(f"quoting {result.side} {result.amount} at {result.price}")

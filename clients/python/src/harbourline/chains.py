@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator
 from contextlib import suppress
+from functools import partial
 from typing import Generic, TypeVar
 
 from . import records as r
@@ -29,10 +30,14 @@ _MOST_PAGES_HELD = 32
 
 @struct
 class Position:
-    """A link's number, and where a broker finds it. Number 0 is before the first link."""
+    """A link's number, and where a broker finds it. Number 0 is before the first link.
+
+    A head names the undecided fills that may yet add links after it (S2).
+    """
 
     sequence: int
     place: str
+    in_doubt: tuple[str, ...] = ()
 
 
 @struct
@@ -49,6 +54,8 @@ class Chain(ABC, Generic[T]):
 
     def __init__(self, brokers: Brokers, group: int, topic: Query) -> None:
         self.brokers, self.group, self.topic = brokers, group, topic
+        # As of the last walk that began at the head.
+        self.in_doubt: tuple[str, ...] = ()
 
     @abstractmethod
     async def head(self) -> Position:
@@ -111,10 +118,19 @@ class Chain(ABC, Generic[T]):
             start, size = page[-1].before, min(4 * size, _LARGEST_PAGE)
 
     async def _page(self, brokers: Brokers, start: Position | None, size: int) -> list[Link[T]]:
-        def use(read: Read) -> list[Link[T]]:
-            return self.run(read.evidence, (start or self._page_head(read)).sequence)
+        def use(read: Read) -> tuple[Position, list[Link[T]]]:
+            first = start or self._page_head(read)
+            return first, self.run(read.evidence, first.sequence)
 
-        return await brokers.read(*self._page_call(start, size), use)
+        try:
+            first, page = await brokers.read(*self._page_call(start, size), use)
+        except NotKept:
+            if start is None:
+                self.in_doubt = (await self.head()).in_doubt
+            raise
+        if start is None:
+            self.in_doubt = first.in_doubt
+        return page
 
     async def backward(
         self, after: int = 0, start: Position | None = None, size: int = _FIRST_PAGE
@@ -183,7 +199,7 @@ class AccountChain(Chain[Commit]):
     def _page_head(self, read: Read) -> Position:
         query = r.BalancesQuery((self._account,))
         held = read.reading(self._asset.group, query, r.Balances).holdings[0]
-        return Position(held.sequence, str(held.height))
+        return Position(held.sequence, str(held.height), read.in_doubt[self.group])
 
     def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
         query: dict[str, str | int] = {"asset": self._asset.symbol, "limit": size}
@@ -243,12 +259,14 @@ class DepthChain(Chain[r.Depth]):
 
     async def head(self) -> Position:
         query: Query = {"market": self._market.symbol, "limit": 1}
-        book = await self.brokers.read("/v1/depth", query, lambda read: self.book(1, read))
-        return Position(book.sequence, str(book.last))
+        return await self.brokers.read("/v1/depth", query, partial(self._head_in, 1))
 
     def _page_head(self, read: Read) -> Position:
-        book = self.book(0, read)
-        return Position(book.sequence, str(book.last))
+        return self._head_in(0, read)
+
+    def _head_in(self, levels: int, read: Read) -> Position:
+        book = self.book(levels, read)
+        return Position(book.sequence, str(book.last), read.in_doubt[self.group])
 
     def _page_call(self, start: Position | None, size: int) -> tuple[str, Query]:
         query: Query = {"market": self._market.symbol, "limit": _TRADES_FOR_A_DELTA * size}

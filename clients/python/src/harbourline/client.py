@@ -1,7 +1,7 @@
 """Signs actions on this machine, and runs each at most once."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
@@ -21,6 +21,7 @@ from .errors import (
     OrderNotFound,
     OutcomeUnknown,
     Refused,
+    Unavailable,
 )
 from .keys import Key, parse_key
 from .network import Amount, Asset, Network
@@ -42,12 +43,15 @@ from .results import (
 from .sending import Item, Sender
 from .stops import Stop
 from .submitting import Submission
+from .tasks import running
 from .times import placed_at
 from .trades import MOST_FEE_PPM
 from .wire import Action, Extra, SignedRequest
 
 T = TypeVar("T")
 _MOST_LEGS = 64
+# Seconds for which other groups may show an order of the same name, once one has been found.
+_NAMESAKES_WITHIN = 2.0
 _TIME_IN_FORCE = {name: tif for tif, name in TIME_IN_FORCE_NAMES.items()}
 
 
@@ -199,12 +203,14 @@ class Client(Reader):
     async def fetch_open_order(self, client_id: str, symbol: str | None = None) -> Order:
         """The open order to which this key gave `client_id`."""
         which = r.Named(self._sender.signer, _named(client_id).text)
-        reads = (read_orders(self._brokers, self._owner, a, which) for a in self._assets_of(symbol))
+        market = None if symbol is None else self.network.market(symbol)
+
+        async def named_in(asset: Asset) -> list[Order]:
+            held = await read_orders(self._brokers, self._owner, asset, which)
+            return [order for order in held if not market or order.symbol == market.symbol]
+
         async with self._brokers.before_signing("the groups that may hold the order"):
-            found = [order for orders in await asyncio.gather(*reads) for order in orders]
-        found = [
-            o for o in found if symbol is None or o.symbol == self.network.market(symbol).symbol
-        ]
+            found = await _any_found([named_in(asset) for asset in self._assets_of(symbol)])
         if len(found) > 1:
             raise BadRequest(f"{len(found)} open orders have the client id {client_id!r}")
         if not found:
@@ -389,6 +395,23 @@ class Client(Reader):
             raise BadRequest(f"time_in_force must be one of {', '.join(_TIME_IN_FORCE)}")
         replaces = None if order.replaces is None else self._action_id(order.replaces)
         return wire.Place(self._limit(order), tif, order.expires_at, replaces, _fee(order.fee))
+
+
+async def _any_found(reads: Sequence[Awaitable[list[Order]]]) -> list[Order]:
+    """Only "none" needs every group's word, so one that is down hides no other's order."""
+    found, errors = list[Order](), list[Unavailable]()
+    with suppress(TimeoutError):
+        async with running(reads) as tasks, asyncio.timeout(None) as patience:
+            for read in asyncio.as_completed(tasks):
+                try:
+                    found += await read
+                except Unavailable as error:
+                    errors.append(error)
+                if found and patience.when() is None:
+                    patience.reschedule(asyncio.get_running_loop().time() + _NAMESAKES_WITHIN)
+    if errors and not found:
+        raise errors[0]
+    return found
 
 
 def _raising(result: T | HarbourlineError) -> T:

@@ -42,6 +42,12 @@ class Course:
             if self.still_open:
                 break
 
+    @property
+    def in_doubt(self) -> tuple[str, ...]:
+        """The undecided fills that the read which found the order open left out."""
+        end = next(reversed(self.records.values())) if self.still_open else None
+        return tuple(map(str, end.in_doubt)) if isinstance(end, r.Provisional) else ()
+
     def claims(self) -> dict[Ref, r.Claimed]:
         """The results of claims on it, from the first on and with no gap (C1)."""
         claims = {

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link
+from .clock import Instant
 from .network import Market
 from .paging import Cursor
 from .results import Trade
@@ -23,17 +24,21 @@ class MyTrades:
         return [trade for trade in link.value.change.trades if trade.symbol == self._market.symbol]
 
     async def with_fees(self, trades: Sequence[Trade]) -> list[Trade]:
-        self._quote.expected = len(trades)
-        return [await self._with_fee(trade) for trade in reversed(trades)][::-1]
+        self._quote.expected, known = len(trades), Instant.now()
+        return [await self._with_fee(trade, known) for trade in reversed(trades)][::-1]
 
-    async def _with_fee(self, trade: Trade) -> Trade:
+    async def _with_fee(self, trade: Trade, known: Instant) -> Trade:
+        """A purchase keeps no fee if the quote asset's history of it has been pruned."""
         if trade.fee is not None:
             return trade
-        return replace(trade, fee=(await self._quote.of(trade, trade.timestamp or 0)).fee)
+        paid = await self._quote.of(trade, trade.timestamp or 0, known)
+        return replace(trade, fee=paid.fee) if paid else trade
 
     async def watch(self, after: int | str | None) -> AsyncGenerator[Trade, None]:
         cursor = Cursor.parse(0 if after is None else after)
+        past, known = 0 if after is None else (await self.chain.head()).sequence, Instant.now()
         async with aclosing(follow(self.chain, None if after is None else cursor.whole)) as links:
             async for link in links:
+                known = known if link.sequence <= past else Instant.now()
                 for trade in filter(cursor.precedes, self.of(link)):
-                    yield await self._with_fee(trade)
+                    yield await self._with_fee(trade, known)

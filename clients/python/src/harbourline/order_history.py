@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Container
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field, replace
 
@@ -48,6 +48,11 @@ class OrderHistory:
         self._fetched: dict[Id, Signed] = {}
         self._walked_to, self._is_pruned = 2**64, False
 
+    @property
+    def in_doubt(self) -> tuple[str, ...]:
+        """The undecided fills that `find` or `latest` has left out."""
+        return self._chain.in_doubt
+
     async def find(self, id: Id) -> list[Order]:
         """The order, or a sweep's legs. Its time grows with the history since it was placed."""
         async for placed in self._placed(None, self._earliest(id)):
@@ -82,8 +87,10 @@ class OrderHistory:
         async with aclosing(follow(self._chain, start.sequence)) as links:
             async for link in links:
                 changed: list[Order] = []
-                for id in self._note(await self._with_requests(link), is_later=True):
-                    orders = await self._changed(id, earlier)
+                touched = self._note(await self._with_requests(link), is_later=True)
+                kept = set(touched)
+                for id in touched:
+                    orders = await self._changed(id, earlier, kept)
                     changed += [o for o in orders if not market or o.symbol == market.symbol]
                     if self._is_over(id, orders):
                         del self._lives[id]
@@ -111,8 +118,13 @@ class OrderHistory:
         async with aclosing(self._chain.pages(here, link.sequence - 1)) as pages:
             return (await anext(pages))[0]
 
-    async def _changed(self, id: Id, earlier: AsyncIterator[Id]) -> list[Order]:
-        """Looks back as far as the order's receipt. If that is pruned, only a read can tell."""
+    async def _changed(
+        self, id: Id, earlier: AsyncIterator[Id], kept: Container[Id]
+    ) -> list[Order]:
+        """Looks back as far as the order's receipt. If that is pruned, only a read can tell.
+
+        It forgets the ended orders that it passes, but not `kept`, whose ends are yet to be told.
+        """
         life = self._lives[id]
         if not (life.receipt or life.trades or life.is_answered_for_good):
             return []  # A bond has come back, or what was left of a taker's escrow.
@@ -121,7 +133,7 @@ class OrderHistory:
                 if (other := await anext(earlier, None)) is None:
                     break
                 past = self._lives[other]
-                if other != id and (past.is_answered_for_good or past.is_released):
+                if other not in kept and (past.is_answered_for_good or past.is_released):
                     del self._lives[other]
         except NotKept:
             self._is_pruned = True
@@ -207,7 +219,8 @@ class OrderHistory:
         is_over = life.is_released or (life.is_answered_for_good and not is_leg)
         is_open = not is_over and counted + filled < limit.lots
         order = views.order(network, id, limit, (counted, filled), is_open, life.placed_at)
-        return replace(order, as_of=life.changed_at, trades=trades)
+        in_doubt = self.in_doubt if is_open else ()
+        return replace(order, as_of=life.changed_at, trades=trades, in_doubt=in_doubt)
 
     def _legs(self, id: Id, sweep: Sweep, client_id: str | None) -> list[Order]:
         """One order for each side of a market. Only its home lists a sweep that is unfilled."""

@@ -9,7 +9,7 @@ from typing import NamedTuple, Self, TypeVar
 
 from .chains import Chain, Link
 from .errors import BadRequest, NotKept
-from .results import Order, PublicTrade, Trade
+from .results import Listed, Order, PublicTrade, Trade
 
 L = TypeVar("L")
 T = TypeVar("T", Trade, PublicTrade)
@@ -49,7 +49,7 @@ async def window(
     since: int | None,
     after: int | str | None,
     limit: int,
-) -> list[T]:
+) -> Listed[T]:
     """The first `limit` trades from `since` and `after`, or with neither the last, oldest first.
 
     `finish` completes them, and may move a trade's time back as far as that of the link before.
@@ -63,7 +63,7 @@ async def window(
                 break
             found.extendleft(reversed([t for t in trades_of(link) if cursor.precedes(t)]))
             if since is None and after is None and len(found) >= limit:
-                return await finish(list(found)[-limit:])
+                return Listed(await finish(list(found)[-limit:]), chain.in_doubt)
             if len(found) > 2 * held:
                 found = deque(_enough(list(found), limit))
                 held = len(found)
@@ -71,9 +71,9 @@ async def window(
         pruned = error
     trades = page(await finish(_enough(list(found), limit)), since or 0, limit)
     if pruned:
-        pruned.kept = trades
+        pruned.kept = Listed(trades, chain.in_doubt)
         raise pruned
-    return trades if after is None else trades[:limit]
+    return Listed(trades if after is None else trades[:limit], chain.in_doubt)
 
 
 def _enough(trades: list[T], limit: int) -> list[T]:

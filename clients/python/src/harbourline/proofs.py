@@ -29,8 +29,9 @@ class Proof:
     Only a proof of a limit has the trades' fees. `claimants_fills` are the fills in which the
     claimant that was asked about asked for this offer. One that is not among `claims` got none of
     it: it was refused, or filled from other offers. If the order had not ended, the proof
-    reaches only to the time `open_at`. Whoever may not read the order's account gets a proof that
-    `is_public`: it has `tape` in place of `trades`, and the limit is the group's word.
+    reaches only to the time `open_at`, and leaves out the fills `in_doubt`. Whoever may not read
+    the order's account gets a proof that `is_public`: it has `tape` in place of `trades`, and the
+    limit is the group's word.
     """
 
     kind: ProofKind
@@ -43,6 +44,7 @@ class Proof:
     file: str = field(repr=False)
     is_public: bool = False
     tape: tuple[r.TapeEntry, ...] = ()
+    in_doubt: tuple[str, ...] = ()
 
 
 async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id | None) -> Proof:
@@ -110,9 +112,8 @@ def examine(
         holds = _are_in_turn(claims) if kind == "claims" else _all_precede(evidence, life, grants)
     attempts = _attempts(evidence, life, claimant) if claimant else ()
     open_at = evidence.time([*life.records][-1]) if life.still_open else None
-    return Proof(
-        kind, str(order), holds, _trades(evidence, life, rate), claims, attempts, open_at, file
-    )
+    trades, doubts = _trades(evidence, life, rate), life.in_doubt
+    return Proof(kind, str(order), holds, trades, claims, attempts, open_at, file, in_doubt=doubts)
 
 
 def _examine_public(
@@ -127,7 +128,9 @@ def _examine_public(
     holds = life.kept_limit() if kind == "limit" else _are_in_turn(claims)
     attempts = _attempts(evidence, life, claimant) if claimant else ()
     open_at = evidence.time([*life.records][-1]) if life.still_open else None
-    return Proof(kind, str(order), holds, (), claims, attempts, open_at, file, True, life.tape)
+    return Proof(
+        kind, str(order), holds, (), claims, attempts, open_at, file, True, life.tape, life.in_doubt
+    )
 
 
 def _trades(evidence: Evidence, life: Life, rate: int | None) -> tuple[Trade, ...]:

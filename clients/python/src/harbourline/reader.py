@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
+from dataclasses import replace
 from decimal import Decimal
 from functools import partial
 from typing import Self, get_args
@@ -18,14 +19,16 @@ from .chains import AccountChain
 from .clock import Instant
 from .errors import BadRequest, Forged, NotKept, OrderNotFound, Unavailable
 from .keys import Key, parse_key
+from .last_trade import LastTrade
 from .my_trades import MyTrades
 from .network import Asset, Market, Network
 from .order_history import OrderHistory
+from .order_pages import read_order_page
 from .orders import read_open_orders, read_orders
-from .paging import check_limit, page, while_kept, window
+from .paging import page, window
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
-from .results import Balance, Candle, Change, Order, OrderBook, PublicTrade, Trade
+from .results import Balance, Candle, Change, Listed, Order, OrderBook, PublicTrade, Trade
 from .steps import FillCertificate
 from .streams import follow, merged
 from .times import Tape, with_trade_times
@@ -33,7 +36,6 @@ from .transport import Query, Route
 from .wire import Id, Ref
 
 _CLAIMS_PAGE = 100
-_LAST_TRADE_WITHIN = 1000
 _UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 
 
@@ -59,6 +61,7 @@ class Reader:
         self._brokers = Brokers(network, brokers, timeout, patience)
         account = key.public if key and account is None else account
         self._account = None if account is None else parse_key(account)
+        self._last_trades: dict[int, LastTrade] = {}
         if key:
             self._brokers.read_as(key, self._account)
 
@@ -166,24 +169,10 @@ class Reader:
 
     async def fetch_orders(
         self, symbol: str, since: int | None = None, limit: int = 100, *, ended: bool = False
-    ) -> list[Order]:
+    ) -> Listed[Order]:
         """The last `limit` orders placed, or the first from `since`, oldest first."""
-        market, assets, until = self.network.market(symbol), self._assets_of(symbol), 2**64
-        check_limit(limit)
-        if since is not None:
-            # Each side is read at its own moment, and a page must not pass what one lacks.
-            until = max(
-                held.timestamp for held in (await self.fetch_balance(_symbols(assets))).values()
-            )
-        histories = (OrderHistory(self._brokers, asset, self._owner) for asset in assets)
-        sides = await asyncio.gather(*(h.latest(market, since, limit, ended) for h in histories))
-        orders = (order for found, _ in sides for order in found if order.timestamp <= until)
-        dated = await self.fetch_trade_times(page(orders, since, limit))
-        if since is not None and not all(is_whole for _, is_whole in sides):
-            error = NotKept(f"the account's history is not kept as far back as {since}")
-            error.kept = dated
-            raise error
-        return dated
+        market = self.network.market(symbol)
+        return await read_order_page(self._brokers, self._owner, market, since, limit, ended)
 
     async def fetch_trade_times(self, orders: Sequence[Order]) -> list[Order]:
         """The same orders, with the times of purchases, which settle after their answer."""
@@ -297,10 +286,20 @@ class Reader:
     async def fetch_history(
         self, asset: str, *, certificates: bool = False
     ) -> AsyncGenerator[Change, None]:
-        """The account's changes in one asset, newest first, with none left out."""
+        """The account's changes in one asset, newest first, with none left out.
+
+        The newest one's balance names the fills in doubt.
+        """
         chain = AccountChain(self._brokers, self.network.asset(asset), self._owner, certificates)
+        is_first = True
         async for link in chain.backward():
-            yield link.value.change
+            change = link.value.change
+            if is_first:
+                change = replace(change, balance=replace(change.balance, in_doubt=chain.in_doubt))
+            is_first = False
+            yield change
+        if is_first and chain.in_doubt:
+            raise Unavailable(f"there was no change, unless by the fills in doubt {chain.in_doubt}")
 
     async def fetch_my_trades(
         self,
@@ -310,7 +309,7 @@ class Reader:
         *,
         after: int | str | None = None,
         certificates: bool = False,
-    ) -> list[Trade]:
+    ) -> Listed[Trade]:
         """The account's last `limit` trades, or its first from `since` or `after`, oldest first."""
         mine = MyTrades(self._brokers, self.network.market(symbol), self._owner, certificates)
         return await window(mine.chain, mine.of, mine.with_fees, since, after, limit)
@@ -322,47 +321,50 @@ class Reader:
         limit: int = 100,
         *,
         after: int | str | None = None,
-    ) -> list[PublicTrade]:
+    ) -> Listed[PublicTrade]:
         """The market's last `limit` trades, or its first from `since` or `after`, oldest first."""
         tape = Tape(self._brokers, self.network.market(symbol))
         return await window(tape.chain, tape.of, tape.dated, since, after, limit)
 
     async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
-        """`None` if there was none in the last thousand changes of the asks."""
-        tape, seen = Tape(self._brokers, self.network.market(symbol)), 0
-        async for link in while_kept(tape.chain.backward(size=1), None):
-            if link.value.trades:
-                return next(iter(await tape.dated(tape.of(link)[-1:])), None)
-            if (seen := seen + 1) == _LAST_TRADE_WITHIN:
-                break
-        return None
+        """`None` if there is none in the history that is kept."""
+        market = self.network.market(symbol)
+        if market.number not in self._last_trades:
+            self._last_trades[market.number] = LastTrade(self._brokers, market)
+        return await self._last_trades[market.number].fetch()
 
     async def fetch_ohlcv(
         self, symbol: str, timeframe: str = "1m", since: int | None = None, limit: int = 100
-    ) -> list[Candle]:
+    ) -> Listed[Candle]:
         """Candles built here from verified trades, oldest first. An empty interval has none."""
         market, parts = self.network.market(symbol), re.fullmatch(r"([1-9]\d{0,5})(.)", timeframe)
         if not parts or parts[2] not in _UNIT_MS or limit < 1:
             raise BadRequest("a timeframe is like 30s, 1m, 4h or 1d, and a limit is 1 or more")
         interval = int(parts[1]) * _UNIT_MS[parts[2]]
         trades: dict[int, list[tuple[Decimal, Decimal]]] = {}
-        async with aclosing(Tape(self._brokers, market).intervals(interval, since)) as past:
+        tape = Tape(self._brokers, market)
+        async with aclosing(tape.intervals(interval, since)) as past:
             async for start, trade in past:
                 if since is None and len(trades) == limit and start not in trades:
                     break
                 trades.setdefault(start, []).append((trade.price, trade.amount))
-        return [views.candle(start, trades[start][::-1]) for start in sorted(trades)[:limit]]
+        candles = (views.candle(start, trades[start][::-1]) for start in sorted(trades)[:limit])
+        return Listed(candles, tape.chain.in_doubt)
 
     def watch_order_book(self, symbol: str, limit: int = 100) -> AsyncGenerator[OrderBook, None]:
         """The book now, and after it changes. A slow reader gets the newest state."""
         return watch_book(self._brokers, self.network.market(symbol), _levels(limit))
 
     async def watch_trades(
-        self, symbol: str, after: int | None = None
+        self, symbol: str, after: int | None = None, *, began: Instant | None = None
     ) -> AsyncGenerator[list[PublicTrade], None]:
-        """The market's trades from now, or after a `sequence`: one list for each number."""
-        tape, began, since = Tape(self._brokers, self.network.market(symbol)), Instant.now(), 0
+        """The market's trades after a `sequence`, or else since a moment of this program, or now.
+
+        There is one list for each number.
+        """
+        tape, since = Tape(self._brokers, self.network.market(symbol)), 0
         if after is None:
+            began = began or Instant.now()
             after = (await tape.chain.start(began)).sequence
             since = tape.chain.time_at(began) or 0
         async with aclosing(follow(tape.chain, after)) as links:
@@ -406,10 +408,6 @@ class Reader:
     ) -> AsyncGenerator[Trade, None]:
         """The account's trades from now, or after a trade's `cursor` or the base's `sequence`."""
         return MyTrades(self._brokers, self.network.market(symbol), self._owner, True).watch(after)
-
-
-def _symbols(assets: Sequence[Asset]) -> list[str]:
-    return [asset.symbol for asset in assets]
 
 
 def _levels(limit: int) -> int:

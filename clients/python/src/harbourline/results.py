@@ -3,13 +3,14 @@
 from collections.abc import Iterable
 from dataclasses import field
 from decimal import Decimal
-from typing import Literal, NamedTuple, TypedDict, get_args
+from typing import Literal, NamedTuple, TypedDict, TypeVar, get_args
 
 from .network import Amount
 from .records import Record
 from .steps import FillCertificate
 from .wire import Side, TimeInForce, struct
 
+T = TypeVar("T")
 SideName = Side | Literal["buy", "sell"]
 TimeInForceName = Literal["GTC", "IOC", "FOK", "PO"]
 TIME_IN_FORCE_NAMES: dict[TimeInForce, TimeInForceName] = dict(
@@ -151,6 +152,14 @@ class Order:
     sweep: tuple[str, ...] = ()
 
 
+class Listed(list[T]):
+    """Rows from history. `in_doubt` names undecided fills whose trades they may leave out."""
+
+    def __init__(self, rows: Iterable[T], in_doubt: Iterable[str]) -> None:
+        super().__init__(rows)
+        self.in_doubt = tuple(sorted(set(in_doubt)))
+
+
 class Swept(list[Trade]):
     """A sweep's trades, with its id and the account's own offers that gave way to it."""
 
@@ -214,7 +223,10 @@ class OrderBook:
 
 @struct
 class PublicTrade:
-    """`side` is the taker's. Trades that were published together share a `sequence`."""
+    """`side` is the taker's. Trades that were published together share a `sequence`.
+
+    A market's last trade names in `in_doubt` the undecided fills that may have come since.
+    """
 
     id: str
     fill: str
@@ -226,6 +238,7 @@ class PublicTrade:
     place: str
     sequence: int
     cursor: str
+    in_doubt: tuple[str, ...] = field(default=(), compare=False)
 
 
 class Candle(NamedTuple):

@@ -1,12 +1,12 @@
 """Follows a chain. A broker's socket makes it quick, and our own reads say what that owes."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
 from typing import Generic, NoReturn, TypeVar
 
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE
-from .chains import Chain, Link
+from .chains import Chain, Link, Position
 from .clock import Instant
 from .errors import BadRequest
 from .tasks import running
@@ -44,10 +44,12 @@ async def follow(chain: Chain[T], after: int | None) -> AsyncGenerator[Link[T], 
         head, trusts_socket = await chain.head(), not trusts_socket
 
 
-async def listen(chain: Chain[T], after: int) -> AsyncGenerator[Link[T], None]:
-    """The links that the best broker sends, until it fails or falls behind."""
+async def listen(
+    chain: Chain[T], after: int, on_head: Callable[[Position], None] = lambda _: None
+) -> AsyncGenerator[Link[T], None]:
+    """The links that the best broker sends, until it fails or falls behind the heads we read."""
     url, listener = chain.brokers.urls[0], _Listener(chain, after)
-    async with running([listener.receive(url), listener.keep_up(url)]) as tasks:
+    async with running([listener.receive(url), listener.keep_up(url, on_head)]) as tasks:
         for task in tasks:
             task.add_done_callback(lambda _: listener.news.set())
         while not (ended := [task for task in tasks if task.done()]):
@@ -81,11 +83,12 @@ class _Listener(Generic[T]):
                 self._received = link.sequence
                 self.news.set()
 
-    async def keep_up(self, url: str) -> NoReturn:
+    async def keep_up(self, url: str, on_head: Callable[[Position], None]) -> NoReturn:
         """A heartbeat could be old, so only a read with our nonce shows what the broker owes."""
         await asyncio.sleep(_BETWEEN_READS)
         while url in self._chain.brokers.urls:
-            owed, self._reader_was_slow = (await self._chain.head()).sequence, self.unread.full()
+            on_head(head := await self._chain.head())
+            owed, self._reader_was_slow = head.sequence, self.unread.full()
             await asyncio.sleep(_TO_CATCH_UP)
             if self._received < owed and not self._reader_was_slow:
                 raise BrokerError(f"it has not sent update {self._received + 1}")

@@ -14,6 +14,7 @@ from . import records as r
 from . import views
 from .brokers import Brokers
 from .chains import AccountChain, DepthChain, Link
+from .clock import Instant
 from .errors import Forged, NotKept
 from .facts import Answer
 from .network import Market
@@ -126,11 +127,12 @@ async def with_trade_times(brokers: Brokers, owner: bytes, orders: Iterable[Orde
 
     async def search(group: int, trades: list[tuple[Trade, int]]) -> None:
         base = OtherLeg(AccountChain(brokers, brokers.network.assets[group], owner))
-        base.expected = len(trades)
+        base.expected, known = len(trades), Instant.now()
         # The orders may have just run, so no error may take the place of their answers.
         with suppress(Exception):
             for trade, since in reversed(trades):
-                dated[trade] = replace(trade, timestamp=(await base.of(trade, since)).timestamp)
+                if settled := await base.of(trade, since, known):
+                    dated[trade] = replace(trade, timestamp=settled.timestamp)
 
     await asyncio.gather(*(search(*each) for each in undated.items()))
     return [replace(o, trades=tuple(dated.get(t, t) for t in o.trades)) for o in orders]

@@ -11,6 +11,7 @@ import ccxt
 
 from ..errors import (
     AlreadyRan,
+    CancelFailed,
     DuplicateId,
     HarbourlineError,
     MayHaveRun,
@@ -21,7 +22,7 @@ from ..errors import (
 )
 from ..keys import parse_key
 from ..network import Market
-from ..results import Cancellation, Order, OrderRequest
+from ..results import Cancellation, Listed, Order, OrderRequest
 from ..wire import Reason
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
@@ -33,6 +34,7 @@ _LIMIT = 100
 _MOST_KNOWN = 50_000
 # A cancel waits no longer than this to learn the market of an order that was not seen here.
 _LOOK_UP_WITHIN = 1.0
+_LOOK_UPS_AT_ONCE = 32
 _BETWEEN_LOOKS = 0.05
 _LONG_AGO = 1
 _NEEDED = ("symbol", "type", "side", "amount")
@@ -97,7 +99,7 @@ class Calls(Connection):
     ) -> Any:
         name, options = self._market(symbol).symbol, accept(params, "after")
         trades = await self._client.fetch_trades(name, since, limit or _LIMIT, **options)
-        return [self._show.trade(trade) for trade in trades]
+        return Listed(map(self._show.trade, trades), trades.in_doubt)
 
     async def fetch_ohlcv(
         self,
@@ -110,7 +112,8 @@ class Calls(Connection):
         accept(params)
         name = self._market(symbol).symbol
         candles = await self._client.fetch_ohlcv(name, timeframe, since, limit or _LIMIT)
-        return [[candle[0], *map(self._show.number, candle[1:])] for candle in candles]
+        rows = ([candle[0], *map(self._show.number, candle[1:])] for candle in candles)
+        return Listed(rows, candles.in_doubt)
 
     async def fetch_balance(self, params: Params = None) -> Any:
         return self._show.balances(await self._reader.fetch_balance(self._assets(params)))
@@ -128,7 +131,7 @@ class Calls(Connection):
     ) -> Any:
         name, options = self._market(symbol).symbol, accept(params, "after")
         trades = await self._reader.fetch_my_trades(name, since, limit or _LIMIT, **options)
-        return [self._show.trade(trade) for trade in trades]
+        return Listed(map(self._show.trade, trades), trades.in_doubt)
 
     async def fetch_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         order = await self._reader.fetch_order(
@@ -168,7 +171,7 @@ class Calls(Connection):
         orders = await self._reader.fetch_orders(
             self._market(symbol).symbol, since, limit or _LIMIT
         )
-        return self._orders(orders)
+        return Listed(self._orders(orders), orders.in_doubt)
 
     async def fetch_closed_orders(
         self,
@@ -180,7 +183,7 @@ class Calls(Connection):
         accept(params)
         name = self._market(symbol).symbol
         orders = await self._reader.fetch_orders(name, since, limit or _LIMIT, ended=True)
-        return self._orders(orders)
+        return Listed(self._orders(orders), orders.in_doubt)
 
     async def create_order(
         self,
@@ -303,13 +306,32 @@ class Calls(Connection):
     ) -> Any:
         client, symbol = self._signer, self._symbol(symbol)
         names = accept(params, "clientOrderIds").get("clientOrderIds", ())
-        ids = [
-            *(ids or ()),
-            *[await self._id("", symbol, {"clientOrderId": name}) for name in names],
-        ]
-        await self._look_up(ids)
-        results = await client.cancel_orders(ids)
-        return [self._cancelled(each) for each in results if isinstance(each, Cancellation)]
+        turns = asyncio.Semaphore(_LOOK_UPS_AT_ONCE)
+
+        async def by_id(ids: Sequence[str]) -> list[Cancellation | HarbourlineError]:
+            try:
+                await self._look_up(ids)
+                return await client.cancel_orders(ids, return_errors=True)
+            except HarbourlineError as error:
+                return [error] * len(ids)
+
+        async def by_name(name: object) -> list[Cancellation | HarbourlineError]:
+            """No cancel waits for another's look-up, or fails with it."""
+            try:
+                async with turns:
+                    id = await self._id("", symbol, {"clientOrderId": name})
+            except HarbourlineError as error:
+                return [error]
+            return await by_id([id])
+
+        if isinstance(names, str) or None in names:
+            raise ccxt.BadRequest("harbourline needs a list of client ids as clientOrderIds")
+        parts = await asyncio.gather(by_id(ids or ()), *map(by_name, names))
+        results = [result for part in parts for result in part]
+        done = [self._cancelled(each) for each in results if isinstance(each, Cancellation)]
+        if len(done) < len(results):
+            raise CancelFailed([*(ids or ()), *map(str, names)], results)
+        return done
 
     async def _look_up(self, ids: Sequence[str]) -> None:
         if unknown := [id for id in ids if id not in self._known]:

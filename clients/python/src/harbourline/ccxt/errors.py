@@ -38,13 +38,16 @@ _KINDS = {
 }
 
 
+def _certainty(error: errors.HarbourlineError) -> tuple[bool, bool]:
+    return not isinstance(error, errors.OutcomeUnknown), isinstance(error, errors.OrderNotFound)
+
+
 def translated(error: errors.HarbourlineError) -> Exception:
     kind = next((kind for ours, kind in _KINDS.items() if isinstance(error, ours)), None)
     if isinstance(error, errors.Refused):
         kind = _REASONS.get(error.reason, ccxt.InvalidOrder)
     if isinstance(error, errors.CancelFailed):
-        failures = error.failures.values()
-        kind = type(translated(min(failures, key=lambda e: isinstance(e, errors.OrderNotFound))))
+        kind = type(translated(min(error.failures.values(), key=_certainty)))
     theirs: Exception = (kind or ccxt.ExchangeNotAvailable)(f"harbourline {error}")
     return theirs
 

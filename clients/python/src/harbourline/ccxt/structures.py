@@ -78,7 +78,7 @@ class Structures:
         ticker = {"symbol": book.symbol, "last": exact(last.price) if last else None}
         for name, half in (("bid", book.bids), ("ask", book.asks)):
             ticker[name], ticker[f"{name}Volume"] = exact(half[0]) if half else (None, None)
-        info = ticker | {"consistent": book.consistent}
+        info = ticker | {"consistent": book.consistent, "in_doubt": exact(book.in_doubt)}
         return self._exchange.safe_ticker(ticker | self._dated(book.timestamp, info))
 
     def trade(self, trade: Trade | PublicTrade) -> Any:

@@ -1,7 +1,7 @@
 """CCXT's `watch_*` calls."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Hashable
+from collections.abc import AsyncGenerator, Hashable
 from contextlib import aclosing
 from typing import Any, TypeVar
 
@@ -10,17 +10,20 @@ from ..results import Balance, OrderBook, PublicTrade, Trade
 from ..streams import merged
 from .arguments import Params, accept
 from .calls import Calls
-from .feeds import Feed
+from .feeds import Feed, Source
 from .settings import Settings
 from .structures import Json
 
 T = TypeVar("T")
+_Start = tuple[int | None, object]
 
 
 class Watches(Calls):
     def __init__(self, exchange: Any, settings: Settings) -> None:
         super().__init__(exchange, settings)
         self._feeds: dict[Hashable, Feed[Any]] = {}
+        # The `since` and `after` that each market's `watch_my_trades` was last given.
+        self._starts: dict[str, _Start] = {}
 
     async def retire(self, why: str) -> None:
         await asyncio.gather(*(feed.close(why) for feed in self._feeds.values()))
@@ -29,7 +32,7 @@ class Watches(Calls):
     async def _next(
         self,
         key: Hashable,
-        source: Callable[[T | None], AsyncGenerator[T, None]],
+        source: Source[T],
         is_state: bool = False,
     ) -> list[T]:
         return await self._feeds.setdefault(key, Feed(source, is_state)).next()
@@ -55,15 +58,18 @@ class Watches(Calls):
         return ticker
 
     async def _tickers(self, symbol: str) -> AsyncGenerator[Any, None]:
+        trades = self._client.watch_trades(symbol, began=Instant.now())
         book, last = None, await self._client.fetch_last_trade(symbol)
-        trades = self._client.watch_trades(symbol, last.sequence if last else None)
         streams: list[AsyncGenerator[Any, None]] = [
             self._client.watch_order_book(symbol, 1),
             trades,
         ]
         async with aclosing(merged(streams)) as updates:
             async for update in updates:
-                book, last = (update, last) if isinstance(update, OrderBook) else (book, update[-1])
+                if isinstance(update, OrderBook):
+                    book = update
+                elif not last or update[-1].sequence > last.sequence:
+                    last = update[-1]
                 if book:
                     yield self._show.ticker(book, last)
 
@@ -71,10 +77,10 @@ class Watches(Calls):
         self, symbol: str, since: int | None = None, limit: int | None = None, params: Params = None
     ) -> Any:
         accept(params)
-        name = self._market(symbol).symbol
+        name, began = self._market(symbol).symbol, Instant.now()
 
         def trades(last: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
-            return self._client.watch_trades(name, last[-1].sequence if last else None)
+            return self._client.watch_trades(name, last[-1].sequence if last else None, began=began)
 
         batches = await self._next(("trades", name), trades)
         return _from(since, [self._show.trade(trade) for batch in batches for trade in batch])
@@ -86,7 +92,7 @@ class Watches(Calls):
         limit: int | None = None,
         params: Params = None,
     ) -> Any:
-        """The first call may give `since`, or a trade's cursor as `after`, to start in the past."""
+        """A call may give `since`, or a trade's cursor as `after`, to start in the past."""
         name, after = self._market(symbol).symbol, accept(params, "after").get("after")
         began = Instant.now()
 
@@ -99,6 +105,10 @@ class Watches(Calls):
                 async for trade in stream:
                     yield trade
 
+        feed, before = self._feeds.get(("mine", name)), self._starts.get(name, (None, None))
+        if feed and _moves(feed, before, (since, after)):
+            feed.start_over(trades)
+        self._starts[name] = since, before[1] if after is None else after
         return _from(since, [*map(self._show.trade, await self._next(("mine", name), trades))])
 
     async def _start_of_trades(self, symbol: str, since: int | None, began: Instant) -> int:
@@ -138,6 +148,15 @@ class Watches(Calls):
             async for change in changes:
                 if change.balance.sequence > shown[change.balance.asset].sequence:
                     yield (shown := await self._reader.fetch_balance(assets))
+
+
+def _moves(feed: Feed[Trade], before: _Start, now: _Start) -> bool:
+    """Whether a call asks for another start. One that repeats its arguments goes on."""
+    (since, after), given = now, feed.given
+    if after not in (None, before[1], given and given.cursor):
+        return True
+    has_new_time = since not in (None, before[0])
+    return (feed.is_stuck or has_new_time) if given is None else (feed.is_stuck and has_new_time)
 
 
 def _from(since: int | None, rows: list[Json]) -> list[Json]:

@@ -1,0 +1,46 @@
+"""A page of an account's orders in one market, whose two sides are placed in different groups."""
+
+import asyncio
+import time
+
+from .balances import read_balances
+from .brokers import Brokers
+from .errors import NotKept, Unavailable
+from .network import Market
+from .order_history import OrderHistory
+from .paging import check_limit, page
+from .results import Listed, Order
+from .times import with_trade_times
+
+
+async def read_order_page(
+    brokers: Brokers, owner: bytes, market: Market, since: int | None, limit: int, ended: bool
+) -> Listed[Order]:
+    """The last `limit` orders, or the first from `since`.
+
+    The next page may start after this one's last time, so both groups must have passed that. If one
+    has not, this waits for it, since the page must also have every order from before the call.
+    """
+    check_limit(limit)
+    assets, deadline = (market.base, market.quote), time.monotonic() + brokers.timeout
+    began, passed = None, 2**64
+    while True:
+        if since is not None:
+            times = [it.timestamp for it in (await read_balances(brokers, owner, assets)).values()]
+            began, passed = began or max(times), min(times) - 1
+        histories = [OrderHistory(brokers, asset, owner) for asset in assets]
+        sides = await asyncio.gather(*(h.latest(market, since, limit, ended) for h in histories))
+        orders = page((order for found, _ in sides for order in found), since, limit)
+        owed = max((o.timestamp for o in orders if o.timestamp <= (began or 0)), default=0)
+        if owed <= passed:
+            break
+        if time.monotonic() + (behind := (owed - passed) / 1000) > deadline:
+            raise Unavailable(f"a group of {market.symbol} is {behind:g} s behind the other's time")
+        await asyncio.sleep(behind)
+    dated = await with_trade_times(brokers, owner, (o for o in orders if o.timestamp <= passed))
+    listed = Listed(dated, (fill for history in histories for fill in history.in_doubt))
+    if since is not None and not all(is_whole for _, is_whole in sides):
+        error = NotKept(f"the account's history is not kept as far back as {since}")
+        error.kept = listed
+        raise error
+    return listed
