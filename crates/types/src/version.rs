@@ -140,6 +140,10 @@ pub enum Rule {
     HeardClocks,
     /// An order waits for the funds of its client id's bond, as for its own (S1).
     AwaitedBonds,
+    /// A fee adds no account to a group whose free room for accounts is used up (O13).
+    KnownFeePayees,
+    /// A fill that a switch has ended goes to the panel before its other groups would take it there (O8).
+    PromptAppeals,
 }
 
 impl Rule {
@@ -164,7 +168,9 @@ impl Rule {
             | Rule::UrgentWithdrawals
             | Rule::LastingStops
             | Rule::HeardClocks
-            | Rule::AwaitedBonds => Rules(4),
+            | Rule::AwaitedBonds
+            | Rule::KnownFeePayees
+            | Rule::PromptAppeals => Rules(4),
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             Rule::Revised
             | Rule::FreshClocks

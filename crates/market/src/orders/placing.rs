@@ -27,7 +27,7 @@ impl Exchange {
         if self.cx.payer_of(limit) != self.cx.group {
             return Err(Reason::WrongGroup);
         }
-        self.accounts.check_usable(fee.as_ref().map(|fee| &fee.to))?;
+        self.check_fee_payee(fee.as_ref())?;
         Ok(money::escrow(&self.cx.genesis, limit, fee.as_ref()))
     }
 

@@ -2,10 +2,11 @@
 //! trader can fill only as much as its share of the asset pays for (O13).
 
 use crate::accounts::AccountNo;
+use crate::actions::Verdict;
 use crate::book::offer::Slot;
 use crate::bounds::MAX_ORDERS_PER_ACCOUNT;
 use crate::exchange::Exchange;
-use harbourline_types::{Account, Atoms, Party, Reason};
+use harbourline_types::{Account, Atoms, Fee, Party, Reason, Rule};
 
 impl Exchange {
     /// Checks that `owner` has a bond free, besides what it is about to spend.
@@ -53,14 +54,28 @@ impl Exchange {
         to: &Account,
         amount: Atoms,
     ) -> Result<Atoms, Reason> {
-        if self.accounts.len() < self.cx.room.free_accounts
-            || self.accounts.find(to).is_some()
-            || self.balance(to).free > 0
-        {
+        if self.has_room_for(to) {
             Ok(0)
         } else {
             self.afford_bond(from, self.accounts.bond(&self.cx), amount)
         }
+    }
+
+    fn has_room_for(&self, payee: &Account) -> bool {
+        self.accounts.len() < self.cx.room.free_accounts
+            || self.accounts.find(payee).is_some()
+            || self.balance(payee).free > 0
+    }
+
+    /// A fee is paid when a fill settles, which is too late to ask for a bond. So a new payee's room
+    /// must have been paid for by a transfer.
+    pub(super) fn check_fee_payee(&mut self, fee: Option<&Fee>) -> Verdict {
+        self.accounts.check_usable(fee.map(|fee| &fee.to))?;
+        let lacks_room = |fee: &Fee| fee.ppm > 0 && !self.has_room_for(&fee.to);
+        if self.cx.has(Rule::KnownFeePayees) && fee.is_some_and(lacks_room) {
+            return Err(Reason::BondNeeded);
+        }
+        Ok(())
     }
 
     /// The bond for the client id of a transfer that `spends` so much, if it has one.

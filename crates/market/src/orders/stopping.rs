@@ -79,13 +79,15 @@ impl Exchange {
             let mut purges = self.purges_of_fill(*fill, hold).peekable();
             purges.peek()?;
             let due = self.cx.engine.undecided_since(*fill)? + GRACE_MS;
-            let switches = purges.filter(|(_, purge)| purge.id.is_none()).map(|(owner, _)| owner);
-            let hasty = { switches }.find(|owner| self.purges.haste.allows(&self.cx, *owner));
-            Some((*fill, due, hasty))
+            let mut switches =
+                purges.filter(|(_, it)| it.id.is_none()).map(|(owner, _)| owner).peekable();
+            let by_switch = switches.peek().is_some();
+            let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, *owner));
+            Some((*fill, due, by_switch, hasty))
         };
         let mut users = Vec::new();
         let fills = self.claims.holds().iter().filter_map(|(fill, hold)| stopped(fill, hold));
-        for (fill, due, hasty) in fills.collect::<Vec<_>>() {
+        for (fill, due, by_switch, hasty) in fills.collect::<Vec<_>>() {
             if self.cx.now < due {
                 let Some(owner) = hasty else {
                     self.cx.waits.set_timer(due, Timer::Stop);
@@ -94,6 +96,10 @@ impl Exchange {
                 users.push(owner);
             }
             self.cx.engine.give_up(fill, out);
+            // A cancel-all's answer waits for the fill. Nothing tells a switch's owner to wait.
+            if by_switch && self.cx.has(Rule::PromptAppeals) {
+                self.cx.engine.appeal_soon(fill, out);
+            }
             self.follow_through(out);
         }
         self.purges.haste.charge(&self.cx, users);

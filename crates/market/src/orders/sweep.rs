@@ -54,7 +54,7 @@ impl Exchange {
         {
             return Err(Reason::WrongGroup);
         }
-        self.accounts.check_usable(fee.as_ref().map(|fee| &fee.to))?;
+        self.check_fee_payee(fee.as_ref())?;
         let amount = self.cx.stake_of(legs, &self.cx.share(legs), fee).ok_or(Reason::Overflow)?;
         self.funded(&first.claimant.owner, amount)
     }

@@ -249,3 +249,32 @@ fn an_order_waits_for_the_proceeds_that_pay_its_client_ids_bond() {
     });
     assert_eq!(outcomes, [(Err(Reason::InDoubt), 0), (Ok(0), 1)]);
 }
+
+#[test]
+fn a_fee_adds_no_account_past_the_free_room_until_a_transfer_has_paid_for_it() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 2), 0);
+        s.set_room(Room { free_accounts: 0, ..Room::STANDARD });
+        s.rest(0, sell(100, 9));
+        let fee = Some(Fee { to: account(STRANGER), ppm: 10_000 });
+        let ioc = Action::Place(Order { fee, ..Order::new(buy(100, 1), Ioc) });
+        let first = run(&mut s, 1, ioc.clone());
+        run(&mut s, 1, Action::Transfer { to: account(STRANGER), amount: 1 }).unwrap();
+        let second = run(&mut s, 1, ioc);
+        s.finish();
+        [first, second]
+    });
+    assert_eq!(outcomes, [[Ok(1); 2], [Err(Reason::BondNeeded), Ok(1)]]);
+}
+
+#[test]
+#[should_panic(expected = "tiny fees lengthen")]
+fn known_issue_a_strangers_tiny_fees_lengthen_their_payees_history() {
+    let mut s = small_group(1);
+    s.rest(0, sell(100, 20));
+    let fee = Some(Fee { to: account(STRANGER), ppm: 10_000 });
+    let ioc = Action::Place(Order { fee, ..Order::new(buy(100, 1), Ioc) });
+    (0..20).for_each(|_| assert_eq!(run(&mut s, 1, ioc.clone()), Ok(1)));
+    let changes = s.groups[1].exchange.balance(&account(STRANGER)).sequence;
+    assert!(changes <= 1 + u64::from(ROOM.listed_dust), "tiny fees lengthen it to {changes}");
+}

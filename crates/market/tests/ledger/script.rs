@@ -238,6 +238,7 @@ impl Net {
     /// The same, but for what the audit finds.
     pub fn end_and_audit(&mut self) -> Report {
         self.cut.clear();
+        self.apart.clear();
         self.conditions.losses = 0.0;
         self.run_for(12_000);
         for group in &mut self.groups {

@@ -165,3 +165,31 @@ fn a_switch_that_was_last_set_with_no_funds_holds_and_audits_once_there_are_some
         s.finish();
     }
 }
+
+/// An ioc's grant is lost in a cut, and its owner's switch fires 800 ms later. Gives its outcome.
+fn cut_off_after_the_grant(rules: Rules, cut: fn(&mut Script)) -> Result<Lots, Reason> {
+    let mut s = Script::under(rules, (5, 2), 0);
+    s.rest(0, sell(100, 1));
+    s.act(1, QUOTE, switch(800));
+    let ioc = s.place(1, buy(100, 1), Ioc);
+    s.run_for(6);
+    cut(&mut s);
+    s.run_for(6_000);
+    s.finish();
+    s.outcome(ioc)
+}
+
+#[test]
+fn a_group_whose_switch_has_fired_is_the_first_to_ask_the_panel() {
+    let outcomes = before_and_now(|rules| {
+        cut_off_after_the_grant(rules, |s| _ = s.apart.insert((BASE, QUOTE)))
+    });
+    assert_eq!(outcomes, [Ok(1), Err(Reason::Stopped)]);
+}
+
+#[test]
+#[should_panic(expected = "traded after its switch had fired")]
+fn known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off() {
+    let outcome = cut_off_after_the_grant(Rules::NEWEST, |s| _ = s.cut.insert(QUOTE));
+    assert_ne!(outcome, Ok(1), "the ioc traded after its switch had fired");
+}

@@ -80,6 +80,8 @@ pub struct Net {
     pub conditions: Conditions,
     /// Groups that neither hear nor reach any other.
     pub cut: BTreeSet<GroupId>,
+    /// Pairs of groups, the lower first, that do not hear each other.
+    pub apart: BTreeSet<(GroupId, GroupId)>,
     pub rng: ChaCha8Rng,
     /// The first answer to each action, with its time.
     pub answers: HashMap<ActionId, (Millis, Record)>,
@@ -121,6 +123,7 @@ impl Net {
             groups: genesis.groups().map(group).collect(),
             now: START,
             cut: BTreeSet::new(),
+            apart: BTreeSet::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             answers: HashMap::default(),
             may_answer_twice: false,
@@ -218,7 +221,9 @@ impl Net {
         group.history.extend(self.conditions.history.then(|| commit.stored.clone()));
         self.extracts += streams.len() as u64;
         for (to, indices) in streams {
-            let is_cut = self.cut.contains(&id) || self.cut.contains(&to);
+            let is_cut = self.cut.contains(&id)
+                || self.cut.contains(&to)
+                || self.apart.contains(&(id.min(to), id.max(to)));
             if to != id && !is_cut && !self.rng.random_bool(self.conditions.losses) {
                 self.send(to, Input::Stream(commit.extract(&indices)));
             }
