@@ -10,6 +10,6 @@
 
 **Cost.** The order is still answered as refused with its old offer gone, as format 1 would have answered it. Only orders that are in flight at that one upgrade are affected.
 
-**Test.** `market` `audited::an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade`.
+**Test.** `market` `audited::an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade`. `known_issue_a_replacement_from_the_first_rules_is_refused_with_its_old_offer_gone` is expected to fail.
 
 **Not chosen.** Completing such an order instead. A checkpoint of format 1 does not say which takers replaced something, and members that replay from different checkpoints must agree. Completing every converted taker would report each aborted ioc as unfilled, which is KB3.

@@ -1,6 +1,6 @@
 # In a crowded group an order with a client id did not wait for its proceeds
 
-**Found by** a random driver of the ledger, in two independent tests.
+**Found by** a random driver of the ledger, in two independent tests. A third showed it on real peers (`core-crowded-group-refuses-fresh-proceeds`).
 
 **How it showed.** With no fault, orders were refused as `in_doubt`, in 39 of about 500 calm runs. All were in groups whose free room for client ids was used up.
 

@@ -1,6 +1,6 @@
 # A fok listed an own offer as cancelled that was not
 
-**Found by** an independent test of the ledger, 3 times in 2,686, and once by the check of clients' records (KB44).
+**Found by** an independent test of the ledger, 3 times in 2,686, and once by the check of clients' records (KB44). An independent test of the core then showed it at will (`core-filled-offer-closed-as-self-trade`).
 
 **How it showed.** `own_offers_cancelled` named an offer that had no `Closed` record.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `Rule::OlderFirst`. The other group sends a better price ahead of a book claim, and the home opens a match that is due before it serves one.
 
-**Cost.** An ioc may find the offers held by that match. A new order can still pass while a match is open or pausing. Closing that would make every claim in the market wait a round trip.
+**Cost.** An ioc may find the offers held by that match. A new order can still pass while a match is pausing, or if more offers cross than the 64 that an open match holds. Closing that would make every claim in the market wait a round trip.
 
-**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`.
+**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`. `known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open` is expected to fail.

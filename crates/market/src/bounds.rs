@@ -65,8 +65,9 @@ pub const MAX_WAITING: usize = 256;
 /// Actions in the requests that wait for another group (S1). Past it, one that must wait is refused.
 pub const MAX_WAITING_ACTIONS: usize = 16_384;
 /// Actions in one account's requests that wait, for whatever cause, and what a stop counts as (J7).
-pub const MAX_WAITING_OF_ACCOUNT: usize = 262_144;
-pub(crate) const STOP_WEIGHT: usize = 64;
+/// A stop, and a cancel of an order that waits, look through them all.
+pub const MAX_WAITING_OF_ACCOUNT: usize = 32_768;
+pub(crate) const STOP_WEIGHT: usize = 8;
 /// One seat's reads that wait, a read of balances counting once for each account (S2). Past it, one that must
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;

@@ -59,7 +59,7 @@ impl Exchange {
         {
             return self.refuse(party, Reason::CancelledFirst, out);
         }
-        let is_delayed = self.delay_of(&party.owner, action) > 0;
+        let is_delayed = self.delay_of(&party.owner, action, false) > 0;
         let keeps_turn = spends(action) || is_delayed;
         let latest = self.cx.waits.last_mut(ForOwner(party.owner));
         if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
@@ -98,7 +98,7 @@ impl Exchange {
         let action = &signed.request.actions[position].1;
         let may_wait = !self.cx.has(Rule::OwnDelays)
             || self.accounts.authorise(&signed.request, action).is_ok();
-        if may_wait && self.is_delayed(&party.owner, action, arrival) {
+        if may_wait && self.is_delayed(&party.owner, action, (arrival, ticket != Ticket::MAX)) {
             return false;
         }
         if may_wait

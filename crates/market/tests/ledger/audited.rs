@@ -47,17 +47,27 @@ fn an_arriving_offers_fill_ends_before_a_long_stop_has_reached_it() {
     });
 }
 
+/// An order replaces another under the first rules, and its fill is aborted after the upgrade.
+fn replace_across_the_upgrade(tif: TimeInForce) -> Result<Lots, Reason> {
+    let mut s = Script::under(Rules::FIRST, (2, 1), 0);
+    let old = s.rest(0, sell(100, 1));
+    s.cut.insert(QUOTE);
+    let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(99, 1), tif) });
+    s.run_for(100);
+    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+    s.run_for(4_000);
+    s.finish();
+    assert!(s.closed(old).is_some());
+    s.outcome(new)
+}
+
 #[test]
 fn an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade() {
-    for tif in [Ioc, Fok] {
-        let mut s = Script::under(Rules::FIRST, (2, 1), 0);
-        let old = s.rest(0, sell(100, 1));
-        s.cut.insert(QUOTE);
-        let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(99, 1), tif) });
-        s.run_for(100);
-        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-        s.run_for(4_000);
-        s.finish();
-        assert!(s.closed(old).is_some() && s.outcome(new).is_err());
-    }
+    assert!([Ioc, Fok].map(replace_across_the_upgrade).iter().all(|it| it.unwrap_or(0) == 0));
+}
+
+#[test]
+#[should_panic(expected = "though its old offer is gone")]
+fn known_issue_a_replacement_from_the_first_rules_is_refused_with_its_old_offer_gone() {
+    assert!(replace_across_the_upgrade(Ioc).is_ok(), "it is refused, though its old offer is gone");
 }

@@ -274,3 +274,34 @@ fn an_account_that_has_used_up_its_own_room_to_wait_holds_up_nobody() {
     );
     s.finish();
 }
+
+/// Sends a replacement by a trading key, and `withdraw`s it just before its delay is over. Says
+/// whether the old offer then still rests.
+fn withdrawn(rules: Rules, withdraw: fn(ActionId) -> Action) -> bool {
+    let mut s = script_under(rules);
+    s.act(0, BASE, Action::GrantKey { key: account(1) });
+    let old = s.rest(0, sell(100, 2));
+    let request = s.request(0, BASE, vec![ways_back(old)[1].clone()]);
+    let new = s.submit(1, &Request { signer: Some(account(1)), ..request });
+    s.run_for(DELAY - 20);
+    let (began, withdrawal) = (s.now, s.act(0, BASE, withdraw(new)));
+    assert_eq!((s.outcome(withdrawal), s.now - began < DELAY + 10), (Ok(0), true));
+    s.finish();
+    assert_eq!(s.holds(0, BASE).1, if s.closed(old).is_some() { 0 } else { 20 });
+    s.closed(old).is_none()
+}
+
+#[test]
+fn a_cancel_does_not_withdraw_a_replacement_during_its_delay() {
+    assert_eq!(
+        before_and_now(|rules| withdrawn(rules, |order| Action::Cancel { order })),
+        [true, false]
+    );
+}
+
+#[test]
+#[should_panic(expected = "was withdrawn during its delay")]
+fn known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail() {
+    let rests = withdrawn(Rules::NEWEST, |_| Action::RevokeKey { key: account(1) });
+    assert!(!rests, "the replacement was withdrawn during its delay");
+}

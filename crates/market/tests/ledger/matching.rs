@@ -203,3 +203,15 @@ fn a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses() {
         assert_eq!(winners, [[2], [1]], "{is_apart}");
     }
 }
+
+#[test]
+#[should_panic(expected = "passed the resting bid")]
+fn known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open() {
+    let mut s = Script::under(Rules::NEWEST, (2, 3), 0);
+    let count = limits::MAX_LEGS + 1;
+    let asks = s.request(0, BASE, vec![Action::Place(Order::new(sell(100, 1), Gtc)); count]);
+    s.submit(0, &asks);
+    s.place(1, buy(101, count as Lots), Gtc);
+    let ioc = s.place(2, buy(100, 1), Ioc);
+    assert_eq!(s.outcome(ioc), Ok(0), "the ioc passed the resting bid");
+}
