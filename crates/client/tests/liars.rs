@@ -66,7 +66,7 @@ async fn a_broker_that_drips_history_is_left() {
     for _ in 0..150 {
         served.client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
     }
-    served.brokers().manners.extend((0..8).step_by(4).map(|it| (PeerId(it), Manner::Trickle)));
+    served.brokers().manners.insert(PeerId(0), Manner::Drip);
     let (started, start) = (Instant::now(), Start::Since(0));
     let page = served.client.trades(trader().account(), &[PAYER], start, 999).await.unwrap();
     assert_eq!(page.trades.len(), 150);

@@ -29,6 +29,8 @@ pub enum Manner {
     Gappy,
     /// Answers pings at once and all else after 0.2 s, and sends each link of a chain alone.
     Trickle,
+    /// The same for history alone.
+    Drip,
     /// Turns every read down.
     Deny,
     /// Leaves the signed requests and the claims out of history.
@@ -123,7 +125,11 @@ impl Brokers {
                         let is_reading = |record: &Record| record.reading().is_some();
                         places.extend(self.ledger.select((group, first.height), is_reading));
                     }
-                    let lowest = if manner == Manner::Trickle { top } else { self.kept_from };
+                    let lowest = if matches!(manner, Manner::Trickle | Manner::Drip) {
+                        top
+                    } else {
+                        self.kept_from
+                    };
                     places.retain(|at| at.height >= lowest);
                     self.out.push((
                         peer,

@@ -47,7 +47,8 @@ impl Served {
                         (
                             Manner::Trickle,
                             BrokerMessage::Fetched { .. } | BrokerMessage::Extracts(_),
-                        ) => 200_000,
+                        )
+                        | (Manner::Drip, BrokerMessage::Fetched { .. }) => 200_000,
                         (Manner::Delay(delay), _) => delay,
                         _ => {
                             drop(session.send(message));
