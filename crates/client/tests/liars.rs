@@ -78,9 +78,9 @@ async fn a_request_that_a_broker_leaves_out_is_had_from_the_members() {
     let served = Served::start(Manner::Honest).await;
     let (client, id) = (&served.client, place_named(&served.client).await);
     served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
+    assert!(client.order_as_signed(id).await.unwrap().is_some());
     let statement = client.statement(trader().account(), &[PAYER], 0).await.unwrap();
     assert_eq!(statement.assets[0].commits[0].unsigned(), 0);
-    assert!(client.order_as_signed(id).await.unwrap().is_some());
 }
 
 #[tokio::test]
