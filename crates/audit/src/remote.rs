@@ -111,7 +111,9 @@ impl Broker {
     }
 
     pub fn opening(&self, symbol: &str) -> Result<Vec<u8>> {
-        self.get("/v1/opening", &[("asset", symbol)])
+        let old = "on a network that was founded before format 3, opening balances come only whole, \
+            so every asset's custodians must have named the auditor";
+        self.get("/v1/opening", &[("asset", symbol)]).map_err(|why| anyhow!("{why:#}; {old}"))
     }
 
     fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<u8>> {

@@ -8,6 +8,8 @@ use std::ops::RangeInclusive;
 const ANY: u64 = u64::MAX;
 /// No wait may be longer, since a fill has several of them to pass in its few seconds.
 const SECOND: u64 = 1_000_000;
+/// A fill passes these waits ten times or more, even on an idle network.
+const TENTH: u64 = SECOND / 10;
 /// A rate is also the most that one message may cost. These pass a large seal and a full request.
 const LEAST_PEER_RATE: u64 = 10_000;
 const LEAST_SESSION_RATE: u64 = 2 * MAX_ACTIONS as u64;
@@ -55,7 +57,8 @@ fn numbers(Config { limits, http_limits, tuning, .. }: &Config) -> Vec<Bounded> 
             checkpoint_bytes in 1 << 10..=1 << 40,
         ),
         bounded!("tuning.ordering.pacing", tuning.ordering.pacing,
-            round_gap | wave_gap | lazy_wait | signature_hold | rest_flush in 0..=SECOND,
+            round_gap | wave_gap | signature_hold in 0..=TENTH,
+            lazy_wait | rest_flush in 0..=SECOND,
             tolerated_lateness | max_round_trip in 0..=10 * SECOND,
             slot_wait in 1_000..=SECOND,
             wave_rounds in 1..=1_000,
@@ -97,6 +100,13 @@ mod tests {
              least_beat_us under [tuning.tempo] is 6000000, and must be at most 1000000; \
              under [addresses], the address \"10.0.0.5\" has no port"
         );
+    }
+
+    #[test]
+    fn a_gap_between_rounds_that_no_fill_could_wait_for_is_refused() {
+        let mut config = Config::new("", "", "");
+        config.tuning.ordering.pacing.round_gap = SECOND;
+        assert!(check(&config).unwrap_err().to_string().starts_with("round_gap"));
     }
 
     #[test]

@@ -180,6 +180,18 @@ mod tests {
     use crate::{GenesisFile, fixture};
 
     #[test]
+    #[should_panic(expected = "belongs to another network")]
+    fn known_issue_a_network_founded_before_format_3_has_no_part_for_one_assets_auditor() {
+        let (genesis, opening) = crate::fixture::small_network(2, 1, 1);
+        let whole = Digest::of(&codec::encode(&*opening));
+        let old = Genesis::new(crate::GenesisFile {
+            opening: whole,
+            ..crate::GenesisFile::clone(&genesis)
+        });
+        OpeningFile::read(&opening.split(2).0[0].to_bytes(), &old.unwrap()).map(drop).unwrap();
+    }
+
+    #[test]
     fn a_part_proves_its_own_balances_and_holds_no_others() {
         let (genesis, opening) = fixture::small_network(2, 3, 10);
         let mut opening = Opening::clone(&opening);

@@ -25,7 +25,7 @@ fn cited(record: &mut Record) -> Option<(ActionId, &mut RecordRef)> {
     Some((*id, answer))
 }
 
-/// For one action at a time, the records up to or from some place cite one of its other answers.
+/// For each of some actions, the records up to or from some place cite one of its other answers.
 pub fn of(old: &Exchange, height: Height, records: &[Record]) -> Vec<Variant> {
     let may_cite = |(_, record): &(usize, &Record)| {
         matches!(
@@ -47,7 +47,33 @@ pub fn of(old: &Exchange, height: Height, records: &[Record]) -> Vec<Variant> {
             }
         }
     }
-    let parts =
-        choices.values().flat_map(|all| (1..all.len()).flat_map(|at| [&all[..at], &all[at..]]));
-    choices.values().map(Vec::as_slice).chain(parts).take(MAX_VARIANTS).map(<[_]>::to_vec).collect()
+    let ways = |all: &Variant| {
+        let parts = (1..all.len()).flat_map(|at| [&all[..at], &all[at..]]);
+        Vec::from_iter([&all[..]].into_iter().chain(parts).map(<[_]>::to_vec))
+    };
+    combined(&Vec::from_iter(choices.values().map(ways)))
+}
+
+/// Every way to take one variant each from some of `choices`, those with the fewest first.
+fn combined(choices: &[Vec<Variant>]) -> Vec<Variant> {
+    // Each with the first choice that it may yet take from.
+    let (mut all, mut next) = (vec![(0, Variant::new())], 0);
+    while let Some((from, taken)) = all.get(next).cloned().filter(|_| all.len() <= MAX_VARIANTS) {
+        for (at, ways) in choices.iter().enumerate().skip(from) {
+            let room = (MAX_VARIANTS + 1).saturating_sub(all.len());
+            all.extend(ways.iter().take(room).map(|way| (at + 1, [&taken[..], way].concat())));
+        }
+        next += 1;
+    }
+    all.into_iter().skip(1).map(|(_, variant)| variant).collect()
+}
+
+#[test]
+fn two_actions_may_change_their_answers_in_one_commit() {
+    let changing = |index| vec![(index, Record::Gone(Vec::new()))];
+    let indices = |variant: Variant| Vec::from_iter(variant.into_iter().map(|(index, _)| index));
+    let all = combined(&[vec![changing(0), changing(1)], vec![changing(2)]]);
+    let expected = [&[0][..], &[1], &[2], &[0, 2], &[1, 2]];
+    assert_eq!(Vec::from_iter(all.into_iter().map(indices)), expected);
+    assert_eq!(combined(&vec![vec![changing(0)]; 40]).len(), MAX_VARIANTS);
 }

@@ -13,6 +13,9 @@ const STUCK: Micros = 5_000_000;
 /// A slow disk that has had no sync for this long is given one, to see whether it has recovered.
 const PROBE_AFTER: Micros = 500_000;
 
+/// A disk that has had no sync for this long is given two when someone asks how it is.
+const FIGURE_LASTS: Micros = 2_000_000;
+
 #[derive(Default)]
 pub struct DiskHealth {
     /// When each unanswered sync was asked for.
@@ -22,6 +25,7 @@ pub struct DiskHealth {
     /// What the last three took, newest first.
     latest: [Micros; 3],
     synced_at: Micros,
+    probes_owed: u8,
     pub space: Option<Space>,
     /// What each member last said of its disk.
     pub reports: [DiskReport; SEATS],
@@ -30,6 +34,18 @@ pub struct DiskHealth {
 impl DiskHealth {
     pub fn sync_asked(&mut self, now: Micros) {
         self.asked.push_back(now);
+        self.probes_owed = self.probes_owed.saturating_sub(1);
+    }
+
+    /// A spare that rests makes no syncs, so its figure would be of long ago.
+    pub fn refresh(&mut self, now: Micros) {
+        if self.asked.is_empty() && now >= self.synced_at + FIGURE_LASTS {
+            self.probes_owed = 2;
+        }
+    }
+
+    pub fn owes_a_probe(&self) -> bool {
+        self.probes_owed > 0 && self.asked.is_empty()
     }
 
     pub fn synced(&mut self, now: Micros) {
@@ -100,6 +116,20 @@ pub fn starts_business(input: &Input) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_idle_disk_is_timed_afresh_when_its_status_is_asked_for() {
+        let (mut disk, mut now) = (DiskHealth::default(), 10_000_000);
+        for _ in 0..2 {
+            disk.refresh(now);
+            while disk.owes_a_probe() {
+                disk.sync_asked(now);
+                now += 80_000;
+                disk.synced(now);
+            }
+        }
+        assert_eq!((disk.recent_sync(now), now), (80_000, 10_160_000));
+    }
 
     #[test]
     fn a_disk_is_slow_only_beside_quicker_ones() {

@@ -93,7 +93,8 @@ impl Member {
     }
 
     fn probe_at(&self, now: Micros) -> Option<Micros> {
-        self.disk.probe_at().filter(|_| self.stands_aside(now))
+        let owed = self.disk.owes_a_probe().then_some(now);
+        owed.or(self.disk.probe_at().filter(|_| self.stands_aside(now)))
     }
 
     pub fn is_overloaded(&self, now: Micros) -> bool {
