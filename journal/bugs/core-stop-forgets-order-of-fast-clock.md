@@ -10,6 +10,6 @@
 
 **Cost.** About 100 bytes for each account that has been stopped. A program that signs offline must now cite a height (`prepare --seen`) once its account has been stopped, to grant a revoked key again, and for any grant once two keys have been revoked. A long-idle client may get `stopped` once, however old the stop. A stop by an account with no funds is still forgotten, since anyone can make those.
 
-**Test.** `market` `clocks::a_stop_ends_an_order_whose_signer_had_a_fast_clock` and `a_revocation_bars_a_grant_of_that_key_whose_signer_had_a_fast_clock`.
+**Test.** `market` `clocks::a_stop_ends_an_order_whose_signer_had_a_fast_clock` and `a_revocation_bars_a_grant_of_that_key_whose_signer_had_a_fast_clock`. `known_issue_a_stop_by_an_account_with_no_funds_is_forgotten` is expected to fail.
 
 **Not chosen.** Remembering only requests that came too early. A broker can hold the bytes until they are in time, and they are then the same as those of a right clock. One floor for the whole group would refuse offline signers that were never stopped.

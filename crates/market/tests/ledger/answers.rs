@@ -222,3 +222,18 @@ fn a_fok_does_not_name_an_own_offer_that_another_fill_takes_whole() {
     });
     assert_eq!(is_true, [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "though it cancelled an own offer")]
+fn known_issue_a_partition_loses_the_word_of_a_claim_that_found_only_own_offers() {
+    let mut s = Script::new(5, 1);
+    let own = s.rest(0, sell(100, 1));
+    let ioc = s.place(0, buy(100, 1), Ioc);
+    s.run_for(6);
+    s.cut.insert(BASE);
+    let is_refused = s.outcome(ioc).is_err();
+    assert!(
+        !is_refused || s.closed(own).is_none(),
+        "it is refused, though it cancelled an own offer"
+    );
+}

@@ -105,3 +105,16 @@ fn a_sweep_fills_though_a_group_that_pays_is_minutes_ahead_of_its_home() {
         assert_eq!(outcomes, [Err(Reason::TooLate), now]);
     }
 }
+
+#[test]
+#[should_panic(expected = "outlived the stop")]
+fn known_issue_a_stop_by_an_account_with_no_funds_is_forgotten() {
+    let mut s = Script::new(2, 2);
+    s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS });
+    let held = ahead(&mut s, Action::Place(Order::new(sell(9, 1), Gtc)));
+    s.act(0, BASE, Action::CancelAll { market: None });
+    catch_up(&mut s);
+    s.act(1, BASE, Action::Transfer { to: account(0), amount: FUNDS });
+    let order = s.submit(0, &held);
+    assert_ne!(s.outcome(order), Ok(0), "the order from a fast clock outlived the stop");
+}
