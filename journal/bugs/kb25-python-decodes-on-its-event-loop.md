@@ -16,7 +16,7 @@ Checking gave way to other tasks only between extracts.
 
 It now gives way between records too. An extract, a Merkle proof or a record of over 64 KiB is worked on in one thread for each client. A call that is given up leaves at most one such piece running.
 
-The extracts that a `Decided` encloses are still decoded on the loop, when a fill's certificate is checked.
+The extracts that a `Decided` encloses are decoded with it, and kept for the check of its certificate.
 
 ## Cost
 

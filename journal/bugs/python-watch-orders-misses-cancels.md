@@ -16,10 +16,12 @@ The walk back for the first order's receipt passed the others' receipts. They we
 
 The walk forgets no order that the commit in hand has touched.
 
+The same test saw a sweep's leg told as `closed` twice, in 2 of 36 sweeps. Each commit that touched a sweep gave all its legs. An ended leg is now told once.
+
 ## Cost
 
 None.
 
 ## Test
 
-`test_a_watch_tells_of_every_older_order_that_one_commit_ends` in `clients/python/tests/test_lists.py`.
+`test_a_watch_tells_of_every_older_order_that_one_commit_ends` and `test_a_watch_tells_once_of_a_leg_that_settles_before_the_others` in `clients/python/tests/test_lists.py`.

@@ -21,6 +21,7 @@ from harbourline.evidence import merkle_root
 from harbourline.network import Domain
 from harbourline.passes import Pass, Passes
 from harbourline.postcard import decode, encode
+from harbourline.steps import Decided, Fill, FillId
 from harbourline.transport import BrokerError, Transport
 
 MARKET = "BTC/EUR"
@@ -126,19 +127,27 @@ async def test_the_rest_of_a_batch_ends_once_its_group_is_out_of_reach(
     assert [type(it) for it in outcomes] == [hl.CutOff] * 1024 + [hl.Unavailable] * 1976
 
 
+@pytest.mark.parametrize("is_enclosed", [False, True])
 async def test_a_huge_record_does_not_hold_up_other_tasks(
-    dev: Dev, trader: NewTrader, liar: Liar
+    dev: Dev, trader: NewTrader, liar: Liar, is_enclosed: bool
 ) -> None:
+    def signed(record: r.Record) -> wire.Extract:
+        leaves = ((0, encode(record, r.Record)),)
+        header = replace(real.header, records=1, root=merkle_root(1, leaves, ()))
+        message = dev.network.message(Domain.HEADER, header)
+        votes = tuple((seat, hl.Key.load(dev.key(str(seat))).sign(message)) for seat in range(3))
+        return wire.Extract(header, votes, (), leaves, ())
+
     client = await trader([liar.url])
     await client.fetch_balance(["BTC"])
-    depth = r.Depth(0, 1, None, (r.Level(1, 1),) * 200_000, ())
-    leaves = ((0, encode(depth, r.Record)),)
-    header = replace(extracts(liar.seen[-1])[0].header, records=1, root=merkle_root(1, leaves, ()))
-    message = dev.network.message(Domain.HEADER, header)
-    votes = tuple((seat, hl.Key.load(dev.key(str(seat))).sign(message)) for seat in range(3))
-    text = base64.b64encode(encode(wire.Extract(header, votes, (), leaves, ())))
+    (real,) = extracts(liar.seen[-1])
+    huge = signed(r.Depth(0, 1, None, (r.Level(1, 1),) * 200_000, ()))
+    decided = Fill(FillId(0, 1), Decided(None, (), (huge,)))
+    text = base64.b64encode(encode(signed(r.Sent(1, 1, 0, decided)) if is_enclosed else huge))
 
-    checking = asyncio.ensure_future(client._brokers.verify({"evidence": [text]}))
     on_the_loop, in_all = time.thread_time(), time.process_time()
-    assert len((await checking).records) == 1
+    evidence = await client._brokers.verify({"evidence": [text]})
+    for _, message in evidence.said():
+        evidence.enclosed_in(message)
+    assert (len(evidence.records), len(evidence.said())) == (1, is_enclosed)
     assert time.thread_time() - on_the_loop < (time.process_time() - in_all) / 2

@@ -11,6 +11,7 @@ from decimal import Decimal as D
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import AsyncMock, Mock
 
 import ccxt
 import pytest
@@ -23,6 +24,7 @@ from harbourline import chains, order_history, reading
 from harbourline import records as r
 from harbourline.ccxt.feeds import Feed
 from harbourline.chains import Link, Position
+from harbourline.clock import Instant
 from harbourline.proofs import examine
 from harbourline.steps import FillId
 
@@ -248,3 +250,22 @@ async def test_a_proof_about_an_open_order_names_the_fills_in_doubt(trader: NewT
     for at, read in [*evidence.of(0, r.Reading)]:
         evidence.records[at] = r.Provisional(read.id, read.query, read.reading, (fill,))
     assert examine(evidence, "limit", hl.wire.Id.parse(offer.id), None, "").in_doubt == (str(fill),)
+
+
+async def test_a_watch_tells_once_of_a_leg_that_settles_before_the_others(
+    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def two_commits(*_: object) -> AsyncGenerator[None, None]:
+        yield
+        yield
+
+    client = await trader()
+    (order,) = await client.create_orders([ask(1000)])
+    early = replace(order, status="closed", sweep=(MARKET, "GOLD/EUR"))
+    late = replace(early, symbol="GOLD/EUR")
+    states = [[early, replace(late, status="open")], [early, late]]
+    history = order_history.OrderHistory(client._brokers, client.network.assets[0], client._owner)
+    history._with_requests, history._changed = AsyncMock(), AsyncMock(side_effect=states)
+    history._note = Mock(return_value=[hl.wire.Id.parse(order.id)])
+    monkeypatch.setattr(order_history, "follow", two_commits)
+    assert [it async for it in history.watch(None, Instant.now())] == [*states[0], late]

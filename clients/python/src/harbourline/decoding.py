@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 from .errors import Forged
 from .evidence import Evidence, Verifier, signed_record
+from .records import Record, Sent
 from .tasks import in_turns
 from .wire import Extract
 
@@ -44,7 +45,7 @@ class Decoding:
             hashed = 32 * (len(extract.records) + len(extract.proof))
             await self._run(hashed, partial(self._verifier.check, extract))
             records = [
-                await self._run(len(data), partial(signed_record, data))
+                await self._run(len(data), partial(_record, evidence, data))
                 async for _, data in in_turns(extract.records)
             ]
             evidence.add_checked(extract, records)
@@ -55,6 +56,14 @@ class Decoding:
             return work()
         self._thread = self._thread or ThreadPoolExecutor(1, "harbourline-decoding")
         return await asyncio.wrap_future(self._thread.submit(work))
+
+
+def _record(evidence: Evidence, data: bytes) -> Record | None:
+    """What it encloses is decoded with it, since a certificate's check gives way to no task."""
+    record = signed_record(data)
+    if isinstance(record, Sent):
+        evidence.enclosed_in(record.message)
+    return record
 
 
 def _from_base64(text: Any) -> bytes:

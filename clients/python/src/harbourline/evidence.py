@@ -12,7 +12,7 @@ from .keys import is_signed
 from .network import Domain, Network
 from .postcard import Decoder, decode_as
 from .records import Record, Sent
-from .steps import Message
+from .steps import Decided, Fill, Message
 from .wire import Digest, Extract, Handover, Header, Leaf, Quorum, Ref
 
 T = TypeVar("T")
@@ -65,6 +65,22 @@ class Evidence:
         self.messages: dict[Ref, list[tuple[Extract, Message]]] = {}
         self.records: dict[Ref, Record] = {}
         self.extracts: dict[Ref, Extract] = {}
+        self._enclosed: dict[Extract, list[tuple[Extract, Message]]] = {}
+
+    def said(self) -> list[tuple[Extract, Message]]:
+        return [each for versions in self.messages.values() for each in versions]
+
+    def enclosed_in(self, message: Message) -> list[tuple[Extract, Message]]:
+        """What the valid extracts in a `Decided` say. Each is checked only once."""
+        if not (isinstance(message, Fill) and isinstance(message.step, Decided)):
+            return []
+        for extract in message.step.pledges:
+            if extract not in self._enclosed:
+                try:
+                    self._enclosed[extract] = self.verifier.verify([extract]).said()
+                except Forged:
+                    self._enclosed[extract] = []
+        return [each for extract in message.step.pledges for each in self._enclosed[extract]]
 
     def get(self, at: Ref, kind: type[T]) -> T:
         record = self.records.get(at)

@@ -4,7 +4,6 @@ import base64
 import json
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 
 from blake3 import blake3
 
@@ -124,20 +123,14 @@ def certify(evidence: Evidence, at: Ref) -> FillCertificate:
     filled = evidence.get(at, Filled)
     said = [each for place in filled.proof for each in evidence.messages.get(place, ())]
     # A Decided encloses the panel's votes, in case an over-faulted panel group denies its own.
-    for _, message in list(said):
-        if isinstance(message, Fill) and isinstance(message.step, Decided):
-            for enclosed in message.step.pledges:
-                with suppress(Forged):
-                    said += _all_said(evidence.verifier.verify([enclosed]))
+    said += [each for _, message in said for each in evidence.enclosed_in(message)]
     _Case(evidence.verifier.network, filled.terms, said).check()
     return FillCertificate(filled.terms, tuple({id(held): held for held, _ in said}.values()))
 
 
 def check_certificate(verifier: Verifier, certificate: FillCertificate) -> None:
     """Checks that the signatures decide the terms, and not whether the signers have retired."""
-    _Case(
-        verifier.network, certificate.terms, _all_said(verifier.verify(certificate.evidence))
-    ).check()
+    _Case(verifier.network, certificate.terms, verifier.verify(certificate.evidence).said()).check()
 
 
 def verify_certificate(network: Network, certificate: FillCertificate) -> None:
@@ -149,10 +142,6 @@ def verify_certificate(network: Network, certificate: FillCertificate) -> None:
         roster.learn(extract.lineage)
     if roster.retired(certificate.evidence):
         raise RetiredSigners("its signers have since been replaced; use confirm_certificate")
-
-
-def _all_said(evidence: Evidence) -> list[Said]:
-    return [each for versions in evidence.messages.values() for each in versions]
 
 
 def certificate_file(network: Network, certificates: Iterable[FillCertificate]) -> str:

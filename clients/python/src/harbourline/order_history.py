@@ -37,6 +37,7 @@ class _Life:
     changed_at: int = 0
     is_answered_for_good: bool = False
     is_released: bool = False
+    ended_legs: set[tuple[str, Side, str]] = field(default_factory=set)
 
 
 class OrderHistory:
@@ -91,12 +92,20 @@ class OrderHistory:
                 kept = set(touched)
                 for id in touched:
                     orders = await self._changed(id, earlier, kept)
-                    changed += [o for o in orders if not market or o.symbol == market.symbol]
+                    untold = self._untold(id, orders)
+                    changed += [o for o in untold if not market or o.symbol == market.symbol]
                     if self._is_over(id, orders):
                         del self._lives[id]
                 for order in await with_trade_times(self._brokers, self._owner, changed):
                     self._keep_times(order)
                     yield order
+
+    def _untold(self, id: Id, orders: list[Order]) -> list[Order]:
+        """A sweep's legs may settle in different commits, and each one's end is told once."""
+        told = self._lives[id].ended_legs
+        untold = [o for o in orders if (o.symbol, o.side, o.status) not in told]
+        told.update((o.symbol, o.side, o.status) for o in untold if o.sweep and o.status != "open")
+        return untold
 
     def _is_over(self, id: Id, orders: list[Order]) -> bool:
         life = self._lives[id]
