@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, what was tried, the numbers, and the wrong guesses. An entry describes
 the code as it was then. The [manual](../README.md#manual) describes it as it is.
 
+[bugs/](bugs/) has one file for each bug that was found in format 3 or since: who found it, its cause, its fix, what that cost, and its test.
+
 ## The whole network
 
 - 00 [The baseline](00-baseline.md)
