@@ -78,6 +78,7 @@ paths:
         - {name: countersigned, in: query, deprecated: true, description: Has no effect., schema: {type: boolean}}
         - {name: records, in: query, description: "False leaves `record`, `fills` and `result` empty, for a client that reads only `evidence`.", schema: {type: boolean, default: true}}
         - {name: early, in: query, description: Lets takes and sweeps of offers that are gone be answered at once with `offer_gone`., schema: {type: boolean, default: false}}
+        - {name: quote, in: query, description: "Marks a plain request's gtc orders as a maker's quotes, which the broker does not seal. They cost less, but a member can jump one that crosses.", schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Evidence"
       requestBody:
         required: true

@@ -8,6 +8,8 @@ mod doubting;
 use base64::prelude::*;
 use calling::{Api, account, column, items, once, order};
 use harbourline_client::Sealer;
+use harbourline_node::admin::{self, Fault};
+use harbourline_types::io::Lie;
 use harbourline_types::{GroupId, Locks, Request, SignedRequest, SignedSeal, codec, fixture};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -360,4 +362,29 @@ fn a_trader_seals_its_own_order_and_a_false_seal_with_its_id_does_no_harm() {
     for (bad, code) in [(forged, "bad_signature"), (both, "malformed"), (astray, "malformed")] {
         assert_eq!(api.try_call(2, "/v1/requests", Some(&bad)).unwrap().1["error"]["code"], code);
     }
+}
+
+#[test]
+fn a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote() {
+    let api = Api::start_with(&["--allow-faults"]);
+    let act = |trader: u64, action: Value, query: &str| {
+        let signed = api.sign(trader, json!({ "owner": account(trader), "actions": [action] }));
+        api.call(1, &format!("/v1/requests{query}"), Some(&signed))["answers"][0].take()
+    };
+    // The liar trades as trader 0. A bid that it has jumped rests.
+    let is_jumped = |liar: usize, query: &str| {
+        let data = api.dir.path().join(format!("net/peers/{liar}"));
+        act(1, order("sell", "0.01", "60000", json!({})), "");
+        admin::inject(&data, Fault::Lie(Some(Lie::Jump))).unwrap();
+        let bid = act(2, order("buy", "0.01", "60000", json!({})), query);
+        admin::inject(&data, Fault::Lie(None)).unwrap();
+        let rests = bid["result"]["status"] == "resting";
+        if rests {
+            act(2, json!({ "type": "cancel", "order": bid["id"] }), "");
+        }
+        rests
+    };
+    let on_a_route = [4, 5, 6].repeat(2);
+    assert!(!on_a_route.iter().any(|liar| is_jumped(*liar, "")), "an order was jumped");
+    assert!(on_a_route.iter().any(|liar| is_jumped(*liar, "?quote=true")), "the liar is harmless");
 }

@@ -90,6 +90,8 @@ class Submission:
             "wait_ms": wait_ms,
             "records": "false",
             "early": str(may_end_early(signed.request)).lower(),
+            # A gtc order that was not sealed here is a quote.
+            "quote": "true",
         }
         try:
             answer = await self._post(url + "/v1/requests", query)

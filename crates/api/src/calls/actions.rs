@@ -12,9 +12,10 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
 use futures_util::future::join_all;
-use harbourline_client::{EXPLAIN_AFTER, Options, Sent, SubmitError};
+use harbourline_client::{EXPLAIN_AFTER, Options, Sent, SubmitError, may_take};
 use harbourline_types::{
-    ActionId, Fate, Query, Reading, Request, Seal, Signature, SignedRequest, SignedSeal, codec,
+    Action, ActionId, Fate, Query, Reading, Request, Seal, Signature, SignedRequest, SignedSeal,
+    codec,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -48,10 +49,14 @@ impl Posted {
                 if !request.within_limits() {
                     return Err(SubmitError::Malformed.into());
                 }
-                let is_sealed = request.actions.iter().any(|(_, action)| action.only_takes());
+                // The peer seals what only takes. It cannot tell a gtc order from a quote (J8).
+                let actions = || request.actions.iter().map(|(_, action)| action);
+                let seal = actions().any(|it| may_take(it, options.quote) && !it.only_takes());
+                let is_sealed = seal || actions().any(Action::only_takes);
                 let slots = if is_sealed { Seal::slots_for(&request) } else { 1 };
                 let place =
                     admit(request.group, request.actions.len(), slots, request.is_protective())?;
+                let options = Options { seal, ..options };
                 app.gateway.submit(SignedRequest { request, signature }, options, place).await
             }
             (None, Some(text)) => {
@@ -90,7 +95,8 @@ pub async fn submit(
 ) -> Result<Response> {
     let wait = call.number("wait_ms", 1..=LONGEST_WAIT_MS)?.map(Duration::from_millis);
     let early = call.optional("early")?.unwrap_or(false);
-    let options = Options { always_order: !early, ..Options::default() };
+    let quote = call.optional("quote")?.unwrap_or(false);
+    let options = Options { always_order: !early, quote, ..Options::default() };
     let is_readable = call.optional("records")?.unwrap_or(true);
     let posted: Posted = json_body(body).await?;
     let [deadline, explain_at] =
