@@ -70,8 +70,9 @@ paths:
       description: |
         Orders, cancels, replaces, takes, sweeps, transfers, cancel-all, the dead man's switch and
         trading keys all come here. Posting the same request again, to any broker, has no second
-        effect and returns the first answer. A refusal by the ledger is a certified answer, so it has
-        status 200. After an error or an `unknown`, a copy of the request may still run: post it
+        effect and returns the first answer, while history keeps that. A refusal by the ledger is a
+        certified answer, so it has status 200.
+        After an error or an `unknown`, a copy of the request may still run: post it
         again, or read its fate.
       parameters:
         - {name: wait_ms, in: query, description: How long to wait before answering `unknown`. Without it a group that is out of reach ends the wait at 9 s., schema: {type: integer, minimum: 1, maximum: 30000, default: 15000}}
@@ -827,7 +828,7 @@ components:
       type: object
       required: [type]
       properties:
-        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order, for good after a transfer, and otherwise for a minute."}
+        client_id: {type: string, minLength: 1, maxLength: 64, description: "Your name for the action, of up to 64 bytes. No other action of this owner, signer and group runs under that name while it is open, and then for a day after an order (a minute, if it gives `first_tried` in a crowded group), for good after a transfer, and otherwise for a minute."}
         first_tried: {$ref: "#/components/schemas/Time", description: "When the action was first tried under its `client_id`. A try that is too late to be recognised is then refused as `retry_too_old`, and an order's id needs no bond. A named transfer with none is dated seven days back."}
       oneOf:
         - title: place
