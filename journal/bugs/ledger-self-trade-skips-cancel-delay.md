@@ -6,10 +6,17 @@
 
 **Cause.** The delay knew only cancels, replacements and stops. A claim closes its owner's offers too.
 
-**Fix.** `Rule::DelayedSelfTrades`. A claim that would close or reserve its owner's offers waits in the maker group until the delay has passed since its fill opened there. It holds nothing meanwhile, and is then planned anew.
+**Fix.** `Rule::DelayedSelfTrades`. A claim that would only close its owner's offers waits in the maker group until the delay has passed since its fill opened there. It holds nothing meanwhile, and is then planned anew.
 
-**Cost.** Such an order is answered later by the delay. A match does not wait, since it holds other traders' offers. It meets an own cross only if the newer offer came to rest without claiming, as when the older one's price had yet to arrive.
+**Cost.** Such an order is answered later by the delay. A match does not wait, since it holds other traders' offers.
 
-**Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself`.
+**Still open.** An order that passes its owner's offer and trades with someone else still ends that offer at once. It wins no race against an order that its owner has seen open: it must go through the same paying group, and so arrives behind it.
 
-**Not chosen.** Serving the claim at once and closing the offer later. The claim would pass a live offer, a gtc would rest across its owner's, and the answer would list an offer that might still fill.
+| Way | What it breaks |
+|---|---|
+| Such a claim waits too (built, and undone) | [Later claims pass it](core-later-claim-passes-a-claim-that-meets-an-own-offer.md) |
+| It waits with the others' offers reserved | Its owner can hold the book for the delay, and then back out by a stop |
+| It is served, and the own offer closes later | Its answer must list an offer that may still fill, or omit one that it has ended |
+| It is served, and the own offer stays | Programs that rely on O6 are left with a live quote |
+
+**Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`. `known_issue_an_order_that_trades_with_another_ends_its_owners_offer_at_once` is expected to fail.

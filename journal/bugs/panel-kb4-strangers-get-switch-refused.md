@@ -10,6 +10,6 @@
 
 **Cost.** While 16 or more funded accounts keep the ration spent, a fill that is under way at a switch may still be made in its first 250 ms. Checkpoints have a new section.
 
-**Test.** `market` `switches::a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own`, which replaces a test that asked for the refusal, and `once_many_accounts_have_spent_the_ration_a_switch_lets_a_fill_have_its_grace`.
+**Test.** `market` `switches::a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own`, which replaces a test that asked for the refusal, and `known_issue_a_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration`, which is expected to fail.
 
 **Not chosen.** A ration for each account alone. Keys cost nothing, and funds move between them in one commit.

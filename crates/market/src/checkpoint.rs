@@ -51,7 +51,6 @@ pub enum Section {
     IdsKnownFrom,
     Hasty,
     Tidings,
-    LastingStops(Millis),
     Clocks,
 }
 

@@ -134,8 +134,6 @@ pub enum Rule {
     MarketPurges,
     /// Dead offers leave the books faster while a claim waits behind them (O11).
     UrgentWithdrawals,
-    /// A stop or a revocation bars what was signed before it for good, whatever that signer's clock (O5, O8).
-    LastingStops,
     /// Times from another group are judged by what was last heard of its clock (M2, C5).
     HeardClocks,
     /// An order waits for the funds of its client id's bond, as for its own (S1).
@@ -166,7 +164,6 @@ impl Rule {
             | Rule::DelayedSelfTrades
             | Rule::MarketPurges
             | Rule::UrgentWithdrawals
-            | Rule::LastingStops
             | Rule::HeardClocks
             | Rule::AwaitedBonds
             | Rule::KnownFeePayees

@@ -24,7 +24,6 @@ pub(super) struct Origin {
     pub height: u64,
 }
 
-#[derive(Clone)]
 struct Stop {
     market: Option<MarketId>,
     time: Millis,
@@ -61,15 +60,11 @@ impl Stop {
 }
 
 #[derive(Default)]
-pub(super) struct Stops {
-    all: Map<Account, Vec<Stop>>,
-    /// The latest that each account made while it had funds, which a ledger never forgets.
-    lasting: Map<Account, Stop>,
-}
+pub(super) struct Stops(Map<Account, Vec<Stop>>);
 
 impl Stops {
     fn of(&self, order: &Order) -> impl Iterator<Item = &Stop> {
-        self.all.get(&order.owner).into_iter().flatten()
+        self.0.get(&order.owner).into_iter().flatten()
     }
 
     /// Whether the order was open at a stop, and so may take on no other fill.
@@ -89,7 +84,7 @@ impl Stops {
     }
 
     pub fn acknowledge(&mut self, owner: &Account, id: ActionId) {
-        let Some(stops) = self.all.get_mut(owner) else { return };
+        let Some(stops) = self.0.get_mut(owner) else { return };
         let Some(at) = stops.iter().position(|stop| stop.awaited == Some(id)) else { return };
         (stops[at].awaited, stops[at].acknowledged) = (None, true);
         // It says more than the earlier ones like it, except of its own session's orders, which a
@@ -107,14 +102,7 @@ impl Replay {
         let Some(signed) = order.origin.stamp else {
             return is_admitted_here && self.rules.has(Rule::CitedHeights);
         };
-        let is_later = |own: Stamp| own.session == signed.session && !precedes(signed, own);
-        let lasting = self.stops.lasting.get(&order.owner);
-        if lasting.is_some_and(|it| {
-            it.is_for(order) && seen < it.height && !it.stamp.is_some_and(is_later)
-        }) {
-            return true;
-        }
-        // A ledger forgets any other stop once no request with a true stamp can be from before it.
+        // A ledger forgets a stop once no order from before it can still be admitted.
         let validity = self.genesis.timings.admit_window_ms.saturating_mul(2);
         let is_kept = |stop: &Stop| self.time < stop.time.saturating_add(validity);
         self.stops.of(order).filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
@@ -144,13 +132,13 @@ impl Replay {
         let seen = signed.map(|it| if it.seen < height { it.seen } else { 0 });
         let seen = seen.filter(|_| self.rules.has(Rule::CitedHeights));
         let earlier = signed.map(|it| it.earlier.clone()).unwrap_or_default();
-        let stops = self.stops.all.entry(owner).or_default();
+        let stops = self.stops.0.entry(owner).or_default();
         stops.retain(|stop| by.is_some() || stop.awaited.is_some() || stop.acknowledged);
         let session = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.session);
         for stop in stops.iter_mut().filter(|stop| stop.market == market) {
             stop.successors += usize::from(session(stop.stamp) != session(stamp));
         }
-        let stop = Stop {
+        stops.push(Stop {
             market,
             time,
             awaited: by,
@@ -161,11 +149,7 @@ impl Replay {
             seen,
             earlier,
             successors: 0,
-        };
-        if self.rules.has(Rule::LastingStops) && !self.accounts.is_empty(&owner) {
-            self.stops.lasting.insert(owner, stop.clone());
-        }
-        stops.push(stop);
+        });
         Ok(())
     }
 }

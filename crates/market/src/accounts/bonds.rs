@@ -4,7 +4,7 @@ use crate::accounts::{AccountNo, Accounts};
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::context::Context;
 use crate::tables::{Key, Keyed};
-use harbourline_types::{Account, ActionId, Atoms, Millis, Output, Party, Record, Rule, limits};
+use harbourline_types::{Account, ActionId, Atoms, Millis, Output, Party, Record, limits};
 use serde::{Deserialize, Serialize};
 
 /// Accounts whose settings each commit clears of changes that no request can overtake any more.
@@ -102,17 +102,12 @@ impl Accounts {
             self.return_bond(cx, bond, out);
         }
         let (now, validity, accounts) = (cx.now, cx.longest_validity(), self.len());
-        self.stops.recent.forget_before(now.saturating_sub(validity));
+        self.stops.0.forget_before(now.saturating_sub(validity));
         for _ in 0..TIDIED_PER_COMMIT.min(accounts) {
             self.tidied = (self.tidied + 1) % accounts;
             let account = AccountNo(self.tidied);
-            let stale = self.settings(account).filter(|it| it.has_stale_changes(now, validity));
-            match stale {
-                Some(_) if !cx.has(Rule::LastingStops) => {
-                    self.settings_mut(account).forget_changes()
-                }
-                Some(it) if it.remembers_sessions() => self.settings_mut(account).forget_sessions(),
-                _ => {}
+            if self.settings(account).is_some_and(|it| it.has_stale_changes(now, validity)) {
+                self.settings_mut(account).forget_changes();
             }
         }
     }

@@ -62,8 +62,7 @@ impl Accounts {
         let (trades, is_added) = (known.keys.contains(key), !known.has_granted(key));
         let is_new = is_added || may_trade && !trades;
         let of_its_kind = if may_trade { &known.keys } else { &known.viewers };
-        let is_remembered =
-            cx.has(Rule::LastingStops) || !known.has_stale_changes(cx.now, cx.longest_validity());
+        let is_remembered = !known.has_stale_changes(cx.now, cx.longest_validity());
         if trades && !may_trade {
             return Err(Reason::KeyMayTrade);
         } else if is_new && is_remembered && known.bars_grant(key, signed) {
@@ -185,16 +184,12 @@ impl Accounts {
 
     pub fn note_stop(
         &mut self,
-        cx: &Context,
-        height: Height,
+        at: (Millis, Height),
         owner: Account,
         market: Option<MarketId>,
         by: Serial,
     ) {
-        self.stops.add((cx.now, height), owner, market, by);
-        if cx.has(Rule::LastingStops) && self.has_funds(&owner) {
-            self.stops.keep(height, owner, market, by);
-        }
+        self.stops.add(at, owner, market, by);
     }
 
     /// Refuses an order that may have been signed before a stop.

@@ -8,8 +8,7 @@ use harbourline_types::codec::DecodeError;
 impl Accounts {
     pub fn save(&self) -> (u32, impl Iterator<Item = Bytes> + use<>) {
         let tables = table(Section::Accounts, self.freeze())
-            .chain(buckets(Section::Stops, self.stops.recent.freeze()))
-            .chain(buckets(Section::LastingStops, self.stops.lasting.freeze()))
+            .chain(buckets(Section::Stops, self.stops.0.freeze()))
             .chain(buckets(Section::Bonds, self.bonds.freeze()))
             .chain(buckets(Section::Listed, self.dust.listed.freeze()))
             .chain(buckets(Section::Pools, self.dust.pools.freeze()));
@@ -20,8 +19,7 @@ impl Accounts {
     pub fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
         match section {
             Section::Accounts => read_rows(bytes, |saved| _ = self.push(saved)),
-            Section::Stops(at) => read_bucket(bytes, at, &mut self.stops.recent),
-            Section::LastingStops(at) => read_bucket(bytes, at, &mut self.stops.lasting),
+            Section::Stops(at) => read_bucket(bytes, at, &mut self.stops.0),
             Section::Bonds(at) => read_bucket(bytes, at, &mut self.bonds),
             Section::Listed(at) => read_bucket(bytes, at, &mut self.dust.listed),
             Section::Pools(at) => read_bucket(bytes, at, &mut self.dust.pools),

@@ -116,22 +116,6 @@ impl Settings {
         !self.changes.is_empty() && self.changed_at.saturating_add(validity) < now
     }
 
-    pub fn remembers_sessions(&self) -> bool {
-        self.changes.iter().any(|change| change.by != Serial::default())
-    }
-
-    /// Keeps only what a grant from a fast clock may yet have to cite: the latest revocation with its
-    /// key, and one height for the others.
-    pub fn forget_sessions(&mut self) {
-        let mut changes = std::mem::take(&mut self.changes);
-        changes.sort_by_key(|change| change.revoked_at);
-        let latest = changes.pop().filter(|change| change.revoked_at > 0);
-        let others = changes.iter().filter(|it| latest.is_none_or(|latest| latest.key != it.key));
-        self.dropped_through =
-            others.fold(self.dropped_through, |most, it| most.max(it.revoked_at));
-        self.changes = Vec::from_iter(latest.map(|it| Change { by: Serial::default(), ..it }));
-    }
-
     pub fn forget_changes(&mut self) {
         (self.changes, self.dropped_through) = Default::default();
     }

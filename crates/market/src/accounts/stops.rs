@@ -1,5 +1,5 @@
 //! Orders requests against the stops and revocations that they may have been signed before, with no
-//! clock. Remembers each stop for as long as a request can last, and a digest of them for good (O8).
+//! clock. Remembers each stop for as long as such an order could still arrive (O8).
 
 use crate::tables::{Expiring, Keyed};
 use harbourline_types::{Account, GroupId, Height, MarketId, Millis, Request, Stamp};
@@ -79,30 +79,11 @@ impl Keyed for Stopped {
     }
 }
 
+/// Filed by the time of the account's latest stop. An order's lookup tries each of the few buckets.
 #[derive(Debug, Default)]
-pub struct Stops {
-    /// Filed by the time of the account's latest stop. An order's lookup tries each of the few buckets.
-    pub recent: Expiring<Stopped, 65_536>,
-    /// A signer whose clock is fast makes requests that last longer. So an account with funds keeps
-    /// its latest stop for good, and before it the height of the latest by another session.
-    pub lasting: Expiring<Stopped, { Millis::MAX }>,
-}
+pub struct Stops(pub Expiring<Stopped, 65_536>);
 
 impl Stops {
-    /// Comes after [`Stops::add`].
-    pub fn keep(&mut self, height: Height, owner: Account, market: Option<MarketId>, by: Serial) {
-        let mut stops = self.lasting.get(0, &owner).map_or(Vec::new(), |known| known.stops.clone());
-        let mut new = Stop { market, by, height };
-        if let Some(last) = stops.pop() {
-            (new.market, new.by) = (market.filter(|_| market == last.market), by.or_later(last.by));
-            if last.by.follows(by).is_none() {
-                stops = vec![Stop { by: Serial::default(), ..last }];
-            }
-        }
-        stops.push(new);
-        self.lasting.put(0, Stopped { owner, stops });
-    }
-
     pub fn add(
         &mut self,
         (now, height): (Millis, Height),
@@ -110,26 +91,19 @@ impl Stops {
         market: Option<MarketId>,
         by: Serial,
     ) {
-        let known = self.recent.search(&owner).or_else(|| self.lasting.get(0, &owner));
-        let mut stops = known.map_or(Vec::new(), |known| known.stops.clone());
+        let mut stops = self.0.search(&owner).map_or(Vec::new(), |known| known.stops.clone());
         let is_alike = |old: &Stop| old.market == market;
         let is_own = |old: &Stop| is_alike(old) && (old.by == by || old.by.follows(by).is_some());
         let is_full = stops.iter().filter(|old| is_alike(old)).count() >= SESSIONS;
         let oldest = stops.iter().position(is_alike).filter(|_| is_full);
         let replaced = stops.iter().position(is_own).or(oldest).map(|at| stops.remove(at).by);
         stops.push(Stop { market, by: by.or_later(replaced.unwrap_or(by)), height });
-        self.recent.put(now, Stopped { owner, stops });
+        self.0.put(now, Stopped { owner, stops });
     }
 
     /// Whether an order in the markets that `is_in` picks may have been signed before a stop.
     pub fn bars(&self, owner: &Account, order: Signing, is_in: impl Fn(MarketId) -> bool) -> bool {
-        let bars =
-            |stop: &Stop| stop.market.is_none_or(&is_in) && !order.follows(stop.by, stop.height);
-        if let Some(known) = self.recent.search(owner) {
-            return known.stops.iter().any(bars);
-        }
-        // By now a program may have begun its session's numbers again.
-        let mut stops = self.lasting.get(0, owner).into_iter().flat_map(|known| &known.stops);
-        stops.any(|stop| order.seen < stop.height && bars(stop))
+        let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
+        stops.any(|stop| stop.market.is_none_or(&is_in) && !order.follows(stop.by, stop.height))
     }
 }

@@ -34,8 +34,9 @@ impl Desk<'_> {
         }
     }
 
-    /// Makes a claim wait as a cancel would, if it would take back its owner's offers. Says whether it
-    /// does. A match never waits, since it holds other traders' offers.
+    /// Makes a claim wait as a cancel would, if all that it would do is take back its owner's offers.
+    /// Says whether it does. Later claims would pass one that waited with others' offers to take (C1).
+    /// A match never waits, since it holds other traders' offers.
     pub(super) fn waits_out_delay(
         &mut self,
         fill: FillId,
@@ -52,6 +53,7 @@ impl Desk<'_> {
         let Some(until) = until.filter(|until| self.cx.now < *until) else { return false };
         let waits = self.cx.has(Rule::DelayedSelfTrades)
             && hold.open.kind != FillKind::Match
+            && matches!(decision, Decision::Refuse(_))
             && self.eviction(hold, decision, plan) != Eviction::None;
         if waits {
             self.cx.waits.set_timer(until, Timer::Serve(fill));

@@ -76,8 +76,9 @@ fn a_switch_that_is_due_ends_its_accounts_claim_before_the_grant_is_heard() {
 }
 
 /// Each of `strangers` in turn aims a switch at a fill of its own. Then trader 1's switch fires 100 ms
-/// into a fill, whose grant comes 10 ms later. Gives the refusals, and what became of that order.
-fn after_hasty(rules: Rules, strangers: [u64; 36]) -> (usize, Result<Lots, Reason>) {
+/// into a fill. Gives the refusals, whether a grant could still make that fill 10 ms later, and what
+/// became of its order.
+fn after_hasty(rules: Rules, strangers: [u64; 36]) -> (usize, bool, Result<Lots, Reason>) {
     let mut s = Script::under(rules, (2, 40), 0);
     s.rest(0, sell(100, 100));
     s.cut.insert(BASE);
@@ -91,28 +92,25 @@ fn after_hasty(rules: Rules, strangers: [u64; 36]) -> (usize, Result<Lots, Reaso
     s.run_for(7);
     let late = s.place(1, buy(100, 1), Fok);
     s.run_for(110);
-    let is_given_up = |s: &Script| {
-        s.groups[1]
-            .exchange
-            .engine()
-            .undecided_since(FillId { home: QUOTE, sequence: 37 })
-            .is_none()
-    };
-    let was_given_up = is_given_up(&s);
+    let fill = FillId { home: QUOTE, sequence: 37 };
+    let is_open = s.groups[1].exchange.engine().undecided_since(fill).is_some();
     s.finish();
     let refusals = settings.into_iter().filter(|id| s.outcome(*id).is_err()).count();
-    (refusals, if was_given_up { s.outcome(late) } else { Ok(0) })
+    (refusals, is_open, s.outcome(late))
 }
 
 #[test]
 fn a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own() {
     assert!(after_hasty(Rules(3), [2; 36]).0 > 0);
-    assert_eq!(after_hasty(Rules::NEWEST, [2; 36]), (0, Err(Reason::Stopped)));
+    assert_eq!(after_hasty(Rules::NEWEST, [2; 36]), (0, false, Err(Reason::Stopped)));
 }
 
 #[test]
-fn once_many_accounts_have_spent_the_ration_a_switch_lets_a_fill_have_its_grace() {
-    assert_eq!(after_hasty(Rules::NEWEST, std::array::from_fn(|n| 2 + n as u64)), (0, Ok(0)));
+#[should_panic(expected = "outlived its switch")]
+fn known_issue_a_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration() {
+    let (refusals, is_open, _) = after_hasty(Rules::NEWEST, std::array::from_fn(|n| 2 + n as u64));
+    assert_eq!(refusals, 0);
+    assert!(!is_open, "the fill outlived its switch");
 }
 
 /// Drops what history need not keep, and counts the records of `owner`'s switch that are left.
