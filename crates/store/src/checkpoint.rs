@@ -7,9 +7,10 @@ use bytes::Bytes;
 use harbourline_types::{codec, io::SavedCheckpoint};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+pub const DIRECTORY: &str = "checkpoints";
 const EXTENSION: &str = "checkpoint";
 /// The table's checksum and length.
 const HEAD: usize = 8;
@@ -82,10 +83,13 @@ impl Opened {
     /// `None` if the table is damaged.
     fn new(path: &Path, id: u64) -> io::Result<Option<Opened>> {
         let file = File::open(path)?;
-        let Some(head) = files::read_at(&file, 0, HEAD)? else { return Ok(None) };
+        let mut head = Vec::new();
+        if (&file).take(HEAD as u64).read_to_end(&mut head)? < HEAD {
+            return Ok(None);
+        }
         let mut head = head.as_slice();
         let (checksum, length) = (bytes::Buf::get_u32(&mut head), bytes::Buf::get_u32(&mut head));
-        let table = files::read_at(&file, HEAD as u64, length as usize)?
+        let table = files::read_surely_at(&file, HEAD as u64, length as usize)?
             .filter(|table| crc32fast::hash(table) == checksum)
             .and_then(|table| Table::decode(&table))
             .filter(|table| table.id == id);
@@ -94,7 +98,7 @@ impl Opened {
 
     fn chunk(&self, index: usize) -> io::Result<Option<Bytes>> {
         let Some(extent) = self.table.chunks.get(index) else { return Ok(None) };
-        let chunk = files::read_at(&self.file, self.start + extent.offset, extent.length)?;
+        let chunk = files::read_surely_at(&self.file, self.start + extent.offset, extent.length)?;
         Ok(chunk.filter(|chunk| crc32fast::hash(chunk) == extent.checksum).map(Bytes::from))
     }
 
@@ -122,7 +126,7 @@ fn remove_staged(directory: &Path) -> Result<()> {
 impl Checkpoints {
     /// Also returns the newest whole checkpoint, and whether a newer one was damaged.
     pub fn open(data: &Path, owner: Owner) -> Result<(Checkpoints, Option<SavedCheckpoint>, bool)> {
-        let directory = data.join("checkpoints");
+        let directory = data.join(DIRECTORY);
         files::make_directory(&directory)?;
         remove_staged(&directory)?;
         // The last run may have died between a rename and its sync.
@@ -228,7 +232,8 @@ impl Checkpoints {
 
     /// One chunk, unless it is gone or damaged.
     pub fn chunk(&self, id: u64, index: u32) -> Result<Option<Bytes>> {
-        self.find(id).map_or(Ok(None), |opened| opened.chunk(index as usize)).at(&self.directory)
+        let read = self.find(id).map_or(Ok(None), |opened| opened.chunk(index as usize));
+        files::unless_unreadable(read).at(&self.directory)
     }
 
     fn find(&self, id: u64) -> Option<&Opened> {

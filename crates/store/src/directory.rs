@@ -2,6 +2,7 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files;
+use crate::unread::patiently;
 use harbourline_types::{Digest, NetworkId, PeerId, codec, version};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
@@ -81,11 +82,12 @@ pub fn claim(directory: &Path, network: &NetworkId, peer: PeerId) -> Result<Clai
     let (newest, owner) = (*version::DISK.end(), format!("network {network}, peer {peer}"));
     let path = directory.join(IDENTITY);
     let labelled_at = status_time(&path);
-    let text = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        Err(error) if files::is_unreadable(&error) => Vec::new(),
-        text => text.at(&path)?,
-    };
+    let text =
+        match patiently(|| fs::read(&path), |it| it.as_ref().is_err_and(files::is_unreadable)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(error) if files::is_unreadable(&error) => Vec::new(),
+            text => text.at(&path)?,
+        };
     let label = match checked_line(&text).and_then(version_and_owner) {
         Some((found, _)) if found > newest => {
             return Err(StoreError::Newer { path: directory.into(), found });

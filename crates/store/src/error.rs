@@ -39,6 +39,11 @@ pub enum StoreError {
          is to start afresh there, make the directory {0}"
     )]
     NoArchive(PathBuf),
+    #[error(
+        "{0} cannot be read, and the peer cannot go on from a copy: {1}. Nothing has been changed. \
+         Start it again once the disk works, or on an empty one"
+    )]
+    Unread(PathBuf, Box<StoreError>),
     #[error("{path} fails its checksum at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
 }

@@ -164,16 +164,23 @@ pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
-/// The `length` bytes at `offset`, or `None` if the file ends first or they are unreadable.
-pub fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
+/// The `length` bytes at `offset`, or `None` if the file ends first.
+pub fn read_surely_at(file: &File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
     if offset + length as u64 > file.metadata()?.len() {
         return Ok(None);
     }
     let mut bytes = vec![0; length];
-    match file.read_exact_at(&mut bytes, offset) {
-        Err(error) if is_unreadable(&error) => Ok(None),
-        read => read.map(|()| Some(bytes)),
-    }
+    file.read_exact_at(&mut bytes, offset).map(|()| Some(bytes))
+}
+
+/// The same, and `None` if they are unreadable. Nothing may be deleted on the strength of that.
+pub fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
+    unless_unreadable(read_surely_at(file, offset, length))
+}
+
+/// Takes what is unreadable for absent.
+pub fn unless_unreadable<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    read.or_else(|error| if is_unreadable(&error) { Ok(None) } else { Err(error) })
 }
 
 /// A file to read from, through the page cache or past it.

@@ -10,6 +10,7 @@
 //! | `evidence/` | Proof that members lied. |
 //! | `history/` | Every certified commit, compressed, and a link to the archive. |
 //! | `index/` | Which commits mention each order. It is made again if it is deleted. |
+//! | `unread-*/` | The log and checkpoints as they were when a start could not read one of their files. |
 //!
 //! [`Store`] carries out [`harbourline_types::io::DiskOp`]s. [`HistoryReader`] reads history
 //! without a running peer.
@@ -27,6 +28,7 @@ mod log;
 mod memory;
 mod priority;
 mod store;
+mod unread;
 mod worker;
 
 pub use error::StoreError;

@@ -8,7 +8,7 @@ use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
 use crate::log::{self, Log, Reading, SharedLog};
 use crate::priority::Background;
 use crate::worker::{Notify, QUEUE, Worker};
-use crate::{History, Index, StoreError, directory, doubt, evidence, lock};
+use crate::{History, Index, StoreError, directory, doubt, evidence, lock, unread};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{Height, NetworkId, PeerId};
 use std::path::{Path, PathBuf};
@@ -179,8 +179,11 @@ impl Store {
 
 /// Opens the checkpoints and the log, and says what they hold.
 fn recover(data: &Path, claim: &mut Claim) -> Result<(Checkpoints, Log, Recovered)> {
-    let (checkpoints, checkpoint, is_damaged) = Checkpoints::open(data, claim.owner)?;
-    let log = log::Stored::read(data, claim, checkpoint.as_ref().map(|saved| saved.log_from))?;
+    let ((checkpoints, checkpoint, is_damaged), log) = unread::read_or_copy(data, || {
+        let saved = Checkpoints::open(data, claim.owner)?;
+        let from = saved.1.as_ref().map(|checkpoint| checkpoint.log_from);
+        Ok((saved, log::Stored::read(data, claim, from)?))
+    })?;
     claim.label()?;
     let causes = [
         (is_damaged, "the newest checkpoint is damaged"),

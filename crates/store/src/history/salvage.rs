@@ -5,6 +5,7 @@ use super::catalog::ClosedFile;
 use crate::direct::{DirectReader, PAGE};
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
+use crate::unread::patiently;
 use std::fs::{self, File};
 use std::path::Path;
 
@@ -15,18 +16,8 @@ pub const READ_AHEAD: usize = 16 << 10;
 /// cache. A file of disk version 1 may also have gaps.
 pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
     File::open(path).and_then(|file| file.sync_data()).at(path)?;
-    let mut reader = DirectReader::open(path, READ_AHEAD).at(path)?;
-    let listed = Block::list(&mut reader).at(path)?;
-    let (synced, mut blocks) = (listed.last().map_or(0, |block| block.synced), Vec::new());
-    // What follows a torn write goes too, so that the replay of the log can write it all again.
-    for block in listed {
-        let end = blocks.last().map_or(0, Block::end).max(synced);
-        let is_next = [end, end.next_multiple_of(PAGE as u64)].contains(&block.offset);
-        if block.offset >= synced && !(is_next && block.body(&mut reader).at(path)?.is_some()) {
-            break;
-        }
-        blocks.push(block);
-    }
+    let read = patiently(|| whole_blocks(path), |it| it.as_ref().is_ok_and(|it| it.0.has_failed));
+    let (mut reader, blocks) = read?;
     match Block::span(&blocks).filter(|(_, bytes)| reader.length().is_ok_and(|all| all == *bytes)) {
         Some((heights, bytes)) => {
             let closed = ClosedFile::beside(path, heights, bytes);
@@ -39,6 +30,22 @@ pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
         }
         None => replace(path, &mut reader, &blocks),
     }
+}
+
+fn whole_blocks(path: &Path) -> Result<(DirectReader, Vec<Block>)> {
+    let mut reader = DirectReader::open(path, READ_AHEAD).at(path)?;
+    let listed = Block::list(&mut reader).at(path)?;
+    let (synced, mut blocks) = (listed.last().map_or(0, |block| block.synced), Vec::new());
+    // What follows a torn write goes too, so that the replay of the log can write it all again.
+    for block in listed {
+        let end = blocks.last().map_or(0, Block::end).max(synced);
+        let is_next = [end, end.next_multiple_of(PAGE as u64)].contains(&block.offset);
+        if block.offset >= synced && !(is_next && block.body(&mut reader).at(path)?.is_some()) {
+            break;
+        }
+        blocks.push(block);
+    }
+    Ok((reader, blocks))
 }
 
 /// Puts a file for each run of `blocks` in the place of the file that has them.

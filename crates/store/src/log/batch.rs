@@ -69,9 +69,9 @@ pub struct Found {
 
 /// The batch that a file starts with, if it is whole.
 pub fn first(name: FileName, file: &File) -> io::Result<Option<Batch<()>>> {
-    let head = files::read_at(file, 0, HEAD)?.filter(|head| head[..TAG] == name.tag());
+    let head = files::read_surely_at(file, 0, HEAD)?.filter(|head| head[..TAG] == name.tag());
     let Some(length) = head.map(|head| (&head[12..]).get_u32() as usize) else { return Ok(None) };
-    let bytes = files::read_at(file, 0, HEAD + length)?.unwrap_or_default();
+    let bytes = files::read_surely_at(file, 0, HEAD + length)?.unwrap_or_default();
     Ok(scan(name, &bytes).into_iter().next().map(|found| found.batch))
 }
 

@@ -79,10 +79,7 @@ impl Mark {
         let mut marks = Vec::new();
         for name in files::names(directory, EXTENSION)? {
             let path = name.path(directory, EXTENSION);
-            let bytes = match fs::read(&path) {
-                Err(error) if files::is_unreadable(&error) => continue,
-                bytes => bytes.at(&path)?,
-            };
+            let bytes = fs::read(&path).at(&path)?;
             let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
             if let Some(label) = whole.and_then(|(_, body)| Label::decode(body)) {
                 let is_copy = name.1 != Some(own_fingerprint(&path, claim.first_labelled_at)?);

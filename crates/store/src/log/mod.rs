@@ -32,6 +32,7 @@ use std::time::{Duration, Instant};
 use survey::Survey;
 use tail::Tail;
 
+pub const DIRECTORY: &str = "log";
 /// A file is made for about this long of the log, so that little is written ahead and not used.
 const FILE_LASTS: Duration = Duration::from_secs(1);
 /// Or for one part in this many of the whole log, if that is more, so that a quiet log has few files.
@@ -63,7 +64,7 @@ pub struct Stored {
 impl Stored {
     /// It may leave out the segments below `from`, which a checkpoint covers.
     pub fn read(data: &Path, claim: &Claim, from: Option<u64>) -> Result<Stored> {
-        let directory = data.join("log");
+        let directory = data.join(DIRECTORY);
         files::make_directory(&directory)?;
         let (mut origin, mut strays) = Origin::of(&directory, claim, from.unwrap_or(0))?;
         let mut survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;

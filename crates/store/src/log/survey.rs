@@ -3,9 +3,8 @@
 use super::Full;
 use super::batch::{self, Batch, Found};
 use super::pool::{FileName, Kind};
-use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
-use crate::files::{self, ReadAt};
+use crate::files;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -94,17 +93,11 @@ pub fn batches_in(path: &Path, name: FileName) -> Result<Vec<Found>> {
     read_whole(path, &mut contents).at(path).map(|()| batch::scan(name, &contents))
 }
 
-/// What the disk holds, with zeros for what it cannot read. It stays in the cache for the replay.
+/// What the disk holds. It stays in the cache for the replay.
 fn read_whole(path: &Path, contents: &mut Vec<u8>) -> io::Result<()> {
     let mut file = File::open(path)?;
     let length = file.metadata()?.len();
     files::uncache(&file, length);
     contents.clear();
-    match file.read_to_end(contents) {
-        Err(error) if files::is_unreadable(&error) => {
-            let read = DirectReader::open(path, 0)?.bytes_at(0, length as usize);
-            read.map(|read| *contents = read.unwrap_or_default())
-        }
-        read => read.map(drop),
-    }
+    file.read_to_end(contents).map(drop)
 }

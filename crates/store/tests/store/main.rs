@@ -3,6 +3,7 @@
 mod history;
 mod packing;
 mod strays;
+mod unread;
 
 use bytes::Bytes;
 use harbourline_store::{HistoryReader, Options, Store, StoreError};
@@ -42,14 +43,15 @@ struct Found {
 fn open(directory: &TempDir) -> (Disk, Found) {
     let (mut disk, Recovered { checkpoint, log, damaged, .. }) =
         try_open(directory.path(), 0).unwrap();
-    let read = |(segment, count): (u64, u32)| match disk.ask(DiskOp::ReadLog {
-        token: 0,
-        segment,
-        from: 0,
-        bytes: u32::MAX,
-    }) {
-        DiskReply::Log { entries, .. } if entries.len() == count as usize => (segment, entries),
-        _ => panic!("segment {segment} does not have {count} entries"),
+    let read = |(segment, count): (u64, u32)| {
+        disk.store.submit(DiskOp::ReadLog { token: 0, segment, from: 0, bytes: u32::MAX });
+        // The scrubber may speak first.
+        match disk.replies.iter().map(Result::unwrap).find(|it| *it != DiskReply::HistoryLost) {
+            Some(DiskReply::Log { entries, .. }) if entries.len() == count as usize => {
+                (segment, entries)
+            }
+            other => panic!("segment {segment} does not have {count} entries: {other:?}"),
+        }
     };
     let log = log.into_iter().map(read).collect();
     (disk, Found { checkpoint, log, damaged })
