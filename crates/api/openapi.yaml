@@ -606,7 +606,7 @@ paths:
         - $ref: "#/components/parameters/Evidence"
       responses:
         "200":
-          description: The digest, or null if no two members hold that height.
+          description: The digest, or null if no two members can vouch for one now. That does not show that the height is no longer kept.
           content:
             application/json:
               schema:

@@ -13,10 +13,14 @@ ran out of time does: with what it has, or "busy".
 That was not enough: the script still failed, since a broker took three denials for final whatever the fourth member had said. One member's "busy" now
 outweighs them. The same test also made a transfer from before the upgrade pay twice in this way (`ops-absent-archive-pays-twice`).
 
-**Still open.** If the one keeper is silent, three denials still count (`history_is_not_denied_while_its_one_keeper_is_down` is expected to fail). Counting silence
-as "busy" would fail every list that reaches pruned history for as long as any member is down. A fix needs members to remember how far back each other keeps.
+Three denials also counted while the one keeper was down. Taking silence for "busy" would fail every list that reaches pruned history whenever any member is down.
+So members now tell each other the first height that they keep, and a denial names those that may have the height. A silent member counts as lacking it only if two
+of the others, and so an honest one, have heard that from it.
 
-**Cost.** A liar that always says "busy" can fail the calls that reach pruned history. Calls for archived history fail with 503 while the archive is away.
+**Cost.** A liar that always says "busy" can fail the calls that reach pruned history. Calls for archived history fail with 503 while the archive is away, and so do calls for
+history that only a member which is down may keep. What members have heard is in memory. So if two restart while another is down, calls that reach pruned history fail
+until it is back or replaced.
 
-**Test.** `history_is_not_denied_while_its_one_keeper_cannot_give_it`. In the store, `a_file_that_cannot_be_read_at_all_is_a_gap_and_no_failure` and `older_files_move_to_the_archive_and_are_read_and_scrubbed_there`, which
+**Test.** `history_is_not_denied_while_its_one_keeper_is_down`, `history_that_all_have_pruned_is_denied_though_one_is_down` and
+`history_is_not_denied_while_its_one_keeper_cannot_give_it`. In the store, `a_file_that_cannot_be_read_at_all_is_a_gap_and_no_failure` and `older_files_move_to_the_archive_and_are_read_and_scrubbed_there`, which
 both expected the empty list.

@@ -248,10 +248,15 @@ pub enum Delay {
 /// Why brokers did not serve a read, a match or a fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unserved {
-    #[error("the brokers turned it down: {0}")]
+    #[error("the brokers turned it down: {0}{hint}", hint = away_hint(*.0))]
     Rejected(Reason),
     #[error("the brokers cannot get that part of history; it may be pruned, or not yet made")]
     NoSuchHistory,
+}
+
+/// Brokers also say "busy" when they cannot tell whether some history is kept.
+fn away_hint(reason: Reason) -> &'static str {
+    if reason == Reason::Overloaded { ", or a member that is needed is away" } else { "" }
 }
 
 impl Unserved {

@@ -111,7 +111,7 @@ impl Peer {
             self.member.replica.machine().members().to_vouch(self.cx.id.seat()).collect();
         self.duties.searched.retain(|height, at| now < *at + AGAIN && heights.contains(height));
         for &height in &heights {
-            if height > self.member.replica.certified_height() {
+            if !(1..=self.member.replica.certified_height()).contains(&height) {
                 self.order_own(Input::Membership(Membership::Vouch { height, header: None }));
             } else if let Entry::Vacant(unsearched) = self.duties.searched.entry(height) {
                 unsearched.insert(now);
@@ -130,11 +130,19 @@ impl Peer {
         !heights.is_empty()
     }
 
-    /// Vouches for what a search of this member's own history has found.
+    /// Vouches for what the others' headers have proved.
+    pub(crate) fn vouch_for_ancestors(&mut self) {
+        for (height, header) in std::mem::take(&mut self.member.repair.ancestry.found) {
+            self.order_own(Input::Membership(Membership::Vouch { height, header }));
+        }
+    }
+
+    /// Vouches for what a search of this member's own history has found, or else turns to the others'.
     pub(crate) fn header_found(&mut self, token: u64, found: &[Extract]) {
         let (height, first) = (token & !OWN_SEARCH, found.first());
         let header = first.map(|extract| extract.header.header).filter(|h| h.height == height);
-        let header = header.map(|header| header.digest(self.cx.genesis.id()));
+        let Some(header) = header else { return self.member.repair.ancestry.want(height) };
+        let header = Some(header.digest(self.cx.genesis.id()));
         self.order_own(Input::Membership(Membership::Vouch { height, header }));
     }
 }

@@ -2,8 +2,8 @@
 
 use harbourline_types::codec::{DecodeError, Frame};
 use harbourline_types::{
-    ActionId, Bytes, Credentials, Extract, Fetch, GroupId, Handover, Height, Input, Micros, Pass,
-    PeerId, Read, Reason, Topic,
+    ActionId, Bytes, Credentials, Extract, Fetch, GroupId, Handover, Header, Height, Input, Micros,
+    Pass, PeerId, Read, Reason, SEATS, Topic,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -93,6 +93,11 @@ pub enum PeerMessage {
     AskReach,
     /// Whether the sender's group takes fills with the receiver's (F6).
     InReach(bool),
+    /// In place of an empty `Fetched`: the sender lacks that height, and these members may keep it.
+    Elsewhere {
+        token: u64,
+        keepers: [bool; SEATS],
+    },
 }
 
 /// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.
@@ -127,6 +132,16 @@ pub enum RepairMessage {
         token: u64,
         next_end: Height,
     },
+    /// Asks for a page of headers from `top` down (T4).
+    WantHeaders {
+        token: u64,
+        top: Height,
+    },
+    /// Empty if the sender lacks the top one.
+    Headers {
+        token: u64,
+        headers: Vec<Header>,
+    },
 }
 
 /// What a member tells its group of its disk, whenever that changes.
@@ -135,6 +150,8 @@ pub struct DiskReport {
     pub is_short: bool,
     /// Whether its syncs take at least half as long as slow ones.
     pub is_sluggish: bool,
+    /// It has no history below this height, and is fetching none.
+    pub keeps_from: Height,
 }
 
 /// The messages of an untrusted frame.

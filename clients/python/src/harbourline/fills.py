@@ -141,7 +141,7 @@ def verify_certificate(network: Network, certificate: FillCertificate) -> None:
     for extract in certificate.evidence:
         roster.learn(extract.lineage)
     if roster.retired(certificate.evidence):
-        raise RetiredSigners("its signers have since been replaced; use confirm_certificate")
+        raise RetiredSigners("cannot tell: its signers have been replaced; use confirm_certificate")
 
 
 def certificate_file(network: Network, certificates: Iterable[FillCertificate]) -> str:

@@ -34,7 +34,9 @@ class Vouching:
                 return
             digest = await self._ask(header)
         if digest is None:
-            raise BrokerError({"code": "not_found", "message": "retired keys signed it"})
+            raise BrokerError(
+                {"code": "unavailable", "message": "cannot tell: no two members can vouch for it"}
+            )
         if digest != self._network.digest(Domain.HEADER, header):
             raise Forged("retired keys signed it, and it is not in the group's history")
         if len(self._vouched) >= _MOST_HELD:

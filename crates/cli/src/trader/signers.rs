@@ -63,7 +63,7 @@ pub async fn check(
         }
         why = verdicts.map_or_else(
             |error| error.to_string(),
-            |_| "the members do not hold that part of history".into(),
+            |_| "no member that answers can show that part of history".into(),
         );
     } else if vouch == Vouch::Afresh {
         bail!("renewing it takes the running network");
@@ -84,7 +84,7 @@ pub async fn check(
         unseen.clear();
     } else if let Some(header) = retired.first() {
         bail!(
-            "{} has since replaced its signers, and whether they signed it while they were \
+            "cannot tell: {} has since replaced its signers, and whether they signed it while they were \
              members could not be checked: {why}",
             symbol(&genesis, header.group)
         );

@@ -110,7 +110,7 @@ impl Work {
 pub enum Excuse {
     Rejected(Reason),
     NoSuchHistory,
-    /// Genuine history, but not what was asked for. It denies nothing.
+    /// History that is not what was asked for, or that nobody can vouch for. It denies nothing.
     Misfit,
 }
 

@@ -19,8 +19,8 @@ pub struct Vouching {
     pub has_news: bool,
     asking: HashMap<Place, u64>,
     headers: HashMap<Place, Digest>,
-    /// Heights that the members have just said they do not hold.
-    lacking: HashSet<Place>,
+    /// Heights that the members have just said they cannot vouch for.
+    unvouched: HashSet<Place>,
 }
 
 enum Verdict {
@@ -47,9 +47,9 @@ impl Core {
                 Verdict::False => self.caught_lying(peer),
                 Verdict::Unknown(_) if !is_wanted => {}
                 Verdict::Unknown(places)
-                    if places.iter().any(|p| self.vouching.lacking.contains(p)) =>
+                    if places.iter().any(|p| self.vouching.unvouched.contains(p)) =>
                 {
-                    self.excused(token, peer, Excuse::NoSuchHistory);
+                    self.excused(token, peer, Excuse::Misfit);
                 }
                 Verdict::Unknown(places) => {
                     places.iter().for_each(|place| self.ask_for_header(*place));
@@ -58,11 +58,11 @@ impl Core {
                 }
             }
         }
-        let Vouching { parked, asking, headers, lacking, has_news } = &mut self.vouching;
+        let Vouching { parked, asking, headers, unvouched, has_news } = &mut self.vouching;
         *has_news = false;
         let unwanted = asking.extract_if(|place, _| !wanted.contains(place));
         unwanted.for_each(|(_, job)| drop(self.jobs.remove(job)));
-        lacking.clear();
+        unvouched.clear();
         if parked.is_empty() && headers.len() > REMEMBERED {
             headers.clear();
         }
@@ -101,21 +101,21 @@ impl Core {
         self.vouching.asking.remove(&place);
         match reading {
             Reading::Header(Some(digest)) => drop(self.vouching.headers.insert(place, *digest)),
-            _ => drop(self.vouching.lacking.insert(place)),
+            _ => drop(self.vouching.unvouched.insert(place)),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::{Config, Core, Event, Options, Output};
+    use crate::{Config, Core, Event, Options, Output, Unserved};
     use harbourline_types::fixture::{self, Succession};
     use harbourline_types::io::Now;
     use harbourline_types::*;
 
-    /// Whether a client accepts from its broker the commit that the first members signed with `time`.
+    /// What a client makes of its broker's copy of the commit that the first members signed with `time`.
     /// The true one has the time 1, and the present members hold it if `is_kept`.
-    fn accepts(time: Millis, is_kept: bool) -> bool {
+    fn fetched(time: Millis, is_kept: bool) -> Option<Result<(), Unserved>> {
         let (genesis, group, broker) = (fixture::small_network(2, 1, 1).0, GroupId(0), PeerId(4));
         let (network, first) = (*genesis.id(), Succession::new(&genesis, group));
         let old = |time| {
@@ -157,17 +157,22 @@ mod tests {
                     .into_iter()
                     .filter_map(answer)
                     .collect(),
-                Output::Event(Event::Reply { result, .. }) => return result.is_ok(),
+                Output::Event(Event::Reply { result, .. }) => return Some(result.map(drop)),
                 _ => continue,
             };
             core.handle_frame(now, broker, &codec::encode(&said));
             core.poll(now, &mut out);
         }
-        false
+        None
     }
 
     #[test]
     fn history_by_retired_keys_counts_only_if_the_present_members_have_it() {
-        assert_eq!([accepts(1, true), accepts(2, true), accepts(1, false)], [true, false, false]);
+        assert_eq!([fetched(1, true), fetched(2, true)], [Some(Ok(())), None]);
+    }
+
+    #[test]
+    fn history_that_nobody_can_vouch_for_is_neither_taken_nor_denied() {
+        assert_eq!(fetched(1, false), None);
     }
 }

@@ -29,7 +29,7 @@ impl Client {
     }
 
     /// Whether each header is the one that its group's present members have at its height. `None`
-    /// if they do not hold that part of history. Their word for each that they have is added to
+    /// if they cannot tell. Their word for each that they have is added to
     /// `vouchers`.
     pub async fn in_history(
         &self,

@@ -315,14 +315,3 @@ fn a_header_is_vouched_for_only_by_two_members() {
     assert_eq!(answer(&[(3, false_), (0, real), (1, None)]), [Reading::Header(None)]);
     assert_eq!(answer(&[(3, false_), (0, None)]), []);
 }
-
-#[test]
-#[should_panic(expected = "it is said not to be kept")]
-fn known_issue_history_of_retired_keys_is_denied_if_one_member_alone_keeps_it() {
-    let mut ledger = Ledger::new();
-    ledger.read(Query::Header(7));
-    let words = [(0, Some(Digest([1; 32]))), (1, None), (2, None), (3, None)];
-    let vouch = |(by, header)| (by, Input::Membership(Membership::Vouch { height: 7, header }));
-    let answers = readings(ledger.commit(&words.map(vouch)));
-    assert!(answers != [Reading::Header(None)], "it is said not to be kept");
-}

@@ -55,12 +55,24 @@ struct Asked {
     member: PeerId,
     tries: usize,
     /// The members that have said that they lack it.
-    denials: usize,
+    denials: [bool; SEATS],
+    /// For each member, how many of those have said that it may keep this.
+    referrals: [usize; SEATS],
     /// Whether a member has said that it cannot tell now. It may be the only one that keeps this.
     is_undecided: bool,
     /// The members that have refused it to this asker.
     refusals: u8,
     deadline: Micros,
+}
+
+impl Asked {
+    /// Whether the history is known not to exist. A member that has not said so may be its one keeper,
+    /// unless two others, and so an honest one, know better.
+    fn is_denied(&self) -> bool {
+        let denials = self.denials.iter().filter(|denies| **denies).count();
+        let lacks = |seat: usize| self.denials[seat] || self.referrals[seat] + 2 <= denials;
+        denials >= SEATS - 1 && !self.is_undecided && (0..SEATS).all(lacks)
+    }
 }
 
 pub struct Fetches {
@@ -127,7 +139,7 @@ impl Fetches {
             _ => shared.routing.seat(now, group),
         };
         let member = PeerId::new(group, seat);
-        let (tries, denials, refusals, deadline) = Default::default();
+        let (tries, denials, referrals, refusals, deadline) = Default::default();
         let asked = Asked {
             session,
             bytes,
@@ -137,6 +149,7 @@ impl Fetches {
             member,
             tries,
             denials,
+            referrals,
             is_undecided: false,
             refusals,
             deadline,
@@ -173,10 +186,9 @@ impl Fetches {
         self.asked.insert(token, asked);
     }
 
-    /// History is said not to exist only on the word of a quorum, and if no member is busy.
     fn ask_next(&mut self, cx: &mut Context, mut asked: Asked) {
         if asked.tries == SEATS {
-            let is_denied = asked.denials >= SEATS - 1 && !asked.is_undecided;
+            let is_denied = asked.is_denied();
             return self.end_fetch(cx, asked, is_denied.then(Vec::new));
         }
         let seat = Seat::wrapping(asked.member.seat().index() + 1);
@@ -212,6 +224,14 @@ impl Fetches {
         Self::deny(cx, asked.session, asked.client_token, reason);
     }
 
+    /// Handles a member's word that it lacks that history, which `keepers` may have.
+    pub fn lacks(&mut self, cx: &mut Context, from: PeerId, token: u64, keepers: [bool; SEATS]) {
+        let Some(mut asked) = self.answered_by(from, token) else { return };
+        asked.denials[from.seat().index()] = true;
+        asked.referrals.iter_mut().zip(keepers).for_each(|(sum, it)| *sum += usize::from(it));
+        self.ask_next(cx, asked);
+    }
+
     /// Handles a member's answer: `None` if it is busy, and empty if it lacks that history.
     pub fn fetched(
         &mut self,
@@ -227,7 +247,7 @@ impl Fetches {
         if answers(verifier, &asked.fetch, &extracts) {
             self.end_fetch(cx, asked, Some(extracts));
         } else {
-            asked.denials += usize::from(extracts.is_empty());
+            asked.denials[from.seat().index()] = extracts.is_empty();
             self.ask_next(cx, asked);
         }
     }

@@ -32,6 +32,8 @@ const TIME_ALLOWED: Micros = WAIT / 2;
 struct Search {
     asker: PeerId,
     token: u64,
+    /// Where it began.
+    height: Height,
     select: Select,
     sight: Sight,
     /// Whether it names a record that the asker may not see.
@@ -48,7 +50,15 @@ struct Search {
 /// A background job's result.
 pub struct Searched(Search);
 
+/// A search that has found nothing, and has yet to be answered.
+pub struct Fruitless {
+    pub asker: PeerId,
+    pub token: u64,
+    pub height: Height,
+}
+
 pub struct Searches {
+    pub fruitless: Vec<Fruitless>,
     queue: FairQueue<PeerId, Search>,
     reading: Map<u64, Search>,
     tokens: u64,
@@ -59,6 +69,7 @@ pub struct Searches {
 impl Default for Searches {
     fn default() -> Searches {
         Searches {
+            fruitless: Vec::new(),
             queue: FairQueue::new(AT_ONCE),
             reading: Map::default(),
             tokens: 0,
@@ -84,11 +95,12 @@ impl Searches {
         if fetch.group != cx.group()
             || !admission.charge(cx, Asker::Peer(asker), Traffic::Fetches, fetch_cost(&fetch))
         {
-            return self.answer_broker(cx, asker, token, None);
+            return say_busy(cx, asker, token);
         }
         let mut search = Search {
             asker,
             token,
+            height: fetch.height,
             select: fetch.select,
             sight,
             is_denied: false,
@@ -109,22 +121,8 @@ impl Searches {
             return self.conclude(cx, search);
         }
         if !self.queue.push(asker, search) {
-            self.answer_broker(cx, asker, token, None);
+            say_busy(cx, asker, token);
         }
-    }
-
-    /// `None` says that this member is busy. One that is behind cannot tell what does not exist.
-    fn answer_broker(
-        &mut self,
-        cx: &mut Context,
-        broker: PeerId,
-        token: u64,
-        found: Option<Vec<Extract>>,
-    ) {
-        let found = found.filter(|found| !found.is_empty() || self.is_caught_up);
-        let fetched = |extracts| PeerMessage::Fetched { token, extracts };
-        let message = found.map_or(PeerMessage::Busy { token }, fetched);
-        cx.send(broker, Priority::Urgent, &message);
     }
 
     /// Starts the searches whose turn has come.
@@ -182,9 +180,20 @@ impl Searches {
             let denial = PeerMessage::Denied { token: search.token, reason: Reason::Private };
             return cx.send(search.asker, Priority::Urgent, &denial);
         }
-        let has_looked = search.next.is_none() || !search.found.is_empty();
-        self.answer_broker(cx, search.asker, search.token, has_looked.then_some(search.found));
+        let Search { asker, token, height, found: extracts, next, .. } = search;
+        if !extracts.is_empty() {
+            cx.send(asker, Priority::Urgent, &PeerMessage::Fetched { token, extracts });
+        } else if next.is_none() && self.is_caught_up {
+            self.fruitless.push(Fruitless { asker, token, height });
+        } else {
+            // It has not looked, or is behind, so it cannot tell what does not exist.
+            say_busy(cx, asker, token);
+        }
     }
+}
+
+fn say_busy(cx: &mut Context, asker: PeerId, token: u64) {
+    cx.send(asker, Priority::Urgent, &PeerMessage::Busy { token });
 }
 
 impl Search {

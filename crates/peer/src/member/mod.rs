@@ -8,9 +8,10 @@ mod throttle;
 
 use crate::admission::quota::weight;
 use crate::context::Context;
+use crate::duties::OWN_SEARCH;
 use crate::history::record_cache::RecordCache;
 use crate::history::repair::{Checked, Repair};
-use crate::history::search::{Searched, Searches};
+use crate::history::search::{Fruitless, Searched, Searches};
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::priority::may_overtake;
@@ -285,8 +286,22 @@ impl Member {
         left < queued
     }
 
+    /// Tells the askers whose searches found nothing. Another member may keep what this one has pruned.
+    fn deny_history(&mut self, cx: &mut Context) {
+        for Fruitless { asker, token, height } in std::mem::take(&mut self.searches.fruitless) {
+            let height = height.max(1);
+            let is_lacking = self.repair.pass.held_from(height) > height;
+            let keepers = self.disk.reports.map(|it| is_lacking && it.keeps_from <= height);
+            let denial = match keepers.contains(&true) && token < OWN_SEARCH {
+                true => PeerMessage::Elsewhere { token, keepers },
+                false => PeerMessage::Fetched { token, extracts: Vec::new() },
+            };
+            cx.send(asker, Priority::Urgent, &denial);
+        }
+    }
+
     pub fn end_turn(&mut self, cx: &mut Context) {
-        if let Some(report) = self.disk.news(self.me) {
+        if let Some(report) = self.disk.news(self.me, self.repair.pass.keeps_from()) {
             cx.tell_group(Priority::Lazy, &PeerMessage::Disk(report));
         }
         if self.probe_at(cx.now.monotonic).is_some_and(|at| at <= cx.now.monotonic) {
@@ -295,6 +310,7 @@ impl Member {
         }
         self.repair.poll(cx, &self.replica);
         self.searches.run(cx, self.replica.is_caught_up() && self.repair.pass.is_settled());
+        self.deny_history(cx);
         if self.replica.is_caught_up() {
             self.caught_up_at = Some(cx.now.monotonic);
         }

@@ -1,10 +1,11 @@
 //! Members whose disks lose history, fill up or stop.
 
 use crate::*;
+use harbourline_client::Unserved;
 use harbourline_peer::{Peer, Status};
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskReply, Event, Lie, Space};
-use harbourline_types::{Bytes, StoredCommit, codec};
+use harbourline_types::{Bytes, Digest, Fetch, Reason, Select, StoredCommit, codec};
 
 const MEMBERS: [PeerId; 4] = [PeerId(0), PeerId(1), PeerId(2), PeerId(3)];
 
@@ -188,13 +189,22 @@ fn status_gives_the_first_height_that_the_retention_has_left() {
     assert_eq!(status(&net, MEMBERS[0]).history.first_height, 40);
 }
 
+/// Deletes what `peers` have below `first`, as a retention does.
+fn prune(net: &mut Net, peers: &[PeerId], first: u64) {
+    for peer in peers {
+        let disk = &mut net.disks[peer.index()];
+        disk.trim_history(disk.history.keys().next_back().unwrap() + 1 - first);
+        net.tell(*peer, Event::Disk(DiskReply::HistoryTrimmed { first }));
+    }
+    net.run(100);
+}
+
 /// Asks for the first commit, which three members have pruned.
-fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<harbourline_client::Unserved> {
+fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<Unserved> {
     let mut net = with_a_past();
-    net.disks[1..4].iter_mut().for_each(|disk| disk.history.retain(|height, _| *height > 9));
+    prune(&mut net, &MEMBERS[1..], 10);
     ail(&mut net);
-    let select = harbourline_types::Select::Commits(1);
-    let fetch = harbourline_types::Fetch { group: BASE, height: 1, select };
+    let fetch = Fetch { group: BASE, height: 1, select: Select::Commits(1) };
     let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
     net.reply(ticket).and_then(Result::err)
 }
@@ -206,13 +216,53 @@ fn history_is_not_denied_while_its_one_keeper_cannot_give_it() {
         net.tell(MEMBERS[0], Event::Disk(DiskReply::Space(full)));
         lose(net, MEMBERS[0], 1..9);
     });
-    assert_ne!(answer, Some(harbourline_client::Unserved::NoSuchHistory));
+    assert_ne!(answer, Some(Unserved::NoSuchHistory));
 }
 
 #[test]
-#[should_panic(expected = "it is called no longer kept")]
 fn history_is_not_denied_while_its_one_keeper_is_down() {
     let answer = ask_with_one_keeper(|net| _ = net.silent.insert(MEMBERS[0]));
-    let is_denied = answer == Some(harbourline_client::Unserved::NoSuchHistory);
-    assert!(!is_denied, "it is called no longer kept");
+    assert_eq!(answer, Some(Unserved::Rejected(Reason::Overloaded)));
+}
+
+#[test]
+fn history_that_all_have_pruned_is_denied_though_one_is_down() {
+    let answer = ask_with_one_keeper(|net| {
+        prune(net, &MEMBERS[..1], 5);
+        net.silent.insert(MEMBERS[0]);
+    });
+    assert_eq!(answer, Some(Unserved::NoSuchHistory));
+}
+
+/// The group's word on the header at `height`, and the true digest.
+fn vouched(height: u64, ail: impl FnOnce(&mut Net)) -> (Reading, Option<Digest>) {
+    let mut net = with_a_past();
+    let commit: StoredCommit = codec::decode(&net.disks[0].history[&height]).unwrap();
+    let digest = commit.header.header.digest(net.genesis.id());
+    prune(&mut net, &MEMBERS[1..], 100);
+    ail(&mut net);
+    (read(&mut net, BASE, Query::Header(height)), Some(digest))
+}
+
+#[test]
+fn members_vouch_for_history_that_one_of_them_alone_keeps() {
+    for height in [1, 50, 99] {
+        let (word, digest) = vouched(height, |_| {});
+        assert_eq!(word, Reading::Header(digest));
+    }
+    let (word, digest) = vouched(1, |net| _ = net.silent.insert(MEMBERS[2]));
+    assert_eq!(word, Reading::Header(digest));
+}
+
+#[test]
+fn nobody_vouches_for_a_header_that_the_one_keeper_has_made_up() {
+    let forge = |net: &mut Net| {
+        let bytes = net.disks[0].history.get_mut(&50).unwrap();
+        let mut commit: StoredCommit = codec::decode(bytes).unwrap();
+        std::sync::Arc::make_mut(&mut commit.header).header.time += 1;
+        *bytes = codec::encode(&commit).into();
+    };
+    let (word, digest) = vouched(50, forge);
+    assert_eq!(word, Reading::Header(digest), "the next header names the true one");
+    assert_eq!(vouched(49, forge).0, Reading::Header(None));
 }

@@ -2,8 +2,9 @@
 
 use super::{RepairMessage, send};
 use crate::context::Context;
+use harbourline_types::codec::Frame;
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Bytes, Height, Micros, SEATS, Seat};
+use harbourline_types::{Bytes, Header, Height, Micros, SEATS, Seat};
 use std::ops::Range;
 
 /// An answer ends after the commit that passes this size. A commit that is larger goes in parts of it.
@@ -12,6 +13,29 @@ pub const PAGE_BYTES: u32 = 512 << 10;
 const BYTES_PER_MICRO: u64 = 20;
 const LEAST_GAP: Micros = 2_000;
 
+/// Who asks, and for what. Each has one request at a time.
+#[derive(Clone, Copy)]
+pub enum Line {
+    Commits(Seat),
+    Headers(Seat),
+}
+
+impl Line {
+    const COUNT: usize = 2 * SEATS;
+
+    pub fn numbered(number: usize) -> Line {
+        let seat = Seat::wrapping(number);
+        if number < SEATS { Line::Commits(seat) } else { Line::Headers(seat) }
+    }
+
+    pub fn number(self) -> usize {
+        match self {
+            Line::Commits(seat) => seat.index(),
+            Line::Headers(seat) => SEATS + seat.index(),
+        }
+    }
+}
+
 struct Wanted {
     token: u64,
     heights: Range<Height>,
@@ -19,7 +43,7 @@ struct Wanted {
 }
 
 #[derive(Default)]
-struct Line {
+struct Served {
     /// Only a member's latest request is kept.
     waiting: Option<Wanted>,
     /// The request that the disk is working on, and since when.
@@ -29,17 +53,17 @@ struct Line {
 
 #[derive(Default)]
 pub struct Donor {
-    lines: [Line; SEATS],
+    lines: [Served; Line::COUNT],
     /// A request for more than this waits until this member has come as far.
     end: Height,
 }
 
 impl Donor {
-    pub fn asked(&mut self, from: Seat, token: u64, heights: Range<Height>, offset: u32) {
-        self.lines[from.index()].waiting = Some(Wanted { token, heights, offset });
+    pub fn asked(&mut self, line: Line, token: u64, heights: Range<Height>, offset: u32) {
+        self.lines[line.number()].waiting = Some(Wanted { token, heights, offset });
     }
 
-    fn can_start(&self, line: &Line) -> bool {
+    fn can_start(&self, line: &Served) -> bool {
         line.reading.is_none() && line.waiting.as_ref().is_some_and(|w| w.heights.end <= self.end)
     }
 
@@ -47,29 +71,37 @@ impl Donor {
         self.lines.iter().filter(|line| self.can_start(line)).map(|line| line.free_at).min()
     }
 
-    /// A read's token is its asker's seat.
+    /// A read's token is the number of its line.
     pub fn poll(&mut self, certified: Height, cx: &mut Context) {
         self.end = certified + 1;
-        for seat in 0..SEATS {
-            let is_due = self.can_start(&self.lines[seat]);
-            let line = &mut self.lines[seat];
+        for number in 0..Line::COUNT {
+            let is_due = self.can_start(&self.lines[number]);
+            let line = &mut self.lines[number];
             if let Some(wanted) =
                 line.waiting.take_if(|_| is_due && line.free_at <= cx.now.monotonic)
             {
-                let (token, heights) = (seat as u64, wanted.heights.clone());
+                let (token, heights) = (number as u64, wanted.heights.clone());
                 cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: PAGE_BYTES });
                 line.reading = Some((wanted, cx.now.monotonic));
             }
         }
     }
 
-    pub fn read(&mut self, to: Seat, mut commits: Vec<Bytes>, next_end: Height, cx: &mut Context) {
-        let line = &mut self.lines[to.index()];
+    pub fn read(&mut self, to: Line, mut commits: Vec<Bytes>, next_end: Height, cx: &mut Context) {
+        let line = &mut self.lines[to.number()];
         let Some((Wanted { token, offset, .. }, since)) = line.reading.take() else { return };
         let page = PAGE_BYTES as usize;
         let sent = commits.iter().map(Bytes::len).sum::<usize>().min(2 * page) as u64;
         line.free_at = cx.now.monotonic
             + (sent / BYTES_PER_MICRO).max(cx.now.monotonic - since).max(LEAST_GAP);
+        let to = match to {
+            Line::Commits(to) => to,
+            Line::Headers(to) => {
+                // A commit begins with its header.
+                let headers = commits.iter().map_while(|it| Frame::new(it).take::<Header>().ok());
+                return send(cx, to, RepairMessage::Headers { token, headers: headers.collect() });
+            }
+        };
         let answer = match commits.first() {
             None => RepairMessage::Lacks { token, next_end },
             Some(large) if large.len() > page => {

@@ -1,5 +1,6 @@
-//! Members make up each other's gaps in history (K5).
+//! Members make up each other's gaps in history (K5), and prove old headers to each other (T4).
 
+mod ancestry;
 mod donor;
 mod page;
 mod pass;
@@ -11,7 +12,8 @@ use crate::context::Context;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
 use crate::wire::RepairMessage;
-use donor::Donor;
+use ancestry::Ancestry;
+use donor::{Donor, Line};
 use harbourline_replica::Replica;
 use harbourline_types::io::DiskReply;
 use harbourline_types::{Micros, PeerId, Seat};
@@ -21,8 +23,12 @@ use pass::Pass;
 impl RepairMessage {
     fn token(&self) -> u64 {
         use RepairMessage::*;
-        let (Want { token, .. } | Commits { token, .. } | Part { token, .. } | Lacks { token, .. }) =
-            self;
+        let (Want { token, .. }
+        | Commits { token, .. }
+        | Part { token, .. }
+        | Lacks { token, .. }
+        | WantHeaders { token, .. }
+        | Headers { token, .. }) = self;
         *token
     }
 }
@@ -34,13 +40,14 @@ fn send(cx: &mut Context, to: Seat, message: RepairMessage) {
 pub struct Repair {
     /// What this member takes.
     pub pass: Pass,
+    pub ancestry: Ancestry,
     /// What it gives.
     donor: Donor,
 }
 
 impl Repair {
     pub fn new(me: Seat) -> Repair {
-        Repair { pass: Pass::new(me), donor: Donor::default() }
+        Repair { pass: Pass::new(me), ancestry: Ancestry::default(), donor: Donor::default() }
     }
 
     pub fn handle_message(
@@ -52,18 +59,26 @@ impl Repair {
     ) {
         match message {
             RepairMessage::Want { token, heights, offset } => {
-                self.donor.asked(from, token, heights, offset)
+                self.donor.asked(Line::Commits(from), token, heights, offset)
+            }
+            RepairMessage::WantHeaders { token, top } => {
+                self.donor.asked(Line::Headers(from), token, 1..top.saturating_add(1), 0)
+            }
+            RepairMessage::Headers { token, headers } => {
+                self.ancestry.handle_headers(from, token, headers, cx)
             }
             answer => self.pass.answered(from, answer, replica, cx),
         }
     }
 
-    /// Gives back a reply that is not about repair. A read's token is the seat that it is for.
+    /// Gives back a reply that is not about repair. A read's token is the [`Line`] that it is for.
     pub fn handle_disk(&mut self, cx: &mut Context, reply: DiskReply) -> Option<DiskReply> {
         match reply {
             DiskReply::HistoryDown { token, commits, next_end } => {
-                match Seat::wrapping(token as usize) {
-                    me if me == cx.id.seat() => self.pass.anchored(commits, cx.now.monotonic),
+                match Line::numbered(token as usize) {
+                    Line::Commits(me) if me == cx.id.seat() => {
+                        self.pass.anchored(commits, cx.now.monotonic)
+                    }
                     other => self.donor.read(other, commits, next_end, cx),
                 }
             }
@@ -83,10 +98,14 @@ impl Repair {
     /// The replica's commits so far must have been given to the disk.
     pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Ledger>) {
         self.pass.poll(replica, cx);
+        self.ancestry.poll(|height| self.pass.held_from(height), cx);
         self.donor.poll(replica.certified_height(), cx);
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.pass.next_wake().into_iter().chain(self.donor.next_wake()).min()
+        [self.pass.next_wake(), self.ancestry.next_wake(), self.donor.next_wake()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

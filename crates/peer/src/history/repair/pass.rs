@@ -3,7 +3,7 @@
 //! It works down from the top of each gap, a page at a time. So every commit that it takes is the one
 //! that a commit of its own points back to, whoever holds the keys of that time.
 
-use super::donor::PAGE_BYTES;
+use super::donor::{Line, PAGE_BYTES};
 use super::page::{Checked, Page};
 use super::{RepairMessage, send};
 use crate::context::Context;
@@ -133,6 +133,18 @@ impl Pass {
         self.is_settled && !self.is_stale
     }
 
+    /// The first height from `height` up that this member has, or is yet to make.
+    pub fn held_from(&self, height: Height) -> Height {
+        let height = height.max(self.holdings.first.unwrap_or(self.head.0 + 1));
+        let mut gaps = self.given_up.iter().chain(&self.holdings.gaps);
+        gaps.find(|gap| gap.contains(&height)).map_or(height, |gap| gap.end)
+    }
+
+    /// As [`crate::wire::DiskReport::keeps_from`].
+    pub fn keeps_from(&self) -> Height {
+        if self.is_settled() { self.held_from(1) } else { 0 }
+    }
+
     pub fn status(&self) -> HistoryStatus {
         let gaps = || self.given_up.iter().chain(self.holdings.gaps.iter().rev());
         HistoryStatus {
@@ -242,7 +254,7 @@ impl Pass {
         if gap.end > self.head.0 {
             (self.anchor, self.step) = (Some(self.head), Step::Choosing);
         } else {
-            let (token, heights) = (self.me.index() as u64, gap.end..gap.end + 1);
+            let (token, heights) = (Line::Commits(self.me).number() as u64, gap.end..gap.end + 1);
             cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: 0 });
             self.step = Step::Anchoring;
         }
