@@ -40,6 +40,17 @@ fn one_bad_broker_in_four_leaves_the_p99_alone() {
 }
 
 #[test]
+fn an_order_that_waits_for_the_members_to_be_confirmed_takes_one_more_round_trip() {
+    for latency in [20, 400] {
+        let mut world = World::new(&LOCAL, latency * MS);
+        world.load(100, 3000, &LOCAL);
+        world.run(5000);
+        let longest = world.wait_ms(1.0);
+        assert!(world.core.pending() == 0 && longest <= 2 * latency + 40, "{latency}: {longest}");
+    }
+}
+
+#[test]
 fn a_broker_that_recovers_gets_its_traders_back() {
     let mut world = World::new(&LOCAL, 20 * MS);
     world.set(5, Manner::Censor);

@@ -7,6 +7,10 @@
 //!
 //! Cancels have requests of their own, which members serve when they refuse orders. They pass every
 //! order but those that they cancel, and wait for those only until they are in haste.
+//!
+//! A request with a replacement lies open while it waits (J7, J9), so no new order that can take shares
+//! one. Such orders pass unsent replacements that do not concern them. Otherwise a session that sends
+//! the two kinds in turn would get one of each through in each of its market's delays.
 
 use crate::state::{Call, State, Step, Task};
 use crate::terms::Terms;
@@ -172,6 +176,43 @@ impl Lane {
     }
 }
 
+/// What each group's next request of orders holds, and leaves for the one after.
+#[derive(Default)]
+struct Mix {
+    /// Whether it has a replacement, or else a new order that can take. Absent if it has neither.
+    replaces: HashMap<GroupId, bool>,
+    passed: HashSet<GroupId>,
+    /// The new prices of the replacements that are passed, at which they must stay first.
+    passed_at: HashSet<(MarketId, bool, Ticks)>,
+}
+
+enum Turn {
+    Now,
+    IsPassed,
+    /// So is that of every later order.
+    Later,
+}
+
+impl Mix {
+    fn turn(&mut self, group: GroupId, terms: &Terms, replaces: bool, is_funded: bool) -> Turn {
+        let Terms { limit, tif, .. } = terms;
+        let level = (limit.market, limit.side == Side::Buy, limit.price);
+        let has_kind = replaces || *tif != TimeInForce::PostOnly;
+        let clashes = has_kind && *self.replaces.entry(group).or_insert(replaces) != replaces;
+        let would_harm = self.passed.contains(&group)
+            && (!is_funded || !terms.is_immediate() && self.passed_at.contains(&level));
+        if clashes && replaces {
+            self.passed.insert(group);
+            self.passed_at.insert(level);
+            Turn::IsPassed
+        } else if clashes || would_harm {
+            Turn::Later
+        } else {
+            Turn::Now
+        }
+    }
+}
+
 /// The lanes of orders and of cancels, closed to the groups that have enough on their way.
 fn lanes(state: &State, now: Millis) -> (Lane, Lane) {
     let (mut orders, mut cancels, mut counts) = (Lane::default(), Lane::default(), HashMap::new());
@@ -204,20 +245,29 @@ pub fn ready(
     };
     funds.promised.iter().for_each(|(id, cost)| _ = spend(id.group, *cost));
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
+    let mut mix = Mix::default();
     for (&number, step) in &state.steps {
         let group = step.group;
         match step.task {
             _ if step.sent.is_some() => {}
             Task::Place { .. } if orders.closed.contains(&group) => {}
-            Task::Place { .. } => {
-                let must_wait = terms_of(state, step).is_some_and(|terms| {
+            Task::Place { replaces, .. } => {
+                let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
                     let needed = spend(group, cost(genesis, &terms.limit));
-                    let is_short = funds.free.get(&group).is_some_and(|free| *free < needed);
-                    earlier.unrun.contains(&group)
+                    let is_short = funds.free.get(&group).map(|free| *free < needed);
+                    let must_wait = earlier.unrun.contains(&group)
                         || earlier.meet(genesis, terms)
-                        || (is_short && earlier.proceeds.contains(&group))
+                        || (is_short == Some(true) && earlier.proceeds.contains(&group));
+                    match must_wait {
+                        true => Turn::Later,
+                        false => mix.turn(group, terms, replaces, is_short == Some(false)),
+                    }
                 });
-                if must_wait { _ = orders.closed.insert(group) } else { orders.add(number, step) }
+                match turn {
+                    Turn::Now => orders.add(number, step),
+                    Turn::IsPassed => {}
+                    Turn::Later => _ = orders.closed.insert(group),
+                }
             }
             _ if cancels.closed.contains(&group) => {}
             _ if number >= hasty && earlier.precede(state, step) => {}

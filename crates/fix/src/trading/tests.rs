@@ -217,16 +217,40 @@ fn an_order_that_waits_in_the_ledger_is_not_overtaken() {
 
 #[test]
 fn an_order_that_waits_is_not_overtaken_once_its_request_is_known_to_be_admitted() {
-    for is_by_fate in [false, true] {
-        let (mut rig, live) = Rig::resting();
-        let [b] = rig.ask(&order("b", 2, "1", 60)).ask(&cancel("c", "a")).sign(BASE);
-        let [c] = rig.sign(BASE);
-        rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0);
-        if is_by_fate {
-            rig.trading.take(&mut rig.wire, News::Admitted(b.1)).unwrap();
-        }
-        let [] = rig.ask(&order("d", 2, "1", 60)).sign(BASE);
-        let [_] = rig.receipt(&b, 10).sign(BASE);
+    let mut rig = Rig::new();
+    let [a] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
+    rig.trading.take(&mut rig.wire, News::Admitted(a.1)).unwrap();
+    let [] = rig.ask(&order("b", 2, "1", 60)).sign(BASE);
+    let [_] = rig.receipt(&a, 10).sign(BASE);
+}
+
+fn replaces(sent: &Sent) -> bool {
+    matches!(&sent.2, Action::Place(order) if order.replaces.is_some())
+}
+
+#[test]
+fn an_order_that_can_take_shares_no_request_with_a_replacement() {
+    let (mut rig, a) = Rig::resting();
+    let ioc = order("x", 2, "1", 50) + "|59=3";
+    let [b] = rig.ask(&replace("b", "a", "1", 61)).ask(&ioc).sign(BASE);
+    let [] = rig.sign(BASE);
+    let [x] = rig.close(&a, CloseCause::Replaced).receipt(&b, 10).sign(BASE);
+    assert!(replaces(&b) && !replaces(&x));
+}
+
+#[test]
+fn a_new_order_passes_an_unsent_replacement_unless_it_needs_its_funds_or_its_price() {
+    for (free, price, passes) in [(1 << 60, 62, true), (1 << 60, 61, false), (1, 62, false)] {
+        let (mut rig, _) = Rig::resting();
+        rig.trading.funds.free.insert(BASE, free);
+        rig.ask(&order("x", 2, "1", 70)).ask(&replace("b", "a", "1", 61));
+        rig.ask(&order("y", 2, "1", price));
+        let first =
+            if passes { rig.sign::<2>(BASE).into() } else { Vec::from(rig.sign::<1>(BASE)) };
+        assert!(!first.iter().any(replaces));
+        first.iter().for_each(|sent| _ = rig.receipt(sent, 10));
+        let [b] = rig.sign(BASE);
+        assert!(replaces(&b));
     }
 }
 
@@ -343,12 +367,11 @@ fn size_that_an_aborted_fill_takes_from_a_replacement_is_restated_and_not_lost_t
 #[test]
 fn an_order_that_ends_under_a_replacement_ends_for_its_own_reason() {
     let mut rig = Rig::new();
-    let [fok, new] =
+    let [fok] =
         rig.ask(&(order("a", 2, "1", 60) + "|59=4")).ask(&replace("b", "a", "1", 61)).sign(BASE);
     let released = Record::Released { order: fok.1, owner: rig.wire.state.account, amount: 0 };
-    rig.receipt(&fok, 10)
-        .record(released)
-        .fail(&new, FailureKind::Refused(Reason::NothingToReplace));
+    let [new] = rig.receipt(&fok, 10).sign(BASE);
+    rig.record(released).fail(&new, FailureKind::Refused(Reason::NothingToReplace));
     rig.expect(&["150=0", "150=4|11=a|58=the rest did not fill", "35=9|11=b|102=0|39=4"]);
 
     let (mut rig, old) = Rig::resting();
