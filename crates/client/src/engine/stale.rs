@@ -27,6 +27,15 @@ impl Core {
         }
     }
 
+    /// A claim that is made after its offer was refused as gone has lost no race, so it will count.
+    pub(super) fn note_claim(&mut self, action: &Action) {
+        for offer in action.named_offers().filter_map(|offers| offers.first()) {
+            if let Some((_, latest, _)) = self.stale.0.get_mut(&offer.group) {
+                latest.take_if(|latest| latest == offer);
+            }
+        }
+    }
+
     pub(super) fn stop_following_gone(&mut self) {
         let now = self.now.monotonic;
         let over = self.stale.0.extract_if(.., |_, (.., last)| now > *last + FOLLOWS_FOR);

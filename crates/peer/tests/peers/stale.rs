@@ -30,7 +30,7 @@ fn signed(net: &Net, trader: u64, action: Action) -> Arc<SignedRequest> {
     request.sign(net.genesis.id(), &key).into()
 }
 
-/// Sends a claim that was signed elsewhere, which the client never refuses by itself.
+/// Sends a claim that was signed elsewhere. The client neither seals it nor refuses it by itself.
 fn send(net: &mut Net, trader: u64, action: Action, options: Options) -> ActionId {
     net.client.submit_signed(net.now(), signed(net, trader, action), options).unwrap()[0]
 }
@@ -38,6 +38,13 @@ fn send(net: &mut Net, trader: u64, action: Action, options: Options) -> ActionI
 fn outcome(net: &mut Net, action: Action, options: Options) -> Outcome {
     let id = net.submit(1, action, options);
     net.outcome(id).expect("every action ends").1
+}
+
+fn is_gone(ended: Outcome) -> bool {
+    match ended {
+        Outcome::Answered(answer) => answer.refusal() == Some(Reason::OfferGone),
+        other => matches!(other, Outcome::OfferGone(_)),
+    }
 }
 
 fn is_early(net: &mut Net, action: Action, options: Options) -> bool {
@@ -90,7 +97,7 @@ fn is_about_gone(message: &PeerMessage) -> bool {
 }
 
 #[test]
-fn the_broker_refuses_takes_and_sweeps_of_cancelled_and_filled_offers_with_no_commit() {
+fn the_broker_refuses_plain_takes_and_sweeps_of_cancelled_and_filled_offers_with_no_commit() {
     let mut net = network();
     let cancelled = warm(&mut net);
     let [filled, live] = [8, 10].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
@@ -110,6 +117,20 @@ fn the_broker_refuses_takes_and_sweeps_of_cancelled_and_filled_offers_with_no_co
     assert_eq!(act(&mut net, 1, sweep(&[leg(&[cancelled, live])])).0.fills.len(), 1);
 }
 
+/// The same claim as the client sends it by default. Every peer on its way has the proof, and none can read it.
+#[test]
+#[should_panic(expected = "it costs commits")]
+fn known_issue_a_sealed_take_of_an_offer_that_is_gone_costs_no_commit() {
+    let mut net = network();
+    warm(&mut net);
+    let dead = dead_offer(&mut net);
+    net.run(1_500);
+    let before = heights(&net);
+    let ended = outcome(&mut net, take(dead), Options::default());
+    assert!(is_gone(ended));
+    assert_eq!(heights(&net), before, "it costs commits");
+}
+
 #[test]
 fn a_client_that_holds_the_proof_sends_nothing() {
     let mut net = network();
@@ -124,15 +145,20 @@ fn a_client_that_holds_the_proof_sends_nothing() {
 
 #[test]
 fn a_client_whose_sealed_claims_prove_stale_soon_refuses_them_itself() {
-    let mut net = network();
-    let dead = [(); 4].map(|()| dead_offer(&mut net));
-    for offer in &dead[..3] {
-        outcome(&mut net, take(*offer), Options::default());
+    for claimed in [[0, 1, 2], [3, 3, 3]] {
+        let mut net = network();
+        let dead = [(); 4].map(|()| dead_offer(&mut net));
+        for offer in claimed {
+            outcome(&mut net, take(dead[offer]), Options::default());
+        }
+        net.run(1_500);
+        let before = counter(&net, BROKER, "brokered");
+        assert!(matches!(
+            outcome(&mut net, take(dead[3]), Options::default()),
+            Outcome::OfferGone(_)
+        ));
+        assert_eq!(counter(&net, BROKER, "brokered"), before);
     }
-    net.run(1_500);
-    let before = counter(&net, BROKER, "brokered");
-    assert!(matches!(outcome(&mut net, take(dead[3]), Options::default()), Outcome::OfferGone(_)));
-    assert_eq!(counter(&net, BROKER, "brokered"), before);
 }
 
 #[test]
@@ -208,7 +234,7 @@ fn a_race_does_not_make_a_broker_follow() {
 }
 
 #[test]
-fn the_paying_group_refuses_for_a_broker_that_does_not_follow() {
+fn the_paying_group_refuses_a_plain_claim_for_a_broker_that_does_not_follow() {
     let mut net = network();
     let dead = warm(&mut net);
     // The first claims' fills leave acknowledgements to commit.
@@ -358,8 +384,10 @@ fn nothing_is_sent_about_gone_offers_unless_claims_keep_coming() {
     assert_eq!(sent.get(), 0);
 }
 
+type Sender = fn(&mut Net, u64, Action, Options) -> ActionId;
+
 /// The p99 wait of 300 takers, each among so many stale claims. Simulated time has no cost for CPU.
-fn p99(stale_claims: u64, stale: Options) -> Millis {
+fn p99(stale_claims: u64, claim: Sender, stale: Options) -> Millis {
     let mut net = network();
     rest(&mut net, 0, Side::Sell, 10, 1_000);
     let dead = dead_offer(&mut net);
@@ -369,15 +397,12 @@ fn p99(stale_claims: u64, stale: Options) -> Millis {
         live.push((net.elapsed, net.submit(1, buy.clone(), Options::default())));
         for step in 0..11 {
             claims.extend(
-                (step < stale_claims).then(|| send(&mut net, 2 + step % 2, take(dead), stale)),
+                (step < stale_claims).then(|| claim(&mut net, 2 + step % 2, take(dead), stale)),
             );
             net.run(1);
         }
     }
-    assert!(claims.into_iter().all(|id| match net.outcome(id) {
-        Some((_, Outcome::Answered(answer))) => answer.refusal() == Some(Reason::OfferGone),
-        other => matches!(other, Some((_, Outcome::OfferGone(_)))),
-    }));
+    assert!(claims.into_iter().all(|id| net.outcome(id).is_some_and(|(_, ended)| is_gone(ended))));
     let wait = |(sent, id)| match net.outcome(id) {
         Some((at, Outcome::Answered(answer))) if answer.fills.len() == 1 => at - sent,
         other => panic!("{other:?}"),
@@ -387,12 +412,22 @@ fn p99(stale_claims: u64, stale: Options) -> Millis {
     waits[296]
 }
 
+fn assert_little_slower(floods: &[(Sender, bool)]) {
+    let alone = remembering_signatures(|| p99(0, send, Options::default()));
+    for &(claim, always_order) in floods {
+        let options = Options { always_order, ..Options::default() };
+        let among = remembering_signatures(|| p99(10, claim, options));
+        assert!(4 * among < 5 * alone, "stale claims raise the p99 from {alone} ms to {among}");
+    }
+}
+
 #[test]
 fn ten_stale_claims_for_each_live_order_raise_its_p99_by_under_a_quarter() {
-    let (early, ordered) =
-        (Options::default(), Options { always_order: true, ..Options::default() });
-    let [alone, among_early, among_ordered] = [(0, early), (10, early), (10, ordered)]
-        .map(|(claims, options)| remembering_signatures(|| p99(claims, options)));
-    println!("p99 {alone} ms alone; {among_early} and {among_ordered} ms among stale claims");
-    assert!(4 * among_early.max(among_ordered) < 5 * alone);
+    assert_little_slower(&[(send, false), (send, true), (Net::submit, false)]);
+}
+
+#[test]
+#[should_panic(expected = "stale claims raise the p99")]
+fn known_issue_so_do_sealed_ones_that_must_all_be_ordered() {
+    assert_little_slower(&[(Net::submit, true)]);
 }
