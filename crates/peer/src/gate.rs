@@ -208,6 +208,12 @@ impl Peer {
                 }
                 shared.admission.push(asker, Input::Read(read));
             }
+            // Any three members include an honest signer, so they never all deny a certified commit.
+            Question::Fetch { token, fetch, .. }
+                if self.member.replica.awaits_certificate(fetch.height) =>
+            {
+                cx.send(from, Priority::Urgent, &PeerMessage::Busy { token });
+            }
             Question::Fetch { token, fetch, sight } => {
                 let member = &mut self.member;
                 member.searches.serve(

@@ -2,6 +2,7 @@
 
 use crate::*;
 use harbourline_client::Unserved;
+use harbourline_fuzz::Wire;
 use harbourline_types::{
     BrokerMessage, Bytes, ClientMessage, Digest, Fetch, GoneOffer, Reason, Record, SEATS, Select,
     codec, fixture, fixture::trader_key, limits,
@@ -25,6 +26,36 @@ fn history_that_does_not_exist_is_denied_with_a_member_silent_but_not_with_two()
     net.silent.insert(PeerId(1));
     assert_eq!(fetch(&mut net, commits(999)).err(), Some(Unserved::Rejected(Reason::Overloaded)));
     assert!(fetch(&mut net, commits(1)).is_ok());
+}
+
+/// From each moment of a commit on, only one member hears the others. At some it alone gets the certificate.
+#[test]
+fn a_commit_that_only_one_member_has_certified_is_not_denied_by_its_signers() {
+    let mut arose = 0;
+    for moment in 0..16 {
+        let mut net = network();
+        rest(&mut net, 0, Side::Sell, 10, 1);
+        net.run(500);
+        net.submit(0, order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc), Options::default());
+        net.run(moment);
+        net.tap = Box::new(|wire, frame| match wire {
+            Wire::Peers { from, to }
+                if [from, to].map(PeerId::group) == [BASE; 2] && to != MEMBER =>
+            {
+                Vec::new()
+            }
+            _ => vec![frame],
+        });
+        net.run(20);
+        let height = net.peers[MEMBER.index()].status().height;
+        if net.peers[..SEATS].iter().filter(|peer| peer.status().height == height).count() == 1 {
+            net.silent.insert(MEMBER);
+            let answer = fetch(&mut net, commits(height)).err();
+            assert_eq!(answer, Some(Unserved::Rejected(Reason::Overloaded)), "from {moment} ms on");
+            arose += 1;
+        }
+    }
+    assert!(arose > 0);
 }
 
 #[test]

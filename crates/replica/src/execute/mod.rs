@@ -79,6 +79,11 @@ impl<M: Machine> Executor<M> {
         self.oldest().is_some()
     }
 
+    /// The height that this member has signed ahead of its own ledger, if any (R5).
+    pub fn signed_ahead(&self) -> Option<Height> {
+        self.speculation.signed.as_ref().map(|signed| signed.header.height)
+    }
+
     pub fn is_full(&self) -> bool {
         self.execution.is_full()
     }

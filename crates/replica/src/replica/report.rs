@@ -32,6 +32,12 @@ impl<M: Machine> Replica<M> {
         self.certifier.certified()
     }
 
+    /// Whether this member has signed a header at `height`, and has yet to see it certified. Another may have.
+    pub fn awaits_certificate(&self, height: Height) -> bool {
+        let signed = self.height().max(self.executor.signed_ahead().unwrap_or(0));
+        self.certified_height() < height && height <= signed
+    }
+
     /// The digest of the last certified header, which the next one points back to.
     pub fn certified_digest(&self) -> Digest {
         self.certifier.next_header().map_or(self.order.position().previous, |next| next.previous)
