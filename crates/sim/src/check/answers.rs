@@ -72,10 +72,9 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         let lost_a_group = answer(sent).and_then(Answer::refusal).filter(|reason| {
             matches!(reason, Reason::FillAborted | Reason::GroupUnreachable | Reason::Overloaded)
         });
-        if let Some(reason) = lost_a_group.filter(|_| world.plan.disturbed.is_empty()) {
-            bail!(
-                "{id} is refused as {reason:?}, with no more than one faulty member in any group"
-            );
+        let groups = groups_of(world, &sent.act.action, id.group);
+        if let Some(reason) = lost_a_group.filter(|_| !world.plan.may_part(&groups)) {
+            bail!("{id} is refused as {reason:?}, with at most one faulty member in its groups");
         }
         if let (false, Some((_, outcome))) = (is_true, &sent.ended) {
             bail!("{id} ended as {}, but history has {recorded:?}", describe(outcome));

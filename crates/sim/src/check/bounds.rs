@@ -1,11 +1,12 @@
 //! The promises that have a time in them.
 
-use super::liveness::groups_of;
+use super::{Records, answers::answer, liveness::groups_of};
 use crate::{MILLISECOND, plan::EPOCH, world::World};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use harbourline_audit::Report;
 use harbourline_peer::Peer;
-use harbourline_types::{GroupId, Millis, Panel, StoredCommit, codec};
+use harbourline_types::{Action, Envelope, Message, Millis, Record, StoredCommit, codec};
+use std::collections::BTreeMap;
 
 const BOUND_MS: Millis = 10_000;
 /// The longest that one faulty member may keep the others' inputs waiting for a block.
@@ -42,32 +43,70 @@ fn stalls(world: &World) -> Result<()> {
     Ok(())
 }
 
-pub fn check(world: &World, report: &Report) -> Result<()> {
-    let plan = world.plan;
+pub fn check(world: &World, report: &Report, records: &Records) -> Result<()> {
     stalls(world)?;
-    if plan.network.genesis.groups().any(|group| plan.has_wrong_time(group)) {
-        return Ok(());
+    holds(world, report, records)?;
+    waits(world)
+}
+
+/// Only a group that reaches neither its partners nor a panel may keep its locks until the healing.
+/// They are timed by the true clock, since a group's own may leap or run at half speed (G5).
+fn holds(world: &World, report: &Report, records: &Records) -> Result<()> {
+    let (mut parties, mut dated) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (at, time, record) in records {
+        dated.entry((at.group, *time)).or_insert(*at);
+        if let Record::Sent(Envelope { to, message: Message::Fill(fill, _), .. }) = record {
+            parties.entry(*fill).or_default().extend([at.group, *to]);
+        }
     }
-    let panel_answers = plan.disturbed.len() <= Panel::full(&plan.network.genesis).may_be_away();
-    let is_in_reach = |group: &GroupId| panel_answers && !plan.disturbed.contains(group);
-    let healed = plan.healed_at / MILLISECOND;
+    let plan = world.plan;
     for (group, hold) in
         report.groups.iter().flat_map(|g| g.long_holds.iter().map(|h| (g.group, h)))
     {
-        let start = if is_in_reach(&group) { hold.from } else { hold.from.max(EPOCH + healed) };
-        let (fill, late) = (hold.fill, hold.until.saturating_sub(start));
+        let fill = hold.fill;
+        let truly = |time| dated.get(&(group, time)).and_then(|at| world.committed_at(*at));
+        let span = truly(hold.from).zip(truly(hold.until));
+        let (from, until) = span.with_context(|| format!("no member has all of fill {fill}"))?;
+        let is_cut_off = !plan.reaches_panel(group)
+            && plan.may_part(parties.get(&fill).map_or(&[group], Vec::as_slice));
+        let start = if is_cut_off { from.max(plan.healed_at) } else { from };
+        let late = until.saturating_sub(start) / MILLISECOND;
         ensure!(
             late <= BOUND_MS,
             "group {group} held fill {fill} for {late} ms with others in reach"
         );
     }
+    Ok(())
+}
+
+fn waits(world: &World) -> Result<()> {
+    let plan = world.plan;
     for sent in &world.sent {
         let Some((ended, _)) = sent.ended else { continue };
-        let undisturbed = groups_of(world, &sent.act.action, sent.id.group).iter().all(is_in_reach);
-        let waited = (ended - sent.at) / MILLISECOND;
-        // An action that its client's clock dooms is only known never to have run once it is due.
-        let bounded = undisturbed && !sent.act.own_clock;
-        ensure!(!bounded || waited <= BOUND_MS, "{} waited {waited} ms for sound groups", sent.id);
+        let (home, action) = (sent.id.group, &sent.act.action);
+        // These wait for the fills of the orders that they end, which may be with any group.
+        let may_wait_for_any = match action {
+            Action::Place(order) => order.replaces.is_some(),
+            Action::Take { .. } | Action::Sweep { .. } | Action::Transfer { .. } => false,
+            _ => true,
+        };
+        let groups = match may_wait_for_any {
+            true => plan.network.genesis.groups().collect(),
+            false => groups_of(world, action, home),
+        };
+        let is_cut_off = !plan.reaches_panel(home) && plan.may_part(&groups);
+        // An action that a wrong clock dooms is only known never to have run once it is due.
+        let may_be_doomed = sent.act.own_clock || plan.has_wrong_time(home);
+        // A certificate has records of each group, which one that is out cannot give.
+        let is_out = groups.iter().any(|group| plan.disturbed.contains(group));
+        let certified = answer(sent).filter(|answer| is_out && !answer.fills.is_empty());
+        let ended = certified.and_then(|answer| world.committed_at(answer.at)).unwrap_or(ended);
+        let waited = ended.saturating_sub(sent.at) / MILLISECOND;
+        ensure!(
+            is_cut_off || may_be_doomed || waited <= BOUND_MS,
+            "{} waited {waited} ms for sound groups",
+            sent.id
+        );
     }
     Ok(())
 }

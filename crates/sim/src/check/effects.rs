@@ -1,21 +1,29 @@
 //! A refusal changes nothing, an answer tells all that its action did, and a retry runs once
 //! (O3, O9, O10).
 
+use super::{
+    Records,
+    answers::answer,
+    liveness::{groups_of, is_sound},
+};
 use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Effects, FillStage, Lots, Millis, Order, Record, RecordRef,
+    Action, ActionId, CloseCause, Effects, Envelope, FillStage, GroupId, Limit, Lots, Message,
+    Order, Reason, Record, RecordRef, Step,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-type Records = [(RecordRef, Millis, Record)];
-
 pub fn check(world: &World, records: &Records) -> Result<()> {
-    if world.plan.over_faulted.is_some() {
-        return Ok(());
-    }
-    let answered = world.sent.iter().filter_map(|sent| match &sent.ended.as_ref()?.1 {
+    let is_trusted = |sent: &&Sent| is_sound(world, &groups(world, sent));
+    let trusted: Vec<_> = world.sent.iter().filter(is_trusted).collect();
+    let is_of_trusted = |(at, _, record): &&(RecordRef, _, Record)| match record {
+        Record::Closed(closed) => trusted.iter().any(|sent| sent.id == closed.order),
+        _ => is_sound(world, &[at.group]),
+    };
+    let records: &Vec<_> = &records.iter().filter(is_of_trusted).cloned().collect();
+    let answered = trusted.iter().copied().filter_map(|sent| match &sent.ended.as_ref()?.1 {
         Outcome::Answered(answer) => Some((sent, &**answer)),
         _ => None,
     });
@@ -32,13 +40,25 @@ fn effects(answer: &Answer) -> Option<&Effects> {
     }
 }
 
+fn groups(world: &World, sent: &Sent) -> Vec<GroupId> {
+    groups_of(world, &sent.act.action, sent.id.group)
+}
+
+fn limits(sent: &Sent) -> Vec<Limit> {
+    match &sent.act.action {
+        Action::Place(Order { limit, .. }) | Action::Take { limit, .. } => vec![*limit],
+        Action::Sweep { legs, .. } => legs.iter().map(|leg| leg.limit).collect(),
+        _ => Vec::new(),
+    }
+}
+
 fn placed(sent: &Sent) -> Option<&Order> {
     if let Action::Place(order) = &sent.act.action { Some(order) } else { None }
 }
 
-fn closed_by(cause: CloseCause, records: &Records) -> impl Iterator<Item = ActionId> {
-    records.iter().filter_map(move |(_, _, record)| match record {
-        Record::Closed(closed) if closed.cause == cause => Some(closed.order),
+fn closed_by(cause: CloseCause, records: &Records) -> impl Iterator<Item = (RecordRef, ActionId)> {
+    records.iter().filter_map(move |(at, _, record)| match record {
+        Record::Closed(closed) if closed.cause == cause => Some((*at, closed.order)),
         _ => None,
     })
 }
@@ -67,7 +87,7 @@ fn check_replacements(
     let filled = |order: &ActionId| filled.get(order).copied().unwrap_or(0);
     let replaced_by =
         |new: &ActionId| placed(world.sent.iter().find(|sent| sent.id == *new)?)?.replaces;
-    for old in closed_by(CloseCause::Replaced, records) {
+    for (_, old) in closed_by(CloseCause::Replaced, records) {
         let tries: Vec<_> =
             world.sent.iter().filter(|it| replaced_by(&it.id) == Some(old)).collect();
         let is_refused = |sent: &&Sent| {
@@ -88,24 +108,48 @@ fn check_replacements(
     Ok(())
 }
 
-/// An offer that gave way is named in an answer, unless its owner had another in the book to cross it.
+/// An offer that gave way is named in an answer, unless it met another of its owner's that had come to rest.
 fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Records) -> Result<()> {
     let named = answered.iter().filter_map(|(_, answer)| effects(answer));
     let named: BTreeSet<_> = named.flat_map(|effects| &effects.own_offers).collect();
-    for id in closed_by(CloseCause::SelfTrade, records).filter(|id| !named.contains(id)) {
+    for (at, id) in closed_by(CloseCause::SelfTrade, records).filter(|it| !named.contains(&it.1)) {
         let Some(offer) = world.sent.iter().find(|sent| sent.id == id) else { continue };
-        let crosses = |(other, answer): &(&Sent, &Answer)| {
-            placed(offer).zip(placed(other)).is_some_and(|(Order { limit: ours, .. }, theirs)| {
-                (other.act.owner, theirs.limit.market) == (offer.act.owner, ours.market)
-                    && theirs.limit.side != ours.side
-                    && ours.side.accepts(ours.price, theirs.limit.price)
-                    && answer.resting() > 0
-            })
+        let Some(Order { limit: ours, .. }) = placed(offer) else { continue };
+        let crosses = |theirs: &Limit| {
+            (theirs.market, theirs.side) == (ours.market, ours.side.opposite())
+                && ours.side.accepts(ours.price, theirs.price)
         };
-        let is_excused = !world.plan.disturbed.is_empty() || answered.iter().any(crosses);
-        ensure!(is_excused, "no answer says that it cancelled {id}");
+        let explains = |other: &Sent| {
+            let Some(answer) = answer(other) else { return other.ended.is_none() };
+            let had_rested =
+                answer.resting() > 0 && world.committed_at(answer.at) <= world.committed_at(at);
+            // The known issue: a partition loses the word of a claim that found only own offers.
+            let is_aborted = answer.refusal().is_none_or(|reason| reason == Reason::FillAborted)
+                && world.plan.may_part(&groups(world, other))
+                && has_aborted(other.id, records);
+            had_rested || is_aborted || !is_sound(world, &groups(world, other))
+        };
+        let own = world.sent.iter().filter(|other| other.act.owner == offer.act.owner);
+        let is_explained = own.filter(|other| limits(other).iter().any(crosses)).any(explains);
+        ensure!(is_explained, "no answer says that it cancelled {id}");
     }
     Ok(())
+}
+
+/// Whether the home of `order` gave up a fill of it.
+fn has_aborted(order: ActionId, records: &Records) -> bool {
+    let steps = || {
+        records.iter().filter_map(|(at, _, record)| match record {
+            Record::Sent(Envelope { message: Message::Fill(fill, step), .. }) => {
+                (at.group == order.group).then_some((fill, step))
+            }
+            _ => None,
+        })
+    };
+    steps().any(|(fill, step)| {
+        matches!(step, Step::Open(open) if open.legs[0].claimant.order == order)
+            && steps().any(|(its, step)| its == fill && matches!(step, Step::GiveUp))
+    })
 }
 
 fn check_retries(answered: &[(&Sent, &Answer)]) -> Result<()> {

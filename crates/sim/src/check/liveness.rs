@@ -196,9 +196,17 @@ fn has_lied(world: &World, peer: PeerId) -> bool {
     })
 }
 
-/// A member that is up and has not lied, but lacks a height that its group has certified.
+fn still_lies(world: &World, peer: PeerId) -> bool {
+    world.plan.faults.iter().any(|(_, until, fault)| match fault {
+        Fault::Lie(liar, lie) => *liar == peer && *lie != Lie::StaleBook && *until == Micros::MAX,
+        Fault::Twins(peers) => peers.contains(&peer) && *until == Micros::MAX,
+        _ => false,
+    })
+}
+
+/// A member that is up and does not lie now, but lacks a height that its group has certified.
 fn laggard(world: &World, heights: &BTreeMap<GroupId, Height>) -> Option<String> {
-    world.processes.iter().filter(|process| !has_lied(world, process.id)).find_map(|process| {
+    world.processes.iter().filter(|process| !still_lies(world, process.id)).find_map(|process| {
         let (status, due) = (process.peer.as_ref()?.status(), *heights.get(&process.id.group())?);
         let behind = !status.ready || status.height < due;
         behind.then(|| format!("peer {} is at height {} of {due}", process.id, status.height))

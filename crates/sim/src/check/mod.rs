@@ -5,6 +5,7 @@ mod bounds;
 mod effects;
 mod follow_ups;
 mod liveness;
+mod losers;
 mod signatures;
 mod stops;
 mod witnesses;
@@ -23,6 +24,9 @@ use harbourline_types::{
     Bytes, GroupId, Height, Message, Millis, Record, RecordRef, Step, StoredCommit, codec,
 };
 use std::collections::BTreeMap;
+
+/// Every record, with its group's time.
+type Records = [(RecordRef, Millis, Record)];
 
 /// Each group's history, merged from its members' disks.
 struct Histories(Vec<Vec<BTreeMap<Height, Bytes>>>);
@@ -74,7 +78,8 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
         follow_ups::check(world, &records)?;
         stops::check(world, &records)?;
         effects::check(world, &records)?;
-        bounds::check(world, &report)?;
+        bounds::check(world, &report, &records)?;
+        losers::check(world, &records)?;
     }
     let mut counts = BTreeMap::from([("fills".to_owned(), report.fills)]);
     let outcomes = world.sent.iter().filter_map(|sent| Some(describe(&sent.ended.as_ref()?.1)));
@@ -82,6 +87,8 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     let paths = records.iter().filter_map(|(_, _, record)| rare_path(record));
     let twice = world.signatures.iter().flat_map(|signatures| &signatures.unavoidable);
     let paths = paths.chain(twice.map(|_| "signs a lost round again".to_owned()));
+    let early = losers::refused_early(world, &records);
+    let paths = paths.chain((0..early).map(|_| "loser refused early".to_owned()));
     for name in outcomes.map(|name| format!("answer {name}")).chain(faults).chain(paths) {
         *counts.entry(name).or_default() += 1;
     }

@@ -207,7 +207,8 @@ impl Saboteur<'_> {
             }
             Kind::Between => {
                 let other = self.group();
-                self.plan.disturbed.extend([group, other]);
+                self.plan.parted.extend([(group, other), (other, group)]);
+                self.plan.disturbed.extend((group == other).then_some(group));
                 Fault::Cut(self.cut(members(group), Some(members(other))))
             }
             Kind::PowerCut => {

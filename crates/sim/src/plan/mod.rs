@@ -15,7 +15,7 @@ pub use workload::{Act, Call, Race, order};
 
 use crate::{MILLISECOND, Rng, SECOND};
 use harbourline_audit::Network;
-use harbourline_types::{Genesis, GenesisFile, GroupId, Micros, Millis, PeerId, fixture};
+use harbourline_types::{Genesis, GenesisFile, GroupId, Micros, Millis, Panel, PeerId, fixture};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use std::{collections::BTreeSet, fmt};
 
@@ -43,6 +43,8 @@ pub struct Plan {
     pub faulty: BTreeSet<PeerId>,
     /// Groups that may for a while have no quorum in reach.
     pub disturbed: BTreeSet<GroupId>,
+    /// Pairs of groups that may for a while not reach each other, in both orders.
+    pub parted: BTreeSet<(GroupId, GroupId)>,
     pub over_faulted: Option<GroupId>,
 }
 
@@ -71,6 +73,7 @@ impl Plan {
             healed_at: 0,
             faulty: BTreeSet::new(),
             disturbed: BTreeSet::new(),
+            parted: BTreeSet::new(),
             over_faulted: None,
         }
     }
@@ -114,6 +117,9 @@ impl Plan {
             if plan.faults.is_empty() && !plan.races.is_empty() {
                 workload::draw_rivals_of_two_homes(&mut plan, choices, traded);
             }
+            if !plan.faults.is_empty() {
+                workload::draw_latecomers(&mut plan, &mut Rng::seed_from_u64(!seed ^ 1));
+            }
             options::draw_privacy(&mut plan, choices);
         }
         let ends =
@@ -140,6 +146,23 @@ impl Plan {
             Fault::Twins(peers) => peers.contains(&peer),
             _ => false,
         })
+    }
+
+    /// Whether a fault may keep one of `groups` from hearing another in time.
+    pub fn may_part(&self, groups: &[GroupId]) -> bool {
+        groups.iter().any(|&one| groups.iter().any(|&other| self.may_lose(one, other)))
+    }
+
+    /// Whether `group` always has a quorum of the panel in reach.
+    pub fn reaches_panel(&self, group: GroupId) -> bool {
+        let genesis = &self.network.genesis;
+        let away = genesis.groups().filter(|other| self.may_lose(group, *other)).count();
+        away <= Panel::full(genesis).may_be_away()
+    }
+
+    fn may_lose(&self, one: GroupId, other: GroupId) -> bool {
+        [one, other].iter().any(|group| self.disturbed.contains(group))
+            || self.parted.contains(&(one, other))
     }
 
     /// Whether all of `group`'s clocks may be wrong.
@@ -190,7 +213,11 @@ impl fmt::Display for Plan {
         writeln!(f, "seed {}: {} groups, {:?}", self.seed, self.groups(), self.conditions)?;
         let GenesisFile { markets, cancel_delays, timings, .. } = &**self.network.genesis;
         writeln!(f, "{:?}, {timings:?}, delays {cancel_delays:?}, {markets:?}", self.options)?;
-        writeln!(f, "faulty {:?}, disturbed {:?}", self.faulty, self.disturbed)?;
+        writeln!(
+            f,
+            "faulty {:?}, disturbed {:?}, parted {:?}",
+            self.faulty, self.disturbed, self.parted
+        )?;
         for (from, until, fault) in &self.faults {
             writeln!(f, "fault {from}..{until} {fault:?}")?;
         }

@@ -189,6 +189,27 @@ pub(super) fn draw_rivals_of_two_homes(plan: &mut Plan, rng: &mut Rng, traded: u
     plan.calls.sort_by_key(|(at, _)| *at);
 }
 
+/// Adds takes that go on after a race for one offer. Their home may refuse them by itself, unless
+/// a fault has made a winner late, and the offer can come back (C9).
+pub(super) fn draw_latecomers(plan: &mut Plan, rng: &mut Rng) {
+    let racer = plan.calls.iter().find_map(|(at, call)| match call {
+        Call::Act(act @ Act { action: Action::Take { .. }, .. }) => {
+            let is_racer = plan.races.iter().any(|race| race.racers.contains(&act.id));
+            is_racer.then(|| (*at, act.action.clone()))
+        }
+        _ => None,
+    });
+    let Some((now, take)) = racer else { return };
+    let (markets, offers) = Default::default();
+    let mut writer = Writer { plan, rng, markets, offers, now, extras: false };
+    for _ in 0..16 {
+        writer.now += writer.rng.random_range(0..500 * MILLISECOND);
+        let owner = writer.trader();
+        writer.act_in(GroupId(0), (owner, None), take.clone());
+    }
+    plan.calls.sort_by_key(|(at, _)| *at);
+}
+
 impl Writer<'_> {
     fn call(&mut self, kind: Kind) {
         let (owner, known) = (self.trader(), self.offers.choose(self.rng).copied());

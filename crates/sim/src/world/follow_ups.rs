@@ -4,7 +4,8 @@ use super::World;
 use crate::plan::{Act, CLIENTS, Call, SPENDER};
 use harbourline_client::{Access, Answer, Options, Reader, Ticket, Trader};
 use harbourline_types::{
-    Action, ActionId, FillId, GroupId, PeerId, Query, SEATS, SecretKey, Trade, fixture::trader_key,
+    Action, ActionId, FillId, GroupId, PeerId, Query, SEATS, SecretKey, Terms, Trade,
+    fixture::trader_key, participants,
 };
 use rand::Rng as _;
 
@@ -16,8 +17,8 @@ pub struct FollowUps {
     pub reads: Vec<LaterRead>,
     /// A stranger's reads of private accounts, each with its client.
     pub pried: Vec<(usize, Ticket)>,
-    /// Transfers of just what a certificate gave their owner.
-    pub spends: Vec<ActionId>,
+    /// Transfers of just what a certificate gave their owner, each with the groups of the fill.
+    pub spends: Vec<(ActionId, Vec<GroupId>)>,
 }
 
 /// A read of something that `fill` changes in `group`, made after its certificate.
@@ -26,6 +27,8 @@ pub struct LaterRead {
     pub group: GroupId,
     /// The other group of the trade.
     pub with: GroupId,
+    /// All the groups of the fill.
+    pub groups: Vec<GroupId>,
     pub client: usize,
     pub ticket: Ticket,
 }
@@ -35,7 +38,7 @@ impl World<'_> {
         let client = (client + 1) % CLIENTS;
         for terms in answer.fills.iter().map(|fill| &fill.terms) {
             let trade = terms.trades[self.rng.random_range(0..terms.trades.len())];
-            self.read_after(client, terms.fill, &trade);
+            self.read_after(client, terms, &trade);
             if trade.claimant.owner == trader_key(SPENDER).public() {
                 self.spend_proceeds(client, &terms.trades);
             }
@@ -46,7 +49,12 @@ impl World<'_> {
         PeerId(self.rng.random_range(0..self.plan.groups() * SEATS as u16))
     }
 
-    fn read_after(&mut self, client: usize, fill: FillId, trade: &Trade) {
+    fn groups_of(&self, trades: &[Trade]) -> Vec<GroupId> {
+        let markets = trades.iter().map(|trade| trade.market);
+        participants(&self.plan.network.genesis, markets).unwrap_or_default()
+    }
+
+    fn read_after(&mut self, client: usize, terms: &Terms, trade: &Trade) {
         let market = &self.plan.network.genesis.markets[trade.market.index()];
         let (pays, makes) =
             (market.paying_group(trade.side), market.paying_group(trade.side.opposite()));
@@ -68,7 +76,8 @@ impl World<'_> {
             }
             if let Some(ticket) = self.read_as(client, owner, group, query) {
                 let with = if group == pays { makes } else { pays };
-                self.follow_ups.reads.push(LaterRead { fill, group, with, client, ticket });
+                let (fill, groups) = (terms.fill, self.groups_of(&terms.trades));
+                self.follow_ups.reads.push(LaterRead { fill, group, with, groups, client, ticket });
             }
         }
     }
@@ -94,11 +103,11 @@ impl World<'_> {
         let amount = trades.iter().filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
         let action = Action::Transfer { to: trader_key(1).public(), amount };
         let act = Act::new(self.plan, self.now, (SPENDER, None), action, market.paying_group(gets));
-        let number = self.fresh();
+        let (groups, number) = (self.groups_of(trades), self.fresh());
         let act = Act { client, broker: self.any_broker(), number, own_clock: true, ..act };
         let sent = self.sent.len();
         if self.call(Call::Act(act)).is_ok() {
-            self.follow_ups.spends.extend(self.sent.get(sent).map(|sent| sent.id));
+            self.follow_ups.spends.extend(self.sent.get(sent).map(|sent| (sent.id, groups)));
         }
     }
 }
