@@ -201,6 +201,31 @@ fn a_cut_off_group_slows_no_other_trade_and_its_backlog_soon_clears() {
     assert!(cleared < SECOND);
 }
 
+/// The second liar begins while the group still sheds the first one's junk.
+#[test]
+fn a_member_that_forges_just_after_another_has_flooded_catches_up_once_it_stops() {
+    for (flooder, forger, gap) in [(0, 1, 1_000), (1, 3, 1_000), (3, 0, 1_000), (2, 1, 100)] {
+        let conditions =
+            Conditions { latency: 500, jitter: 500, sync_time: 1_000, checkpoint_bytes: 64 << 10 };
+        let (mut plan, forges) = (Plan::idle(0, 2, conditions), SECOND + gap * MILLISECOND);
+        plan.healed_at = forges + 5 * SECOND;
+        plan.faults = vec![
+            (SECOND - 50 * MILLISECOND, SECOND, Fault::Lie(PeerId(flooder), Lie::Flood)),
+            (forges, plan.healed_at, Fault::Lie(PeerId(forger), Lie::Forge)),
+        ];
+        for at in (SECOND / 2..plan.healed_at).step_by(50 * MILLISECOND as usize) {
+            let limit = Limit { market: MarketId(0), side: Side::Sell, price: 1, lots: 1 };
+            let act = Act::new(&plan, at, (0, None), order(limit, TimeInForce::Gtc), GroupId(0));
+            plan.calls.push((at, Call::Act(Act { broker: PeerId(4), ..act })));
+        }
+        let mut world = World::new(&plan, false).unwrap();
+        remembering_signatures(|| world.run_until(plan.healed_at + 5 * SECOND)).unwrap();
+        let status = |seat: u16| world.processes[usize::from(seat)].peer.as_ref().unwrap().status();
+        let top = (0..4).map(|seat| status(seat).height).max().unwrap();
+        assert!((0..4).map(status).all(|it| it.ready && it.height == top), "{flooder}, {forger}");
+    }
+}
+
 #[test]
 fn a_group_without_a_quorum_is_not_called_overloaded() {
     let inside = members(GroupId(0))[..2].to_vec();

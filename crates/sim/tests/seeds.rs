@@ -19,6 +19,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "fills counted",
         "own offer named",
         "claim Queued",
+        "loser refused early",
         "panel commits",
         "panel aborts",
         "fault Twins",

@@ -29,7 +29,7 @@ enum Row {
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 27] = {
+const ROWS: [Row; 26] = {
     use {Lie::*, Place::*, Row::*};
     [
         Honest,
@@ -53,7 +53,6 @@ const ROWS: [Row; 27] = {
         Liar(HoldClaims, OnClaims),
         Delayed(LastLook, OnClaims, 50),
         Delayed(HoldClaims, OnClaims, 50),
-        Liar(TipOff, OnRoute),
         Delayed(TipOff, OnRoute, 50),
         Delayed(TipOff, OffRoute, 50),
         DeadHeat(0, 1),
@@ -75,7 +74,6 @@ impl Row {
     /// Whether the manual allows `score`.
     fn allows(self, Score { races, fills, .. }: Score) -> bool {
         match self {
-            Row::Liar(Lie::TipOff, _) => true,
             // 45 to 55%, or four standard deviations while the races are too few to tell that.
             Row::DeadHeat(..) => (2 * fills).abs_diff(races) <= (races / 10).max(4 * races.isqrt()),
             _ => fills == races,
@@ -137,5 +135,21 @@ impl fmt::Display for Fairness {
             let (mean, most) = (waited as f64 / races.max(1) as f64 / 1e3, longest_wait / 1_000);
             writeln!(f, "{row:<46} {fills:>7} {races:>7} {mean:>8.1} {most:>8}")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only a market's delay for cancels stops this liar, so [`ROWS`] has it only with one.
+    #[test]
+    #[should_panic(expected = "the liar wins")]
+    fn known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open() {
+        let row = Row::Liar(Lie::TipOff, Place::OnRoute);
+        for seed in 0..40 {
+            let score = Races::draw(seed, row).run(false).unwrap();
+            assert!(row.allows(score), "the liar wins in seed {seed}: {score:?}");
+        }
     }
 }
