@@ -20,15 +20,21 @@ pub fn retry_at(
     let (leg, retry_for) = (&taker.open.legs[0], cx.genesis.timings.retry_for_ms);
     let until = leg.escrowed_at.saturating_add(retry_for);
     let is_rival = cx.has(Rule::RivalsYield) && cx.is_spanning(&taker.open);
+    // Its other payers fund none long after its admit-by time.
+    let longer = until.saturating_add(retry_for).min(leg.claimant.order.admit_by).max(until);
     let (pause, until) = match aborted {
         // It stays away until what it held has been released, and the oldest has had time for that.
-        Some(Reason::Contended) if is_rival && !has_queued => (2 * held_ms, until),
-        // An attempt takes three hops, and its other payers need two to let the last one go. They
-        // fund none long after its admit-by time.
-        Some(Reason::FillAborted) if is_rival && has_queued => {
-            let longer = until.saturating_add(retry_for).min(leg.claimant.order.admit_by);
-            (held_ms * 2 / 3, until.max(longer))
+        Some(Reason::Contended) if is_rival && !has_queued => {
+            if cx.now < until && until < cx.now + 2 * held_ms {
+                // It is owed another attempt, which comes once the oldest's second has its offers.
+                let last = leg.escrowed_at.saturating_add(2 * cx.genesis.timings.fill_deadline_ms);
+                (last.clamp(until, longer) - cx.now, longer)
+            } else {
+                (2 * held_ms, until)
+            }
         }
+        // An attempt takes three hops, and its other payers need two to let the last one go.
+        Some(Reason::FillAborted) if is_rival && has_queued => (held_ms * 2 / 3, longer),
         _ => (0, until),
     };
     Some(cx.now + pause.max(STEP_MS * taker.attempts)).filter(|again| *again <= until)
