@@ -249,9 +249,16 @@ impl Saboteur<'_> {
     }
 
     /// Each restart is on the disk that the crash before last left behind, and the first on a slightly old one.
+    /// In half of them nobody hears the first run's last blocks, so that the second may sign those rounds.
     fn copies(&mut self, group: GroupId, mut from: Micros) {
         let peer = self.faulty(group);
         let mut other = from.saturating_sub(1 + self.some_hops(&[2, 4, 20]));
+        if self.rng.random() {
+            other = other.saturating_sub(self.some_hops(&[20, 60]));
+            let mute =
+                Cut { inside: vec![peer], outside: None, blocks_in: false, blocks_out: true };
+            self.plan.faults.push((other, from, Fault::Cut(mute)));
+        }
         for _ in 0..self.rng.random_range(2..=6) {
             let until = from + 1 + self.some_hops(&[1, 4]);
             let fault = Fault::Crash(vec![peer], DiskFate::RolledBack(other));
