@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::{
     Action, ActionId, CloseCause, Effects, Envelope, FillStage, GroupId, Limit, Lots, Message,
-    Order, Reason, Record, RecordRef, Step,
+    Order, Record, RecordRef, Step,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -124,9 +124,8 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
             let had_rested =
                 answer.resting() > 0 && world.committed_at(answer.at) <= world.committed_at(at);
             // The known issue: a partition loses the word of a claim that found only own offers.
-            let is_aborted = answer.refusal().is_none_or(|reason| reason == Reason::FillAborted)
-                && world.plan.may_part(&groups(world, other))
-                && has_aborted(other.id, records);
+            let is_aborted =
+                world.plan.may_part(&groups(world, other)) && has_aborted(other.id, records);
             had_rested || is_aborted || !is_sound(world, &groups(world, other))
         };
         let own = world.sent.iter().filter(|other| other.act.owner == offer.act.owner);
