@@ -1,6 +1,6 @@
 # One stop barred a signer that cites no height for good
 
-**Found by** independent tests of the core (`core-uncited-orders-stopped-for-good`) and of the clients (`clients-one-stop-bars-old-signers-for-good`). No release had it.
+**Found by** independent tests of the core (`core-uncited-orders-stopped-for-good`), of the clients (`clients-one-stop-bars-old-signers-for-good`) and of upgrades (`ops-upgrade-bars-format-2-programs-for-good`). No release had it.
 
 **How it showed.** After one cancel-all or fired switch, every order from `prepare --time` or in format 2's form was refused as `stopped`, however late. After one revocation its grant was `superseded`.
 

@@ -14,9 +14,16 @@ use std::{
 /// How many of a stream's last messages a repeat is compared with.
 const REMEMBERED: usize = 1 << 16;
 
+/// A message as it was first sent.
+struct Said {
+    hash: u64,
+    /// Whether it had a witness with all its handovers, which rules 4 abridge when they resend it (P7).
+    is_long: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Streams {
-    to: BTreeMap<GroupId, (StreamEnd, VecDeque<u64>)>,
+    to: BTreeMap<GroupId, (StreamEnd, VecDeque<Said>)>,
     hasher: RandomState,
 }
 
@@ -38,15 +45,18 @@ impl Streams {
             return Ok(false);
         }
         let hash = self.hasher.hash_one(message);
+        let is_long = !message.witnesses().iter().all(|witness| witness.is_abridged());
         if let Some(age) = end.sent.checked_sub(*sequence) {
-            let same = recent.get(age as usize).is_none_or(|first| *first == hash);
+            let is_abridged = !is_long && !message.witnesses().is_empty();
+            let is_same = |first: &Said| first.hash == hash || first.is_long && is_abridged;
+            let same = recent.get(age as usize).is_none_or(is_same);
             require!(same, StreamOrder, "message {sequence} to {to} changed when it was resent");
             return Ok(false);
         }
         end.sent += 1;
         require!(*sequence == end.sent, StreamOrder, "message {} to {to} is missing", end.sent);
         recent.truncate(REMEMBERED - 1);
-        recent.push_front(hash);
+        recent.push_front(Said { hash, is_long });
         Ok(true)
     }
 

@@ -319,6 +319,25 @@ fn a_stream_with_a_hole_a_changed_repeat_or_a_false_acknowledgement() {
 }
 
 #[test]
+fn a_message_may_be_resent_with_its_witnesses_abridged_and_not_otherwise_changed() {
+    let mut members = fixture::Succession::new(&Story::trade().network.genesis, GroupId(1));
+    (0..2).for_each(|seat| _ = members.replace(Seat(seat), u16::from(seat) + 1));
+    let whole =
+        members.certify((1, 0), Digest::ZERO, &[sent(0, 1, LATER, Step::GiveUp)]).extract(&[0]);
+    let mut abridged = whole.clone();
+    abridged.abridge();
+    let [long, short, bare] = [vec![whole], vec![abridged], Vec::new()].map(|pledges| {
+        let decision = Decision { terms: None, proof: Vec::new(), pledges };
+        sent(1, 3, LATER, Step::Decided(Box::new(decision)))
+    });
+    let mut story = Story::trade();
+    story.groups[0].push(vec![long.clone(), short.clone()]);
+    assert_eq!(story.audit(&story.sign()).violations.len(), 0);
+    rejects_addition(vec![long.clone(), bare], StreamOrder);
+    rejects_addition(vec![short, long], StreamOrder);
+}
+
+#[test]
 fn a_panel_certifies_only_with_a_quorum_in_one_ballot() {
     let with_ballots = |numbers: [u64; 2]| {
         let mut story = Story::trade();

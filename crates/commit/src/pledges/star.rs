@@ -8,7 +8,7 @@ use crate::{
     shape,
     world::{Origin, World},
 };
-use harbourline_types::{FillKind, Gathered, Genesis, GroupId, Open, Relayed, Taken, Trade};
+use harbourline_types::{FillKind, Gathered, Genesis, GroupId, Open, Relayed, Rule, Taken, Trade};
 use std::sync::Arc;
 
 impl Pledges {
@@ -38,6 +38,14 @@ impl Pledges {
         Some(Arc::new(Gathered { pledges, witnesses: witnesses.collect() }))
     }
 
+    /// Whether a pledge is lacking that can come only by the home's Gathered. That may be so even
+    /// once the home owes nothing, if its proposal came first and had a witness that was unknown (P7).
+    pub(super) fn lacks_relayed(&self, world: &impl World) -> bool {
+        let is_far = |it: &Pledge| !self.are_neighbours(world.genesis(), it.group, world.me());
+        world.has(Rule::PinnedWitnesses)
+            && self.all.iter().any(|it| it.group != world.me() && it.owes() && is_far(it))
+    }
+
     /// Takes the home's word for the pledges of groups that are not our neighbours. That bears only
     /// on all-or-none, which an over-faulted home voids anyway. Legs settle on signed pledges (F7).
     /// Returns the same as [`Pledges::learn`].
@@ -48,7 +56,8 @@ impl Pledges {
         all: &Gathered,
     ) -> bool {
         let (me, home) = (world.me(), self.fill.home);
-        let is_due = |pledge: &Pledge| pledge.owes_gathering && pledge.refused.is_none();
+        let lacked = self.lacks_relayed(world);
+        let is_due = |it: &Pledge| (it.owes_gathering || lacked) && it.refused.is_none();
         if origin.sender() != home || !self.of(home).is_some_and(is_due) {
             return false;
         }
@@ -57,9 +66,12 @@ impl Pledges {
                 self.note_relayed(world.genesis(), relayed);
             }
         }
+        // An over-faulted home may say it any number of times, so only one that serves is kept.
+        let has_served = lacked && !self.lacks_relayed(world);
         for pledge in self.all.iter_mut().filter(|pledge| pledge.group == home) {
-            pledge.owes_gathering = false;
-            pledge.witnesses.extend(origin.witness());
+            if std::mem::take(&mut pledge.owes_gathering) || has_served {
+                pledge.witnesses.extend(origin.witness());
+            }
         }
         self.learn_nested(world, &all.witnesses, 0)
     }

@@ -1,8 +1,9 @@
 //! Many fills under loss, partitions, clock jumps, restarts and an over-faulted group.
 //! `SEEDS=A..B` picks other seeds.
 
-use crate::{hostile, network::Network};
-use harbourline_types::{Digest, GroupId};
+use crate::hostile;
+use crate::network::{Network, TICK};
+use harbourline_types::{Digest, GroupId, Rules};
 use rand::{Rng, seq::SliceRandom};
 
 fn seeds() -> std::ops::Range<u64> {
@@ -67,6 +68,72 @@ fn every_fill_ends_whole() {
 #[test]
 fn legs_between_sound_groups_end_whole_beside_an_over_faulted_group() {
     check_all(true);
+}
+
+/// Two groups fall away among sweeps of every shape, and the others end those through the panel.
+/// Members are replaced. The two then hear the others again one at a time, at first under `rules`.
+fn return_after_handovers(seed: u64, rules: Rules) {
+    let mut network = Network::new(7, seed);
+    network.set_rules(rules);
+    let mut traders = [0, 1, 2, 3];
+    for tick in 0..8 {
+        for _ in 0..6 {
+            traders.shuffle(&mut network.random);
+            let [a, b, c, d] = traders;
+            let shapes: [&[_]; 5] = [
+                &[(a, b)],
+                &[(a, b), (a, c)],
+                &[(a, b), (b, c)],
+                &[(a, b), (c, d)],
+                &[(a, b), (a, c), (c, d)],
+            ];
+            match shapes[network.random.random_range(0..shapes.len())] {
+                [_] => network.order(a, b),
+                legs => network.sweep(legs),
+            }
+        }
+        network.tick();
+        (0..2)
+            .filter(|away| tick == 7 - away * (seed % 3))
+            .for_each(|it| network.cut_off(it as u16));
+    }
+    let hand_over = |network: &mut Network| {
+        for group in 0..4 {
+            let count = network.random.random_range(0..2) * 2;
+            network.hand_over(group, count);
+        }
+        network.pin_all();
+    };
+    if rules < Rules::NEWEST {
+        hand_over(&mut network);
+    }
+    network.run(10_000);
+    hand_over(&mut network);
+    network.ledgers[2..].iter_mut().for_each(|ledger| ledger.rules = Rules::NEWEST);
+    let mut links: Vec<_> =
+        (0..2).flat_map(|away| (away + 1..7).map(move |it| (away, it))).collect();
+    links.shuffle(&mut network.random);
+    for (away, other) in links {
+        network.cuts.retain(|cut| ![(away, other), (other, away)].contains(cut));
+        let ticks = network.random.random_range(1..120);
+        network.run(ticks * TICK);
+    }
+    network.set_rules(Rules::NEWEST);
+    network.heal_and_check();
+}
+
+#[test]
+fn every_sweep_ends_whole_in_groups_that_come_back_after_handovers() {
+    seeds()
+        .inspect(|seed| println!("seed {seed}"))
+        .for_each(|it| return_after_handovers(it, Rules::NEWEST));
+}
+
+#[test]
+fn every_sweep_ends_whole_in_groups_that_come_back_before_they_take_up_the_newest_rules() {
+    seeds()
+        .inspect(|seed| println!("seed {seed}"))
+        .for_each(|it| return_after_handovers(it, Rules(3)));
 }
 
 #[test]

@@ -66,8 +66,9 @@ impl Settings {
         self.keys.contains(key) || self.viewers.contains(key)
     }
 
+    /// The upgrade from format 2 gave a height to every account with settings, so that shows nothing.
     pub fn has_set_switch(&self) -> bool {
-        self.switch_set.height > 0
+        self.switch_set.by != Serial::default()
     }
 
     /// Notes a setting of the switch, unless it may have been signed before the last. Disarming is

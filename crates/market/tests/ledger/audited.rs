@@ -71,3 +71,20 @@ fn an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade(
 fn known_issue_a_replacement_from_the_first_rules_is_refused_with_its_old_offer_gone() {
     assert!(replace_across_the_upgrade(Ioc).is_ok(), "it is refused, though its old offer is gone");
 }
+
+#[test]
+#[should_panic(expected = "though it cancelled an own offer")]
+fn known_issue_an_ioc_from_rules_3_is_refused_with_its_owners_offer_gone() {
+    let mut s = Script::under(Rules(3), (2, 2), 0);
+    let own = s.rest(0, sell(100, 1));
+    s.rest(1, sell(101, 1));
+    let ioc = s.place(0, buy(101, 1), Ioc);
+    s.run_for(6);
+    s.cut.insert(BASE);
+    s.run_for(100);
+    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+    s.run_for(2_100);
+    s.finish();
+    assert!(s.closed(own).is_some());
+    assert!(s.outcome(ioc).is_ok(), "it is refused, though it cancelled an own offer");
+}

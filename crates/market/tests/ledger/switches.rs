@@ -164,6 +164,21 @@ fn a_switch_that_was_last_set_with_no_funds_holds_and_audits_once_there_are_some
     }
 }
 
+#[test]
+fn history_keeps_the_first_setting_of_an_account_that_had_only_granted_a_key_under_rules_2() {
+    let mut s = Script::under(Rules(2), (2, 2), 0);
+    s.act(9, BASE, Action::GrantKey { key: account(1) });
+    s.run_for(20);
+    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+    s.act(9, BASE, switch(300));
+    s.run_for(20);
+    s.act(0, BASE, Action::Transfer { to: account(9), amount: 10 });
+    s.rest(9, sell(9, 1));
+    s.run_for(500);
+    thin(&mut s, account(9));
+    s.finish();
+}
+
 /// An ioc's grant is lost in a cut, and its owner's switch fires 800 ms later. Gives its outcome.
 fn cut_off_after_the_grant(rules: Rules, cut: fn(&mut Script)) -> Result<Lots, Reason> {
     let mut s = Script::under(rules, (5, 2), 0);
