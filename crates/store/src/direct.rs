@@ -82,8 +82,22 @@ impl DirectReader {
     }
 }
 
+#[cfg(test)]
+thread_local! {
+    /// Which of this thread's next reads fail, counting from 0.
+    pub static FAILING: std::cell::Cell<Range<usize>> = const { std::cell::Cell::new(0..0) };
+}
+
 /// Whether the disk could read them. What lies past the file's end is zeros.
 fn read_pages(file: &File, pages: &mut [u8], offset: u64) -> io::Result<bool> {
+    #[cfg(test)]
+    {
+        let failing = FAILING.take();
+        FAILING.set(failing.start.saturating_sub(1)..failing.end.saturating_sub(1));
+        if failing.contains(&0) {
+            return Ok(false);
+        }
+    }
     let mut done = 0;
     while done < pages.len() && done.is_multiple_of(PAGE) {
         match file.read_at(&mut pages[done..], offset + done as u64) {

@@ -16,17 +16,29 @@ pub const READ_AHEAD: usize = 16 << 10;
 /// cache. A file of disk version 1 may also have gaps.
 pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
     File::open(path).and_then(|file| file.sync_data()).at(path)?;
-    let read = patiently(|| whole_blocks(path), |it| it.as_ref().is_ok_and(|it| it.0.has_failed));
-    let (mut reader, blocks) = read?;
+    let is_unread = |result: &Result<_>| matches!(result, Err(StoreError::Corrupt { .. }));
+    let closed = patiently(|| close_if_readable(path), is_unread);
+    if !is_unread(&closed) {
+        return closed;
+    }
+    let (mut reader, blocks) = whole_blocks(path)?;
+    let pieces = pieces(path, &mut reader, &blocks);
+    let pieces = if is_unread(&pieces) { Vec::new() } else { pieces? };
+    tracing::warn!(file = %path.display(), "a history file cannot all be read, and has been renamed to .unread");
+    files::rename(path, &path.with_extension("unread")).map(|()| pieces)
+}
+
+/// Gives [`StoreError::Corrupt`], and leaves the file, if a page that matters cannot be read.
+fn close_if_readable(path: &Path) -> Result<Vec<ClosedFile>> {
+    let (mut reader, blocks) = whole_blocks(path)?;
     match Block::span(&blocks).filter(|(_, bytes)| reader.length().is_ok_and(|all| all == *bytes)) {
         Some((heights, bytes)) => {
             let closed = ClosedFile::beside(path, heights, bytes);
             files::rename(path, &closed.path).map(|()| vec![closed])
         }
         None if reader.has_failed => {
-            let pieces = pieces(path, &mut reader, &blocks)?;
-            tracing::warn!(file = %path.display(), "a history file cannot all be read, and has been renamed to .unread");
-            files::rename(path, &path.with_extension("unread")).map(|()| pieces)
+            let offset = blocks.last().map_or(0, Block::end);
+            Err(StoreError::Corrupt { path: path.into(), offset })
         }
         None => replace(path, &mut reader, &blocks),
     }
@@ -85,4 +97,37 @@ pub fn copy(
         Ok((*block, body.filter(|_| is_whole).ok_or_else(corrupt)?))
     };
     ClosedFile::write(draft, run[0].first..run[run.len() - 1].next_height(), run.iter().map(read))
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::History;
+    use crate::direct::FAILING;
+    use std::io::Write;
+
+    #[test]
+    fn a_page_that_fails_between_two_reads_stops_no_start_and_loses_nothing() {
+        let commit = |seed: u8| {
+            let block = |n: u8| harbourline_types::Digest::of(&[seed, n]).0;
+            (0..=255).flat_map(block).cycle().take(20_000).collect::<bytes::Bytes>()
+        };
+        for good in 0.. {
+            let data = tempfile::tempdir().unwrap();
+            let mut history = History::open(data.path(), None).unwrap();
+            for height in 1..=3 {
+                history
+                    .append(height.into(), commit(height))
+                    .and_then(|()| history.sync())
+                    .unwrap();
+            }
+            let path = history.open.as_ref().unwrap().path.clone();
+            std::fs::File::options().append(true).open(path).unwrap().write_all(b"torn").unwrap();
+            FAILING.set(good..good + 2);
+            let held = History::open(data.path(), None).unwrap().lookup().read(1, 9, u32::MAX);
+            assert!(held == [1, 2, 3].map(commit), "{good}");
+            if FAILING.take().start > 0 {
+                return assert!(good > 2);
+            }
+        }
+    }
 }

@@ -82,11 +82,19 @@ impl Mark {
             let bytes = fs::read(&path).at(&path)?;
             let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
             if let Some(label) = whole.and_then(|(_, body)| Label::decode(body)) {
-                let is_copy = name.1 != Some(own_fingerprint(&path, claim.first_labelled_at)?);
+                // An upgrade that was cut short may have made it, under the new `identity`.
+                let is_copy = name.1 != Some(own_fingerprint(&path, claim.first_labelled_at)?)
+                    && name.1 != Some(own_fingerprint(&path, claim.labelled_at)?);
                 marks.push(Mark { label, name, is_copy });
             }
         }
         Ok(marks)
+    }
+
+    /// Whether [`Mark::replace`] made one of the two from the other, and was cut short.
+    pub fn is_twin_of(&self, other: &Mark) -> bool {
+        let says = |mark: &Mark| (mark.name.0, mark.label.log, mark.is_copy);
+        says(self) == says(other)
     }
 
     /// Durably makes this the only mark in `directory`, and returns its name.

@@ -33,11 +33,11 @@ impl Origin {
         let all = FileName::all(directory)?;
         let is_covered = |marks: &[Mark], file| marks.iter().any(|mark| mark.label.covers(file));
         let mut origin = match take_newest(directory, &mut own, &all)? {
-            Some(Mark { label, name, is_copy }) => Origin {
-                files: all.iter().copied().filter(|file| label.covers(*file)).collect(),
-                is_restored: is_copy || !own.is_empty(),
-                mark: Some(name),
-                label,
+            Some(mark) => Origin {
+                files: all.iter().copied().filter(|file| mark.label.covers(*file)).collect(),
+                is_restored: mark.is_copy || own.iter().any(|other| !other.is_twin_of(&mark)),
+                mark: Some(mark.name),
+                label: mark.label,
             },
             None => {
                 let free = all.iter().copied().filter(|file| !is_covered(&foreign, *file));

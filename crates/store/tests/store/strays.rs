@@ -282,3 +282,23 @@ fn an_upgrade_that_is_cut_short_casts_no_doubt() {
     fs::remove_dir(data.join("log/draft-mark")).unwrap();
     assert!(!run(&data, 3..4));
 }
+
+#[test]
+fn an_upgrade_that_is_cut_short_between_its_two_marks_casts_no_doubt() {
+    let root = tempdir().unwrap();
+    let data = root.path().join("data");
+    run(&data, 0..3);
+    let (old, new) = (with_extension(&data.join("log"), "mark").remove(0), data.join("log/new"));
+    fs::copy(&old, &new).unwrap();
+    let changed =
+        fs::metadata(data.join("identity")).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    let file = fs::metadata(&new).unwrap();
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let facts = codec::encode(&(file.ino(), born, born.map_or(changed, |_| (0, 0))));
+    let fingerprint = u64::from_be_bytes(*Digest::of(&facts).0.first_chunk().unwrap());
+    let reached = &old.file_name().unwrap().to_str().unwrap()[..20];
+    fs::rename(new, data.join(format!("log/{reached}-{fingerprint:020}.mark"))).unwrap();
+    fs::write(data.join("earlier-identity"), codec::encode(&(1i64, 1i64))).unwrap();
+    assert!(!run(&data, 3..4) && !run(&data, 4..5));
+    assert_eq!(entries(&data), 5);
+}

@@ -1,6 +1,6 @@
-# A read error at the start deleted a sound log and sound checkpoints
+# ops-passing-read-errors-delete-the-ledger: a read error at the start deleted a sound log and sound checkpoints
 
-**Who found it.** A reading of the store, after `ops-archive-read-error-deletes-history`, and then a trial with EIO injected into real peers.
+**Who found it.** A reading of the store, after `ops-archive-read-error-deletes-history`, and an independent test of the operator's tools.
 
 **How it showed.** Reads of `log/` failed for 2 s while a group's four members started, as they might on shared storage. Each deleted its whole log and called itself
 ready, with no warning and no doubt. The group never answered again.
