@@ -116,6 +116,8 @@ pub enum RepairMessage {
         token: u64,
         heights: Range<Height>,
         offset: u32,
+        /// The size of a page.
+        bytes: u32,
     },
     Commits {
         token: u64,

@@ -2,6 +2,8 @@
 
 use crate::*;
 use harbourline_client::Unserved;
+use harbourline_fuzz::Wire;
+use harbourline_peer::wire::{PeerMessage, RepairMessage, decode_frame};
 use harbourline_peer::{Peer, Status};
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskReply, Event, Lie, Space};
@@ -98,6 +100,45 @@ fn history_that_no_member_gives_is_shown_and_is_fetched_once_its_holder_is_back(
     net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
     assert!(net.run_until(5_000, |net| status(net, MEMBER).problems.is_empty()));
     assert_eq!(records(&net, MEMBER), before);
+}
+
+/// Has [`MEMBER`] fetch all its history from `keepers`, whose answers each take `lag` ms, and one more for each `rate` bytes.
+fn repair_slowly(keepers: usize, (lag, rate): (u64, u64)) {
+    let mut net = with_a_past();
+    let (before, others) = (records(&net, MEMBER), [0, 1, 3].map(PeerId));
+    prune(&mut net, &others[keepers..], 140);
+    let (held, link) = std::sync::mpsc::channel();
+    net.tap = Box::new(move |wire, frame| {
+        let Wire::Peers { from, to: MEMBER } = wire else { return vec![frame] };
+        let passes = |message: &PeerMessage| {
+            use RepairMessage::*;
+            !matches!(message, PeerMessage::Repair(Commits { .. } | Part { .. }))
+                || held.send((from, codec::encode(message))).is_err()
+        };
+        let rest = decode_frame(&frame).unwrap().into_iter().filter(passes);
+        vec![rest.flat_map(|message| codec::encode(&message)).collect()]
+    });
+    lose(&mut net, MEMBER, 1..140);
+    while !status(&net, MEMBER).ready {
+        assert!(net.elapsed < 600_000, "it is never ready");
+        net.run(10);
+        if let Ok((from, frame)) = link.try_recv() {
+            net.run(lag + frame.len() as u64 / rate);
+            net.tell(MEMBER, Event::Frame { from, frame: frame.into() });
+        }
+    }
+    assert!(records(&net, MEMBER) == before, "it is ready without its history");
+}
+
+#[test]
+fn history_is_repaired_over_a_thin_link() {
+    repair_slowly(3, (0, 6));
+}
+
+#[test]
+fn a_member_is_not_ready_without_history_that_one_slow_member_gives() {
+    repair_slowly(1, (0, 12));
+    repair_slowly(1, (5_000, 1_000));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Gives another member the history that it lacks (K5), at a pace that leaves room for trading.
 
+use super::pace::LARGEST_PAGE;
 use super::{RepairMessage, send};
 use crate::context::Context;
 use harbourline_types::codec::Frame;
@@ -7,8 +8,6 @@ use harbourline_types::io::DiskOp;
 use harbourline_types::{Bytes, Header, Height, Micros, SEATS, Seat};
 use std::ops::Range;
 
-/// An answer ends after the commit that passes this size. A commit that is larger goes in parts of it.
-pub const PAGE_BYTES: u32 = 512 << 10;
 /// Each member is given at most 20 MB a second, and half of the disk's time.
 const BYTES_PER_MICRO: u64 = 20;
 const LEAST_GAP: Micros = 2_000;
@@ -36,10 +35,12 @@ impl Line {
     }
 }
 
-struct Wanted {
-    token: u64,
-    heights: Range<Height>,
-    offset: u32,
+pub struct Wanted {
+    pub token: u64,
+    pub heights: Range<Height>,
+    pub offset: u32,
+    /// An answer ends after the commit that passes this size. A commit that is larger goes in parts of it.
+    pub bytes: u32,
 }
 
 #[derive(Default)]
@@ -59,8 +60,9 @@ pub struct Donor {
 }
 
 impl Donor {
-    pub fn asked(&mut self, line: Line, token: u64, heights: Range<Height>, offset: u32) {
-        self.lines[line.number()].waiting = Some(Wanted { token, heights, offset });
+    pub fn asked(&mut self, line: Line, wanted: Wanted) {
+        self.lines[line.number()].waiting =
+            Some(Wanted { bytes: wanted.bytes.min(LARGEST_PAGE), ..wanted });
     }
 
     fn can_start(&self, line: &Served) -> bool {
@@ -81,7 +83,7 @@ impl Donor {
                 line.waiting.take_if(|_| is_due && line.free_at <= cx.now.monotonic)
             {
                 let (token, heights) = (number as u64, wanted.heights.clone());
-                cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: PAGE_BYTES });
+                cx.disk(DiskOp::ReadHistoryDown { token, heights, bytes: wanted.bytes });
                 line.reading = Some((wanted, cx.now.monotonic));
             }
         }
@@ -89,9 +91,12 @@ impl Donor {
 
     pub fn read(&mut self, to: Line, mut commits: Vec<Bytes>, next_end: Height, cx: &mut Context) {
         let line = &mut self.lines[to.number()];
-        let Some((Wanted { token, offset, .. }, since)) = line.reading.take() else { return };
-        let page = PAGE_BYTES as usize;
-        let sent = commits.iter().map(Bytes::len).sum::<usize>().min(2 * page) as u64;
+        let Some((Wanted { token, offset, bytes, .. }, since)) = line.reading.take() else {
+            return;
+        };
+        let page = bytes as usize;
+        let sent =
+            commits.iter().map(Bytes::len).sum::<usize>().min(2 * LARGEST_PAGE as usize) as u64;
         line.free_at = cx.now.monotonic
             + (sent / BYTES_PER_MICRO).max(cx.now.monotonic - since).max(LEAST_GAP);
         let to = match to {

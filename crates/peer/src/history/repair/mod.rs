@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod donor;
+mod pace;
 mod page;
 mod pass;
 
@@ -13,11 +14,12 @@ use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
 use crate::wire::RepairMessage;
 use ancestry::Ancestry;
-use donor::{Donor, Line};
+use donor::{Donor, Line, Wanted};
 use harbourline_replica::Replica;
 use harbourline_types::io::DiskReply;
 use harbourline_types::{Micros, PeerId, Seat};
 use harbourline_upgrade::Ledger;
+use pace::LARGEST_PAGE;
 use pass::Pass;
 
 impl RepairMessage {
@@ -58,11 +60,12 @@ impl Repair {
         message: RepairMessage,
     ) {
         match message {
-            RepairMessage::Want { token, heights, offset } => {
-                self.donor.asked(Line::Commits(from), token, heights, offset)
+            RepairMessage::Want { token, heights, offset, bytes } => {
+                self.donor.asked(Line::Commits(from), Wanted { token, heights, offset, bytes })
             }
             RepairMessage::WantHeaders { token, top } => {
-                self.donor.asked(Line::Headers(from), token, 1..top.saturating_add(1), 0)
+                let (heights, bytes) = (1..top.saturating_add(1), LARGEST_PAGE);
+                self.donor.asked(Line::Headers(from), Wanted { token, heights, offset: 0, bytes })
             }
             RepairMessage::Headers { token, headers } => {
                 self.ancestry.handle_headers(from, token, headers, cx)

@@ -3,7 +3,8 @@
 //! It works down from the top of each gap, a page at a time. So every commit that it takes is the one
 //! that a commit of its own points back to, whoever holds the keys of that time.
 
-use super::donor::{Line, PAGE_BYTES};
+use super::donor::Line;
+use super::pace::{Pace, TIMEOUT};
 use super::page::{Checked, Page};
 use super::{RepairMessage, send};
 use crate::context::Context;
@@ -14,8 +15,8 @@ use harbourline_upgrade::Ledger;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// How long a member has to answer. It doubles with each miss, twice at most.
-const TIMEOUT: Micros = 2_000_000;
+/// How long a member may go on sending the parts of one commit, before the others get a turn.
+const TURN: Micros = 20_000_000;
 /// A member is left alone for this many times as long as it took, so a slow one is seldom waited for.
 const REST: u64 = 4;
 /// History that two members lack is given up once the third has missed this many answers.
@@ -54,25 +55,29 @@ enum Step {
     /// The disk is reading the commit above the gap.
     Anchoring,
     Choosing,
-    /// `parts` is what has come of a large commit.
+    /// `since` is when the member's turn began, and `at` when it was last asked.
     Asking {
         seat: Seat,
         since: Micros,
+        at: Micros,
         deadline: Micros,
-        parts: Vec<u8>,
     },
     Checking(Seat),
     Mending,
 }
 
 /// What this pass has learned of another member.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Source {
     /// It has said that it lacks the heights from here up to where the pass then was.
     lacks_from: Option<Height>,
     /// The height and digest of a header that it sent where there was no anchor.
     sent: Option<(Height, Digest)>,
+    /// What it has sent of a large commit at the top of the gap.
+    parts: Vec<u8>,
     misses: u32,
+    /// The first request that it has missed since it last answered.
+    overdue: Option<u64>,
     free_at: Micros,
 }
 
@@ -86,6 +91,7 @@ pub struct Pass {
     anchor: Option<(Height, Digest)>,
     head: (Height, Digest),
     sources: [Source; SEATS],
+    paces: [Pace; SEATS],
     token: u64,
     /// The last height that went to the disk.
     appended: Height,
@@ -114,6 +120,7 @@ impl Pass {
             anchor: None,
             head: (0, Digest::ZERO),
             sources: Default::default(),
+            paces: Default::default(),
             token: 0,
             appended: 0,
             executed: None,
@@ -218,7 +225,10 @@ impl Pass {
                 self.survey(false, cx);
             }
             Step::Asking { seat, since, deadline, .. } if deadline <= cx.now.monotonic => {
-                self.sources[seat.index()].misses += 1;
+                let source = &mut self.sources[seat.index()];
+                (source.misses, source.overdue) =
+                    (source.misses + 1, source.overdue.or(Some(self.token)));
+                self.paces[seat.index()].missed();
                 self.done_with(seat, since, cx.now.monotonic);
             }
             _ => {}
@@ -304,7 +314,7 @@ impl Pass {
         }
         let free =
             self.best_source().filter(|at| self.sources[at.index()].free_at <= cx.now.monotonic);
-        free.inspect(|seat| self.ask(*seat, cx.now.monotonic, Vec::new(), cx)).is_some()
+        free.inspect(|seat| self.ask(*seat, cx.now.monotonic, cx)).is_some()
     }
 
     /// Goes on from the highest commit that some member says it has.
@@ -318,19 +328,25 @@ impl Pass {
 
     fn lower_top(&mut self, end: Height, cx: &mut Context) {
         self.holdings.gaps.last_mut().into_iter().for_each(|gap| gap.end = end);
+        self.sources.iter_mut().for_each(|source| source.parts = Vec::new());
         match self.holdings.gaps.pop_if(|gap| gap.is_empty()) {
             Some(_) => self.start_gap(cx),
             None => self.step = Step::Choosing,
         }
     }
 
-    fn ask(&mut self, seat: Seat, since: Micros, parts: Vec<u8>, cx: &mut Context) {
+    fn ask(&mut self, seat: Seat, since: Micros, cx: &mut Context) {
         let heights = self.holdings.gaps.last().cloned().unwrap_or_default();
         self.token += 1;
-        let offset = parts.len() as u32;
-        send(cx, seat, RepairMessage::Want { token: self.token, heights, offset });
-        let deadline = cx.now.monotonic + (TIMEOUT << self.sources[seat.index()].misses.min(2));
-        self.step = Step::Asking { seat, since, deadline, parts };
+        let (source, pace) = (&self.sources[seat.index()], self.paces[seat.index()]);
+        let (offset, at) = (source.parts.len() as u32, cx.now.monotonic);
+        send(
+            cx,
+            seat,
+            RepairMessage::Want { token: self.token, heights, offset, bytes: pace.page },
+        );
+        let deadline = at + pace.timeout.max(TIMEOUT << source.misses.min(2));
+        self.step = Step::Asking { seat, since, at, deadline };
     }
 
     fn done_with(&mut self, seat: Seat, since: Micros, now: Micros) {
@@ -345,21 +361,33 @@ impl Pass {
         replica: &Replica<Ledger>,
         cx: &mut Context,
     ) {
-        let Step::Asking { seat, since, parts, .. } = &mut self.step else { return };
+        let (now, token) = (cx.now.monotonic, answer.token());
+        let (since, at) = match self.step {
+            Step::Asking { seat, since, at, .. } if (from, token) == (seat, self.token) => {
+                (since, at)
+            }
+            _ => return self.came_late(from, token),
+        };
         let Some(gap) = self.holdings.gaps.last().cloned() else { return };
-        if (from, answer.token()) != (*seat, self.token) {
-            return;
+        self.done_with(from, since, now);
+        let (source, pace) = (&mut self.sources[from.index()], &mut self.paces[from.index()]);
+        let (page, mut parts) = (pace.page, std::mem::take(&mut source.parts));
+        (source.misses, source.overdue) = (0, None);
+        if !matches!(answer, RepairMessage::Lacks { .. }) {
+            pace.answered(now - at);
         }
-        let (since, mut parts) = (*since, std::mem::take(parts));
-        self.done_with(from, since, cx.now.monotonic);
-        let source = &mut self.sources[from.index()];
-        source.misses = 0;
         let commits = match answer {
             RepairMessage::Commits { commits, .. } => commits,
-            RepairMessage::Part { total, bytes, .. } if is_next_part(&parts, &bytes, total) => {
+            RepairMessage::Part { total, bytes, .. }
+                if is_next_part(&parts, &bytes, total, page) =>
+            {
                 parts.extend_from_slice(&bytes);
                 if parts.len() < total as usize {
-                    return self.ask(from, since, parts, cx);
+                    source.parts = parts;
+                    if now < since + TURN {
+                        self.ask(from, since, cx);
+                    }
+                    return;
                 }
                 vec![parts.into()]
             }
@@ -379,6 +407,16 @@ impl Pass {
         };
         cx.effects.push(Effect::Job(Box::new(move || Box::new(page.check()))));
         self.step = Step::Checking(from);
+    }
+
+    /// A member that is only slow may be the one keeper, so it is not given up while the wait can grow.
+    fn came_late(&mut self, from: Seat, token: u64) {
+        let source = &mut self.sources[from.index()];
+        if source.overdue.take_if(|first| *first <= token).is_some()
+            && self.paces[from.index()].wait_longer()
+        {
+            source.misses = 0;
+        }
     }
 
     pub fn checked(&mut self, checked: Checked, cx: &mut Context) {
@@ -417,7 +455,7 @@ impl Pass {
 }
 
 /// Parts are full pages, so that a commit cannot be sent a byte at a time.
-fn is_next_part(held: &[u8], part: &[u8], total: u32) -> bool {
+fn is_next_part(held: &[u8], part: &[u8], total: u32, page: u32) -> bool {
     let left = (total as usize).saturating_sub(held.len());
-    total as usize <= MAX_COMMIT && part.len() == left.min(PAGE_BYTES as usize)
+    total as usize <= MAX_COMMIT && part.len() == left.min(page as usize)
 }
