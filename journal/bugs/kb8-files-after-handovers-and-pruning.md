@@ -1,30 +1,34 @@
-# A genuine file stops verifying for a stranger after handovers and pruning
+# KB8: a genuine file stops verifying for a stranger after handovers and pruning
 
 ## Found
 
-Known as KB8 since entry 180.
+Known since entry 180.
 
 ## How it showed
 
-Once two of a file's signers are replaced, a stranger needs the present members' word that its header is in their history. If they have pruned that commit, and the file was never renewed, nobody gives that word. It takes a retention on three members; by default all history is kept.
+Once two of a file's signers are replaced, a stranger needs the present members' word that its header is in their history. If three of them had pruned that commit, and the file was never renewed, nobody gave that word. By default all history is kept.
 
 ## Cause
 
-Retired keys can make a file of the same form, so the file alone proves nothing, and members vouch only from commits that they hold.
+Retired keys can make a file of the same form, so the file alone proves nothing, and members vouched only from commits that they held.
 
 ## Fix
 
-None. It is still open.
+In part. One keeper is now enough (`ops-kept-history-said-pruned`), so it takes a retention on all four. `verify` then says "cannot tell", and Python's `confirm_certificate` raises `Unavailable`.
+
+One genuine file could be called forged. A countersigned answer's time had to follow the order's first record, as one member gave it, and that member might have pruned the first ones. The receipt now sets that bound, and without it `verify` cannot tell.
+
+Python's offline `RetiredSigners` is still a kind of `Forged`, since programs catch it so. Its text now begins with "cannot tell".
+
+## Why the rest stays open
+
+A file that has not changed carries no path to anything later. So to tell it from a forgery, the members must hold some bits for every commit that there ever was, and no bound on their disks allows that.
+
+Digests kept at pruning would be 32 bytes a commit. A stranger's free reads make commits, so at 100 a second that is 280 MB a day, for ever, on just those peers whose operators asked for a bound. A full disk stops trading, which is worse.
+Bare digests do not chain either, so newcomers could not check them.
+
+The lasting fix for files that are renewed once is in entry 180: a handover signs a root over its epoch's headers. Until then, let one member keep all history, or renew a file with `verify --save` before its history is pruned.
 
 ## Test
 
-`members_vouch_for_a_commit_that_they_have_pruned` in `crates/peer/tests/peers/omissions.rs`, which is expected to fail.
-
-## Tried, and left
-
-A review of the design proposed that members keep each header's digest when they prune. That was worked through, and not built:
-
-- It is 32 bytes for every commit, for ever. A stranger's free reads make commits, so at 100 a second it is 280 MB a day that no retention bounds, on just those peers whose operators asked for a bound.
-- Two members must agree on a digest. Newcomers fetch only what is kept, and bare digests do not chain, so they could not check the old ones. After two handovers it would work only while both remaining members are up and honest, and after three not at all.
-
-The lasting fix is the one in entry 180: a handover signs a root over its epoch's headers. Until then a file must be renewed with `verify --save` before its history is pruned.
+`members_vouch_for_history_that_one_of_them_alone_keeps` and `an_answer_whose_first_records_are_pruned_is_not_called_forged`. `members_vouch_for_a_commit_that_they_have_pruned` in `crates/peer/tests/peers/omissions.rs` is expected to fail.

@@ -4,7 +4,9 @@ mod mock;
 
 use harbourline_client::proof::{Kind, Question};
 use harbourline_client::statement::{self, Statement};
-use harbourline_client::{Client, Error, Form, Options, Start, SubmitError, Trader};
+use harbourline_client::{
+    Answer, Client, Error, Evidence, Form, Options, Proved, Start, SubmitError, Trader,
+};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
 use std::time::Duration;
@@ -100,4 +102,30 @@ async fn a_proof_for_a_claimant_of_no_group_is_an_error() {
     let claimant = Some(ActionId { group: GroupId(60_001), ..order });
     let proof = client.prove(Question { kind: Kind::Claims, order, claimant }).await;
     assert!(matches!(proof, Err(Error::Invalid(SubmitError::UnknownGroup))));
+}
+
+#[tokio::test]
+async fn an_answer_whose_first_records_are_pruned_is_not_called_forged() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, owner, group) = (&served.client, trader().account(), ASSETS[0]);
+    let (id, at, opened) = {
+        let ledger = &mut served.brokers().ledger;
+        let (id, opened) = (ActionId::new(group, ledger.time, &owner, 1), ledger.time);
+        let escrowed = Escrowed { id, owner, amount: 1, offer: None, claiming: true };
+        let receipt = ledger.say(group, Record::Escrowed(escrowed));
+        ledger.commit();
+        ledger.time += 5;
+        let completed = Completed { id, owner, receipt, fills: Vec::new(), filled: 0, resting: 0 };
+        let at = ledger.say(group, Record::Completed(completed));
+        ledger.commit();
+        (id, at, opened)
+    };
+    let mut evidence = Evidence::default();
+    evidence.add(client.record(at).await.unwrap().proof);
+    let mut facts = Answer::assemble(client.genesis(), (id, None), at, evidence).unwrap().facts;
+    facts.time = opened;
+    let proved = Proved { facts: Some(facts), fills: Vec::new() };
+    assert_eq!(client.history_agrees(&proved).await.unwrap(), Some(true));
+    served.brokers().kept_from = at.height;
+    assert_eq!(client.history_agrees(&proved).await.unwrap(), None);
 }

@@ -172,9 +172,15 @@ impl Client {
         else {
             return Ok(Some(false));
         };
-        // A countersigned answer has the time at which its fill opened.
+        // A countersigned answer has the time at which its fill opened. The member that was asked may
+        // have pruned the order's first records, so only its receipt shows how early that can be.
+        let mut earliest = first.header().time;
+        if let Some(receipt) = real.receipt() {
+            let Some(receipt) = unless_pruned(self.record(receipt).await)? else { return Ok(None) };
+            earliest = earliest.min(receipt.proof.header().time);
+        }
         let says_the_same = |facts: &Facts| {
-            (first.header().time..=real.time).contains(&facts.time)
+            (earliest..=real.time).contains(&facts.time)
                 && *facts == Facts { time: facts.time, ..real.facts.clone() }
         };
         let has_the_fills = real.fills.iter().map(|fill| &fill.terms).eq(&proved.fills);
