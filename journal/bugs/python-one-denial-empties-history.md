@@ -20,7 +20,7 @@ Asking for every broker's denial was rejected: one dead broker on the list would
 
 ## Cost
 
-With one of two or three brokers down, a walk that reaches pruned history raises `Unavailable`. A silent broker delays `Private` until `timeout`.
+With one of two brokers down, a walk that reaches pruned history raises `Unavailable`; see `clients-one-dead-broker-bars-pruned-reads`. A silent broker delays `Private` until `timeout`.
 
 ## Test
 

@@ -28,7 +28,7 @@ MARKET = "BTC/EUR"
 
 
 class Scripted(Brokers):
-    """Each broker answers, is silent, answers late, or fails with the code that is given for it."""
+    """Each broker answers, is silent or down, answers late, or fails with the code given."""
 
     def __init__(self, dev: Dev, scripts: list[str], timeout: float, patience: float) -> None:
         self.scripts = {f"http://{n}": script for n, script in enumerate(scripts)}
@@ -38,6 +38,8 @@ class Scripted(Brokers):
     async def attempt(self, url: str) -> str:
         script = self.scripts[url]
         await asyncio.sleep({"silent": 600, "late": 0.2}.get(script, 0))
+        if script == "down":
+            raise ConnectionRefusedError
         if script not in ("answers", "late"):
             raise BrokerError({"code": script})
         return url
@@ -51,6 +53,23 @@ async def test_history_has_ended_only_if_most_brokers_say_so(
     with pytest.raises(hl.Unavailable) as raised:
         await brokers.race(brokers.attempt)
     assert isinstance(raised.value, hl.NotKept) == ((deniers, silent) == (3, 1))
+
+
+@pytest.mark.parametrize(("deniers", "other"), [(2, "down"), (7, "down"), (7, "silent")])
+async def test_one_broker_that_is_away_does_not_hold_up_the_end_of_history(
+    dev: Dev, deniers: int, other: str
+) -> None:
+    brokers = Scripted(dev, [other] + ["not_found"] * deniers, 600, 0.05)
+    with pytest.raises(hl.NotKept):
+        await asyncio.wait_for(brokers.race(brokers.attempt), 30)
+
+
+@pytest.mark.parametrize(("deniers", "down"), [(0, 1), (1, 1), (2, 2)])
+async def test_brokers_that_are_down_deny_nothing(dev: Dev, deniers: int, down: int) -> None:
+    brokers = Scripted(dev, ["not_found"] * deniers + ["down"] * down, 1, 0.01)
+    with pytest.raises(hl.Unavailable) as raised:
+        await brokers.race(brokers.attempt)
+    assert not isinstance(raised.value, hl.NotKept)
 
 
 async def test_two_liars_do_not_make_an_account_private(dev: Dev) -> None:

@@ -182,6 +182,8 @@ class Brokers:
                         return result
                     fault = self.demote(url, error)
                     faults.note(url, error)
+                if faults.mean_not_kept() and faults.leave_only({t.url for t in running.values()}):
+                    deadline = min(deadline, time.monotonic() + self._last_word_within)
                 all_tried = faults.count + len(running) >= len(self.urls)
                 if done and all_tried and faults.earn_a_pause() and not faults.are_final():
                     await _first(running, min(left, FIRST_PAUSE * faults.count, LONGEST_PAUSE))
@@ -198,6 +200,11 @@ class Brokers:
                     _ = task.cancelled() or task.exception()
                 elif time.monotonic() - began >= slow_after:
                     self._pass_over(url)
+
+    @property
+    def _last_word_within(self) -> float:
+        """How long the other brokers have to give history that most have denied."""
+        return min(3 * self.patience, self.timeout / 3)
 
     def _start_next(
         self, attempt: Callable[[str], Awaitable[T]], running: dict[asyncio.Future[T], _Try]

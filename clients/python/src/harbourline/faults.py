@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Collection
 
+import aiohttp
+
 from .transport import BrokerError
 
 _NOT_KEPT = ("not_found", "pruned")
@@ -13,11 +15,16 @@ class Faults:
     def __init__(self, urls: Collection[str]) -> None:
         self._urls, self._failures, self._denials = urls, Counter[str](), Counter[str]()
         self._barring: set[str] = set()
+        # How many times in a row each has refused a connection.
+        self._absences, self._was_denial = Counter[str](), False
 
     def note(self, url: str, fault: BaseException) -> None:
         code = fault.code if isinstance(fault, BrokerError) else None
         self._failures[url] += 1
-        self._denials[url] += code in _NOT_KEPT
+        self._was_denial = code in _NOT_KEPT
+        self._denials[url] += self._was_denial
+        is_absent = isinstance(fault, aiohttp.ClientConnectorError | ConnectionRefusedError)
+        self._absences[url] = self._absences[url] + 1 if is_absent else 0
         if code == "private":
             self._barring.add(url)
 
@@ -27,18 +34,30 @@ class Faults:
 
     def earn_a_pause(self) -> bool:
         """A broker that denies is well, so only a whole round of denials earns one."""
-        return self.count != self._denials.total() or not self.count % len(self._urls)
+        return not self._was_denial or not self.count % len(self._urls)
 
     def are_final(self) -> bool:
         """Whether every broker has had its say, so that the call need not wait out its time."""
         if self.mean_private():
             return all(self._failures[url] for url in self._urls)
-        return all(self._denials[url] > 1 for url in self._urls)
+        is_heard = (self._denials[url] > 1 or self._is_down(url) for url in self._urls)
+        return all(is_heard) and self.mean_not_kept()
+
+    def leave_only(self, waiting: Collection[str]) -> bool:
+        """Whether every broker has failed, but for those that the call is `waiting` for."""
+        return all(self._failures[url] or url in waiting for url in self._urls)
+
+    def _is_down(self, url: str) -> bool:
+        return self._absences[url] > 1
 
     def mean_private(self) -> bool:
         return len(self._barring) >= min(_AGREE_ON_PRIVATE, len(self._urls))
 
     def mean_not_kept(self) -> bool:
-        """A broker that is silent may have the history, so most must deny it, and three or all."""
+        """A broker that is silent may have the history, so most must deny it.
+
+        They must also be three, or all that are not down.
+        """
         brokers, deniers = len(self._urls), sum(self._denials[url] > 0 for url in self._urls)
-        return deniers >= min(_AGREE_ON_NOT_KEPT, brokers) and 2 * deniers > brokers
+        up = sum(not self._is_down(url) for url in self._urls)
+        return deniers >= min(_AGREE_ON_NOT_KEPT, up) and 2 * deniers > brokers
