@@ -13,3 +13,5 @@
 **Test.** `market` `switches::a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own`, which replaces a test that asked for the refusal, and `known_issue_a_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration`, which is expected to fail.
 
 **Not chosen.** A ration for each account alone. Keys cost nothing, and funds move between them in one commit.
+
+**A slip.** The first form charged the debt after the fills had ended, under rules 3 too. An independent test of upgrades read that a log near the limit might then replay differently. No such log was made; the charge is back in its old place.

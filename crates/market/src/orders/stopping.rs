@@ -85,15 +85,17 @@ impl Exchange {
             let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, *owner));
             Some((*fill, due, by_switch, hasty))
         };
-        let mut users = Vec::new();
         let fills = self.claims.holds().iter().filter_map(|(fill, hold)| stopped(fill, hold));
-        for (fill, due, by_switch, hasty) in fills.collect::<Vec<_>>() {
-            if self.cx.now < due {
-                let Some(owner) = hasty else {
-                    self.cx.waits.set_timer(due, Timer::Stop);
-                    continue;
-                };
-                users.push(owner);
+        let (fills, now) = (fills.collect::<Vec<_>>(), self.cx.now);
+        let young = fills.iter().filter(|(_, due, ..)| now < *due);
+        let mut users: Vec<_> = young.filter_map(|(.., hasty)| *hasty).collect();
+        for (fill, due, by_switch, hasty) in fills {
+            if now < due && hasty.is_some() {
+                // Under rules 3, what follows from this fill's end may be refused for the debt.
+                self.purges.haste.charge(&self.cx, std::mem::take(&mut users));
+            } else if now < due {
+                self.cx.waits.set_timer(due, Timer::Stop);
+                continue;
             }
             self.cx.engine.give_up(fill, out);
             // A cancel-all's answer waits for the fill. Nothing tells a switch's owner to wait.
@@ -102,7 +104,6 @@ impl Exchange {
             }
             self.follow_through(out);
         }
-        self.purges.haste.charge(&self.cx, users);
     }
 
     /// The same for offers that have expired while they claim, with the same grace (O11).
