@@ -44,6 +44,8 @@ struct Earlier {
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
     /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
+    /// The assets that their replacements may give back, by buying at a better price.
+    savings: HashSet<GroupId>,
     /// The groups in which one has yet to run, and cannot share a request with a later order.
     unrun: HashSet<GroupId>,
     /// The orders that their groups are not known to have, and the halves of books that those are for.
@@ -111,8 +113,10 @@ impl Earlier {
                 if *tif != TimeInForce::PostOnly {
                     self.proceeds.insert(other_group(genesis, limit));
                     // What does not fill comes back, and so does what a better price saves a buyer.
-                    let gives_back = terms.is_immediate() || (limit.side == Side::Buy && !replaces);
+                    let saves = limit.side == Side::Buy;
+                    let gives_back = terms.is_immediate() || (saves && !replaces);
                     self.proceeds.extend(gives_back.then_some(group));
+                    self.savings.extend(saves.then_some(group));
                 }
                 if !is_admitted {
                     self.unadmitted.insert(order);
@@ -245,17 +249,27 @@ pub fn ready(
     };
     funds.promised.iter().for_each(|(id, cost)| _ = spend(id.group, *cost));
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
-    let mut mix = Mix::default();
+    let (mut mix, mut reused) = (Mix::default(), HashMap::new());
     for (&number, step) in &state.steps {
         let group = step.group;
         match step.task {
             _ if step.sent.is_some() => {}
             Task::Place { .. } if orders.closed.contains(&group) => {}
-            Task::Place { replaces, .. } => {
+            Task::Place { order, replaces, .. } => {
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
                     let needed = spend(group, cost(genesis, &terms.limit));
                     let is_short = funds.free.get(&group).map(|free| *free < needed);
-                    let must_wait = earlier.unrun.contains(&group)
+                    // A maker with all its funds in quotes must not have them replaced one at a time.
+                    let old = state.open_order(order).filter(|_| replaces);
+                    let reused: &mut Atoms = reused.entry(group).or_default();
+                    *reused =
+                        reused.saturating_add(old.map_or(0, |it| cost(genesis, &it.terms.limit)));
+                    let needs_more = funds
+                        .free
+                        .get(&group)
+                        .is_some_and(|free| *free < needed.saturating_sub(*reused));
+                    let must_wait = (needs_more && earlier.savings.contains(&group))
+                        || earlier.unrun.contains(&group)
                         || earlier.meet(genesis, terms)
                         || (is_short == Some(true) && earlier.proceeds.contains(&group));
                     match must_wait {

@@ -452,6 +452,31 @@ fn an_order_that_is_short_waits_for_what_an_ioc_or_a_mass_cancel_gives_back() {
 }
 
 #[test]
+fn only_an_order_that_needs_more_funds_waits_for_what_a_replacement_may_save() {
+    let bid = |name, price| format!("35=G|41={name}|{}", terms(&format!("{name}2"), 1, "1", price));
+    for (next, waits) in
+        [(order("c", 1, "1", 40), true), (bid("b", 40), true), (bid("b", 9), false)]
+    {
+        let mut rig = Rig::new();
+        let [a, b] = rig.ask(&order("a", 1, "1", 10)).ask(&order("b", 1, "1", 10)).sign(QUOTE);
+        rig.receipt(&a, 10).receipt(&b, 10);
+        let [new] = rig.ask(&bid("a", 90)).sign(QUOTE);
+        let Action::Place(placed) = &new.2 else { panic!("{new:?}") };
+        let (id, owner, offer) = (new.1, rig.wire.state.account, Some(placed.limit));
+        let receipt = Escrowed { id, owner, amount: 0, offer, claiming: true };
+        rig.close(&a, CloseCause::Replaced).record(Record::Escrowed(receipt));
+        rig.trading.funds.promised.clear();
+        rig.trading.funds.free.insert(QUOTE, 0);
+        rig.ask(&next);
+        if waits {
+            let [] = rig.sign(QUOTE);
+            rig.answer(&new, 0);
+        }
+        let [_] = rig.sign(QUOTE);
+    }
+}
+
+#[test]
 fn a_cancel_has_a_request_of_its_own_and_passes_the_orders_of_others() {
     let (mut rig, live) = Rig::resting();
     let [_unanswered] = rig.ask(&order("b", 2, "1", 60)).sign(BASE);
