@@ -70,10 +70,7 @@ impl Store {
     ) -> std::result::Result<(Store, Recovered), StoreError> {
         let data = &options.directory;
         let mut claim = directory::claim(data, &options.network, options.peer)?;
-        let (checkpoints, log, mut recovered) = recover(data, &mut claim)?;
-        let owner = format!("{}-{}", options.network, options.peer);
-        Archive::link(options.history_archive.as_ref(), data, &owner)?;
-        let history = History::open(data, options.history_retention)?;
+        let (checkpoints, log, history, mut recovered) = recover(options, &mut claim)?;
         let mut lookup = history.lookup();
         let last = lookup.end_below(Height::MAX).saturating_sub(1);
         recovered.last_commit = lookup.read(last, 1, 0).pop();
@@ -177,8 +174,9 @@ impl Store {
     }
 }
 
-/// Opens the checkpoints and the log, and says what they hold.
-fn recover(data: &Path, claim: &mut Claim) -> Result<(Checkpoints, Log, Recovered)> {
+/// Opens the checkpoints, the log and history, and says what the first two hold.
+fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, History, Recovered)> {
+    let data = &options.directory;
     let ((checkpoints, checkpoint, is_damaged), log) = unread::read_or_copy(data, || {
         let saved = Checkpoints::open(data, claim.owner)?;
         let from = saved.1.as_ref().map(|checkpoint| checkpoint.log_from);
@@ -199,11 +197,15 @@ fn recover(data: &Path, claim: &mut Claim) -> Result<(Checkpoints, Log, Recovere
         doubt::set(data, true)?;
         checkpoints.remove_others()?;
     }
+    let owner = format!("{}-{}", options.network, options.peer);
+    Archive::link(options.history_archive.as_ref(), data, &owner)?;
+    // On a full disk, the retention makes room for the log's new files.
+    let history = History::open(data, options.history_retention)?;
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
     let recovered = Recovered { checkpoint, log: segments, damaged, evidence, last_commit: None };
-    Ok((checkpoints, log, recovered))
+    Ok((checkpoints, log, history, recovered))
 }
 
 fn run_log(

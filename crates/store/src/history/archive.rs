@@ -1,6 +1,6 @@
 //! Other storage for older history, and telling it from the bare directory that it is mounted on.
 
-use super::{ARCHIVE, DIRECTORY, FILE_BYTES};
+use super::{ARCHIVE, DIRECTORY, EXTENSION, FILE_BYTES};
 use crate::error::{At, Result, StoreError};
 use crate::files;
 use std::fs;
@@ -31,6 +31,9 @@ impl Archive {
         let link = data.join(DIRECTORY).join(ARCHIVE);
         files::make_directory(&data.join(DIRECTORY))?;
         let own = archive.map(|archive| archive.part(data, &link, owner)).transpose()?;
+        if link.is_dir() && !link.is_symlink() {
+            take_in(&link, &data.join(DIRECTORY))?;
+        }
         if fs::read_link(&link).ok() == own {
             return Ok(());
         }
@@ -51,6 +54,18 @@ impl Archive {
         }
         files::make_directory(&own).map(|()| own)
     }
+}
+
+/// A tool that follows links has left a `copy` of the archive in the link's place. It may be the only
+/// one, so its files join the local `history`, from where they go to the archive as others do.
+fn take_in(copy: &Path, history: &Path) -> Result<()> {
+    for name in files::names(copy, EXTENSION)? {
+        let local = name.path(history, EXTENSION);
+        if !local.exists() {
+            files::rename(&name.path(copy, EXTENSION), &local)?;
+        }
+    }
+    fs::remove_dir(copy).or_else(|_| files::set_aside(copy))
 }
 
 /// Whether the history in `directory` has an archive that is out of reach.

@@ -69,11 +69,11 @@ impl History {
     pub fn open(data: &Path, retention: Option<u64>) -> Result<History> {
         let directory = data.join(DIRECTORY);
         files::make_directory(&directory)?;
-        let mut catalog = Catalog::default();
+        let (mut catalog, mut left_open) = (Catalog::default(), Vec::new());
         for (name, path) in list(&directory)? {
             match ClosedFile::named(name, &path) {
                 Some(file) => catalog.insert(file),
-                None => salvage::close(&path)?.into_iter().for_each(|file| catalog.insert(file)),
+                None => left_open.push(path),
             }
         }
         let (catalog, mended) = (Shared::new(catalog), Run::default());
@@ -89,6 +89,12 @@ impl History {
             mended,
             trimmed_below: 0,
         };
+        // The disk may be full, so room is made before anything is written.
+        history.trim();
+        for path in left_open {
+            let closed = salvage::close(&path)?;
+            closed.into_iter().for_each(|file| history.catalog.lock().insert(file));
+        }
         history.trim();
         Ok(history)
     }

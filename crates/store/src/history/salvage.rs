@@ -6,11 +6,15 @@ use crate::direct::{DirectReader, PAGE};
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
 use crate::unread::patiently;
+use harbourline_types::Height;
 use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
 use std::path::Path;
 
 /// Enough for several small blocks, and little beside a large one.
 pub const READ_AHEAD: usize = 16 << 10;
+const DRAFT: &str = "salvaged";
 
 /// Closes a file that an earlier run left open. Its last writes may be torn, or be only in the page
 /// cache. A file of disk version 1 may also have gaps.
@@ -40,8 +44,25 @@ fn close_if_readable(path: &Path) -> Result<Vec<ClosedFile>> {
             let offset = blocks.last().map_or(0, Block::end);
             Err(StoreError::Corrupt { path: path.into(), offset })
         }
-        None => replace(path, &mut reader, &blocks),
+        None => match (replace(path, &mut reader, &blocks), Block::span(&blocks)) {
+            (Err(StoreError::Io(_, error)), Some(span)) if is_full(&error) => cut(path, span),
+            (replaced, _) => replaced,
+        },
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Cuts off a torn end where there is no room for a copy. That writes its last page again (K4).
+fn cut(path: &Path, (heights, bytes): (Range<Height>, u64)) -> Result<Vec<ClosedFile>> {
+    let draft = path.with_file_name(DRAFT);
+    fs::remove_file(&draft).or_else(files::unless_gone).at(&draft)?;
+    let file = File::options().write(true).open(path).at(path)?;
+    file.set_len(bytes).and_then(|()| file.sync_all()).at(path)?;
+    let closed = ClosedFile::beside(path, heights, bytes);
+    files::rename(path, &closed.path).map(|()| vec![closed])
 }
 
 fn whole_blocks(path: &Path) -> Result<(DirectReader, Vec<Block>)> {
@@ -75,7 +96,7 @@ pub fn replace(
 
 /// Writes a file for each run of `blocks`, beside the file that has them.
 pub fn pieces(path: &Path, reader: &mut DirectReader, blocks: &[Block]) -> Result<Vec<ClosedFile>> {
-    let draft = path.with_file_name("salvaged");
+    let draft = path.with_file_name(DRAFT);
     let runs = blocks.chunk_by(|block, next| block.next_height() == next.first);
     runs.map(|run| copy(path, reader, run, &draft)).collect()
 }

@@ -275,6 +275,47 @@ fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
     assert!(open_with(&options).is_err(), "a missing archive is not taken for lost history");
 }
 
+#[test]
+fn a_copy_of_the_archive_in_the_place_of_its_link_is_taken_in() {
+    let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (data, copy) = (directory.path(), directory.path().join("history/archive"));
+    write_files(data, &[1..4, 4..7]);
+    let oldest = sorted_files(data).remove(0);
+    fs::create_dir(&copy).unwrap();
+    fs::rename(&oldest, copy.join(oldest.file_name().unwrap())).unwrap();
+    fs::create_dir(elsewhere.path().join(format!("{}-{}", Digest::ZERO, PeerId(0)))).unwrap();
+    let archive = Archive { directory: elsewhere.path().into(), local_bytes: u64::MAX };
+    let mut disk =
+        open_with(&Options { history_archive: Some(archive), ..options(data) }).unwrap().0;
+    assert!(disk.read(1) == commits(1..7) && copy.is_symlink());
+}
+
+#[test]
+fn a_torn_end_is_cut_off_with_no_room_for_a_copy() {
+    let directory = tempdir().unwrap();
+    let data = directory.path();
+    let mut history = History::open(data, None).unwrap();
+    (1..4).for_each(|height| history.append(height, item(height, SIZE)).unwrap());
+    history.sync().unwrap();
+    let open = sorted_files(data).remove(0);
+    fs::write(&open, [fs::read(&open).unwrap(), b"torn".into()].concat()).unwrap();
+    std::os::unix::fs::symlink("/dev/full", data.join("history/salvaged")).unwrap();
+    assert!(open_with(&options(data)).unwrap().0.read(1) == commits(1..4));
+}
+
+#[test]
+fn the_retention_makes_room_before_a_start_writes_to_the_log() {
+    let directory = tempdir().unwrap();
+    let data = directory.path();
+    write_files(data, &[1..4, 4..7, 7..10]);
+    // The start fails where it would make a log file.
+    fs::create_dir_all(data.join("log/draft")).unwrap();
+    assert!(
+        open_with(&Options { history_retention: Some(4 * SIZE as u64), ..options(data) }).is_err()
+    );
+    assert_eq!(sorted_files(data).len(), 1);
+}
+
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = std::time::Instant::now();
     while !holds() {
