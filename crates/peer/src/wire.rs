@@ -133,6 +133,8 @@ pub enum RepairMessage {
     Lacks {
         token: u64,
         next_end: Height,
+        /// Whether it has the commit, but cannot read it now.
+        is_unread: bool,
     },
     /// Asks for a page of headers from `top` down (T4).
     WantHeaders {

@@ -95,7 +95,7 @@ impl MemoryDisk {
                 let next_end = below.map_or(0, |(height, _)| height + 1);
                 let found = heights.rev().map_while(|at| self.history.get(&at).cloned());
                 let commits = up_to(bytes, found);
-                return Some(DiskReply::HistoryDown { token, commits, next_end });
+                return Some(DiskReply::HistoryDown { token, commits, next_end, is_unread: false });
             }
             DiskOp::MendHistory { first, commits } => {
                 self.history.extend((first..).zip(commits));

@@ -322,9 +322,10 @@ fn look_up(lookup: &mut Lookup, op: DiskOp) -> DiskReply {
             }
         }
         DiskOp::ReadHistoryDown { token, heights, bytes } => {
+            lookup.take_failure();
             let commits = lookup.read_down(heights.clone(), bytes);
             let next_end = lookup.end_below(heights.end.saturating_sub(1));
-            DiskReply::HistoryDown { token, commits, next_end }
+            DiskReply::HistoryDown { token, commits, next_end, is_unread: lookup.take_failure() }
         }
         _ => unreachable!("only reads of history are sent here"),
     }

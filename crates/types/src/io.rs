@@ -161,6 +161,8 @@ pub enum DiskReply {
         token: u64,
         commits: Vec<Bytes>,
         next_end: Height,
+        /// Whether the read stopped at a commit that may be here, but cannot be given now.
+        is_unread: bool,
     },
     /// Whether the retention leaves room for older commits.
     Mended {

@@ -142,6 +142,31 @@ fn a_member_is_not_ready_without_history_that_one_slow_member_gives() {
 }
 
 #[test]
+fn a_member_is_not_ready_while_the_one_keeper_cannot_read_what_it_lacks() {
+    let mut net = with_a_past();
+    let before = records(&net, MEMBER);
+    prune(&mut net, &MEMBERS[..2], 140);
+    net.tap = Box::new(|wire, frame| {
+        if !matches!(wire, Wire::Peers { to: MEMBER, .. }) {
+            return vec![frame];
+        }
+        let unread = |message| match message {
+            PeerMessage::Repair(RepairMessage::Commits { token, .. }) => {
+                PeerMessage::Repair(RepairMessage::Lacks { token, next_end: 139, is_unread: true })
+            }
+            other => other,
+        };
+        let messages = decode_frame(&frame).unwrap().into_iter().map(unread);
+        vec![messages.flat_map(|message| codec::encode(&message)).collect()]
+    });
+    lose(&mut net, MEMBER, 1..140);
+    assert!(!net.run_until(60_000, |net| status(net, MEMBER).ready));
+    net.tap = Box::new(|_, frame| vec![frame]);
+    await_ready(&mut net, MEMBER);
+    assert!(records(&net, MEMBER) == before);
+}
+
+#[test]
 fn a_commit_that_is_larger_than_a_page_is_repaired_in_parts() {
     let mut tuning = Tuning::default();
     tuning.ordering.block_bytes = 1 << 20;

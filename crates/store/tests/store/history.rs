@@ -259,6 +259,8 @@ fn older_files_move_to_the_archive_and_are_read_and_scrubbed_there() {
     fs::rename(&own, &unmounted).unwrap();
     for _ in 0..20 {
         assert!(disk.is_busy(1) && disk.gaps(10).is_empty());
+        let reply = disk.ask_history(DiskOp::ReadHistoryDown { token: 0, heights: 1..3, bytes: 0 });
+        assert!(matches!(reply, DiskReply::HistoryDown { is_unread: true, .. }));
         std::thread::sleep(Duration::from_millis(5));
     }
     disk.store.close();

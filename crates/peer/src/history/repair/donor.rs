@@ -89,7 +89,13 @@ impl Donor {
         }
     }
 
-    pub fn read(&mut self, to: Line, mut commits: Vec<Bytes>, next_end: Height, cx: &mut Context) {
+    pub fn read(
+        &mut self,
+        to: Line,
+        mut commits: Vec<Bytes>,
+        (next_end, is_unread): (Height, bool),
+        cx: &mut Context,
+    ) {
         let line = &mut self.lines[to.number()];
         let Some((Wanted { token, offset, bytes, .. }, since)) = line.reading.take() else {
             return;
@@ -108,7 +114,7 @@ impl Donor {
             }
         };
         let answer = match commits.first() {
-            None => RepairMessage::Lacks { token, next_end },
+            None => RepairMessage::Lacks { token, next_end, is_unread },
             Some(large) if large.len() > page => {
                 let start = large.len().min(offset as usize);
                 let bytes = large.slice(start..large.len().min(start + page));

@@ -77,12 +77,12 @@ impl Repair {
     /// Gives back a reply that is not about repair. A read's token is the [`Line`] that it is for.
     pub fn handle_disk(&mut self, cx: &mut Context, reply: DiskReply) -> Option<DiskReply> {
         match reply {
-            DiskReply::HistoryDown { token, commits, next_end } => {
+            DiskReply::HistoryDown { token, commits, next_end, is_unread } => {
                 match Line::numbered(token as usize) {
                     Line::Commits(me) if me == cx.id.seat() => {
                         self.pass.anchored(commits, cx.now.monotonic)
                     }
-                    other => self.donor.read(other, commits, next_end, cx),
+                    other => self.donor.read(other, commits, (next_end, is_unread), cx),
                 }
             }
             DiskReply::Mended { has_room } => self.pass.mended(has_room, cx),

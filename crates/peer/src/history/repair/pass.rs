@@ -21,6 +21,8 @@ const TURN: Micros = 20_000_000;
 const REST: u64 = 4;
 /// History that two members lack is given up once the third has missed this many answers.
 const MISSES: u32 = 2;
+/// How long readiness waits for a member that cannot read what it has. It may be a liar.
+const UNREAD_FOR: Micros = 300_000_000;
 /// How soon history that was given up is asked for again.
 const RETRY: Micros = 20_000_000;
 /// The largest commit that is taken in parts.
@@ -75,6 +77,8 @@ struct Source {
     sent: Option<(Height, Digest)>,
     /// What it has sent of a large commit at the top of the gap.
     parts: Vec<u8>,
+    /// When it first said that it cannot read a commit, since it last gave one.
+    unread_since: Option<Micros>,
     misses: u32,
     /// The first request that it has missed since it last answered.
     overdue: Option<u64>,
@@ -391,6 +395,12 @@ impl Pass {
                 }
                 vec![parts.into()]
             }
+            RepairMessage::Lacks { is_unread: true, .. }
+                if !self.is_settled
+                    && now < *source.unread_since.get_or_insert(now) + UNREAD_FOR =>
+            {
+                return source.free_at = source.free_at.max(now + TIMEOUT);
+            }
             // One that lacks what it last said it had is not believed again.
             RepairMessage::Lacks { next_end, .. } if source.lacks_from != Some(gap.end) => {
                 return source.lacks_from = Some(next_end.min(gap.end - 1));
@@ -424,6 +434,7 @@ impl Pass {
         self.step = Step::Choosing;
         match checked {
             Checked::Genuine(lowest, commits) => {
+                self.sources[seat.index()].unread_since = None;
                 self.repaired_commits += commits.len() as u64;
                 self.unsurveyed += commits.iter().map(Bytes::len).sum::<usize>() as u64;
                 self.anchor = Some((lowest.height - 1, lowest.previous));
