@@ -141,6 +141,10 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng, traded: u16, only: &[Kind]) {
     }
 }
 
+pub(super) fn draw_ambush(plan: &mut Plan, rng: &mut Rng, traded: u16) {
+    Saboteur { plan, rng, traded, seats: Vec::new() }.ambush();
+}
+
 pub fn members(group: GroupId) -> Vec<PeerId> {
     Seat::ALL.map(|seat| PeerId::new(group, seat)).into()
 }
@@ -191,6 +195,7 @@ impl Saboteur<'_> {
                 Fault::Crash(vec![self.faulty(group)], fate)
             }
             Kind::Relapse => return self.relapse(group, from, until),
+            Kind::Copies if self.rng.random() => return self.unheard_copy(group, from),
             Kind::Copies => return self.copies(group, from),
             Kind::Liars => return self.liars(from, until),
             Kind::Twin => Fault::Twins(vec![self.faulty(group)]),
@@ -249,22 +254,34 @@ impl Saboteur<'_> {
     }
 
     /// Each restart is on the disk that the crash before last left behind, and the first on a slightly old one.
-    /// In half of them nobody hears the first run's last blocks, so that the second may sign those rounds.
     fn copies(&mut self, group: GroupId, mut from: Micros) {
         let peer = self.faulty(group);
         let mut other = from.saturating_sub(1 + self.some_hops(&[2, 4, 20]));
-        if self.rng.random() {
-            other = other.saturating_sub(self.some_hops(&[20, 60]));
-            let mute =
-                Cut { inside: vec![peer], outside: None, blocks_in: false, blocks_out: true };
-            self.plan.faults.push((other, from, Fault::Cut(mute)));
-        }
         for _ in 0..self.rng.random_range(2..=6) {
             let until = from + 1 + self.some_hops(&[1, 4]);
             let fault = Fault::Crash(vec![peer], DiskFate::RolledBack(other));
             self.plan.faults.push((from, until, fault));
             (other, from) = (from, until + 1 + self.some_hops(&[4, 8, 20, 60]));
         }
+    }
+
+    /// With a neighbour down, the group needs this member's block, which nobody hears. It signs that round
+    /// again from an older copy. Then it is back on the first, and the neighbour asks for all that it has.
+    fn unheard_copy(&mut self, group: GroupId, first_ends: Micros) {
+        let peer = self.faulty(group);
+        let neighbour = Seat::wrapping(peer.seat().index() + self.rng.random_range(1..SEATS));
+        let copied = first_ends.saturating_sub(1 + self.some_hops(&[20, 60]));
+        let second_ends = first_ends + SECOND + self.some_hops(&[20, 60]);
+        let back = second_ends + self.some_hops(&[4, 60, 300]);
+        let mute = Cut { inside: vec![peer], outside: None, blocks_in: false, blocks_out: true };
+        let restart = |at, disk| (at, at + 1, Fault::Crash(vec![peer], DiskFate::RolledBack(disk)));
+        self.plan.disturbed.insert(group);
+        self.plan.faults.extend([
+            (copied, back, Fault::Crash(vec![PeerId::new(group, neighbour)], DiskFate::Kept)),
+            (copied, first_ends, Fault::Cut(mute)),
+            restart(first_ends, copied),
+            restart(second_ends, first_ends - 1),
+        ]);
     }
 
     fn outage(&mut self, peers: Vec<PeerId>) -> Fault {

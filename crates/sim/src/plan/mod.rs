@@ -103,6 +103,10 @@ impl Plan {
         if only.contains(&Kind::Succession) {
             plan.disturbed.extend(plan.network.genesis.groups());
             plan.races.clear();
+            // So that appeals are under way through several handovers.
+            if seed / 2 % 3 == 2 {
+                faults::draw_ambush(&mut plan, choices, traded);
+            }
         } else if plan.races.is_empty() || rng.random_bool(0.8) {
             faults::draw(&mut plan, rng, traded, only);
         }

@@ -112,8 +112,9 @@ impl World<'_> {
         last.is_some_and(|(_, is_grant)| is_grant)
     }
 
-    /// Drops the record of the oldest actions, as far as they have ended.
+    /// Drops the record of the oldest actions, as far as they have ended, and of the commits' times.
     pub fn forget_answers(&mut self) {
+        self.processes.iter_mut().for_each(|process| process.committed_at.clear());
         let ended = self.sent.iter().take_while(|sent| sent.ended.is_some()).count();
         self.sent.drain(..ended);
         self.forgotten += ended;
