@@ -47,6 +47,12 @@ impl Reach {
         self.asked_at.is_some_and(|at| self.awaited.values().all(|it| at + it.patience <= now))
     }
 
+    /// The status is as of the last turn, so there must be one when the wait ends.
+    pub fn next_wake(&self, now: Micros) -> Option<Micros> {
+        let longest = self.awaited.values().map(|it| it.patience).max()?;
+        Some(self.asked_at? + longest).filter(|ends| now < *ends)
+    }
+
     /// Takes a counterpart's question. It may have been down when it was asked the same.
     pub fn asked(&mut self, cx: &mut Context, from: PeerId) {
         if from.seat() != cx.id.seat() || cx.is_mate(from) {

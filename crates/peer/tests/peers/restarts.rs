@@ -37,3 +37,18 @@ fn a_partner_that_is_down_delays_its_readiness_only_briefly() {
     [0, 1, 3].into_iter().for_each(|mate| net.tell(MEMBER, Event::LinkUp(PeerId(mate))));
     assert!(net.run_until(2_000, |net| net.peers[MEMBER.index()].status().ready));
 }
+
+/// The status is as of the peer's last turn, and nothing else need cause one.
+#[test]
+fn a_quiet_peer_is_ready_as_soon_as_its_wait_for_a_silent_partner_ends() {
+    let mut net = network();
+    net.silent.extend((4..12).map(PeerId));
+    net.run(5_000);
+    let (setup, disk) =
+        (net.setup(MEMBER, &Tuning::default()), net.disks[MEMBER.index()].recover());
+    net.peers[MEMBER.index()] = Peer::open(setup, disk, net.now()).unwrap();
+    [0, 1, 3].into_iter().for_each(|mate| net.tell(MEMBER, Event::LinkUp(PeerId(mate))));
+    assert!(net.run_until(1_000, |net| net.peers[MEMBER.index()].status().working));
+    net.run(1_502);
+    assert!(net.peers[MEMBER.index()].status().ready);
+}
