@@ -1,7 +1,7 @@
 //! A story of its own: every member of one group is replaced while peers restart and trading goes
 //! on, and then the retired keys come back together with one lying member (T1 to T4).
 
-use super::{Client, Node, World};
+use super::{Client, Node, World, follow_ups::FollowUps};
 use crate::plan::{Act, Call, order};
 use crate::{MILLISECOND, SECOND, check};
 use anyhow::{Result, bail, ensure};
@@ -94,8 +94,14 @@ impl World<'_> {
         // The first client has seen the handovers. The second starts afresh, at the old addresses.
         let brokers = Seat::ALL.map(|seat| PeerId::new(GROUP, seat)).into();
         self.unplug(Node::Client(1));
-        self.clients[1] =
-            Client::with(genesis, Config { brokers, ..Config::default() }, &mut self.rng);
+        let fresh = Client::with(genesis, Config { brokers, ..Config::default() }, &mut self.rng);
+        // The old one is kept aside with its reads, since the new one gives out the same tickets.
+        let (old, aside) = (std::mem::replace(&mut self.clients[1], fresh), self.clients.len());
+        self.clients.push(old);
+        let FollowUps { reads, pried, .. } = &mut self.follow_ups;
+        let readers =
+            reads.iter_mut().map(|it| &mut it.client).chain(pried.iter_mut().map(|it| &mut it.0));
+        readers.filter(|client| **client == 1).for_each(|client| *client = aside);
         (0..2).try_for_each(|client| self.read_true_balance(client))?;
         self.retired = None;
         self.trade_once()
