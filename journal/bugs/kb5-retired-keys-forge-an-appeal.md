@@ -22,7 +22,7 @@ Under `PinnedWitnesses` a witness is genuine, forged or *unknown* (P7). Unknown 
 
 ## Cost
 
-A fill that is in doubt across two handovers may wait until its participants hear from each other.
+A fill that is in doubt across two handovers may wait until its participants hear from each other, though each reaches the panel. The model check `known_issue_a_partner_of_retired_signers_needs_more_than_the_panel` shows it, and is expected to fail.
 
 An over-faulted participant can now keep its fills in doubt for good, with a witness that cannot be checked and a pledge that never comes. In a sweep that holds the legs between sound groups too.
 Nothing is lost, and it could already stall wide fills by filling the panel's storage. The forgery that this replaces lost assets.
