@@ -9,6 +9,9 @@ fn a_drop_copy_that_first_ran_during_an_outage_gets_the_trades_since_and_no_earl
     let sessions = format!("sessions.copy.account = '{alices}'");
     network.ask("sell BTC/EUR 1 60000", "alice");
     network.ask("buy BTC/EUR 0.1 60000 --tif ioc", "bob");
+    // Bob's answer comes a hop before BTC's group settles, which would date that trade after the outage.
+    // A read waits for it.
+    network.totals("alice");
     network.signal_btc("-STOP");
     // The gateway knows the group's time only as well as one read shows it.
     std::thread::sleep(Duration::from_secs(3));
