@@ -321,7 +321,7 @@ fn a_stream_with_a_hole_a_changed_repeat_or_a_false_acknowledgement() {
 #[test]
 fn a_message_may_be_resent_with_its_witnesses_abridged_and_not_otherwise_changed() {
     let mut members = fixture::Succession::new(&Story::trade().network.genesis, GroupId(1));
-    (0..2).for_each(|seat| _ = members.replace(Seat(seat), u16::from(seat) + 1));
+    (0..2).for_each(|seat| members.replace(Seat(seat), u16::from(seat) + 1));
     let whole =
         members.certify((1, 0), Digest::ZERO, &[sent(0, 1, LATER, Step::GiveUp)]).extract(&[0]);
     let mut abridged = whole.clone();

@@ -73,6 +73,7 @@ fn legs_between_sound_groups_end_whole_beside_an_over_faulted_group() {
 /// Two groups fall away among sweeps of every shape, and the others end those through the panel.
 /// Members are replaced. The two then hear the others again one at a time, at first under `rules`.
 fn return_after_handovers(seed: u64, rules: Rules) {
+    println!("seed {seed}");
     let mut network = Network::new(7, seed);
     network.set_rules(rules);
     let mut traders = [0, 1, 2, 3];
@@ -124,16 +125,12 @@ fn return_after_handovers(seed: u64, rules: Rules) {
 
 #[test]
 fn every_sweep_ends_whole_in_groups_that_come_back_after_handovers() {
-    seeds()
-        .inspect(|seed| println!("seed {seed}"))
-        .for_each(|it| return_after_handovers(it, Rules::NEWEST));
+    seeds().for_each(|it| return_after_handovers(it, Rules::NEWEST));
 }
 
 #[test]
 fn every_sweep_ends_whole_in_groups_that_come_back_before_they_take_up_the_newest_rules() {
-    seeds()
-        .inspect(|seed| println!("seed {seed}"))
-        .for_each(|it| return_after_handovers(it, Rules(3)));
+    seeds().for_each(|it| return_after_handovers(it, Rules(3)));
 }
 
 #[test]
