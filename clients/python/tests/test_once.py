@@ -322,3 +322,33 @@ async def test_a_taker_follows_a_cancel_of_its_batch_in_a_request_of_its_own(
     outcomes = await client.batch([(old.group, wire.Cancel(old)), (old.group, taker)])
     assert not any(isinstance(outcome, hl.HarbourlineError) for outcome in outcomes)
     assert forms == ["request", "seal"]
+
+
+async def test_every_taker_of_a_long_batch_waits_for_its_cancel_all(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], patience=20)
+    bid = await client.create_order(MARKET, "limit", "buy", 100, 1000, time_in_force="PO")
+    forms, group = list[str](), wire.Id.parse(bid.id).group
+
+    async def note(request: web.Request) -> web.Response:
+        if "seal" in await request.json():
+            forms.append("seal")
+        else:
+            await asyncio.sleep(0.3)
+            forms.append("request")
+        return await liar.relay(request)
+
+    liar.instead["/requests"] = note
+    taker = client._place(hl.OrderRequest(MARKET, "buy", 1, 10))
+    await client.batch([(group, wire.CancelAll(None)), *[(group, taker)] * 257])
+    assert forms == ["request", "seal", "seal"]
+
+
+async def test_a_cancel_all_does_not_stop_an_earlier_taker_of_its_batch(trader: NewTrader) -> None:
+    client = await trader()
+    bid = await client.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="PO")
+    old, taker = wire.Id.parse(bid.id), client._place(hl.OrderRequest(MARKET, "buy", 1, 10, "IOC"))
+    actions: list[wire.Action] = [wire.Cancel(old), taker, wire.CancelAll(None)]
+    outcomes = await client.batch([(old.group, action) for action in actions])
+    assert not [outcome for outcome in outcomes if isinstance(outcome, hl.HarbourlineError)]

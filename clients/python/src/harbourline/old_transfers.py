@@ -9,6 +9,7 @@ from . import records as r
 from .answers import action_id
 from .brokers import Brokers
 from .chains import AccountChain
+from .kept import back_to
 from .network import Asset
 from .wire import Action, ClientId, Extra, FirstTried, Request, Transfer
 
@@ -37,7 +38,7 @@ async def old_transfer(
     owner, to = between
     tag = action_id(Request(owner, None, asset.group, 0, ()), _number(name)).tag
     chain = AccountChain(brokers, asset, owner)
-    async for link in chain.backward(0, await chain.head()):
+    async for link in back_to(chain, since, start=await chain.head()):
         for paid in link.value.change.records:
             if isinstance(paid, r.Transferred) and (paid.id.tag, paid.to) == (tag, to):
                 return paid

@@ -14,8 +14,10 @@ from .chains import AccountChain, Commit, Link, Position
 from .clock import Instant
 from .errors import Forged, NotKept
 from .evidence import Evidence
+from .kept import back_to
 from .network import Asset, Market
-from .orders import read_open_orders, read_orders
+from .old_orders import OldOrders, closings
+from .orders import read_open_orders
 from .reading import Read
 from .results import Order, Trade
 from .streams import follow
@@ -83,22 +85,33 @@ class OrderHistory:
         return found[::-1], True
 
     async def watch(self, market: Market | None, began: Instant) -> AsyncGenerator[Order, None]:
+        old = OldOrders(self._chain, self._asset, self._owner)
+        await old.read()
         start = await self._chain.start(began)
         earlier = self._placed(start, 0)
         async with aclosing(follow(self._chain, start.sequence)) as links:
             async for link in links:
                 changed: list[Order] = []
                 touched = self._note(await self._with_requests(link), is_later=True)
-                kept = set(touched)
+                kept, closed, unknown = set(touched), dict[Id, r.Closed](), None
                 for id in touched:
-                    orders = await self._changed(id, earlier, kept)
+                    if (orders := await self._changed(id, earlier, kept)) is None:
+                        closed = closed or closings(link)
+                        try:
+                            orders = [await old.at(id, link, closed.get(id))]
+                        except NotKept as error:
+                            orders, unknown = [], error
                     untold = self._untold(id, orders)
                     changed += [o for o in untold if not market or o.symbol == market.symbol]
                     if self._is_over(id, orders):
                         del self._lives[id]
+                    if any(order.status != "open" for order in orders):
+                        old.forget(id)
                 for order in await with_trade_times(self._brokers, self._owner, changed):
                     self._keep_times(order)
                     yield order
+                if unknown:
+                    raise unknown
 
     def _untold(self, id: Id, orders: list[Order]) -> list[Order]:
         """A sweep's legs may settle in different commits, and each one's end is told once."""
@@ -129,8 +142,8 @@ class OrderHistory:
 
     async def _changed(
         self, id: Id, earlier: AsyncIterator[Id], kept: Container[Id]
-    ) -> list[Order]:
-        """Looks back as far as the order's receipt. If that is pruned, only a read can tell.
+    ) -> list[Order] | None:
+        """Looks back as far as the order's receipt, and gives `None` if that is pruned.
 
         It forgets the ended orders that it passes, but not `kept`, whose ends are yet to be told.
         """
@@ -146,18 +159,14 @@ class OrderHistory:
                     del self._lives[other]
         except NotKept:
             self._is_pruned = True
-        if life.receipt or not self._is_pruned:
-            return await self._states(id)
-        if held := await read_orders(self._brokers, self._owner, self._asset, id):
-            return held
-        raise NotKept(f"{id} has ended, and its receipt is no longer kept")
+        return await self._states(id) if life.receipt or not self._is_pruned else None
 
     def _earliest(self, id: Id) -> int:
         return id.admit_by - self._brokers.network.genesis.timings.admit_window_ms
 
     async def _placed(self, start: Position | None, earliest: int) -> AsyncGenerator[Id, None]:
         """The orders, newest first, each once its whole life up to `start` is known."""
-        async for link in self._chain.backward(start=start):
+        async for link in back_to(self._chain, earliest, start=start):
             if link.timestamp < earliest:
                 return
             self._note(link, is_later=False)

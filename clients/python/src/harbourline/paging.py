@@ -3,12 +3,12 @@
 import re
 from bisect import bisect_right
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from contextlib import nullcontext, suppress
+from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple, Self, TypeVar
 
 from .chains import Chain, Link
 from .errors import BadRequest, NotKept
+from .kept import back_to
 from .results import Listed, Order, PublicTrade, Trade
 
 L = TypeVar("L")
@@ -56,9 +56,9 @@ async def window(
     """
     check_limit(limit)
     cursor, found, pruned = Cursor.parse(after or 0), deque[T](), None
-    links, held = chain.backward(cursor.whole, size=limit + _SPARE_LINKS), limit
+    earliest, held = since if after is None else since or 0, limit
     try:
-        async for link in while_kept(links, since if after is None else 0):
+        async for link in back_to(chain, earliest, cursor.whole, size=limit + _SPARE_LINKS):
             if since is not None and link.timestamp < since:
                 break
             found.extendleft(reversed([t for t in trades_of(link) if cursor.precedes(t)]))
@@ -107,10 +107,3 @@ def check_limit(limit: int) -> int:
     if limit < 1:
         raise BadRequest("limit must be 1 or more")
     return limit
-
-
-async def while_kept(items: AsyncIterator[L], since: int | None) -> AsyncIterator[L]:
-    """A walk for the latest things ends where history does. One from a time must reach it."""
-    with suppress(NotKept) if since is None else nullcontext():
-        async for item in items:
-            yield item

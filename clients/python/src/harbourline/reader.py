@@ -18,6 +18,7 @@ from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
 from .errors import BadRequest, Forged, NotKept, OrderNotFound, Unavailable
+from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
 from .my_trades import MyTrades
@@ -381,10 +382,17 @@ class Reader:
             async for link in links:
                 yield link.value.change
 
-    async def sequence_before(self, asset: str, moment: Instant) -> int:
-        """What to pass as `after`, for every change in `asset` since a moment of this program."""
+    async def sequence_before(self, asset: str, moment: Instant | int) -> int:
+        """The `after` for every change in `asset` since a moment of this program, or a time."""
         chain = AccountChain(self._brokers, self.network.asset(asset), self._owner)
-        return (await chain.start(moment)).sequence
+        if isinstance(moment, Instant):
+            return (await chain.start(moment)).sequence
+        start = await chain.head()
+        async for link in back_to(chain, moment, start=start):
+            if link.timestamp < moment:
+                break
+            start = link.before
+        return start.sequence
 
     async def watch_balance(self, asset: str) -> AsyncGenerator[Balance, None]:
         """The balance now, and after each change."""

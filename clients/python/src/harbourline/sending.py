@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
@@ -25,7 +25,7 @@ from .wire import Action, Extra, SignedRequest
 
 _ADMIT_WITHIN_MS = 15_000
 _OTHER_PAYERS_WITHIN = 2.0
-_AFTER_CANCEL_WITHIN = 2.0
+_EARLIER_PARTS_WITHIN = 2.0
 _LONGEST_CANCEL_DELAY_MS = 1000
 _MOST_ACTIONS = 256
 _REQUESTS_AT_ONCE = 4
@@ -35,14 +35,18 @@ Item = tuple[int, Action, *tuple[Extra, ...]]
 
 @dataclass
 class _Part:
-    """The actions of a batch that share a request. It is sent once `after` has `ended`."""
+    """The actions of a batch that share a request."""
 
     group: int
-    after: "_Part | None" = None
     positions: list[int] = field(default_factory=list)
     takes: bool = False
     waits: bool = False
+    stops: bool = False
     ended: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def follows(self, earlier: "_Part") -> bool:
+        """A taker may need what a cancel frees, and a cancel-all would stop one that it passed."""
+        return (self.takes and earlier.waits) or (self.stops and earlier.takes)
 
 
 class Sender:
@@ -68,10 +72,11 @@ class Sender:
         turns = {group: asyncio.Semaphore(_REQUESTS_AT_ONCE) for group in by_group}
         cut_off: dict[int, _Part] = {}
 
-        async def run(part: _Part, sequence: int) -> None:
-            if part.after:
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(part.after.ended.wait(), _AFTER_CANCEL_WITHIN)
+        async def run(part: _Part, earlier: Iterable[_Part], sequence: int) -> None:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_EARLIER_PARTS_WITHIN):
+                    for first in filter(part.follows, earlier):
+                        await first.ended.wait()
             async with turns[part.group]:
                 # A taker may only have met a fill in doubt, which holds up no cancel.
                 if (other := cut_off.get(part.group)) and (part.takes or not other.takes):
@@ -84,8 +89,9 @@ class Sender:
                 results.update(zip(part.positions, outcomes, strict=True))
             part.ended.set()
 
-        parts = (part for own in by_group.values() for part in self._parts(items, own))
-        await asyncio.gather(*(run(part, next(self._sequences)) for part in parts))
+        lines = [self._parts(items, own) for own in by_group.values()]
+        parts = ((part, itertools.islice(line, n)) for line in lines for n, part in enumerate(line))
+        await asyncio.gather(*(run(*each, next(self._sequences)) for each in parts))
         return [results[position] for position in range(len(items))]
 
     def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
@@ -96,11 +102,12 @@ class Sender:
             last, action = parts[-1], items[position][1]
             waits = _takes_back(action)
             takes = not waits and self.sealers.may_take(action)
-            follows = takes and last.waits
-            if follows or (waits and last.takes) or len(last.positions) == _MOST_ACTIONS:
-                parts.append(last := _Part(last.group, last if follows else None))
+            clashes = (takes and last.waits) or (waits and last.takes)
+            if clashes or len(last.positions) == _MOST_ACTIONS:
+                parts.append(last := _Part(last.group))
             last.positions.append(position)
             last.waits, last.takes = last.waits or waits, last.takes or takes
+            last.stops |= isinstance(action, wire.CancelAll)
         return parts
 
     async def sign(self, items: Sequence[Item]) -> SignedRequest:

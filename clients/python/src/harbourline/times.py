@@ -17,8 +17,8 @@ from .chains import AccountChain, DepthChain, Link
 from .clock import Instant
 from .errors import Forged, NotKept
 from .facts import Answer
+from .kept import back_to
 from .network import Market
-from .paging import while_kept
 from .reading import Read
 from .results import Order, PublicTrade, Trade
 from .settling import OtherLeg
@@ -64,7 +64,7 @@ class Tape:
             dated = [(t.timestamp - t.timestamp % length, t) for t in await self.dated(newer)]
             return [each for each in reversed(dated) if each[0] >= (since or 0)]
 
-        async for link in while_kept(self.chain.backward(), since):
+        async for link in back_to(self.chain, since):
             # Only the first delta of an interval can have trades of an earlier one.
             is_within = link.timestamp >= start
             for each in [(start, t) for t in reversed(newer)] if is_within else await exactly():

@@ -100,7 +100,8 @@ class Watches(Calls):
             nonlocal after
             after = last.cursor if last else after
             if after is None:
-                after = await self._start_of_trades(name, since, began)
+                base = self._market(name).base.symbol
+                after = await self._reader.sequence_before(base, began if since is None else since)
             async with aclosing(self._reader.watch_my_trades(name, after)) as stream:
                 async for trade in stream:
                     yield trade
@@ -110,16 +111,6 @@ class Watches(Calls):
             feed.start_over(trades)
         self._starts[name] = since, before[1] if after is None else after
         return _from(since, [*map(self._show.trade, await self._next(("mine", name), trades))])
-
-    async def _start_of_trades(self, symbol: str, since: int | None, began: Instant) -> int:
-        """The base asset's last change before `since`, or before the first call began."""
-        base = self._market(symbol).base.symbol
-        if since is None:
-            return await self._reader.sequence_before(base, began)
-        async for change in self._reader.fetch_history(base):
-            if change.balance.timestamp < since:
-                return change.balance.sequence
-        return 0
 
     async def watch_orders(
         self,

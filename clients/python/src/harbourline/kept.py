@@ -1,0 +1,78 @@
+"""Walks back to a time, in a history whose beginning may have been pruned."""
+
+from collections.abc import AsyncGenerator
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from .brokers import Brokers
+from .chains import Chain, Link, Position
+from .errors import Forged, NotKept
+from .reading import Read
+from .transport import Query
+
+T = TypeVar("T")
+# A denial takes a round of all brokers, so each try goes only this part of the way down.
+_STEP = 8
+
+
+async def back_to(
+    chain: Chain[T],
+    since: int | None,
+    after: int = 0,
+    start: Position | None = None,
+    size: int = 64,
+) -> AsyncGenerator[Link[T], None]:
+    """As `chain.backward`, for a caller that stops at the first link before `since`.
+
+    It raises `NotKept` only if what is pruned may be from `since` on. A walk for the latest
+    things, which has no `since`, ends where history does.
+    """
+    try:
+        async for link in chain.backward(after, start, size):
+            start = link.before
+            yield link
+    except NotKept:
+        if since is None:
+            return
+        if since <= 0:
+            raise
+        if start is None:
+            async for link in back_to(chain, since, after, await chain.head(), size):
+                yield link
+        elif not await _is_before(chain.brokers.apart(), chain.group, _height(start), since):
+            raise
+
+
+def _height(position: Position) -> int:
+    """A link's place is a height, or a record's GROUP-HEIGHT-INDEX."""
+    parts = position.place.split("-")
+    return int(parts[len(parts) // 2])
+
+
+async def _is_before(brokers: Brokers, group: int, pruned: int, time: int) -> bool:
+    """Whether a kept commit above the height `pruned` is older than `time`."""
+    recent = brokers.clocks.heights[group] + 1
+    while recent - pruned > 1:
+        height = recent - max(1, (recent - pruned) // _STEP)
+        if (made := await _time_of(brokers, group, height)) is None:
+            pruned = height
+        elif made < time:
+            return True
+        else:
+            recent = height
+    return False
+
+
+async def _time_of(brokers: Brokers, group: int, height: int) -> int | None:
+    query: Query = {"asset": brokers.network.assets[group].symbol, "heights": height}
+    with suppress(NotKept):
+        return await brokers.read("/v1/times", query, partial(_time_in, group, height))
+    return None
+
+
+def _time_in(group: int, height: int, read: Read) -> int:
+    for at, _ in read.evidence.of(group, object):
+        if at.height == height:
+            return read.evidence.time(at)
+    raise Forged("a commit's header is left out")

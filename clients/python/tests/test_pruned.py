@@ -1,0 +1,76 @@
+"""Pruned history fails only the calls that need it."""
+
+import asyncio
+from contextlib import aclosing
+from decimal import Decimal as D
+
+import pytest
+from conftest import NewTrader
+from liar import Liar
+
+import harbourline as hl
+from harbourline.clock import Instant
+
+MARKET = "BTC/EUR"
+
+
+async def prune_all(liar: Liar, client: hl.Client) -> int:
+    """Returns a time before which some commits are still kept."""
+
+    async def times() -> list[int]:
+        await asyncio.sleep(0.05)
+        return [held.timestamp for held in (await client.fetch_balance()).values()]
+
+    liar.prune(max(await times()) + 1)
+    return max(await times()) + 1
+
+
+async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+    bids = [hl.OrderRequest(MARKET, "buy", 1, price) for price in (1010, 1000)]
+    best, other = await maker.create_orders(bids)
+    assert isinstance(best, hl.Order)
+    assert isinstance(other, hl.Order)
+    await prune_all(liar, maker)
+    async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
+        waiting = asyncio.ensure_future(anext(orders))
+        while sum(seen.get("type") == "resumed" for seen in liar.seen) < 2:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+        new = await maker.create_order(MARKET, "limit", "buy", 1, 990)
+        assert (await waiting).id == new.id
+        # All of this is over before the watch is asked again.
+        for amount in ("0.4", "0.7"):
+            await taker.create_order(MARKET, "limit", "sell", amount, 1000, time_in_force="IOC")
+        await maker.cancel_all_orders()
+        told = [await anext(orders) for _ in range(5)]
+    states = {id: [(o.status, o.filled) for o in told if o.id == id] for id in {o.id for o in told}}
+    assert states == {
+        best.id: [("open", D("0.4")), ("closed", 1)],
+        other.id: [("open", D("0.1")), ("canceled", D("0.1"))],
+        new.id: [("canceled", 0)],
+    }
+
+
+async def test_a_recent_since_needs_no_older_change_of_the_account(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+
+    async def trade() -> hl.Order:
+        await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
+        return await taker.create_order(MARKET, "limit", "buy", "0.1", 1000)
+
+    old = await trade()
+    since = await prune_all(liar, maker)
+    before = await maker.sequence_before("BTC", Instant.now())
+    await asyncio.sleep(0.05)
+    assert await maker.fetch_my_trades(MARKET, since) == []
+    new = [each.id for each in (await trade()).trades]
+    assert [each.id for each in await maker.fetch_my_trades(MARKET, since)] == new
+    assert [each.id for each in await maker.fetch_trades(MARKET, since)] == new
+    assert len(await maker.fetch_orders(MARKET, since)) == 1
+    assert await maker.sequence_before("BTC", since) == before
+    with pytest.raises(hl.NotKept):
+        await maker.fetch_my_trades(MARKET, old.timestamp)
