@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import time
+from collections import Counter
 from decimal import Decimal as D
 from functools import partial
 
@@ -126,6 +127,29 @@ async def test_an_order_that_brokers_turn_away_is_followed_to_its_outcome(
     order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
     assert order.status == "closed"
     assert order.trades[0].certificate
+
+
+async def test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client, orders, copies = await trader([liar.url]), 100, Counter[str]()
+    bid = partial(client.create_order, MARKET, "limit", "buy", "0.001", 10)
+    resting = await bid()
+
+    async def overloaded(request: web.Request) -> web.Response:
+        copies["order" if "seal" in await request.json() else "cancel"] += 1
+        return web.json_response({"error": {"code": "overloaded", "message": ""}}, status=503)
+
+    liar.instead["/v1/requests"] = overloaded
+    began, placing = time.monotonic(), asyncio.gather(*(bid() for _ in range(orders)))
+    await asyncio.sleep(1)
+    cancelling = asyncio.ensure_future(client.cancel_order(resting.id))
+    while copies["cancel"] < 3:  # noqa: ASYNC110
+        await asyncio.sleep(0.05)
+    assert copies["order"] - orders < min(orders, 30 * (time.monotonic() - began))
+    del liar.instead["/v1/requests"]
+    await cancelling
+    assert {order.status for order in await placing} == {"open"}
 
 
 async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: NewTrader) -> None:

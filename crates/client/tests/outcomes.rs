@@ -129,6 +129,23 @@ fn a_cancel_that_meets_an_overload_is_sent_until_it_runs() {
 }
 
 #[test]
+fn the_fates_of_a_surge_are_asked_no_faster_than_the_group_answers() {
+    let mut world = World::new(&[0], 10 * MS);
+    world.set_all(Manner::Reject(Reason::Overloaded));
+    world.load(2_000, 2_000, &[]);
+    world.run(1_000);
+    world.set_all(Manner::Honest);
+    world.brokers.capacity = 2;
+    world.run(12_000);
+    for _ in 0..15 {
+        let fresh = world.place(Gtc);
+        world.run(1_000);
+        answer(&world, fresh);
+    }
+    assert_eq!(world.outcomes.len(), 4_015);
+}
+
+#[test]
 fn a_certified_fill_past_the_limit_is_not_believed() {
     let mut world = World::new(&[0], 10 * MS);
     world.brokers.ledger.overcharge = 1;

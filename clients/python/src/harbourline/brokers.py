@@ -6,6 +6,7 @@ import logging
 import math
 import os
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
@@ -18,6 +19,7 @@ from .decoding import Decoding
 from .errors import BadRequest, Forged, NotKept, Private, Unavailable
 from .evidence import Evidence, Verifier
 from .faults import Faults
+from .follow_ups import FollowUps
 from .keys import Key
 from .network import Network
 from .passes import Passes
@@ -54,6 +56,8 @@ class Brokers:
         self.network, self.patience, self._last_fault = network, patience, "none answered"
         self.configure(urls, timeout)
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
+        # By group, and by whether they are for cancels and their like, which wait for no order.
+        self.follow_ups = defaultdict[tuple[int, bool], FollowUps](FollowUps)
         self._decoding = Decoding(self.verifier)
         self._passes: Passes | None = None
         self._roster = Roster(self.verifier)
@@ -160,8 +164,15 @@ class Brokers:
 
         return None if header.is_countersigned else await self.race(attempt)
 
-    async def race(self, attempt: Callable[[str], Awaitable[T]]) -> T:
-        """Runs `attempt` at the best broker, and at the next whenever one fails or is slow."""
+    async def race(
+        self,
+        attempt: Callable[[str], Awaitable[T]],
+        line: Callable[[], FollowUps | None] = lambda: None,
+    ) -> T:
+        """Runs `attempt` at the best broker, and at the next whenever one fails or is slow.
+
+        Each waits for its turn in the `line`, once there is one.
+        """
         running: dict[asyncio.Future[T], _Try] = {}
         fault, faults = "none answered", Faults(self.urls)
         deadline, slow_after = time.monotonic() + self.timeout, self.patience * _GIVEN_UP_AFTER
@@ -171,7 +182,10 @@ class Brokers:
         self._survey.refresh()
         try:
             while (left := deadline - time.monotonic()) > 0 and not faults.are_final():
-                if not any(task.done() for task in running):
+                if follow_ups := line():
+                    await _await_turn(follow_ups, running, left)
+                    left = max(0, deadline - time.monotonic())
+                if left and not any(task.done() for task in running):
                     self._start_next(attempt, running)
                 done = await _first(running, min(left, self.patience))
                 for task in done:
@@ -224,6 +238,17 @@ class Brokers:
         for urls in (self.urls, self._shared_urls):
             urls.sort(key=lambda other: other == url)
         log.info("%s: it has not answered", url)
+
+
+async def _await_turn(
+    line: FollowUps, tasks: Collection[asyncio.Future[Any]], seconds: float
+) -> None:
+    """Waits for a turn, or until a task is done, or for `seconds`."""
+    turn = asyncio.ensure_future(line.turn())
+    try:
+        await _first([turn, *tasks], seconds)
+    finally:
+        turn.cancel()
 
 
 async def _first(tasks: Collection[asyncio.Future[T]], seconds: float) -> set[asyncio.Future[T]]:

@@ -29,6 +29,7 @@ _ANSWERED, _SLOW = "answered", "timeout"
 class Causes:
     def __init__(self, brokers: int) -> None:
         self._enough, self._last, self._ever = min(2, brokers), dict[str, str](), set[str]()
+        self._refusers = set[str]()
 
     def answered(self, url: str, answer: Any) -> None:
         codes = []
@@ -43,7 +44,13 @@ class Causes:
 
     def _note(self, url: str, code: str) -> None:
         self._last[url] = code
-        self._ever |= {code} & _REFUSALS.keys()
+        if code in _REFUSALS:
+            self._ever.add(code)
+            self._refusers.add(url)
+
+    def is_turned_away(self) -> bool:
+        """Whether enough brokers have said so that it is not one broker's fault."""
+        return len(self._refusers) >= self._enough
 
     def partition_at(self, url: str) -> str | None:
         return _PARTITIONS.get(self._last[url])

@@ -24,6 +24,7 @@ from .chains import AccountChain
 from .clock import Instant
 from .errors import AlreadyRan, CutOff, Forgotten, NeverRan, NotKept, OutcomeUnknown, Unavailable
 from .evidence import Evidence
+from .follow_ups import FollowUps
 from .postcard import encode
 from .sealing import Sealers
 from .tasks import running
@@ -57,12 +58,14 @@ class Submission:
     async def run(self) -> list[Outcome]:
         why, unknown = "", OutcomeUnknown
         try:
-            racing = self._brokers.race(self._attempt)
+            racing = self._brokers.race(self._attempt, self._line)
             async with running([racing, self._causes.until_cut_off()]) as either:
                 for task in (await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED))[0]:
                     task.result()
             if self._open():
                 why, unknown = self._causes.partition(), CutOff
+            elif line := self._line():
+                line.served()
             await asyncio.gather(*map(self._fetch_first, self._unanswered.keys() - self._found))
             if sought := self._forgotten - self._found.keys():
                 await self._search_history(sought)
@@ -72,6 +75,10 @@ class Submission:
             why = "; ".join(filter(None, (self._causes.refusal(), str(error))))
         found = (self._found.get(id) or unknown(str(id), self._signed, why) for id in self._ids)
         return list(map(self._explained, found))
+
+    def _line(self) -> FollowUps | None:
+        lane = self._group, is_protective(self._signed.request)
+        return self._brokers.follow_ups[lane] if self._causes.is_turned_away() else None
 
     def _explained(self, outcome: Outcome) -> Outcome:
         if isinstance(outcome, NeverRan) and (refusal := self._causes.refusal()):

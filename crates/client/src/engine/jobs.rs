@@ -142,6 +142,8 @@ pub enum Wait {
     Broker,
     Until(Micros),
     Credit,
+    /// Room among the follow-ups.
+    Window,
     Locks,
 }
 
@@ -298,6 +300,7 @@ impl Jobs {
         let starved = self.budgets.values().filter(|budget| !budget.queue.is_empty());
         let timers = [self.timers.peek(), self.debts_due.peek()];
         let timers = timers.into_iter().flatten().map(|Reverse((due, _))| *due);
-        timers.chain(starved.map(Budget::next_credit)).min()
+        let follow_ups = self.budgets.values().any(|it| it.follow_ups.is_due()).then_some(0);
+        timers.chain(follow_ups).chain(starved.map(Budget::next_credit)).min()
     }
 }

@@ -6,6 +6,7 @@ mod broker;
 mod clock;
 mod delay;
 mod feeds;
+mod follow_ups;
 mod jobs;
 mod judge;
 mod late;

@@ -1,5 +1,6 @@
 //! When an answer is overdue, and how many second copies may be sent.
 
+use super::follow_ups::FollowUps;
 use harbourline_types::Micros;
 use std::collections::{BTreeSet, VecDeque};
 
@@ -112,6 +113,7 @@ pub struct Budget {
     pub overloaded_at: Option<Micros>,
     /// Overdue jobs that wait for credit, oldest first.
     pub queue: VecDeque<u64>,
+    pub follow_ups: FollowUps,
 }
 
 impl Default for Budget {
@@ -127,6 +129,7 @@ impl Default for Budget {
             rescuing,
             overloaded_at,
             queue,
+            follow_ups: FollowUps::default(),
         }
     }
 }
@@ -158,6 +161,7 @@ impl Budget {
     /// Job `number` has ended, or is overdue again.
     pub fn release(&mut self, number: u64) {
         self.rescuing.remove(&number);
+        self.follow_ups.release(number);
     }
 
     pub fn spend(&mut self, now: Micros) -> bool {

@@ -40,6 +40,7 @@ impl Core {
             }
         }
         self.spend_budgets();
+        self.send_follow_ups();
         while let Some(&number) = self.jobs.unplaced.front() {
             if self.jobs.is_waiting(number, Wait::Broker) && !self.send(number) {
                 break;
@@ -187,12 +188,19 @@ impl Core {
     /// to be tried.
     fn is_stranded(&self, job: &Job) -> bool {
         let Some(last) = job.attempts.last() else { return false };
+        // Its copies were refused, and not lost.
+        if job.turned_away.is_some() {
+            return false;
+        }
+        // A broker that is slow in an overload is no worse than the next.
+        let is_general = self.was_overloaded(job, LONGEST_GAP);
         let untried = |peer| job.attempts.iter().all(|attempt| attempt.peer != peer);
         // A mute or blamed broker may only be slow. Were each copy free, one hitch after another
         // would pass all jobs round all brokers.
         let has_failed = |broker: &Broker| {
             !broker.is_ready()
                 || job.sends <= FREE_COPIES
+                    && !is_general
                     && !broker.is_sound()
                     && !broker.has_delivered_since(last.at)
         };
@@ -250,6 +258,7 @@ impl Core {
         if self.is_stranded(&self.jobs.table[&number]) {
             return self.resend(number);
         }
+        let errand = self.errand(&self.jobs.table[&number]);
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
         if let Some(last) = job.attempts.last().filter(|_| job.turned_away.is_none())
             && let Some(broker) = self.pool.get_mut(last.peer)
@@ -257,13 +266,23 @@ impl Core {
             broker.doubt(last.at, self.now.monotonic);
             self.pool.begin_timing(self.now.monotonic);
         }
-        job.wait = Wait::Credit;
         let budget = self.jobs.budgets.entry(job.group).or_default();
+        if let Some(errand) = errand {
+            job.wait = Wait::Window;
+            return budget.follow_ups.push(number, errand);
+        }
+        job.wait = Wait::Credit;
         budget.release(number);
         if budget.queue.is_empty() {
             budget.settle();
         }
         budget.queue.push_back(number);
+    }
+
+    /// Whether brokers have agreed, `within` that time, that the job's group is overloaded.
+    fn was_overloaded(&self, job: &Job, within: Micros) -> bool {
+        let agreed_at = self.jobs.budgets.get(&job.group).and_then(|it| it.overloaded_at);
+        agreed_at.is_some_and(|at| self.now.monotonic < at + within)
     }
 
     fn spend_budgets(&mut self) {
@@ -354,9 +373,7 @@ impl Core {
                 let overloads = excuses().filter(|excuse| excuse.is_overload()).count();
                 let is_agreed = agreed(AGREE_ON_REJECTION, overloads);
                 // Asking a second broker about each would double the load that is too much.
-                let agreed_at = self.jobs.budgets.get(&job.group).and_then(|it| it.overloaded_at);
-                let is_known =
-                    overloads > 0 && agreed_at.is_some_and(|at| now < at + OVERLOAD_LASTS);
+                let is_known = overloads > 0 && self.was_overloaded(job, OVERLOAD_LASTS);
                 if is_under_way || !(is_agreed || is_known) {
                     return false;
                 }

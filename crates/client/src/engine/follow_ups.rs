@@ -1,0 +1,116 @@
+//! Paces the second copies to a group that has been overloaded, and the questions about fates.
+//!
+//! A surge leaves as many of these as it was too large. Sent as they fall due, they would bring it
+//! back. So only a window of them is under way, which is as wide as the group answers promptly.
+
+use super::Core;
+use super::jobs::{Body, Job, Wait, Work};
+use super::pace::MS;
+use super::retry::LONGEST_GAP;
+use harbourline_types::{GroupId, Micros};
+use std::collections::BTreeSet;
+
+const NARROWEST: usize = 8;
+const WIDEST: usize = 2048;
+/// An answer is prompt if it takes no more than this beyond twice the quickest.
+const PROMPT: Micros = 200 * MS;
+/// The window moves by one for this many answers.
+const STEPS: usize = 2;
+
+/// What a follow-up is for, in the order in which they go.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Errand {
+    /// A cancel or its like, which can still run.
+    Protect,
+    Repeat,
+    /// The fate of a request whose time has passed.
+    AskFate,
+    /// The same, once the ledger has forgotten it. That leads to a search of history, which would
+    /// make all after it as late.
+    Search,
+}
+
+/// The follow-ups for one group, by job.
+#[derive(Default)]
+pub struct FollowUps {
+    due: BTreeSet<(Errand, u64)>,
+    under_way: BTreeSet<u64>,
+    /// How far the window is beyond its narrowest, in steps.
+    width: usize,
+    quickest: Option<Micros>,
+}
+
+impl FollowUps {
+    /// Job `number` is due. If a copy of it was under way, that was too much.
+    pub fn push(&mut self, number: u64, errand: Errand) {
+        if self.under_way.remove(&number) {
+            self.width = self.width.saturating_sub(STEPS);
+        }
+        self.due.insert((errand, number));
+    }
+
+    /// The next job, if there is room for it, with the errand that it had when it fell due.
+    fn pop(&mut self) -> Option<(Errand, u64)> {
+        self.is_due().then(|| self.due.pop_first())?
+    }
+
+    pub fn is_due(&self) -> bool {
+        !self.due.is_empty() && self.under_way.len() < NARROWEST + self.width / STEPS
+    }
+
+    /// The group has answered job `number`, which may be no follow-up, after `wait`.
+    pub fn answered(&mut self, number: u64, wait: Micros) {
+        let quickest = *self.quickest.insert(self.quickest.map_or(wait, |it| it.min(wait)));
+        if self.under_way.contains(&number) {
+            self.width = match !self.due.is_empty() && wait <= 2 * quickest + PROMPT {
+                true => (self.width + 1).min(WIDEST * STEPS),
+                false => self.width.saturating_sub(1),
+            };
+        }
+    }
+
+    /// Job `number` has ended.
+    pub fn release(&mut self, number: u64) {
+        self.under_way.remove(&number);
+    }
+}
+
+impl Core {
+    /// What the job's next copy is for, if it is a request that has met an overload of its group.
+    pub(super) fn errand(&self, job: &Job) -> Option<Errand> {
+        let Work::Request { open, body, .. } = &job.work else { return None };
+        let agreed_at = self.jobs.budgets.get(&job.group)?.overloaded_at?;
+        let admit_by = open.iter().map(|id| id.admit_by).max()?;
+        let late_by = self.group_time(self.now, job.group).saturating_sub(admit_by);
+        (job.first_sent < agreed_at + LONGEST_GAP).then(|| match body {
+            _ if late_by > self.genesis.timings.fate_retention_ms => Errand::Search,
+            _ if late_by > 0 => Errand::AskFate,
+            Body::Plain(it) | Body::ToSeal(it) if it.request.is_protective() => Errand::Protect,
+            _ => Errand::Repeat,
+        })
+    }
+
+    /// Sends as many as the windows have room for.
+    pub(super) fn send_follow_ups(&mut self) {
+        let due = self.jobs.budgets.iter().filter(|(_, budget)| budget.follow_ups.is_due());
+        for group in due.map(|(group, _)| *group).collect::<Vec<_>>() {
+            while let Some((then, number)) = self.follow_ups(group).pop() {
+                let job = self.jobs.table.get(&number).filter(|job| job.wait == Wait::Window);
+                match job.map(|job| self.errand(job)) {
+                    None => {}
+                    Some(Some(errand)) if errand > then => {
+                        self.follow_ups(group).push(number, errand)
+                    }
+                    Some(_) => {
+                        self.follow_ups(group).under_way.insert(number);
+                        self.resend(number);
+                    }
+                }
+            }
+        }
+    }
+
+    fn follow_ups(&mut self, group: GroupId) -> &mut FollowUps {
+        &mut self.jobs.budgets.entry(group).or_default().follow_ups
+    }
+}
