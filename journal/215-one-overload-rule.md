@@ -81,4 +81,4 @@ It also refused 2 takers in a run with no fault. With `overload_after_ms` at 1,0
 stretches, and that brokers then hold each client to a low rate for 1.8 s. We did not separate the two. The rule's model tests had also been loosened to fit it.
 
 Trading through a failure comes before trading through a flood, so the member's rule (`2ef825d`), the brokers' (`3bb363d`, `ae8a671`), the client's (`94f9852`, `1c04e1b`) and their tests (`b90451d`) were reverted. The fix to the
-ledger's resending (`ae8abb4`) stays. **So a long overload can still hold a lock past 10 s.** The next try should be timed under a pause at the peak from its first day.
+ledger's resending (`ae8abb4`) stays. [The next try](bugs/kb13-overload.md) was timed under a pause from its first day.

@@ -116,7 +116,12 @@ impl Peer {
     fn deliver(&mut self, cache: &RecordCache, found: (&Arc<Source>, u32, &Record), from: PeerId) {
         let (source, _, record) = found;
         let (cx, table) = (&mut self.cx, &mut self.shared.routing.table);
-        self.broker.saw(cx, table, (source.header().group, record), from);
+        self.broker.saw(
+            cx,
+            (table, &mut self.shared.admission.backpressure),
+            (source.header().group, record),
+            from,
+        );
         self.shared.deliver(cx, cache, found, from);
     }
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use harbourline_client::Outcome;
 use harbourline_types::{
-    Action, GroupId, Limit, MarketId, Micros, PeerId, Seat, Side, TimeInForce, io::Lie,
+    Action, GroupId, Limit, MarketId, Micros, PeerId, Reason, Seat, Side, TimeInForce, io::Lie,
     remembering_signatures,
 };
 use rand::{Rng as _, SeedableRng};
@@ -147,6 +147,47 @@ fn a_faulty_member_in_every_group_costs_a_moment() {
 #[test]
 fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
     assert_quick_failover(40 * MILLISECOND, 4_000, 230);
+}
+
+#[test]
+fn a_failover_on_long_links_is_not_taken_for_overload() {
+    let paused = vec![Fault::Pause(vec![PeerId::new(GroupId(0), Seat(1))])];
+    let takers = trade(40 * MILLISECOND, paused, 2 * SECOND, 0, MILLISECOND / 3);
+    assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
+}
+
+/// A claim may wait for its rivals for 1.5 s of the 2 s that its fill has
+/// (journal/bugs/kb14-failover-taken-for-overload.md).
+#[test]
+#[should_panic(expected = "fills that waited for rivals ran out of time")]
+fn failovers_on_long_links_abort_no_fill_that_waits_for_rivals() {
+    let (latency, checkpoint_bytes) = (60 * MILLISECOND, 16 << 20);
+    let conditions = Conditions { latency, jitter: 2_000, sync_time: 1_000, checkpoint_bytes };
+    let (mut plan, mut rng) = (Plan::idle(0, 2, conditions), Rng::seed_from_u64(0));
+    let pause = |turn: u8| {
+        let begins = BEGINS + 4 * SECOND * u64::from(turn);
+        let victim = PeerId::new(GroupId((turn % 2).into()), Seat(turn % 3));
+        (begins, begins + 2 * SECOND, Fault::Pause(vec![victim]))
+    };
+    (plan.faults, plan.healed_at) = ((0..4).map(pause).collect(), 20 * SECOND);
+    for at in (SECOND..plan.healed_at).step_by(4 * MILLISECOND as usize) {
+        let (owner, side, most_lots, tif) = match rng.random_range(0..10) {
+            0..5 => (0, Side::Sell, 4, TimeInForce::Gtc),
+            5..8 => (rng.random_range(1..8), Side::Buy, 4, TimeInForce::Ioc),
+            _ => (rng.random_range(1..8), Side::Buy, 12, TimeInForce::Fok),
+        };
+        let lots = rng.random_range(1..=most_lots);
+        let action = order(Limit { market: MarketId(0), side, price: 1, lots }, tif);
+        plan.calls.push((at, Call::Act(Act::new(&plan, at, (owner, None), action, GroupId(0)))));
+    }
+    let mut world = World::new(&plan, false).unwrap();
+    remembering_signatures(|| world.run_until(plan.healed_at + 10 * SECOND)).unwrap();
+    let refusals = world.sent.iter().filter_map(|sent| match &sent.ended {
+        Some((_, Outcome::Answered(answer))) => answer.refusal(),
+        _ => None,
+    });
+    let aborted = refusals.filter(|reason| *reason == Reason::FillAborted).count();
+    assert_eq!(aborted, 0, "fills that waited for rivals ran out of time");
 }
 
 #[test]

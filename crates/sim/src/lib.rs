@@ -11,6 +11,8 @@ mod fairness;
 mod forger;
 mod plan;
 mod soak;
+#[cfg(test)]
+mod surge;
 mod world;
 
 pub use command::{Args, Seeds, run};

@@ -5,14 +5,16 @@ pub mod intake;
 pub mod passes;
 mod peer_score;
 pub mod quota;
+mod repeats;
 pub mod spot_checks;
 
 use crate::context::Context;
 use crate::outbox::Asker;
-use backpressure::{Backpressure, Repeats};
+use backpressure::Backpressure;
 use harbourline_types::{ActionId, Digest, Input, Micros, PublicKey};
 use peer_score::PeerScore;
 use quota::{Rates, Usage};
+use repeats::Repeats;
 use spot_checks::SpotChecks;
 use std::collections::BTreeSet;
 

@@ -1,6 +1,7 @@
 //! The broker's role: it takes clients' inputs to the groups that must order them, and tries
 //! another route when one fails. It has no part in any order, and needs no ledger.
 
+mod copies;
 pub mod fetches;
 mod held;
 pub mod private;
@@ -8,6 +9,7 @@ mod refusals;
 mod requests;
 mod sealing;
 
+use crate::admission::backpressure::Backpressure;
 use crate::admission::intake::{destination, ids};
 use crate::context::Context;
 use crate::outbox::Asker;
@@ -177,7 +179,7 @@ impl Broker {
     pub fn saw(
         &mut self,
         cx: &mut Context,
-        table: &mut RouteTable,
+        (table, backpressure): (&mut RouteTable, &mut Backpressure),
         (group, record): (GroupId, &Record),
         from: PeerId,
     ) {
@@ -192,9 +194,11 @@ impl Broker {
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
         let now = cx.now.monotonic;
-        let Some(sent) = self.requests.answered(now, table, &id, answer, from.seat()) else {
+        let Some((sent, input)) = self.requests.answered(now, table, &id, answer, from.seat())
+        else {
             return;
         };
+        backpressure.answered(group, &input);
         timer.record(sent, now);
         if answer == Answer::Fill {
             cx.sampler.brokered(now, &id, Point::Answered);

@@ -3,7 +3,7 @@
 use super::private::{REFUSALS, is_private};
 use super::requests::Outgoing;
 use super::{Broker, send_by};
-use crate::admission::backpressure::Senders;
+use crate::admission::backpressure::Lane;
 use crate::admission::quota::is_protective;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
@@ -34,7 +34,8 @@ impl Broker {
             && !clients.is_empty()
             && shared.routing.table.says_full(now, group, by.seat());
         if is_full {
-            shared.admission.backpressure.tighten(now, (group, Senders::Clients));
+            let lane = self.requests.awaited(first).map_or(Lane::Orders, Lane::of);
+            shared.admission.backpressure.refused(now, group, lane);
         }
         // One route's word is not enough, however often it is said, since it may be behind or lying.
         match self.requests.route(first) {

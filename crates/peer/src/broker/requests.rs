@@ -1,6 +1,8 @@
 //! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
 
+use super::copies::Copies;
 use crate::Map;
+use crate::admission::quota::is_protective;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
@@ -44,6 +46,8 @@ pub struct Requests {
     takers_served: Vec<[Micros; SEATS]>,
     /// For each group, the route that last passed on the answer to a seal that it may have dropped.
     late: Vec<Option<Seat>>,
+    /// By group.
+    copies: Vec<Copies>,
     due: Due,
 }
 
@@ -66,6 +70,7 @@ impl Requests {
             queues,
             takers_served,
             late: vec![None; groups],
+            copies: vec![Copies::default(); groups],
             due: Due::default(),
         }
     }
@@ -98,8 +103,8 @@ impl Requests {
         }
     }
 
-    /// Notes an answer that came by the route `by`, and gives the time at which its input was first
-    /// sent.
+    /// Notes an answer that came by the route `by`, and gives its input, with the time at which it
+    /// was first sent.
     pub fn answered(
         &mut self,
         now: Micros,
@@ -107,7 +112,7 @@ impl Requests {
         id: &ActionId,
         answer: Answer,
         by: Seat,
-    ) -> Option<Micros> {
+    ) -> Option<(Micros, Input)> {
         let Entry::Occupied(entry) = self.outstanding.entry(*id) else { return None };
         // Anyone can give a read the id of an action.
         let acts = matches!(entry.get().outgoing.0, Input::Request { .. } | Input::Sealed { .. });
@@ -132,7 +137,8 @@ impl Requests {
         let is_timed = !may_have_dropped
             || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
         table.answered(now, (id.group, by), sent, is_timed.then_some(as_a_fill));
-        Some(entry.first_sent)
+        self.copies[id.group.index()].earn(now);
+        Some((entry.first_sent, entry.outgoing.0))
     }
 
     /// Notes that the input was turned away. Gives it back if it has been sent fewer than `tries`
@@ -228,24 +234,31 @@ impl Requests {
         self.take_off(now, group, |seat| closed[seat.index()])
     }
 
-    /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back.
+    /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back. Those
+    /// that are too many are left to their clients, cancels last.
     fn take_off(
         &mut self,
         now: Micros,
         group: GroupId,
         failed: impl Fn(Seat) -> bool,
     ) -> Vec<Outgoing> {
-        let queue = std::mem::take(&mut self.queues[group.index()]);
-        let (lost, mut queue): (VecDeque<_>, _) = (queue.into_iter())
-            .partition(|id| self.outstanding.get(id).is_none_or(|entry| failed(entry.route)));
+        let (outstanding, mut lost) = (&self.outstanding, Vec::new());
+        self.queues[group.index()].retain(|id| {
+            let Some(entry) = outstanding.get(id) else { return false };
+            lost.extend(failed(entry.route).then_some(*id));
+            !failed(entry.route)
+        });
+        let paid = self.copies[group.index()].spend(now, lost.len());
+        let mut ranked = lost.clone();
+        ranked.sort_by_cached_key(|id| !is_protective(&outstanding[id].outgoing.0));
+        ranked[paid..].iter().for_each(|id| self.withdraw(id));
         let mut again = Vec::new();
         for id in lost {
             if let Some(outgoing) = self.turned_away(now, &id, ROUTES as u8) {
                 again.push(outgoing);
-                queue.push_back(id);
+                self.queues[group.index()].push_back(id);
             }
         }
-        self.queues[group.index()] = queue;
         again
     }
 }
@@ -253,6 +266,7 @@ impl Requests {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::broker::copies::FREE;
     use crate::routing::table::SHUN_FOR;
     use harbourline_types::{Action, Digest, PeerId, Query, Read, Request, Tag, fixture};
 
@@ -274,15 +288,17 @@ mod tests {
             bench
         }
 
-        fn send(&mut self, now: Micros, number: u8) -> ActionId {
-            let id = ActionId { admit_by: 0, group: FAR, tag: Tag([number; 16]) };
+        fn send(&mut self, now: Micros, number: usize) -> ActionId {
+            let id = ActionId { admit_by: number as u64, group: FAR, tag: Tag([0; 16]) };
             let input = Input::Read(Read { id, query: Query::Health });
             self.requests.sent(now, &self.routing.table, id, (input, false), Seat(1));
             id
         }
 
         fn answer(&mut self, now: Micros, id: &ActionId, by: Seat) -> Option<Micros> {
-            self.requests.answered(now, &mut self.routing.table, id, Answer::Reading, by)
+            self.requests
+                .answered(now, &mut self.routing.table, id, Answer::Reading, by)
+                .map(|(sent, _)| sent)
         }
 
         fn resent(&mut self, now: Micros) -> usize {
@@ -308,6 +324,36 @@ mod tests {
         assert_eq!(bench.resent(100_000 + LEAST), 2);
         assert_eq!(bench.routing.seat(200_000, FAR), Seat(2));
         assert_eq!(bench.routing.seat(200_000 + SHUN_FOR, FAR), Seat(1));
+    }
+
+    #[test]
+    fn a_surge_that_slows_a_group_gets_only_a_few_copies_and_its_cancels_come_first() {
+        let mut bench = Bench::warm();
+        (1..5_000).for_each(|number| _ = bench.send(100_000, number));
+        let key = fixture::trader_key(0);
+        let request =
+            Request::new(key.public(), FAR, 1, vec![(1, Action::CancelAll { market: None })]);
+        let (id, request) = (request.action_id(1), request.sign(&Digest::ZERO, &key).into());
+        let cancel = (Input::Request { request, broker: PeerId(0) }, false);
+        bench.requests.sent(100_000, &bench.routing.table, id, cancel.clone(), Seat(1));
+        let mut copies = bench.requests.overdue(100_000 + LEAST, &mut bench.routing);
+        assert_eq!(copies.last(), Some(&cancel));
+        while let Some(due) = bench.requests.next_wake() {
+            copies.extend(bench.requests.overdue(due, &mut bench.routing));
+        }
+        assert!((FREE..FREE + 20).contains(&copies.len()), "{}", copies.len());
+    }
+
+    #[test]
+    fn all_of_a_steady_load_goes_again_when_its_route_falls_silent() {
+        let mut bench = Bench::warm();
+        for number in 1..5_000 {
+            let now = 10_000 + 200 * number as Micros;
+            let id = bench.send(now, number);
+            bench.answer(now, &id, Seat(1));
+        }
+        (5_000..10_000).for_each(|number| _ = bench.send(1_010_000, number));
+        assert_eq!(bench.resent(2_010_000), 5_000);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The member's role: it orders its group's inputs, runs the ledger, and serves what is certified.
 
+mod carried;
 pub mod clock;
 mod disk_health;
 mod overload;
@@ -20,6 +21,7 @@ use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use crate::wire::DiskReport;
 use crate::wire::PeerMessage;
+use carried::Carried;
 use disk_health::{DiskHealth, starts_business};
 use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskOp, DiskReply, JobResult};
@@ -47,6 +49,7 @@ pub struct Member {
     me: Seat,
     overload: Overload,
     throttle: Throttle,
+    carried: Carried,
     /// When a turn last ended with this member caught up.
     caught_up_at: Option<Micros>,
     /// When it last turned an input away with its queue at the limit.
@@ -65,6 +68,7 @@ impl Member {
             me,
             overload,
             throttle,
+            carried: Carried::default(),
             caught_up_at: None,
             overloaded_at: None,
         }
@@ -149,7 +153,9 @@ impl Member {
     }
 
     /// Whether its inputs have waited for `span`, in which it has not heard from two others.
+    /// Members that are short of processor time hear each other later.
     fn waits_alone(&self, now: Micros, span: Micros) -> bool {
+        let span = span + 4 * self.replica.queueing_delay();
         let heard_lately =
             |seat: &Seat| self.replica.last_heard(*seat).is_some_and(|at| now < at + span);
         self.replica.backlog().age_micros > span
@@ -179,6 +185,12 @@ impl Member {
     /// Streams finish work that is already under way, so load never turns them away.
     pub fn room_for(&mut self, cx: &Context, from: Asker, input: &Input) -> Result<(), Reason> {
         let pressure = self.pressure(cx);
+        let is_old = self.replica.backlog().age_micros > cx.tuning.limits.overload_after_ms * 1000;
+        self.carried.note(
+            cx.now.monotonic,
+            self.replica.inputs_ordered(),
+            is_old || pressure >= 100,
+        );
         // The ledger is not waited for: while it is at work, everyone has the benefit of the doubt.
         let has_funds = |owner: &_| {
             let balance = || self.replica.machine().balance(owner);
@@ -206,9 +218,10 @@ impl Member {
     }
 
     fn pressure(&mut self, cx: &Context) -> u64 {
-        let backlog = self.replica.backlog();
-        let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
         let (now, limit_ms) = (cx.now.monotonic, cx.tuning.limits.overload_after_ms);
+        let backlog = Some(self.replica.backlog()).filter(|it| !self.carried.excuses(now, it));
+        let backlog = backlog.unwrap_or_default();
+        let wait = if backlog.inputs < SHORT_QUEUE { 0 } else { backlog.age_micros };
         let beyond_distance = backlog.age_micros.saturating_sub(self.replica.round_trip());
         let over_rate =
             self.throttle.pressure(now, self.replica.height(), beyond_distance, limit_ms * 1000);
@@ -246,9 +259,7 @@ impl Member {
         if self.must_save_space() && starts_business(&input) {
             return shared.turn_away(cx, from, &input, Reason::DiskFull);
         }
-        // A fill has waited its turn once, as an order, and holds others' funds until it ends.
-        let passes = self.replica.backlog().inputs >= SHORT_QUEUE
-            && (is_stream || (may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST));
+        let passes = may_overtake(&input) && self.pressure(cx) >= CANCELS_FIRST;
         let urgency = match (urgent, passes) {
             (_, true) => Urgency::Foremost,
             (true, false) => Urgency::Urgent,

@@ -1,9 +1,9 @@
 //! Passes inputs on towards the group that must order them, as brokers and gateways both do.
 
 use super::Shared;
-use crate::admission::backpressure::Senders;
+use crate::admission::backpressure::Lane;
 use crate::admission::intake::ids;
-use crate::admission::quota::{is_protective, weight};
+use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
@@ -25,7 +25,7 @@ impl Shared {
         input: &Input,
     ) -> Result<bool, Reason> {
         let (now, admission) = (cx.now.monotonic, &mut self.admission);
-        if !admission.backpressure.allow(now, group, (from, is_protective(input)), weight(input)) {
+        if !admission.backpressure.allow(now, group, from, input) {
             return Err(Reason::Overloaded);
         }
         let Input::Request { request, .. } = input else { return Ok(true) };
@@ -53,12 +53,9 @@ impl Shared {
         cx.outbox.links.expect_answer(to);
     }
 
-    /// Keeps back what `to` would refuse for its rate. That needs no second word to be believed.
+    /// Keeps back what `to` would refuse for its rate.
     pub fn withhold(&mut self, cx: &mut Context, to: PeerId, ids: Vec<ActionId>) {
         cx.counters.rejected += 1;
-        if let Some(first) = ids.first() {
-            self.admission.backpressure.tighten(cx.now.monotonic, (first.group, Senders::Clients));
-        }
         self.withheld.push((to, ids));
     }
 
@@ -75,9 +72,9 @@ impl Shared {
         if !cx.exists(first.group) || ![first.group, cx.group()].contains(&by.group()) {
             return false;
         }
-        let is_ours = self.routing.watches.of_any(first).next().is_some();
-        if is_ours && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
-            self.admission.backpressure.tighten(now, (first.group, Senders::Brokers));
+        let is_relayed = self.routing.watches.of_any(first).any(|it| matches!(it, Asker::Peer(_)));
+        if is_relayed && matches!(reason, Reason::Overloaded | Reason::RateLimited) {
+            self.admission.backpressure.refused(now, first.group, Lane::Relayed);
         }
         if reason == Reason::CatchingUp && by.group() == first.group && self.routing.depends_on(by)
         {

@@ -8,6 +8,7 @@ use harbourline_types::{
 
 use super::dag::{Dag, Vertex, decide_round};
 use super::lookahead::may_end_epoch;
+use super::share::Fared;
 use super::{BlockRef, EpochState, Order, Position, Round, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
@@ -90,6 +91,7 @@ impl Order {
             self.epoch.attendance.mark(seat, true, now);
         }
         let (mut gathered, mut log_bytes) = (Gathered::default(), 0);
+        let distance = self.distance(cx);
         for id in self.position.advance(&self.epoch.dag, &decision.committed) {
             self.settle_checks(cx, &id);
             let block = self.epoch.dag.get_mut(&id).expect("unsettled ancestors are in the DAG");
@@ -99,6 +101,8 @@ impl Order {
                 self.clock.saw_group_time(self.position.time.now(), now);
                 if self.epoch.own_unordered.contains(&id) {
                     cx.stages.commit.record(block.seen_at, now);
+                    let fared = Fared { made: block.seen_at, now, is_ordered: true, distance };
+                    self.queue.judge(fared, &cx.settings);
                 }
             }
             cx.counters.inputs_ordered += block.inputs.len() as u64;

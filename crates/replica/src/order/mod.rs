@@ -17,6 +17,7 @@ mod position;
 mod propose;
 mod queue;
 mod round_trips;
+mod share;
 mod signing;
 mod spare;
 mod supply;

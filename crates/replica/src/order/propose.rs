@@ -4,6 +4,7 @@ use harbourline_types::io::DiskOp;
 use harbourline_types::{Digest, Micros, QUORUM, Rules, SEATS};
 
 use super::dag::unresolved_conflict;
+use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
 use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats};
 use crate::block::{Block, Entry, Halves, Head};
@@ -106,6 +107,7 @@ impl Order {
         let links = self.links(cx, round).ok_or(None)?;
         cx.counters.slot_timeouts +=
             u64::from(awaited != Seats::NONE && now < wait_ends + self.slot_wait(cx));
+        self.judge_unordered(cx);
         let carries = self.pacer.make_block(demand, now) || self.queue.overflows();
         let batch = if carries { self.queue.pop() } else { None };
         if let Some(batch) = &batch {
@@ -113,6 +115,15 @@ impl Order {
         }
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
         Ok(Draft { round, links, batch, has_timer })
+    }
+
+    /// A block that is overdue cuts the next one, and not only those that follow its commit.
+    fn judge_unordered(&mut self, cx: &Context) {
+        let mut own = self.epoch.own_unordered.iter().filter_map(|id| self.epoch.dag.get(id));
+        if let Some(block) = own.find(|block| block.head().has_work()) {
+            let (made, now, distance) = (block.seen_at, cx.now.monotonic, self.distance(cx));
+            self.queue.judge(Fared { made, now, is_ordered: false, distance }, &cx.settings);
+        }
     }
 
     /// The first round that this member may sign and can build. It passes over only rounds that are

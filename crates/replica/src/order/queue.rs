@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use harbourline_types::{Input, Micros, codec};
 
+use super::share::{Fared, Share};
 use crate::block::{MAX_INPUTS, MAX_PAYLOAD, MAX_SEALS};
 use crate::{Backlog, Settings, SubmitError, Urgency};
 
@@ -43,6 +44,7 @@ pub struct InputQueue {
     inputs: usize,
     bytes: usize,
     scratch: Vec<u8>,
+    share: Share,
 }
 
 impl InputQueue {
@@ -58,6 +60,16 @@ impl InputQueue {
         if self.bytes >= settings.max_queue_bytes.saturating_mul(shares) {
             return Err(SubmitError::Full);
         }
+        self.place(input, urgency, settings, now)
+    }
+
+    fn place(
+        &mut self,
+        input: Input,
+        urgency: Urgency,
+        settings: &Settings,
+        since: Micros,
+    ) -> Result<(), SubmitError> {
         self.scratch.clear();
         self.scratch = codec::encode_onto(&input, std::mem::take(&mut self.scratch));
         let size = self.scratch.len();
@@ -70,16 +82,19 @@ impl InputQueue {
                 && batch.inputs.len() < MAX_INPUTS
                 && batch.seals + input.seal_slots() <= MAX_SEALS
         };
+        let share = self.share.of(settings.block_bytes);
+        let first_with_room = |limit| self.batches.iter().position(|batch| fits(batch, limit));
         let place = match urgency {
-            Urgency::Foremost => {
-                self.batches.iter().position(|batch| fits(batch, 2 * settings.block_bytes))
+            // A fill has waited its turn once, as an order, and holds others' funds until it ends.
+            _ if matches!(input, Input::Stream(_)) => first_with_room(2 * settings.block_bytes),
+            Urgency::Foremost => first_with_room(2 * share),
+            _ => {
+                (self.batches.len().checked_sub(1)).filter(|last| fits(&self.batches[*last], share))
             }
-            _ => (self.batches.len().checked_sub(1))
-                .filter(|last| fits(&self.batches[*last], settings.block_bytes)),
         };
         let batch = match place {
             Some(place) => &mut self.batches[place],
-            None => self.batches.push_back_mut(Batch { since: now, ..Batch::default() }),
+            None => self.batches.push_back_mut(Batch { since, ..Batch::default() }),
         };
         batch.seals += input.seal_slots();
         batch.inputs.push(input);
@@ -88,6 +103,22 @@ impl InputQueue {
         self.inputs += 1;
         self.bytes += size;
         Ok(())
+    }
+
+    /// Notes how an own block has `fared`. If that changes the share of requests in a block, those
+    /// that wait are dealt anew.
+    pub fn judge(&mut self, fared: Fared, settings: &Settings) {
+        if !self.share.judge(fared) {
+            return;
+        }
+        (self.inputs, self.bytes) = (0, 0);
+        for Batch { inputs, since, urgent, .. } in std::mem::take(&mut self.batches) {
+            let urgency = if urgent { Urgency::Urgent } else { Urgency::Lazy };
+            for input in inputs {
+                // Each has been in a block's payload, so it is not too large.
+                _ = self.place(input, urgency, settings, since);
+            }
+        }
     }
 
     /// Puts the inputs of a block that will never be ordered ahead of all others.
@@ -154,6 +185,27 @@ mod tests {
             while queue.push(input.clone(), Urgency::Urgent, &settings, 0).is_ok() {}
             assert!((bound..bound + 1_000).contains(&queue.bytes), "{}", queue.bytes);
         }
+    }
+
+    #[test]
+    fn a_slow_block_cuts_the_requests_in_the_next_and_a_stream_still_passes_them_all() {
+        let genesis = fixture::small_network(2, 1, 1).0;
+        let records = [Record::Gone(Vec::new())];
+        let commit = fixture::certify(&genesis, (GroupId(1), 1, 0), Digest::ZERO, &records);
+        let stream = Input::Stream(commit.extract(&[0]));
+        let block_bytes = 64 * codec::encode(&input(0)).len();
+        let (mut queue, settings) =
+            (InputQueue::default(), Settings { block_bytes, ..Default::default() });
+        for input in (0..100).map(input) {
+            queue.push(input, Urgency::Urgent, &settings, 0).unwrap();
+        }
+        queue.judge(Fared { made: 0, now: 3_000_000, is_ordered: false, distance: 0 }, &settings);
+        queue.push(stream.clone(), Urgency::Lazy, &settings, 0).unwrap();
+        assert_eq!(queue.backlog(3_000_000).age_micros, 3_000_000);
+        assert!(queue.pop().unwrap().inputs.into_iter().eq((0..8).map(input).chain([stream])));
+        let rest = std::iter::from_fn(|| queue.pop()).flat_map(|batch| batch.inputs);
+        assert!(rest.eq((8..100).map(input)));
+        assert_eq!(queue.backlog(0), Backlog::default());
     }
 
     #[test]

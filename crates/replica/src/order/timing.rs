@@ -76,8 +76,13 @@ impl Order {
         self.timing.round_trips.queueing(self.audience(cx))
     }
 
+    /// The round trip without its queueing.
+    pub fn distance(&self, cx: &Context) -> Micros {
+        self.round_trip(cx).saturating_sub(self.queueing_delay(cx))
+    }
+
     pub fn is_spread(&self, cx: &Context) -> bool {
-        self.round_trip(cx).saturating_sub(self.queueing_delay(cx)) >= SPREAD
+        self.distance(cx) >= SPREAD
     }
 
     /// This member, or for the spare the nearest of the other three.

@@ -7,6 +7,7 @@ mod faults;
 mod follow_ups;
 mod links;
 mod processes;
+mod processors;
 mod seats;
 mod succession;
 
@@ -99,6 +100,7 @@ pub struct World<'a> {
     held: ambush::Held,
     faults: faults::Active,
     retired: Option<succession::Retired>,
+    processors: Option<processors::Processors>,
     verbose: bool,
 }
 
@@ -124,6 +126,7 @@ impl<'a> World<'a> {
             held: BTreeMap::new(),
             faults: faults::Active::default(),
             retired: None,
+            processors: None,
             verbose,
         };
         world.schedule_faults();
@@ -145,7 +148,9 @@ impl<'a> World<'a> {
             events = if at / crate::SECOND == second { events + 1 } else { 0 };
             second = at / crate::SECOND;
             ensure!(events < MAX_EVENTS_A_SECOND, "the network spins at {at} µs");
-            self.perform(task)?;
+            if self.has_time_for(&task) {
+                self.perform(task)?;
+            }
         }
         self.now = end;
         Ok(())

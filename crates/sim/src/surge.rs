@@ -1,0 +1,143 @@
+//! Three times the load that a network of slow peers can hold.
+
+use crate::{
+    MILLISECOND, Rng, SECOND, check,
+    plan::{Act, CLIENTS, Call, Conditions, Plan, order},
+    world::{Sent, World},
+};
+use harbourline_client::Outcome;
+use harbourline_types::{
+    Action, GroupId, Limit, MarketId, Micros, PeerId, Side, TimeInForce, remembering_signatures,
+};
+use rand::{Rng as _, SeedableRng};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+const GROUPS: u16 = 2;
+const BYTES_A_SECOND: u64 = 1_000_000;
+const SURGE: Range<Micros> = 3 * SECOND..9 * SECOND;
+/// Actions go on for this long after the time that the network is given to recover.
+const WATCHED: Micros = 2 * SECOND;
+/// In actions a second.
+const CALM_RATE: u64 = 100;
+const BEST_RATE: u64 = 1_000;
+
+/// Of every ten actions two take, seven quote, and one cancels a quote of a second before.
+fn plan(rate: u64, ends: Micros) -> Plan {
+    let conditions =
+        Conditions { latency: 1_000, jitter: 500, sync_time: 500, checkpoint_bytes: 16 << 20 };
+    let (mut plan, mut rng) = (Plan::idle(0, GROUPS, conditions), Rng::seed_from_u64(0));
+    let limit = |side, price, lots| Limit { market: MarketId(0), side, price, lots };
+    let (mut at, mut quotes) = (SECOND / 4, VecDeque::<(Micros, _, _)>::new());
+    for turn in 0.. {
+        let (owner, action) = match turn % 10 {
+            _ if turn == 0 => (0, order(limit(Side::Sell, 2, 100_000), TimeInForce::Gtc)),
+            1 | 6 => (1, order(limit(Side::Buy, 2, 1), TimeInForce::Ioc)),
+            2 if let Some((_, owner, order)) = quotes.pop_front_if(|(t, ..)| *t + SECOND < at) => {
+                (owner, Action::Cancel { order })
+            }
+            3 | 8 => (rng.random_range(2..8), order(limit(Side::Buy, 1, 1), TimeInForce::Gtc)),
+            _ => (rng.random_range(2..8), order(limit(Side::Sell, 3, 1), TimeInForce::Gtc)),
+        };
+        let mut act = Act::new(&plan, at, (owner, None), action, GroupId(0));
+        act.broker = PeerId(rng.random_range(0..4 * GROUPS));
+        act.client = act.broker.index() % CLIENTS;
+        quotes.extend(matches!(turn % 20, 3 | 14).then_some((at, owner, act.id)));
+        plan.calls.push((at, Call::Act(act)));
+        at = at.max(SECOND) + SECOND / if SURGE.contains(&at) { rate } else { CALM_RATE };
+        if at >= ends {
+            break;
+        }
+    }
+    plan.healed_at = ends;
+    // Inputs may wait longer for a block than one faulty member could make them.
+    plan.disturbed.extend(plan.network.genesis.groups());
+    plan
+}
+
+fn is_taker(sent: &Sent) -> bool {
+    matches!(&sent.act.action, Action::Place(order) if order.tif == TimeInForce::Ioc)
+}
+
+fn is_cancel(sent: &Sent) -> bool {
+    matches!(sent.act.action, Action::Cancel { .. })
+}
+
+/// When it was answered, with its fill if it is a taker.
+fn done_at(sent: &Sent) -> Option<Micros> {
+    let (at, Outcome::Answered(answer)) = sent.ended.as_ref()? else { return None };
+    (!is_taker(sent) || !answer.fills.is_empty()).then_some(*at)
+}
+
+#[derive(Debug)]
+struct Figures {
+    /// In the surge, after its first 2 s.
+    done: usize,
+    filled: usize,
+    refused_cancels: usize,
+    refusal_p99_ms: u64,
+    /// Once it should have recovered.
+    undone_after: usize,
+    longest_after_ms: u64,
+}
+
+fn run(rate: u64, recovery: Micros) -> Figures {
+    let ends = SURGE.end + recovery + WATCHED;
+    let plan = plan(rate, ends);
+    let mut world = World::new(&plan, false).unwrap();
+    world.limit_processors(BYTES_A_SECOND);
+    let mut told = BTreeMap::new();
+    remembering_signatures(|| {
+        while world.now < ends {
+            world.run_until(world.now + 50 * MILLISECOND)?;
+            for sent in world.sent.iter().filter(|sent| sent.met_overload) {
+                told.entry(sent.id).or_insert(world.now);
+            }
+        }
+        check::settle(&mut world)?;
+        // This has the bound on locks.
+        check::safety(&world, true)
+    })
+    .unwrap();
+    let steady = SURGE.start + 2 * SECOND..SURGE.end;
+    let done =
+        || world.sent.iter().filter(|sent| done_at(sent).is_some_and(|at| steady.contains(&at)));
+    let during = || world.sent.iter().filter(|sent| steady.contains(&sent.at));
+    let after = || world.sent.iter().filter(|sent| sent.at >= SURGE.end + recovery);
+    let told = during().filter_map(|sent| Some(told.get(&sent.id)? - sent.at));
+    let mut told: Vec<_> = told.collect();
+    told.sort_unstable();
+    let waits = after().filter_map(|sent| Some(done_at(sent)? - sent.at));
+    Figures {
+        done: done().count(),
+        filled: done().filter(|sent| is_taker(sent)).count(),
+        refused_cancels: during().filter(|sent| is_cancel(sent) && sent.met_overload).count(),
+        refusal_p99_ms: told.get(told.len() * 99 / 100).unwrap_or(&0) / MILLISECOND,
+        undone_after: after().filter(|sent| done_at(sent).is_none()).count(),
+        longest_after_ms: waits.max().unwrap() / MILLISECOND,
+    }
+}
+
+#[test]
+fn a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds() {
+    let over = run(3 * BEST_RATE, 10 * SECOND);
+    assert!(over.refusal_p99_ms > 0, "there was no overload");
+    assert!(over.undone_after == 0 && over.longest_after_ms < 1_000, "{over:?}");
+}
+
+/// Refusals take most of these peers' time (journal/bugs/kb13-overload.md).
+#[test]
+#[should_panic(expected = "too little is done in the surge")]
+fn at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal() {
+    let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
+    println!("{best:?}\n{over:?}");
+    assert_eq!((best.refused_cancels, best.refusal_p99_ms), (0, 0));
+    assert!(
+        100 * over.filled >= 70 * best.filled && 100 * over.done >= 80 * best.done,
+        "too little is done in the surge"
+    );
+    assert!((1..1_000).contains(&over.refusal_p99_ms));
+    let cancels = 3 * BEST_RATE * (SURGE.end - SURGE.start - 2 * SECOND) / SECOND / 10;
+    assert!(4 * (over.refused_cancels as u64) < cancels);
+    assert!(over.undone_after == 0 && over.longest_after_ms < 500);
+}

@@ -1,0 +1,54 @@
+//! Processors of limited speed, for runs about overload. In all others, work takes no time.
+
+use super::{Task, World, links::Node};
+use harbourline_types::{Micros, io::DiskOp};
+
+/// What a frame costs its receiver, in bytes, besides its own.
+const FRAME_BYTES: usize = 200;
+/// A byte that is executed and stored costs as much as this many that are only received.
+const EXECUTION_FACTOR: usize = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Processor {
+    /// Work that has come since the last turn, in bytes.
+    owed: usize,
+    free_at: Micros,
+}
+
+pub struct Processors {
+    bytes_a_second: u64,
+    each: Vec<Processor>,
+}
+
+impl World<'_> {
+    /// From now on each peer can receive this many bytes a second, if it does nothing else.
+    #[cfg(test)]
+    pub fn limit_processors(&mut self, bytes_a_second: u64) {
+        let each = vec![Processor::default(); self.processes.len()];
+        self.processors = Some(Processors { bytes_a_second, each });
+    }
+
+    /// Counts what `task` costs. False if it is a turn that must wait for the last one to end.
+    pub(super) fn has_time_for(&mut self, task: &Task) -> bool {
+        let Some(Processors { bytes_a_second, each }) = &mut self.processors else { return true };
+        match *task {
+            Task::Frame { to: Node::Process(to), ref frame, .. } => {
+                each[to].owed += FRAME_BYTES + frame.len();
+            }
+            Task::Disk { process, op: DiskOp::AppendHistory { ref commit, .. }, .. } => {
+                each[process].owed += EXECUTION_FACTOR * commit.len();
+            }
+            Task::Poll(node @ Node::Process(at)) if self.processes[at].poll_at == self.now => {
+                let Processor { owed, free_at } = &mut each[at];
+                if self.now < *free_at {
+                    let free_at = *free_at;
+                    self.wake(node, free_at);
+                    return false;
+                }
+                *free_at = self.now + std::mem::take(owed) as u64 * crate::SECOND / *bytes_a_second;
+            }
+            _ => {}
+        }
+        true
+    }
+}
