@@ -10,15 +10,15 @@ use std::collections::{BTreeSet, VecDeque};
 
 use harbourline_seal::{Keyholder, Opening, Sealing};
 use harbourline_types::{
-    Digest, Input, Machine, Micros, QUORUM, Rule, SEATS, Seal, Seat, SignedLocks, SignedRequest,
-    SignedSeal, Tag, Unsealing,
+    Digest, Input, Machine, Micros, QUORUM, Rule, Rules, SEATS, Seal, Seat, SignedLocks,
+    SignedRequest, SignedSeal, Tag, Unsealing,
 };
 
-use crate::Urgency;
 use crate::block::{EpochRound, MAX_SEALS};
 use crate::context::Context;
 use crate::execute::Executor;
 use crate::order::{BlockRef, Commit, Order, Round};
+use crate::{Phase, Urgency};
 
 /// Seals whose parts go in one block.
 const MOST_PARTS: usize = 16 * MAX_SEALS;
@@ -83,13 +83,18 @@ struct Hearing {
     opening: Opening,
     blocks: BTreeSet<BlockRef>,
     decided_at: Micros,
+    /// Whether format 3 may have opened the commit, which counted obsolete blocks too.
+    may_be_old: bool,
+    /// Whether the replay has heard such a block. No other member need have it, or count it.
+    has_obsolete: bool,
 }
 
 impl Hearing {
     fn new(order: &Order, commit: &Commit) -> Hearing {
         let opening = Opening::new(seals_in(commit).filter(|seal| seal.is_for(order.committee())));
-        let mut hearing =
-            Hearing { opening, blocks: BTreeSet::new(), decided_at: commit.decided_at };
+        let (blocks, decided_at) = (BTreeSet::new(), commit.decided_at);
+        let may_be_old = commit.rules <= Rules(3);
+        let mut hearing = Hearing { opening, blocks, decided_at, may_be_old, has_obsolete: false };
         hearing.hear_commit(commit);
         hearing
     }
@@ -101,8 +106,12 @@ impl Hearing {
     }
 
     fn hear_blocks(&mut self, order: &Order) {
-        for block in order.blocks_with_parts().filter(|block| self.blocks.insert(block.id())) {
-            self.opening.hear(block.head().author, &block.parts);
+        for block in order.blocks_with_parts() {
+            let is_obsolete = order.position().frontier.is_obsolete(&block.id());
+            if (self.may_be_old || !is_obsolete) && self.blocks.insert(block.id()) {
+                self.has_obsolete |= is_obsolete;
+                self.opening.hear(block.head().author, &block.parts);
+            }
         }
     }
 
@@ -181,7 +190,10 @@ impl<M: Machine> Unsealer<M> {
         let has_seals = seals_in(&self.pending.as_ref()?.0).next().is_some();
         let keys = match has_seals && self.has_locks(order, executor)? {
             true => {
-                let (_, hearing) = self.pending.as_mut()?;
+                let (commit, hearing) = self.pending.as_mut()?;
+                if hearing.has_obsolete && order.phase(cx) != Phase::Replaying {
+                    *hearing = Hearing::new(order, commit);
+                }
                 hearing.hear_blocks(order);
                 Some(hearing.opening.keys()?)
             }

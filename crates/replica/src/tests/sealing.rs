@@ -92,6 +92,29 @@ fn rounds_stop_while_a_commit_waits_for_parts() {
     world.settle(&ALL, false);
 }
 
+/// Its parts for the first time are in its log, but in a block that the others no longer count.
+#[test]
+fn a_member_that_restarts_gives_its_parts_for_a_seal_that_is_ordered_again() {
+    let mut world = sealing(1, Conditions::default());
+    world.processes[SPARE].paused_until = u64::MAX;
+    let seal = submit_sealed(&mut world, 0);
+    world.run_for(SECOND);
+    world.submit(0, Urgency::Urgent);
+    world.run_for(SECOND);
+    world.set_lie(LIAR, Some(Lie::NoParts));
+    world.give(0, Input::Sealed { seal: seal.into(), broker: PeerId(0) }, Urgency::Urgent);
+    world.run_for(SECOND);
+    world.submit(0, Urgency::Urgent);
+    world.run_for(SECOND);
+    assert_eq!(world.checker.ordered.len(), 2);
+    let stuck_at = world.replica(0).height();
+    world.set_lie(LIAR, None);
+    world.flush(LIAR);
+    bring_back(&mut world, LIAR);
+    world.run_for(5 * SECOND);
+    assert!(SOUND.iter().all(|p| world.replica(*p).certified_height() > stuck_at));
+}
+
 /// Format 3 ran rounds all the while, so its members hold more blocks than one fetch can list.
 #[test]
 fn a_log_with_thousands_of_blocks_past_an_unopened_commit_opens() {
