@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for iocs](fix-order-runs-before-ioc-ends.md) left replacements out. Each counts as short when all of a maker's funds are in quotes, so they would have run one at a time.
 
-**Fix.** An order waits for an earlier replacement that buys if it is short even with the escrow of the orders that are being replaced.
+**Fix.** An order that is short waits for an earlier replacement that buys. A replacement [costs only what it adds](fix-invested-maker-falls-behind.md).
 
 **Cost.** A maker with no free funds that raises its bids has them replaced one at a time.
 

@@ -95,9 +95,14 @@ impl Trading {
         }
     }
 
-    /// A cancel-all closed an order at `time`. The record does not say which, so it counts for the
-    /// session's first that could have run by then.
-    pub fn note_swept(&self, wire: &mut Wire, group: GroupId, time: Millis) {
+    /// A cancel-all closed an order at `time`, in `market` if that is known. The record does not say
+    /// which, so it counts for the session's first that covers it and could have run by then.
+    pub fn note_swept(
+        &self,
+        wire: &mut Wire,
+        (group, market): (GroupId, Option<MarketId>),
+        time: Millis,
+    ) {
         let delay = self.genesis.longest_cancel_delay(group) + TIME_SLACK_MS;
         let calls = wire.state.calls.values().filter(|call| call.request.request.group == group);
         let step = calls.into_iter().find_map(|Call { request, steps, .. }| {
@@ -105,8 +110,9 @@ impl Trading {
             let step = steps.last().filter(|step| wire.state.steps.contains_key(step))?;
             let has_begun = wire.state.swept.contains_key(step);
             let could_begin = (*stamp)?.time <= time + TIME_SLACK_MS && time <= admit_by + delay;
-            let is_stop = matches!(actions.last()?.1, Action::CancelAll { .. });
-            (is_stop && (has_begun || could_begin)).then_some(*step)
+            let Action::CancelAll { market: scope } = actions.last()?.1 else { return None };
+            let covers = scope.zip(market).is_none_or(|(scope, market)| scope == market);
+            (covers && (has_begun || could_begin)).then_some(*step)
         });
         step.into_iter().for_each(|step| wire.change(Change::Swept(step)));
     }

@@ -37,7 +37,8 @@ impl Trading {
             Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
             Record::Closed(closed) => {
                 if closed.cause == CloseCause::CancelAll {
-                    self.note_swept(wire, closed.order.group, time);
+                    let market = wire.state.holding(closed.order).map(|it| it.terms.limit.market);
+                    self.note_swept(wire, (closed.order.group, market), time);
                 }
                 let end =
                     if closed.cause == CloseCause::Expired { End::Expired } else { End::Canceled };

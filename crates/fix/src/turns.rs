@@ -26,7 +26,7 @@ const CANCELS_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub struct Funds {
     pub free: HashMap<GroupId, Atoms>,
-    /// The costs of the orders that are signed, and that `free` has yet to show.
+    /// The [costs](cost) of the orders that are signed, and that `free` has yet to show.
     pub promised: HashMap<ActionId, Atoms>,
 }
 
@@ -44,8 +44,6 @@ struct Earlier {
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
     /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
-    /// The assets that their replacements may give back, by buying at a better price.
-    savings: HashSet<GroupId>,
     /// The groups in which one has yet to run, and cannot share a request with a later order.
     unrun: HashSet<GroupId>,
     /// The orders that their groups are not known to have, and the halves of books that those are for.
@@ -67,9 +65,15 @@ impl Reach {
     }
 }
 
-pub fn cost(genesis: &Genesis, limit: &Limit) -> Atoms {
-    let market = &genesis.markets[limit.market.index()];
-    market.cost(limit.side, limit.price, limit.lots).unwrap_or(0)
+/// What a step takes from the free balance. A replacement has its old order's escrow to begin with.
+pub fn cost(genesis: &Genesis, state: &State, step: &Step) -> Atoms {
+    let Task::Place { order, replaces, .. } = step.task else { return 0 };
+    let escrow = |Terms { limit, .. }: &Terms| {
+        let market = &genesis.markets[limit.market.index()];
+        market.cost(limit.side, limit.price, limit.lots).unwrap_or(0)
+    };
+    let old = state.open_order(order).filter(|_| replaces).map_or(0, |it| escrow(&it.terms));
+    terms_of(state, step).map_or(0, escrow).saturating_sub(old)
 }
 
 /// The group of the asset that an order receives, which holds the offers that it could take.
@@ -98,7 +102,7 @@ fn is_admitted(state: &State, step: &Step) -> bool {
 }
 
 impl Earlier {
-    fn add(&mut self, genesis: &Genesis, state: &State, step: &Step) {
+    fn add(&mut self, genesis: &Genesis, state: &State, step: &Step, is_funded: bool) {
         let (group, is_admitted) = (step.group, is_admitted(state, step));
         let price_of = |order| state.open_order(order).map(|it| &it.terms.limit);
         match step.task {
@@ -110,13 +114,11 @@ impl Earlier {
                     .filter(|_| replaces)
                     .into_iter()
                     .for_each(|it| self.replaced.add(it));
-                if *tif != TimeInForce::PostOnly {
+                if *tif != TimeInForce::PostOnly && is_funded {
                     self.proceeds.insert(other_group(genesis, limit));
                     // What does not fill comes back, and so does what a better price saves a buyer.
-                    let saves = limit.side == Side::Buy;
-                    let gives_back = terms.is_immediate() || (saves && !replaces);
+                    let gives_back = terms.is_immediate() || limit.side == Side::Buy;
                     self.proceeds.extend(gives_back.then_some(group));
-                    self.savings.extend(saves.then_some(group));
                 }
                 if !is_admitted {
                     self.unadmitted.insert(order);
@@ -241,40 +243,30 @@ pub fn ready(
     funds: &Funds,
     (hasty, now): (u64, Millis),
 ) -> BTreeMap<GroupId, Vec<u64>> {
-    let mut spent = HashMap::<GroupId, Atoms>::new();
-    let mut spend = |group, cost| {
-        let spent = spent.entry(group).or_default();
-        *spent = spent.saturating_add(cost);
-        *spent
-    };
-    funds.promised.iter().for_each(|(id, cost)| _ = spend(id.group, *cost));
+    let mut left = funds.free.clone();
+    for (id, cost) in &funds.promised {
+        left.entry(id.group).and_modify(|left| *left = left.saturating_sub(*cost));
+    }
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
-    let (mut mix, mut reused) = (Mix::default(), HashMap::new());
+    let mut mix = Mix::default();
     for (&number, step) in &state.steps {
-        let group = step.group;
+        let (group, mut is_short) = (step.group, false);
         match step.task {
             _ if step.sent.is_some() => {}
             Task::Place { .. } if orders.closed.contains(&group) => {}
-            Task::Place { order, replaces, .. } => {
+            Task::Place { replaces, .. } => {
+                // One that is short, with nothing to wait for, will be refused and change nothing.
+                let after = left.get(&group).map(|it| it.checked_sub(cost(genesis, state, step)));
+                left.extend(after.flatten().map(|after| (group, after)));
+                let may_get_funds = earlier.proceeds.contains(&group);
+                is_short = after == Some(None) && !may_get_funds;
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
-                    let needed = spend(group, cost(genesis, &terms.limit));
-                    let is_short = funds.free.get(&group).map(|free| *free < needed);
-                    // A maker with all its funds in quotes must not have them replaced one at a time.
-                    let old = state.open_order(order).filter(|_| replaces);
-                    let reused: &mut Atoms = reused.entry(group).or_default();
-                    *reused =
-                        reused.saturating_add(old.map_or(0, |it| cost(genesis, &it.terms.limit)));
-                    let needs_more = funds
-                        .free
-                        .get(&group)
-                        .is_some_and(|free| *free < needed.saturating_sub(*reused));
-                    let must_wait = (needs_more && earlier.savings.contains(&group))
-                        || earlier.unrun.contains(&group)
+                    let must_wait = earlier.unrun.contains(&group)
                         || earlier.meet(genesis, terms)
-                        || (is_short == Some(true) && earlier.proceeds.contains(&group));
+                        || (after == Some(None) && may_get_funds);
                     match must_wait {
                         true => Turn::Later,
-                        false => mix.turn(group, terms, replaces, is_short == Some(false)),
+                        false => mix.turn(group, terms, replaces, after.flatten().is_some()),
                     }
                 });
                 match turn {
@@ -287,7 +279,7 @@ pub fn ready(
             _ if number >= hasty && earlier.precede(state, step) => {}
             _ => cancels.add(number, step),
         }
-        earlier.add(genesis, state, step);
+        earlier.add(genesis, state, step, !is_short);
     }
     // The other lane gets the next stamp.
     for (group, batch) in cancels.batches {

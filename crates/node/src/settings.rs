@@ -10,9 +10,10 @@ const ANY: u64 = u64::MAX;
 const SECOND: u64 = 1_000_000;
 /// A fill passes these waits ten times or more, even on an idle network.
 const TENTH: u64 = SECOND / 10;
-/// A rate is also the most that one message may cost. These pass a large seal and a full request.
+/// A rate is also the most that one message may cost. These pass a large seal, and a full request
+/// behind a client's opening call for the locks, which costs 3,000.
 const LEAST_PEER_RATE: u64 = 10_000;
-const LEAST_SESSION_RATE: u64 = 2 * MAX_ACTIONS as u64;
+const LEAST_SESSION_RATE: u64 = 3_000 + 2 * MAX_ACTIONS as u64;
 
 type Bounded = (String, u64, RangeInclusive<u64>);
 
@@ -107,6 +108,13 @@ mod tests {
         let mut config = Config::new("", "", "");
         config.tuning.ordering.pacing.round_gap = SECOND;
         assert!(check(&config).unwrap_err().to_string().starts_with("round_gap"));
+    }
+
+    #[test]
+    fn a_session_rate_that_no_client_could_connect_with_is_refused() {
+        let mut config = Config::new("", "", "");
+        config.tuning.limits.session_rate = 2_000;
+        assert!(check(&config).unwrap_err().to_string().starts_with("session_rate"));
     }
 
     #[test]

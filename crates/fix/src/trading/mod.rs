@@ -254,12 +254,13 @@ impl Trading {
         for step in ready.unwrap_or_default() {
             let number = u64::from(stamp.session) << 32 ^ step;
             let id = request.action_id(number);
+            let cost = turns::cost(&self.genesis, &wire.state, &wire.state.steps[&step]);
             let Some(action) = action_for(wire, step, id) else {
                 wire.change(Change::Step(step, None));
                 continue;
             };
-            if let Action::Place(order) = &action {
-                self.funds.promised.insert(id, turns::cost(&self.genesis, &order.limit));
+            if let Action::Place(_) = &action {
+                self.funds.promised.insert(id, cost);
             }
             request.actions.push((number, action));
             steps.push(step);

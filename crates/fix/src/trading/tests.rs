@@ -5,7 +5,7 @@ use crate::calls::Failure;
 use crate::message::time_text;
 use crate::orders::Execution;
 use crate::session::tests::{assert_sent, connected, frame_of};
-use harbourline_types::{CloseCause, Closed, Escrowed, Lots, Reason, Record, Ticks, fixture};
+use harbourline_types::{CloseCause, Closed, Escrowed, Lots, Reason, Record, Side, Ticks, fixture};
 
 /// Sells in A0/A1 pay this group, and buys the next.
 const BASE: GroupId = GroupId(0);
@@ -434,7 +434,9 @@ fn a_disconnect_cancels_an_order_that_is_being_replaced() {
 fn an_order_that_is_short_waits_for_what_an_ioc_or_a_mass_cancel_gives_back() {
     for earlier in [order("x", 2, "1", 60) + "|59=3", "35=q|11=x|530=1|55=A0/A1|54=2".into()] {
         let mut rig = Rig::new();
-        rig.trading.funds.free.insert(BASE, 1);
+        // The ioc can be paid for, and then nothing more.
+        let cost = rig.trading.genesis.markets[0].cost(Side::Sell, 600, 10).unwrap();
+        rig.trading.funds.free.insert(BASE, if earlier.starts_with("35=D") { cost } else { 1 });
         let first = rig.ask(&earlier).ask(&order("y", 2, "1", 60)).admit(BASE);
         if matches!(first.2, Action::Place(_)) {
             let (id, owner) = (first.1, rig.wire.state.account);
@@ -474,6 +476,25 @@ fn only_an_order_that_needs_more_funds_waits_for_what_a_replacement_may_save() {
         }
         let [_] = rig.sign(QUOTE);
     }
+}
+
+#[test]
+fn a_replacement_of_the_same_cost_is_never_short_and_keeps_no_taker_back() {
+    let (mut rig, _) = Rig::resting();
+    let ioc = |name| order(name, 2, "0.1", 50) + "|59=3";
+    let lot = rig.trading.genesis.markets[0].cost(Side::Sell, 1, 1).unwrap();
+    rig.trading.funds.promised.clear();
+    rig.trading.funds.free.insert(BASE, 2 * lot);
+    let [x, y] = rig.ask(&ioc("x")).ask(&replace("b", "a", "1", 61)).ask(&ioc("y")).sign(BASE);
+    let [b] = rig.receipt(&x, 1).receipt(&y, 1).sign(BASE);
+    assert!(replaces(&b));
+}
+
+#[test]
+fn bids_that_are_all_short_share_a_request() {
+    let mut rig = Rig::new();
+    rig.trading.funds.free.insert(QUOTE, 0);
+    let [_, _] = rig.ask(&order("a", 1, "1", 60)).ask(&order("b", 1, "1", 59)).sign(QUOTE);
 }
 
 #[test]
@@ -585,4 +606,15 @@ fn a_forgotten_mass_cancel_runs_again_only_if_history_does_not_show_it() {
             false => _ = rig.expect(&[]).sign::<1>(BASE),
         }
     }
+}
+
+#[test]
+fn a_close_counts_for_the_mass_cancel_of_its_own_market() {
+    let (mut rig, live) = Rig::resting();
+    let [other] = rig.ask("35=q|11=other|530=1|55=A0/A2|54=2").sign(BASE);
+    let [own] = rig.ask("35=q|11=own|530=1|55=A0/A1|54=2").sign(BASE);
+    rig.close(&live, CloseCause::CancelAll).expect(&["150=4"]);
+    assert!(!rig.wire.state.swept.contains_key(&other.0));
+    rig.trading.take(&mut rig.wire, News::Forgotten(own.0, own.1, 0)).unwrap();
+    rig.expect(&["35=r|11=own|533=1"]).sign::<0>(BASE);
 }
