@@ -447,6 +447,7 @@ fn an_order_that_is_short_waits_for_what_an_ioc_or_a_mass_cancel_gives_back() {
                 offer: None,
                 claiming: true,
             }));
+            rig.trading.funds.free.insert(BASE, 0);
         }
         let [] = rig.sign(BASE);
         let [_] = rig.answer(&first, 0).sign(BASE);
