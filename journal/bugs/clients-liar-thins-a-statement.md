@@ -26,4 +26,5 @@ A commit with an action that had to wait, such as a replacement, is fetched thre
 
 ## Tried, and left
 
-Whoever makes a statement file can still leave requests out, and `verify` cannot tell. That would take a count in the account's change, which old clients could not read.
+Whoever makes a statement file can still leave requests out, and `verify` cannot tell. That would take a count in the account's change, which old clients could not read. Nor can `verify` demand every request, since that of an action which waited is in a commit that need not change the account.
+`a_statement_cannot_leave_out_a_signed_request` in `crates/verify/tests/belonging/known.rs` is expected to fail.

@@ -23,4 +23,4 @@ Liars can be switched on only in a test network, which has no private accounts. 
 
 ## Test
 
-`a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof` in `crates/peer/tests/peers/privacy.rs`, which is expected to fail.
+`a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof` in `crates/peer/tests/peers/privacy.rs`, which is expected to fail. So is `known_issue_a_pass_that_an_owner_has_signed_cannot_be_withdrawn`.

@@ -24,3 +24,5 @@ until it is back or replaced.
 **Test.** `history_is_not_denied_while_its_one_keeper_is_down`, `history_that_all_have_pruned_is_denied_though_one_is_down` and
 `history_is_not_denied_while_its_one_keeper_cannot_give_it`. In the store, `a_file_that_cannot_be_read_at_all_is_a_gap_and_no_failure` and `older_files_move_to_the_archive_and_are_read_and_scrubbed_there`, which
 both expected the empty list.
+
+**Still open.** A liar's "busy" looks just like that of the one keeper whose archive is away, and overruling it would bring this bug back. `known_issue_a_liar_that_says_busy_keeps_pruned_history_from_being_denied` is expected to fail.

@@ -13,3 +13,6 @@
 **Test.** `market` `sweeps::one_of_several_rival_sweeps_wins_on_any_link_that_a_lone_one_can_use`, with 2 to 8 rivals on links of 50 to 650 ms.
 
 **Not chosen.** A pause for the younger alone found a winner at only one more speed. With a pause of one attempt's length, and not two, there was none at 490 ms. KB19 also names sheltered markets with over 64 waiters, where the oldest dies like the rest. Under a siege with up to 200 waiters, six contests had a winner under rules 3 and now (`shelter::one_of_two_rival_sweeps_wins_in_a_market_under_siege` is one), so that rule is unchanged. Nor did one home's line, which lets all go after 1 s, lose a contest.
+
+**Still open.** In a sheltered market the oldest sweep dies where it would queue, if a waiter could take that offer, so nothing makes sure of a winner. If it could queue, a besieger's sweeps would age by their retries and pass the waiters too. No other way was built.
+`shelter::known_issue_the_oldest_sweep_dies_like_the_rest_in_a_sheltered_market` is expected to fail. It shows that death; no test has shown a contest that all lose.

@@ -1,6 +1,6 @@
 # A sweep that died on a slow network was given up with half its time left
 
-**Found by** the outside check on starved cores (seeds 8 and 9, "sweeps are retried"). The [fix of KB19](panel-kb19-rival-sweeps-all-lose.md) caused it.
+**Found by** the outside check on starved cores (seeds 8 and 9, "sweeps are retried"), and by an independent test of the core (`core-sweep-is-contended-with-no-retry`). The [fix of KB19](panel-kb19-rival-sweeps-all-lose.md) caused it.
 
 **How it showed.** 22 of 31 sweeps that were refused as `contended` had been tried too briefly, some for 1.4 s.
 

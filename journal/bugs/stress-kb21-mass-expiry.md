@@ -8,6 +8,9 @@
 
 **Fix.** `Rule::UrgentWithdrawals`. While a claim waits, a commit withdraws up to 2 million.
 
-**Cost.** Such a commit takes longer, for everyone. A group that is full, at 12 million, needs six of them, which may still pass the deadline between distant sites. KB21's other half, a partition's backlog in one commit, is unchanged.
+**Cost.** Such a commit takes longer, for everyone. A group that is full, at 12 million, needs six of them, which may still pass the deadline between distant sites.
 
 **Test.** `market` `crowds::a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_slow`.
+
+**Still open.** Messages from other groups have no budget, so a partition's backlog can arrive in one commit. Holding some back would let a deadline pass before the grant that it waits for, and a group must apply all that it acknowledges (R2). No budget was built.
+`crowds::known_issue_one_commit_applies_all_the_messages_that_it_is_given` is expected to fail. It shows 10,240 claims in one commit, and no stall.

@@ -146,6 +146,8 @@ fn a_group_that_is_out_of_reach_is_reported_and_hides_nothing() {
     let signed = api.sign(1, json!({ "owner": account(1), "actions": actions }));
     let unknown = api.call(1, "/v1/requests?wait_ms=100", Some(&signed))["answers"][0].take();
     assert_eq!([&unknown["status"], &unknown["error"]["code"]], ["unknown", "timeout"]);
+    let (status, silent) = api.try_call(1, "/v1/depth?market=BTC/EUR", None).unwrap();
+    assert_eq!(status, 504, "{silent}");
     assert_eq!(column(&api.get("/v1/groups")["groups"], "reachable"), json!([true, false, true]));
     assert_eq!(items(&api.get(&fills)["fills"]).len(), 1);
     assert_eq!(news(&mut socket)["type"], "error");

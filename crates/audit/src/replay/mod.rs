@@ -114,6 +114,7 @@ impl Replay {
         require!(header.epoch == self.epoch, Certified, "members of another epoch signed it");
         self.chain.push(header.digest(self.genesis.id()));
         self.time = header.time;
+        self.switches.firings = 0;
         self.report.height = header.height;
         self.report.records += u64::from(header.records);
         Ok(())
@@ -164,7 +165,11 @@ impl Replay {
                 Ok(())
             }
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
-            Record::Round(_) | Record::Passing(_) => Ok(()),
+            Record::Round(_) => Ok(()),
+            Record::Passing(_) => {
+                self.switches.firings += 1;
+                Ok(())
+            }
             Record::Rules(rules) => {
                 require!(rules > self.rules, OneHistory, "the rules go back");
                 require!(

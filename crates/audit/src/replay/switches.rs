@@ -27,36 +27,40 @@ struct Switch {
 
 /// Those of the accounts that have ever set one.
 #[derive(Default)]
-pub(super) struct Switches(Map<Account, Switch>);
+pub(super) struct Switches {
+    all: Map<Account, Switch>,
+    /// The firings so far in this commit. A record that history has dropped may have been one.
+    pub firings: u32,
+}
 
 impl Replay {
     fn switch_is_due(&self, owner: &Account) -> bool {
-        self.switches.0.get(owner).and_then(|it| it.due).is_some_and(|due| due <= self.time)
+        self.switches.all.get(owner).and_then(|it| it.due).is_some_and(|due| due <= self.time)
     }
 
     /// Whether the switch may have been set or have fired in records that history has dropped.
     fn switch_is_unknown(&self, owner: &Account) -> bool {
         let is_stale = |it: &Switch| it.spell.is_none() || it.spell != self.accounts.spell(owner);
-        self.rules.has(Rule::PassingSwitches) && self.switches.0.get(owner).is_some_and(is_stale)
+        self.rules.has(Rule::PassingSwitches) && self.switches.all.get(owner).is_some_and(is_stale)
     }
 
     /// Whether the switch is certain to be due, and has yet to fire. It counts as fired.
     pub(super) fn switch_is_overdue(&self, owner: &Account) -> bool {
         self.rules.has(Rule::PromptSwitches)
             && self.switch_is_due(owner)
-            && self.switches.0[owner].is_armed
+            && self.switches.all[owner].is_armed
             && !self.switch_is_unknown(owner)
     }
 
     /// Whether the ledger may have counted the switch as fired, though no record says so yet.
     pub(super) fn switch_may_be_overdue(&self, owner: &Account) -> bool {
         self.switch_is_overdue(owner)
-            || self.at.index >= FIRED_FIRST && self.switch_is_unknown(owner)
+            || self.switches.firings >= FIRED_FIRST && self.switch_is_unknown(owner)
     }
 
     /// Whether the owner's switch may close the order with this `arrival`.
     pub(super) fn switch_covers(&self, owner: &Account, arrival: u64) -> bool {
-        let through = self.switches.0.get(owner).and_then(|it| it.fired_through);
+        let through = self.switches.all.get(owner).and_then(|it| it.fired_through);
         self.switch_is_due(owner) || through.is_some_and(|last| arrival <= last)
     }
 
@@ -64,7 +68,7 @@ impl Replay {
         let is_overdue = self.switch_is_overdue(&owner);
         require!(!is_overdue, CancelIsFinal, "{owner}'s switch was due, and never fired");
         let was_due = self.switch_is_due(&owner);
-        let switch = self.switches.0.entry(owner).or_default();
+        let switch = self.switches.all.entry(owner).or_default();
         if was_due {
             switch.fired_through = Some(self.orders.arrivals);
         }
@@ -77,9 +81,10 @@ impl Replay {
 
     /// Notes that the switch has fired, and says whether it could.
     pub(super) fn switch_fired(&mut self, owner: &Account) -> bool {
+        self.switches.firings += 1;
         let is_unknown = self.switch_is_unknown(owner);
         let could = is_unknown || self.switch_is_due(owner);
-        if let Some(switch) = self.switches.0.get_mut(owner) {
+        if let Some(switch) = self.switches.all.get_mut(owner) {
             switch.due = switch.due.filter(|_| !is_unknown);
             (switch.is_armed, switch.spell) = (false, self.accounts.spell(owner));
             switch.fired_through = Some(self.orders.arrivals);

@@ -408,3 +408,26 @@ fn an_arriving_offer_that_is_neither_stopped_nor_expired_does_not_rest() {
     records.push(Record::Completed(Completed { id, owner, receipt, fills, filled: 0, resting: 0 }));
     rejects_addition(records, StaysFillable);
 }
+
+#[test]
+fn a_long_commit_passes_over_the_offer_of_an_account_whose_switch_is_unknown() {
+    let mut story = Story::trade();
+    let pay = |from, to, number| {
+        let (id, to, amount) = (party(0, from, number).order, trader(to), 1_000);
+        let admitted = story.admitted(0, from, number, Action::Transfer { to, amount });
+        vec![admitted, Record::Transferred { id, from: trader(from), to, amount }]
+    };
+    let switch = vec![
+        story.admitted(0, 0, 6, Action::CancelAllAfter { after_ms: Some(60_000) }),
+        Record::Acknowledged { id: party(0, 0, 6).order, owner: trader(0), closed: 0 },
+    ];
+    let offers = [(1, 7), (2, 6)]
+        .map(|(n, price)| story.offer(party(0, 0, n), n, limit(0, Side::Sell, price, 5)));
+    let statements = vec![statement(0, 900, 100), statement(2, 1_000, 0)];
+    story.groups[0][0] = [pay(0, 2, 5), switch, pay(2, 0, 7), offers.concat(), statements].concat();
+    let padding = std::iter::repeat_n(Record::Gone(Vec::new()), 1_024);
+    story.groups[0][1].splice(..0, padding.chain([Record::Rules(Rules::NEWEST)]));
+    story.groups[0].truncate(2);
+    story.groups[1].truncate(1);
+    rejects(&story, Priority, at(0, 2, 1_025));
+}

@@ -8,8 +8,8 @@ use crate::exchange::Exchange;
 use crate::money;
 use crate::tables::Mark;
 use harbourline_types::{
-    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillKind, Limit, Lots, Open, Order,
-    Output, Party, Reason, Record, Replaced, TimeInForce,
+    ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillId, FillKind, Limit, Lots, Open,
+    Order, Output, Party, Reason, Record, Replaced, Rule, TimeInForce,
 };
 
 /// What the request says of how to place an order.
@@ -45,6 +45,9 @@ impl Exchange {
         let replaced =
             signed.replaces.map(|old| self.replaceable(party, old, signed.tif)).transpose()?;
         let old = replaced.map(|slot| self.as_replaced(slot, &signed.limit, manner));
+        if old.is_some_and(|old| old.counted > 0 && self.set_aside_for(&old.order).is_some()) {
+            return Err(Reason::InDoubt);
+        }
         let lots = signed.limit.lots.saturating_sub(old.map_or(0, |old| old.counted));
         if lots == 0 {
             return Err(Reason::AlreadyFilled);
@@ -112,6 +115,16 @@ impl Exchange {
         if self.is_live(offer) { Ok(slot) } else { Err(Reason::NothingToReplace) }
     }
 
+    /// The fill that holds `order` only to close it (O6). None of that size will trade, so a
+    /// replacement cannot count it, and waits.
+    pub(crate) fn set_aside_for(&self, order: &ActionId) -> Option<FillId> {
+        let slot = self.offers.slot_of(order).filter(|_| self.cx.has(Rule::OwnOffersAside))?;
+        let (offer, holds) = (&self.offers[slot], self.claims.holds());
+        let is_aside =
+            |fill: &FillId| holds.get(fill).is_some_and(|it| it.own.contains(&offer.key));
+        offer.activity().holders.iter().copied().find(is_aside)
+    }
+
     /// Reserved size counts as filled, so that the orders together can never pass the new size.
     fn as_replaced(&self, slot: Slot, by: &Limit, manner: Manner) -> Replaced {
         let offer = &self.offers[slot];
@@ -132,9 +145,9 @@ impl Exchange {
     ) {
         let Limit { market, side, price, lots } = order.limit;
         let (crosses, now) = (self.tops.crosses(&order.limit), self.cx.now);
-        // M2: it is newer than the price that it crosses, even if the other group's clock is ahead.
-        let escrowed_at =
-            if crosses { self.cx.clocks.after(self.cx.half(market).1, now) } else { now };
+        // M2: it is newer than all that has been heard from the other group, even if that clock is
+        // ahead. It may cross an offer there that is reserved, and so in no best price.
+        let escrowed_at = self.cx.clocks.after(self.cx.half(market).1, now);
         let takes = crosses && self.cx.can_claim(&order.limit).is_ok();
         if takes {
             self.desk().let_resting_go_first(market, out);

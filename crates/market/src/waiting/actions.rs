@@ -110,7 +110,9 @@ impl Exchange {
         }
         let Err(reason) = self.run(party, (signed, position), out) else { return true };
         let ruling = match (reason, action) {
-            (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, arrival),
+            (Reason::InDoubt, _) => self
+                .rule_on_replacement(action)
+                .unwrap_or_else(|| self.rule_on_funds(&party.owner, arrival)),
             (Reason::WouldTake, Action::Place(order)) => {
                 self.rule_on_cross(order.limit.market, arrival, out)
             }
@@ -126,6 +128,13 @@ impl Exchange {
         let earlier = self.cx.waits.line(ForOwner(*owner)).take_while(|(other, _)| *other < ticket);
         self.actions.stage(&(&action).into()) == Some(Stage::Waiting)
             && earlier.flat_map(|(_, request)| &request.actions).any(|(id, _)| *id == action)
+    }
+
+    /// `None` unless the action replaces an offer that is set aside (O6).
+    fn rule_on_replacement(&self, action: &Action) -> Option<Ruling> {
+        let Action::Place(order) = action else { return None };
+        let is_in_doubt = self.cx.engine.is_in_doubt(self.set_aside_for(&order.replaces?)?);
+        Some(if is_in_doubt { Ruling::Refuse(Reason::InDoubt) } else { Ruling::Wait })
     }
 
     fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
@@ -251,13 +260,26 @@ impl Exchange {
         match ruling {
             Ruling::Refuse(reason) => self.cx.engine.refuse(sweep.fill, reason, out),
             Ruling::Wait if until <= self.cx.now => {
-                self.cx.engine.refuse(sweep.fill, Reason::Contended, out)
+                let reason = self.reason_unfunded(&sweep);
+                self.cx.engine.refuse(sweep.fill, reason, out)
             }
             Ruling::Wait => {
                 self.cx.waits.wake_by(until);
                 self.cx.waits.push(ForFunds, sweep);
             }
         }
+    }
+
+    /// An owner's sweeps may each hold at home what another waits for, and would do so through every
+    /// retry. So the younger is refused for good, unless a fill may yet bring it the funds.
+    fn reason_unfunded(&mut self, sweep: &UnfundedSweep) -> Reason {
+        let leg = &sweep.open.legs[0];
+        let exposure = self.exposure_of_balance(&leg.claimant.owner);
+        let gives_way =
+            exposure.eldest.is_some_and(|it| it < (leg.escrowed_at, leg.claimant.order))
+                && exposure.pledged_at.is_none_or(|height| height >= sweep.arrival.height)
+                && !exposure.is_in_doubt;
+        if gives_way { Reason::InsufficientFunds } else { Reason::Contended }
     }
 
     fn resume_sweeps(&mut self, out: &mut Output) {

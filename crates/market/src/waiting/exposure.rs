@@ -1,6 +1,6 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
-use crate::claims::hold::Hold;
+use crate::claims::hold::{Age, Hold};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::money;
@@ -34,6 +34,10 @@ pub struct Exposure {
     pub most: Atoms,
     /// The commit that escrowed the oldest of the [`Subject::Stakes`].
     pub staked_at: Option<Height>,
+    /// The height in `oldest`, of only those fills in which this group has pledged all.
+    pub pledged_at: Option<Height>,
+    /// The oldest of those stakes that is a sweep of this home, and needs other groups' funds too.
+    pub eldest: Option<Age>,
 }
 
 impl Exposure {
@@ -42,6 +46,8 @@ impl Exposure {
         self.most = self.most.saturating_add(other.most);
         self.is_in_doubt |= other.is_in_doubt;
         self.staked_at = self.staked_at.into_iter().chain(other.staked_at).min();
+        self.pledged_at = self.pledged_at.into_iter().chain(other.pledged_at).min();
+        self.eldest = self.eldest.into_iter().chain(other.eldest).min();
     }
 
     /// A fill that may have had its certificate before the commit at `height`, and may soon end.
@@ -61,7 +67,10 @@ pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
     let is_refusable = taker.open.kind.sweep().is_some() || !taker.open.legs[0].offers.is_empty();
     if cx.has(Rule::StakedSweeps) && is_refusable && !taker.answered {
         let (most, staked_at) = (taker.escrow(cx), Some(taker.receipt.height()));
-        let stake = Exposure { most, staked_at, ..Exposure::default() };
+        let (legs, order) = (&taker.open.legs, taker.party().order);
+        let is_shared = legs.iter().any(|leg| cx.payer_of(&leg.limit) != cx.group);
+        let eldest = (order.group == cx.group && is_shared).then_some((legs[0].escrowed_at, order));
+        let stake = Exposure { most, staked_at, eldest, ..Exposure::default() };
         all.enter(Subject::Stakes(taker.party().owner)).add(&stake);
     }
 }
@@ -87,9 +96,11 @@ impl Exchange {
             let Some(hold) = self.claims.holds().get(&fill.fill) else { continue };
             let mut one = match fill.doubt_at <= self.cx.now {
                 true => Exposure { is_in_doubt: true, ..Exposure::default() },
-                false => {
-                    Exposure { oldest: Some((fill.pledged_at, fill.fill)), ..Exposure::default() }
-                }
+                false => Exposure {
+                    oldest: Some((fill.pledged_at, fill.fill)),
+                    pledged_at: Some(fill.pledged_at),
+                    ..Exposure::default()
+                },
             };
             let mut note = |subject, most| {
                 one.most = most;

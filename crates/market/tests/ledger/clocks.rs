@@ -91,3 +91,18 @@ fn a_sweep_fills_though_a_group_that_pays_is_minutes_ahead_of_its_home() {
         assert_eq!(outcomes, [Err(Reason::TooLate), now]);
     }
 }
+
+#[test]
+fn an_offer_is_newer_than_one_that_a_sweep_held_whichever_clock_is_ahead() {
+    let mut s = Script::new(3, 3);
+    s.groups[BASE.index()].ahead = 8_000;
+    s.rest(0, sell(100, 1));
+    s.cut.insert(GroupId(2));
+    let sweep = s.sweep(2, &[(buy(100, 1), &[]), (on(2, sell(100, 1)), &[])]);
+    s.run_for(500);
+    s.rest(1, buy(120, 1));
+    s.act(2, QUOTE, Action::CancelAll { market: None });
+    assert!(s.outcome(sweep).is_err());
+    s.finish();
+    assert_eq!(s.settled(BASE)[0].price, 100);
+}

@@ -100,3 +100,27 @@ fn a_cross_behind_many_offers_that_give_way_is_matched_at_once() {
     });
     assert!(before > 10_000 && now < 1_500, "{before}, {now}");
 }
+
+#[test]
+#[should_panic(expected = "past a commit's budget")]
+fn known_issue_one_commit_applies_all_the_messages_that_it_is_given() {
+    let mut s = Script::under(Rules::NEWEST, (2, 3), 0);
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.0);
+    // The maker group is given in one commit what its partner has sent in twenty.
+    let mut late = Vec::new();
+    s.apart.insert((BASE, QUOTE));
+    for _ in 0..20 {
+        s.flood(1, Order::new(buy(100, 1), Ioc), 512);
+    }
+    for commit in &s.groups[QUOTE.index()].history {
+        late.push(Input::Stream(commit.clone().into_whole()));
+    }
+    s.order_block(BASE, Seat(0), late);
+    s.run_for(1);
+    let is_refusal = |it: &&Record| {
+        matches!(it, Record::Sent(Envelope { message: Message::Fill(_, Step::Refused(_)), .. }))
+    };
+    let answered = s.records(BASE).filter(is_refusal).count();
+    let budget = harbourline_market::bounds::REQUEST_WORK_PER_COMMIT;
+    assert!(answered <= budget, "{answered} claims are past a commit's budget");
+}

@@ -330,3 +330,17 @@ fn known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail() {
     let rests = withdrawn(Rules::NEWEST, |_| Action::RevokeKey { key: account(1) });
     assert!(!rests, "the replacement was withdrawn during its delay");
 }
+
+#[test]
+fn an_ioc_that_waits_out_the_longest_delay_past_its_deadline_lists_the_offer_that_it_ended() {
+    for link_ms in [400, 600, 800, 950] {
+        let mut s = Script::under(Rules::NEWEST, (4, 1), 1_000);
+        let own = s.rest(0, sell(100, 1));
+        s.conditions.delay_ms = (link_ms, link_ms);
+        let ioc = s.place(0, buy(100, 1), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(0), "{link_ms} ms");
+        s.finish();
+        let lists_it = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
+        assert!(s.closed(own).is_some() && s.records(QUOTE).any(lists_it), "{link_ms} ms");
+    }
+}

@@ -145,3 +145,24 @@ fn a_fok_passes_any_number_of_reserved_offers() {
     assert_eq!(orders.map(|order| s.outcome(order)), [Ok(1000), Ok(1000), Ok(1)]);
     s.finish();
 }
+
+#[test]
+fn a_replacement_never_counts_an_offer_that_is_only_set_aside_as_filled() {
+    for (is_aborted, outcome) in [(true, Ok(0)), (false, Err(Reason::NothingToReplace))] {
+        let mut s = Script::new(2, 2);
+        let old = s.rest(0, sell(100, 2));
+        s.rest(1, sell(101, 1));
+        s.place(0, buy(101, 1), Ioc);
+        s.run_for(6);
+        let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(200, 2), Gtc) });
+        if is_aborted {
+            // The grant comes after the deadline.
+            s.conditions.delay_ms = (2_100, 2_100);
+            s.run_for(1_900);
+            s.conditions.delay_ms = (5, 5);
+        }
+        assert_eq!(s.outcome(new), outcome);
+        s.finish();
+        assert_eq!(s.holds(0, BASE).1, if is_aborted { 20 } else { 0 });
+    }
+}

@@ -278,3 +278,24 @@ fn known_issue_a_strangers_tiny_fees_lengthen_their_payees_history() {
     let changes = s.groups[1].exchange.balance(&account(STRANGER)).sequence;
     assert!(changes <= 1 + u64::from(ROOM.listed_dust), "tiny fees lengthen it to {changes}");
 }
+
+#[test]
+fn a_fok_that_ends_as_its_client_ids_bond_falls_due_audits() {
+    for (late_ms, is_heard) in [(0, true), (0, false), (3_600_000, true), (3_600_000, false)] {
+        let mut s = Script::new(2, 2);
+        s.set_room(Room { free_order_ids: 0, ..Room::STANDARD });
+        s.rest(0, sell(100, 1));
+        let mut request = s.request(1, QUOTE, Vec::new());
+        request.push(99, Action::Place(Order::new(buy(110, 1), Fok)), [Extra::ClientId(7.into())]);
+        let (fok, due) = (s.submit(1, &request), s.now + 5 + limits::ORDER_ID_MS);
+        s.run_for(12);
+        // Both groups are down for a day, and the grant may be the first thing that the home hears.
+        s.now = due + late_ms - 1;
+        let grant = s.groups[0].history.last().unwrap().clone().into_whole();
+        s.order_block(QUOTE, Seat(0), Vec::from_iter(is_heard.then_some(Input::Stream(grant))));
+        assert_eq!(s.outcome(fok).is_ok(), is_heard);
+        let is_bond = |it: &Record| matches!(it, Record::Bonded { until, .. } if *until == due);
+        assert!(s.records(QUOTE).any(is_bond));
+        s.finish();
+    }
+}

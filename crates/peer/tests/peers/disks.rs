@@ -286,6 +286,27 @@ fn history_is_not_denied_while_its_one_keeper_cannot_give_it() {
 }
 
 #[test]
+#[should_panic(expected = "one member's word bars the answer")]
+fn known_issue_a_liar_that_says_busy_keeps_pruned_history_from_being_denied() {
+    let answer = ask_with_one_keeper(|net| {
+        prune(net, &MEMBERS[..1], 5);
+        net.tap = Box::new(|wire, frame| {
+            let busy = |message| match message {
+                PeerMessage::Elsewhere { token, .. } | PeerMessage::Fetched { token, .. } => {
+                    Some(codec::encode(&PeerMessage::Busy { token }).into())
+                }
+                _ => None,
+            };
+            let is_liars = matches!(wire, Wire::Peers { from: PeerId(0), .. });
+            let lie =
+                decode_frame(&frame).into_iter().flatten().filter(|_| is_liars).find_map(busy);
+            vec![lie.unwrap_or(frame)]
+        });
+    });
+    assert_eq!(answer, Some(Unserved::NoSuchHistory), "one member's word bars the answer");
+}
+
+#[test]
 fn history_is_not_denied_while_its_one_keeper_is_down() {
     let answer = ask_with_one_keeper(|net| _ = net.silent.insert(MEMBERS[0]));
     assert_eq!(answer, Some(Unserved::Rejected(Reason::Overloaded)));

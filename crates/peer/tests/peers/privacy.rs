@@ -234,6 +234,18 @@ fn a_granted_key_reads_and_follows_until_it_is_revoked() {
 }
 
 #[test]
+#[should_panic(expected = "the pass still reads")]
+fn known_issue_a_pass_that_an_owner_has_signed_cannot_be_withdrawn() {
+    let mut net = guarded();
+    let reader = Some(Reader::Pass(Arc::new(pass(&net, 0, BROKER))));
+    let access = Access { reader, ..Access::default() };
+    balance_as(&mut net, &access).unwrap();
+    act(&mut net, 0, Action::RevokeKey { key: account(0) });
+    net.run(300);
+    assert!(balance_as(&mut net, &access).is_err(), "the pass still reads");
+}
+
+#[test]
 fn reads_that_race_a_revocation_open_nothing_past_it_at_any_broker() {
     let (mut net, key) = (guarded(), account(3));
     act(&mut net, 0, Action::GrantViewingKey { key });

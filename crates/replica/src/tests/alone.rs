@@ -179,26 +179,35 @@ fn g3_a_block_is_neither_sent_nor_counted_before_it_is_on_disk() {
     assert_eq!(alone.sent.len(), 1);
 }
 
+/// The rules in force after rounds in which the other three members state these.
+fn rules_after(stated: [u8; 3]) -> Rules {
+    // Its own blocks never reach the disk, so only these count.
+    let mut alone = Alone::new();
+    alone.disk_works = false;
+    alone.join();
+    let mut last: Vec<Made> = Vec::new();
+    for round in 1..6 {
+        let make = |author: u8| {
+            let Made { mut head, .. } = block(round, author, &Vec::from_iter(&last), &[]);
+            head.work = crate::Flagged::new(false, Rules(stated[usize::from(author) - 1]));
+            sign(head, &[])
+        };
+        last = (1..4).map(make).collect();
+        alone.give(1, &Vec::from_iter(&last));
+    }
+    alone.replica.rules()
+}
+
 #[test]
 fn v1_newer_rules_take_the_word_of_two_authors() {
-    for (stating, expected) in [(1, Rules(3)), (2, Rules(4))] {
-        // Its own blocks never reach the disk, so only these count.
-        let mut alone = Alone::new();
-        alone.disk_works = false;
-        alone.join();
-        let mut last: Vec<Made> = Vec::new();
-        for round in 1..6 {
-            let make = |author| {
-                let Made { mut head, .. } = block(round, author, &Vec::from_iter(&last), &[]);
-                head.work =
-                    crate::Flagged::new(false, Rules(if author <= stating { 4 } else { 3 }));
-                sign(head, &[])
-            };
-            last = (1..4).map(make).collect();
-            alone.give(1, &Vec::from_iter(&last));
-        }
-        assert_eq!(alone.replica.rules(), expected);
-    }
+    assert_eq!([[4, 3, 3], [4, 4, 3]].map(rules_after), [Rules(3), Rules(4)]);
+}
+
+/// Format 2 stayed under rules 2 here, so a replay of its log must too.
+#[test]
+#[should_panic(expected = "one block raises the rules")]
+fn known_issue_a_liars_block_in_a_log_of_format_2_raises_the_rules_of_its_replay() {
+    assert_eq!(rules_after([4, 2, 2]), Rules(2), "one block raises the rules");
 }
 
 #[test]

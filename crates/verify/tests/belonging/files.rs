@@ -1,6 +1,8 @@
 //! A file is known by what it holds, and a fault in it is named in the terms of its kind.
 
 use crate::corpus::CORPUS;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use harbourline_types::{FillStage, Filled, Record, codec};
 use harbourline_verify::proof::{Kind, Question, SavedProof};
 use harbourline_verify::{CheckedFile, Evidence, Form, SavedCertificate};
 
@@ -42,4 +44,16 @@ fn a_file_reads_as_people_save_it_or_its_fault_is_named() {
             assert!(error.starts_with(&message), "{error}");
         }
     }
+}
+
+#[test]
+fn a_served_fill_with_only_one_pairs_part_is_refused() {
+    let answer = &CORPUS.case("sweep").answer;
+    let (at, terms) = (answer.at, answer.fills[0].terms.clone());
+    let part = Filled { terms, proof: Vec::new(), stage: FillStage::PairSettled, held_ms: 0 };
+    let evidence = [BASE64_STANDARD.encode(codec::encode(&CORPUS.said(at, Record::Filled(part))))];
+    let served =
+        serde_json::json!({ "at": at.to_string(), "evidence": evidence, "fill": "", "trades": [] });
+    let error = read(served.to_string().as_bytes()).unwrap_err();
+    assert!(error.contains("only one pair's part") && error.contains(&at.to_string()), "{error}");
 }

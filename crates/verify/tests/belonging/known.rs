@@ -51,3 +51,19 @@ fn an_action_under_the_number_of_another_is_not_given_that_ones_answer() {
     let answer = Answer::assemble(&CORPUS.genesis, (id, Some(revocation)), at, evidence);
     assert!(answer.is_err(), "a revocation passes as answered by a grant's acknowledgement");
 }
+
+#[test]
+#[should_panic(expected = "passes without its request")]
+fn a_statement_cannot_leave_out_a_signed_request() {
+    let case = CORPUS.case("ioc");
+    let at = case.answer.admitted.unwrap();
+    let is_its = |it: &&Extract| it.place(at.index) == at;
+    let whole = CORPUS.history.iter().find(is_its).unwrap();
+    let others = whole.decoded().map(|(at, _)| at.index).filter(|index| *index != at.index);
+    let thinned = whole.part(&whole.tree().unwrap(), &Vec::from_iter(others)).unwrap();
+    let owner = fixture::trader_key(case.trader).public();
+    let [whole, thinned] =
+        [whole, &thinned].map(|it| AccountCommit::new(CORPUS.proven(it), &owner));
+    assert!(whole.is_some());
+    assert!(thinned.is_none(), "an account's commit passes without its request");
+}
