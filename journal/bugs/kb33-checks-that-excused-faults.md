@@ -15,12 +15,13 @@
 | Answers, retries and later reads went unchecked beside an over-faulted group | They are checked for all that does not touch it. |
 | A former liar need never catch up | It must. |
 | `--fairness` passed `tip-off` with no delay at any score | Every liar that wins fails it. That race is `known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open`, which is expected to fail. |
-| Nothing checked the early refusal of a race's losers | `check/losers.rs`, latecomers to each race, and the planted bug `C9-presume-a-late-winner`, which the audit finds at seed 75 |
+| Nothing checked the early refusal of a race's losers | `check/losers.rs`, latecomers to each race, and the planted bug `C9-presume-a-late-winner`, which that check finds |
 | `K2-send-an-unacknowledged-block` was not found in some thousands of seeds | It is found at seed 0. The block must be unheard, its round signed again, and a third member must still need that round. Half of the `copies` faults now arrange that. |
 | No appeal lasted through two handovers | A third of the successions hold appeals back. |
 | The model check had no bound on waits with retired signers and any over-faulted group | Only an over-faulted participant is excused, which is a known issue. That a sound one must be heard is an expected failure. |
 
-The stricter checks found [a peer that stayed not ready](quiet-peer-not-ready.md).
+Fresh seeds then found [a peer that stayed not ready](quiet-peer-not-ready.md) and [a group that stopped for good](restart-withholds-parts-of-a-repeated-seal.md).
+All 48 planted bugs ran as a set, and [were found](../../docs/simulator.md#planted-bugs). So were the 20 of `crates/commit/plant-bugs.sh`.
 
 **Cost.** A race under faults has 16 more takes.
 
