@@ -444,7 +444,7 @@ paths:
     get:
       operationId: fill
       summary: A fill's certificate, with its legs, steps and signers.
-      description: "`at` is the place of a `filled` record, as answers, trades and histories give it. For one pair's settlement of a wider sweep, the answer is the whole fill, at its own place."
+      description: "`at` is the place of a `filled` record, as answers, trades and histories give it. For one pair's settlement of a wider sweep, the answer is the whole fill, at its own place. A caller who has a share of the fill gets that share, at its own place."
       parameters: [$ref: "#/components/parameters/At", $ref: "#/components/parameters/Evidence"]
       responses:
         "200":
@@ -486,7 +486,7 @@ paths:
   /v1/fills/{at}/certificate:
     get:
       operationId: certificate
-      summary: The same fill's whole certificate, as a file for `harbourline verify`. All of it is signed.
+      summary: The same fill's certificate, as a file for `harbourline verify`. All of it is signed.
       parameters: [$ref: "#/components/parameters/At"]
       responses:
         "200": {description: A certificate file., content: {application/json: {schema: {type: object, required: [network, records, fills]}}}}
@@ -1040,6 +1040,9 @@ components:
         trades: {type: array, items: {$ref: "#/components/schemas/Trade"}}
         proof: {type: array, items: {$ref: "#/components/schemas/Place"}}
         held_ms: {type: integer, description: How long this group held its locks.}
+        share_of:
+          type: [string, "null"]
+          description: The account whose share of the fill this is, if it lists only that account's trades. `proof` is then empty, and /v1/fills gives its certificate.
     Level:
       type: object
       required: [price, size]
@@ -1118,6 +1121,7 @@ components:
         | claimed | offer, place, previous, fill, result (queued, reserved or refused), reserved_lots or reason | One claim on one offer. |
         | sent | to (asset), sequence, ack, step, fill (or null) | A message to another group. |
         | filled | as in Fill | |
+        | shared_step | share_of, fill, step (open or granted) | One claimant's part of a match's message. |
         | aborted | fill, held_ms | |
         | pair_aborted | fill, with (asset) | |
         | released | order, owner, amount | Escrow is free again because a claim failed, or a bond has come back. |

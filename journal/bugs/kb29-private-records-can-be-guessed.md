@@ -19,7 +19,10 @@ Leaves are not salted. A pass is checked by its signature and end alone, with no
 None was built. A salt must be the same at all four members and unknown outside, so it needs a secret of the group in the ledger, and a new form of extract in every client. Withdrawing a pass needs a new action; a pass
 that a viewing key has signed ends with that key's revocation today.
 
-Liars can be switched on only in a test network, which has no private accounts. So `crates/peer/tests/peers/privacy.rs` and `relayed_seals.rs` play the lying peers and strangers of a private network by hand.
+[Shares](api-maker-sees-other-makers.md) do not help: they change what is served, and not what is hashed. A fill's Ready and an order's id would need salts too.
+
+Real peers can lie only in a test network, which has no private accounts. The simulator runs its liars on private networks with `--private`, and in `members_that_lie_break_no_promise_where_accounts_are_private`.
+`crates/peer/tests/peers/privacy.rs` and `relayed_seals.rs` play the peers and strangers that pry.
 
 ## Test
 

@@ -1,12 +1,14 @@
 """A network with private accounts, a delay for cancels, a vast supply, and disks that run short."""
 
 import asyncio
+import base64
 import json
 import shutil
 import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, aclosing
+from dataclasses import replace
 from decimal import Decimal as D
 from functools import partial
 from pathlib import Path
@@ -22,7 +24,8 @@ import harbourline as hl
 import harbourline.ccxt.pro
 from harbourline import wire
 from harbourline.lives import PublicLife
-from harbourline.records import Claimed, Tape
+from harbourline.postcard import encode
+from harbourline.records import Claimed, Record, Tape
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
 SPEC = 'name = "founded"\n' + "".join(
@@ -173,6 +176,45 @@ async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader
     async with harbourline.ccxt.pro.harbourline(settings) as keyless:
         with pytest.raises(ccxt.PermissionDenied):
             await keyless.fetch_open_orders()
+
+
+async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
+    dev: Founded, trader: NewTrader, tmp_path: Path
+) -> None:
+    other, small, taker = await trader(), await trader(), await trader()
+    await other.create_order(MARKET, "limit", "sell", "0.5", 1000)
+    offer = await small.create_order(MARKET, "limit", "sell", "0.001", 1010)
+    stream = small.watch_my_trades(MARKET, 0)
+    next_trade = asyncio.ensure_future(anext(stream))
+    bought = await taker.create_order(MARKET, "limit", "buy", "0.501", 1010, time_in_force="IOC")
+    whole = bought.trades[1]
+    async with aclosing(stream):
+        assert (await asyncio.wait_for(next_trade, 60)).id == whole.id
+
+    await small.fetch_balance()
+    (own,) = await small.fetch_my_trades(MARKET, certificates=True)
+    assert (own.id, own.amount) == (whole.id, whole.amount)
+    assert own.certificate
+    certificates = [own.certificate, *[await small.fetch_fill(it.place) for it in (own, whole)]]
+    changes = [change for asset in ("BTC", "EUR") async for change in small.fetch_history(asset)]
+    proof = await small.prove("claims", offer.id)
+    assert proof.holds
+    assert [trade.id for trade in proof.trades] == [own.id]
+
+    stranger, counterparty = (bytes.fromhex(it.account) for it in (other, taker))
+    shown = [encode(record, Record) for change in changes for record in change.records]
+    shown += [base64.b64decode(it) for it in json.loads(proof.file)["records"]]
+    assert not any(stranger in it for it in shown)
+    for certificate in certificates:
+        hl.verify_certificate(dev.network, certificate)
+        assert counterparty in encode(certificate)
+        assert stranger not in encode(certificate)
+        with pytest.raises(hl.Forged):
+            hl.verify_certificate(
+                dev.network, replace(certificate, evidence=certificate.evidence[:1])
+            )
+    (tmp_path / "fill.json").write_text(hl.certificate_file(dev.network, certificates[:1]))
+    assert own.id in run("verify", "--json", "--genesis", dev.genesis, tmp_path / "fill.json")
 
 
 async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTrader) -> None:

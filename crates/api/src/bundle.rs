@@ -5,9 +5,10 @@ use crate::gateway::{Gateway, Read};
 use crate::limits;
 use base64::prelude::*;
 use futures_util::{StreamExt, stream};
-use harbourline_client::{Evidence, Proven};
-use harbourline_types::{Record, RecordRef, codec};
+use harbourline_client::{Evidence, Fill, Proven};
+use harbourline_types::{FillStage, Record, RecordRef, codec};
 use serde_json::{Value, json};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ pub struct Bundle {
     alone: BTreeSet<RecordRef>,
     /// Leave out what the records reference.
     pub is_shallow: bool,
+    /// Search for no share's certificate, since later messages wait behind this one.
+    pub is_streamed: bool,
 }
 
 impl From<&Read> for Bundle {
@@ -124,6 +127,34 @@ impl Bundle {
         Ok(())
     }
 
+    /// Adds the records that make the certificate of `fill`.
+    pub fn add_certificate(&mut self, fill: &Fill) {
+        for at in fill.proof().iter().chain([&fill.at]) {
+            fill.evidence.holder(*at).into_iter().for_each(|proven| self.add(*at, proven));
+        }
+    }
+
+    /// The shares of fills of two groups that lack the other group's settlement (A8).
+    fn uncertified_shares(&self) -> Vec<(RecordRef, Arc<Proven>)> {
+        let evidence = LazyCell::new(|| self.evidence());
+        let lacks_one = |(at, proven): &(&RecordRef, &Arc<Proven>)| {
+            matches!(proven.get(**at), Some(Record::Filled(it)) if it.share.is_some()
+                && it.stage == FillStage::Settled
+                && evidence.settling(&it.terms).all(|(other, _)| other.group == at.group))
+        };
+        self.records.iter().filter(lacks_one).map(|(at, it)| (*at, it.clone())).collect()
+    }
+
+    /// Adds the certificates of `shares`, as far as they are found.
+    async fn certify(&mut self, gateway: &Gateway, shares: Vec<(RecordRef, Arc<Proven>)>) {
+        let search = |(at, proven)| async move { gateway.shared_fill(at, &proven).await };
+        let searches: Vec<_> = shares.into_iter().map(search).collect();
+        let mut searches = stream::iter(searches).buffer_unordered(FETCHES_AT_ONCE);
+        while let Some(found) = searches.next().await {
+            found.into_iter().flatten().for_each(|fill| self.add_certificate(&fill));
+        }
+    }
+
     /// Sets `answer`'s `evidence`. A group that is cut off must not hide another group's records
     /// from their owner, so references that cannot be had in time are listed as `missing`.
     pub async fn attach(mut self, gateway: &Gateway, answer: &mut Value, wanted: bool) {
@@ -132,10 +163,16 @@ impl Bundle {
             return;
         }
         if !self.is_shallow {
-            if !self.to_fetch().is_empty() {
-                let _ = tokio::time::timeout(limits::PAGE_TIME, self.complete(gateway)).await;
+            let shares = if self.is_streamed { Vec::new() } else { self.uncertified_shares() };
+            if !(shares.is_empty() && self.to_fetch().is_empty()) {
+                let completion = async {
+                    let _ = self.complete(gateway).await;
+                    self.certify(gateway, shares).await;
+                };
+                let _ = tokio::time::timeout(limits::PAGE_TIME, completion).await;
             }
-            let missing = self.absent(|_, record| record.listed());
+            let mut missing = self.absent(|_, record| record.listed());
+            missing.extend(self.uncertified_shares().into_iter().map(|(at, _)| at));
             if !missing.is_empty() {
                 answer["missing"] = missing.iter().map(RecordRef::to_string).collect();
             }

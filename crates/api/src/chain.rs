@@ -84,7 +84,9 @@ impl Head {
 /// Adds an account's change and the records that it counts.
 pub fn add_change(commit: &AccountCommit, bundle: &mut Bundle) {
     let records = commit.proven.records().iter();
-    for (at, _) in records.filter(|(_, record)| record.concerns(&commit.change.account)) {
+    for (at, _) in
+        records.filter(|(at, record)| commit.proven.concerns(*at, record, &commit.change.account))
+    {
         bundle.add(*at, &commit.proven);
     }
 }

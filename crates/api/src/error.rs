@@ -131,6 +131,7 @@ impl From<harbourline_client::Error> for Error {
             Unserved(error) => error.into(),
             Nonsense => Error::senseless(),
             Timeout => Code::Timeout.because("the group did not answer in time"),
+            HalfShown(_) => Code::Unavailable.because(error),
             Unresolved(_) => Code::Timeout.because(error),
             Delayed { delay: Delay::NoBroker, .. } => Code::Unavailable.because(error),
             Delayed { delay: Delay::Pruned, .. } => Code::NotFound.because(error),

@@ -277,6 +277,13 @@ impl Gateway {
         Ok(self.fetcher().await?.fill(at).await?)
     }
 
+    /// The certificate of the share at `at`, which `proven` holds.
+    pub async fn shared_fill(&self, at: RecordRef, proven: &Arc<Proven>) -> Result<Option<Fill>> {
+        let mut evidence = Evidence::default();
+        evidence.add(proven.clone());
+        Ok(self.fetcher().await?.certify(at, evidence).await?)
+    }
+
     /// The outer error is this broker's own.
     pub async fn prove(
         &self,

@@ -17,6 +17,7 @@ pub struct Certificate<'a> {
 
 impl Certificate<'_> {
     /// Every participant is Ready, or one has Decided on pledges that a quorum of the panel has Accepted.
+    /// Or the terms are a share, which both groups of each trade have settled.
     pub fn is_valid(&self) -> bool {
         let digest = hash(&message(Domain::Terms, self.network, self.terms));
         let trades = self.terms.trades.iter();
@@ -28,7 +29,34 @@ impl Certificate<'_> {
                 && self.is_granted()
         };
         !parties.is_empty()
-            && (parties.iter().all(|group| self.says(*group, &Step::Ready(digest))) || by_panel())
+            && (parties.iter().all(|group| self.says(*group, &Step::Ready(digest)))
+                || by_panel()
+                || self.is_settled_share())
+    }
+
+    fn is_settled_share(&self) -> bool {
+        let is_its = |record: &&Record| matches!(record, Record::Filled { terms, .. } if terms == self.terms);
+        let records = self.evidence.iter().map(|found| &found.record);
+        let Some(share) = records.filter(is_its).find_map(Record::share) else { return false };
+        let settles = |found: &Certified, trade: &Trade, position: u32| {
+            let Some((fill, trades)) = found.record.settlement() else { return false };
+            let position_of = |at: usize| match found.record.share() {
+                Some(share) => share.positions.get(at).copied(),
+                None => {
+                    Some(trades[..at].iter().filter(|it| it.market == trade.market).count() as u32)
+                }
+            };
+            fill == self.terms.fill
+                && trades.iter().position(|it| it == trade).and_then(position_of) == Some(position)
+        };
+        share.positions.len() == self.terms.trades.len()
+            && self.terms.trades.iter().zip(&share.positions).all(|(trade, position)| {
+                [self.payer(trade), self.maker(trade)].into_iter().all(|group| {
+                    self.evidence
+                        .iter()
+                        .any(|it| it.at.group == group && settles(it, trade, *position))
+                })
+            })
     }
 
     fn payer(&self, trade: &Trade) -> u16 {

@@ -142,6 +142,7 @@ formats! {
         Trickled { id: Id, from: Key, to: Key, amount: u64 },
         Pooled { owner: Key, transfers: u64, amount: u64 },
         Tape(Vec<TapeEntry>),
+        SharedStep { whole: u32, owner: Key },
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: bool, pub filled: u64, pub trade: Option<TapeTrade>,
@@ -149,7 +150,9 @@ formats! {
     #[derive(Copy)] pub struct TapeTrade { pub fill: FillId, pub price: u64, pub lots: u64, pub is_claimant: bool }
     #[derive(Copy)] pub struct Replaced { pub order: Id, pub filled: u64, pub reserved: u64, pub counted: u64 }
     #[derive(Copy)] pub enum Claim { Queued, Reserved(u64), Refused(Reason) }
-    #[derive(Copy)] pub enum Stage { Settled, Certified, PairSettled }
+    pub enum Stage { Settled, Certified, PairSettled, Share(Share) }
+    pub struct Share { pub stage: WholeStage, pub whole: u32, pub owner: Key, pub positions: Vec<u32> }
+    #[derive(Copy)] pub enum WholeStage { Settled, Certified, PairSettled }
     #[derive(Copy)]
     pub enum Cause { Cancel(Id), CancelAll, DeadMansSwitch, Replaced, Expired, SelfTrade, WouldTake }
     pub enum Fate {
@@ -322,11 +325,18 @@ impl Record {
     /// The fill and trades of a record that moves money.
     pub fn settlement(&self) -> Option<(FillId, &[Trade])> {
         match self {
-            Self::Filled { terms, stage: Stage::Settled | Stage::PairSettled, .. } => {
-                Some((terms.fill, &terms.trades))
-            }
+            Self::Filled {
+                stage: Stage::Certified | Stage::Share(Share { stage: WholeStage::Certified, .. }),
+                ..
+            } => None,
+            Self::Filled { terms, .. } => Some((terms.fill, &terms.trades)),
             _ => None,
         }
+    }
+
+    /// Set if it repeats one account's trades of another record.
+    pub fn share(&self) -> Option<&Share> {
+        if let Self::Filled { stage: Stage::Share(share), .. } = self { Some(share) } else { None }
     }
 
     /// The trades that this record settles.
@@ -354,6 +364,7 @@ impl Record {
             Self::Transferred { from, to, .. } | Self::FeePaid { from, to, .. } => {
                 *from == key || *to == key
             }
+            Self::Filled { stage: Stage::Share(share), .. } => share.owner == key,
             Self::Filled { terms, .. } => {
                 terms.trades.iter().any(|t| t.claimant.owner == key || t.offer.owner == key)
             }

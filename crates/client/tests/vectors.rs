@@ -29,7 +29,14 @@ fn terms() -> Terms {
     let (claimant, offer) = (party(0, 1), party(1, 0));
     let trade =
         Trade { leg: 0, market, side, price: 6000, lots, claimant, offer, offer_is_taker: false };
-    Terms { fill: FillId { home: GroupId(1), sequence: 7 }, trades: vec![trade] }
+    Terms::new(FillId { home: GroupId(1), sequence: 7 }, vec![trade])
+}
+
+/// The maker's share of [`terms`].
+fn share(stage: FillStage, position: u32) -> Record {
+    let filled = Filled::new(Terms { positions: vec![position], ..terms() }, Vec::new(), stage, 40);
+    let share = Share { whole: 4, owner: party(1, 0).owner };
+    Record::Filled(Filled { share: Some(share.into()), ..filled })
 }
 
 fn requests(genesis: &Genesis) -> Value {
@@ -160,6 +167,7 @@ fn records() -> Vec<Record> {
             proof: vec![at],
             stage: FillStage::Settled,
             held_ms: 40,
+            share: None,
         }),
         Record::Aborted { fill, held_ms: 2000 },
         Record::Account(AccountChange {
@@ -251,6 +259,12 @@ fn records() -> Vec<Record> {
             [Some(TapeTrade { fill, price: 6000, lots: 1, is_claimant: true }), None]
                 .map(|trade| TapeEntry { order: id, limit: LIMIT, rests: true, filled: 2, trade }),
         )),
+        share(FillStage::PairSettled, 2),
+        Record::SharedStep(Box::new(SharedStep {
+            share: Share { whole: 4, owner },
+            fill,
+            step: Step::Granted(terms().trades.into()),
+        })),
     ]
 }
 
@@ -387,7 +401,28 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
         let place = (fill.home, countersigned_height(fill.sequence), TIME);
         certify(genesis, place, Digest::ZERO, &[ready]).extract(&[0])
     };
+    let settled = |group, record: Record| {
+        certify(genesis, (GroupId(group), 1, TIME), Digest::ZERO, &[record]).extract(&[0])
+    };
+    let shared = |other: Record| vec![settled(0, share(FillStage::Settled, 0)), settled(1, other)];
+    let whole = Record::Filled(Filled::new(terms(), Vec::new(), FillStage::Settled, 40));
     let cases = [
+        ("a share that both groups have settled", true, shared(share(FillStage::Settled, 0))),
+        ("a share of what the other group settled whole", true, shared(whole)),
+        (
+            "a share that the other group has only certified",
+            false,
+            shared(share(FillStage::Certified, 0)),
+        ),
+        ("a share that the groups number differently", false, shared(share(FillStage::Settled, 1))),
+        (
+            "a share from one group",
+            false,
+            vec![
+                settled(0, share(FillStage::Settled, 0)),
+                settled(2, share(FillStage::Settled, 0)),
+            ],
+        ),
         ("both groups are ready", true, ready([0, 1], digest)),
         ("countersigned in the home", true, vec![step(0, Step::Ready(digest)), countersigned]),
         ("decided by the panel", true, appealed(Bench::Drawn, [1, 1, 1])),
@@ -398,6 +433,7 @@ fn certificates(genesis: &Arc<Genesis>) -> Value {
     ];
     let vector = |(about, valid, evidence)| {
         let certificate = FillCertificate { terms: terms(), evidence };
+        let certificate: FillCertificate = codec::decode(&codec::encode(&certificate)).unwrap();
         assert_eq!(
             certificate.verify(&mut Verifier::new(genesis.clone())).is_ok(),
             valid,

@@ -10,7 +10,7 @@ use crate::{
 };
 use harbourline_types::{
     Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
-    Record, RecordRef, Roster, Rule, SignedRequest, Ticks, Verifier,
+    RecordRef, Roster, Rule, SignedRequest, Ticks, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -33,7 +33,7 @@ impl Link {
     }
 
     fn say(&mut self, to: GroupId, sequence: u64, message: Message, out: &mut Output) -> RecordRef {
-        out.push(Record::Sent(Envelope { to, sequence, ack: self.inbox.acknowledge(), message }))
+        out.push_sent(Envelope { to, sequence, ack: self.inbox.acknowledge(), message })
     }
 
     fn flush(&mut self, to: GroupId, out: &mut Output) {
@@ -174,7 +174,7 @@ impl World for Live<'_> {
             return self.links.with(to).send(to, message, self.out);
         }
         let envelope = Envelope { to, sequence: 0, ack: 0, message: message.clone() };
-        let at = self.out.push(Record::Sent(envelope));
+        let at = self.out.push_sent(envelope);
         self.looped.push_back((at, message));
         at
     }

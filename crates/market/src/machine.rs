@@ -9,7 +9,7 @@ use crate::orders::prefetch::Ahead;
 use crate::waits::{ForClaims, Timer};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rules, Seat};
+use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rule, Rules, Seat};
 use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
@@ -97,6 +97,11 @@ impl Exchange {
     fn begin(&mut self, out: &mut Output) {
         self.cx.now = out.time();
         self.adopt_rules(out);
+        let is_private =
+            self.cx.genesis.guards_accounts() && !self.members.disclosures().is_public();
+        if is_private && out.rules().has(Rule::Shares) {
+            out.keep_private();
+        }
         self.cx.clocks.begin_commit(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);

@@ -126,6 +126,9 @@ impl Peer {
         sight.actions.extend(request.iter().flat_map(|it| it.request.identified()).map(|it| it.0));
         for shown in records.iter().flat_map(Extract::decoded) {
             match shown {
+                (_, Record::Filled(filled)) if filled.share.is_some() => {
+                    sight.shares.push(filled.terms)
+                }
                 (_, Record::Filled(filled)) => sight.places.extend(filled.proof),
                 (at, Record::Duplicate(retry)) if at.group == ours => {
                     _ = sight.actions.insert(retry.first)

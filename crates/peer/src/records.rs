@@ -5,10 +5,10 @@ use crate::history::record_cache::{Keep, RecordCache};
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::peer::Peer;
+use crate::shared::Found;
 use harbourline_replica::Certified;
 use harbourline_types::io::{DiskOp, Effect};
-use harbourline_types::{Extract, Input, PeerId, Record, fingerprints};
-use std::sync::Arc;
+use harbourline_types::{Extract, Input, PeerId, Record, Shares, fingerprints};
 
 fn lists_gone_offers(extract: &Extract) -> bool {
     extract.decoded().all(|(_, record)| matches!(record, Record::Gone(_)))
@@ -58,9 +58,14 @@ impl Peer {
         }
         self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
         let cache = std::mem::take(&mut self.member.cache);
+        let shares = Shares::among(&records);
         for (index, record) in (0..).zip(&records) {
             if !self.is_withheld(record) {
-                self.deliver(&cache, (&source, index, record), self.cx.id);
+                self.deliver(
+                    &cache,
+                    Found { source: &source, shares: &shares, changed: None, index, record },
+                    self.cx.id,
+                );
             }
         }
         self.member.cache = cache;
@@ -94,8 +99,18 @@ impl Peer {
         }
         for (source, records) in &news {
             self.shared.feeds.heard_of_gone(now, from, source, records);
+            let shares = &Shares::among(records.iter().map(|(_, record)| record));
+            let changed = records.iter().filter_map(|(_, record)| match record {
+                Record::Account(change) => Some(change.account),
+                _ => None,
+            });
+            let changed = Some(&changed.collect());
             for (place, record) in records {
-                self.deliver(&cache, (source, place.index, record), from);
+                self.deliver(
+                    &cache,
+                    Found { source, shares, changed, index: place.index, record },
+                    from,
+                );
             }
         }
     }
@@ -113,8 +128,8 @@ impl Peer {
         valid
     }
 
-    fn deliver(&mut self, cache: &RecordCache, found: (&Arc<Source>, u32, &Record), from: PeerId) {
-        let (source, _, record) = found;
+    fn deliver(&mut self, cache: &RecordCache, found: Found, from: PeerId) {
+        let Found { source, record, .. } = found;
         let (cx, table) = (&mut self.cx, &mut self.shared.routing.table);
         self.broker.saw(
             cx,

@@ -1,6 +1,6 @@
 //! `harbourline sim`.
 
-use crate::{Fairness, Kind, simulate, simulate_plain};
+use crate::{Fairness, Kind, simulate, simulate_plain, simulate_private};
 use anyhow::{bail, ensure};
 use harbourline_console::println;
 use std::{
@@ -29,8 +29,11 @@ pub struct Args {
     /// Leave every option of the network, its markets and its clients at its default.
     #[arg(long)]
     pub plain: bool,
+    /// Keep accounts private in every seed, also in those with members that lie.
+    #[arg(long, conflicts_with = "plain")]
+    pub private: bool,
     /// Race a trader against members that also trade, and print its fills against each.
-    #[arg(long, conflicts_with_all = ["only", "counts", "plain"])]
+    #[arg(long, conflicts_with_all = ["only", "counts", "plain", "private"])]
     pub fairness: bool,
     /// Seeds to run at once. The default is one for each core.
     #[arg(long)]
@@ -132,7 +135,11 @@ fn work(args: &Args, taken: &AtomicU64, totals: &Mutex<Totals>) {
         let result = if args.fairness {
             Fairness::of(seed, args.verbose).map(|scores| (BTreeMap::new(), scores))
         } else {
-            let simulate = if args.plain { simulate_plain } else { simulate };
+            let simulate = match (args.plain, args.private) {
+                (true, _) => simulate_plain,
+                (_, true) => simulate_private,
+                _ => simulate,
+            };
             simulate(seed, &args.only, args.verbose).map(|run| (run.counts, Fairness::default()))
         };
         let mut totals = totals.lock().expect("a panic exits");

@@ -50,6 +50,13 @@ pub fn simulate_plain(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result
     play(plan::Plan::draw(seed, only, true), only, verbose)
 }
 
+/// As [`simulate`], but accounts are always private, also where members lie.
+pub fn simulate_private(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    let mut plan = plan::Plan::draw(seed, only, false);
+    plan.make_private();
+    play(plan, only, verbose)
+}
+
 fn play(plan: plan::Plan, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
     harbourline_types::seed_tables(plan.seed);
     if verbose {

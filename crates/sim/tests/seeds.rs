@@ -1,6 +1,6 @@
 //! A quick range of seeds.
 
-use harbourline_sim::{Fairness, Kind, Seeds, simulate, simulate_plain};
+use harbourline_sim::{Fairness, Kind, Seeds, simulate, simulate_plain, simulate_private};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -24,6 +24,20 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "panel aborts",
         "fault Twins",
     ] {
+        assert!(seen.contains(path), "no seed reached: {path}");
+    }
+}
+
+#[test]
+fn members_that_lie_break_no_promise_where_accounts_are_private() {
+    let mut seen = std::collections::BTreeSet::new();
+    for seed in 0..24 {
+        let run = simulate_private(seed, &[Kind::Liars], false);
+        seen.extend(
+            run.unwrap_or_else(|error| panic!("seed {seed}: {error:#}")).counts.into_keys(),
+        );
+    }
+    for path in ["fault Lie", "share of a fill"] {
         assert!(seen.contains(path), "no seed reached: {path}");
     }
 }

@@ -1,17 +1,39 @@
 //! The fill certificate (F5), which anyone can check against the genesis file.
 
 use crate::{
-    Bench, Case, Digest, Extract, Genesis, GroupId, Message, Open, Panel, PanelStep, Record, Step,
-    Terms, Verifier, participants,
+    Bench, Case, Digest, Extract, FillStage, Filled, Genesis, GroupId, Message, Open, Panel,
+    PanelStep, Record, Step, Terms, Verifier, participants,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, HashSet};
 
 /// Proof that a fill happened on these terms and cannot be undone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded")]
 pub struct FillCertificate {
     pub terms: Terms,
-    /// Extracts that hold the records named by [`crate::Filled::proof`].
+    /// Extracts that hold the records named by [`crate::Filled::proof`], or those that settle a share.
     pub evidence: Vec<Extract>,
+}
+
+#[derive(Deserialize)]
+struct Encoded {
+    terms: Terms,
+    evidence: Vec<Extract>,
+}
+
+/// The positions of a share's trades are in its record alone.
+impl From<Encoded> for FillCertificate {
+    fn from(Encoded { terms, evidence }: Encoded) -> FillCertificate {
+        let share =
+            evidence.iter().flat_map(Extract::decoded).find_map(|(_, record)| match record {
+                Record::Filled(Filled { terms: its, share: Some(_), .. }) => {
+                    (its.fill == terms.fill && its.trades == terms.trades).then_some(its)
+                }
+                _ => None,
+            });
+        FillCertificate { terms: share.unwrap_or(terms), evidence }
+    }
 }
 
 /// Why a certificate proves nothing.
@@ -32,8 +54,47 @@ impl FillCertificate {
             return Err(CertificateError::Forged);
         }
         let records: Vec<_> = self.evidence.iter().flat_map(Extract::decoded).collect();
-        decides(verifier.genesis(), &self.terms, records.iter().map(|(at, r)| (at.group, r)))
+        certifies(verifier.genesis(), &self.terms, records.iter().map(|(at, r)| (at.group, r)))
     }
+}
+
+/// As [`decides`], also for one account's share of a fill. That is certified once both groups of each
+/// of its trades have settled it (A8).
+pub fn certifies<'a>(
+    genesis: &Genesis,
+    terms: &Terms,
+    records: impl IntoIterator<Item = (GroupId, &'a Record)>,
+) -> Result<(), CertificateError> {
+    if !terms.is_share() {
+        return decides(genesis, terms, records);
+    }
+    let lacking = unsettled_in(genesis, terms, records).ok_or(CertificateError::BadTerms)?;
+    if lacking.is_empty() { Ok(()) } else { Err(CertificateError::Unproven) }
+}
+
+/// The groups, ascending, of which `records` do not show that they settled their trades of `share`.
+/// `None` if it has no trade, or one in an unknown market.
+pub fn unsettled_in<'a>(
+    genesis: &Genesis,
+    share: &Terms,
+    records: impl IntoIterator<Item = (GroupId, &'a Record)>,
+) -> Option<Vec<GroupId>> {
+    let mut settled = HashSet::new();
+    for (group, record) in records {
+        if let Record::Filled(Filled { terms, stage, .. }) = record
+            && terms.fill == share.fill
+            && *stage != FillStage::Certified
+        {
+            settled.extend(terms.numbered().map(|trade| (group, trade)));
+        }
+    }
+    let mut lacking = BTreeSet::new();
+    for trade in share.numbered() {
+        let market = genesis.market(trade.1.market)?;
+        let groups = [market.base, market.quote].into_iter();
+        lacking.extend(groups.filter(|group| !settled.contains(&(*group, trade))));
+    }
+    (!share.trades.is_empty()).then(|| Vec::from_iter(lacking))
 }
 
 /// Whether `records`, each already verified as signed by its group, certify `terms`.

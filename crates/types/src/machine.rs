@@ -1,7 +1,8 @@
 //! The contract between a group's ordering and its deterministic ledger.
 
 use crate::{
-    GroupId, Height, Input, Millis, Passing, Record, RecordRef, Rules, Seat, codec::DecodeError,
+    Account, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef, Rules,
+    Seat, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -14,6 +15,7 @@ pub struct Output {
     rules: Rules,
     records: Vec<Record>,
     passing: Passing,
+    is_private: bool,
 }
 
 impl Output {
@@ -21,7 +23,7 @@ impl Output {
     /// leaves the height to the next.
     pub fn new(group: GroupId, height: Height, time: Millis) -> Output {
         let (records, passing) = Default::default();
-        Output { group, height, time, rules: Rules::NEWEST, records, passing }
+        Output { group, height, time, rules: Rules::NEWEST, records, passing, is_private: false }
     }
 
     /// The same for a commit under other rules than the newest.
@@ -53,6 +55,30 @@ impl Output {
         let index = self.records.len() as u32;
         self.records.push(record);
         RecordRef { group: self.group, height: self.height, index }
+    }
+
+    /// From here on, shares follow the records that name strangers to each other (A8).
+    pub fn keep_private(&mut self) {
+        self.is_private = true;
+    }
+
+    /// Adds a message with any shares of it, and says where it will stand.
+    pub fn push_sent(&mut self, envelope: Envelope) -> RecordRef {
+        let shares = self.is_private.then(|| envelope.shares(self.records.len() as u32));
+        self.push_shared(Record::Sent(envelope), shares)
+    }
+
+    /// Adds the record of a fill with any shares of it.
+    pub fn push_filled(&mut self, filled: Filled, sole_claimant: Option<Account>) {
+        let whole = self.records.len() as u32;
+        let shares = self.is_private.then(|| filled.shares(whole, sole_claimant));
+        self.push_shared(Record::Filled(filled), shares);
+    }
+
+    fn push_shared(&mut self, whole: Record, shares: Option<Vec<Record>>) -> RecordRef {
+        let at = self.push(whole);
+        self.records.extend(shares.into_iter().flatten());
+        at
     }
 
     /// Adds the answer to a read or to a repeat, which history need not keep (K9).

@@ -1,13 +1,13 @@
 //! What history can be searched for (K8).
 
-use crate::{Action, ActionId, Envelope, FillId, GroupId, Message, Record, Step};
+use crate::{Action, ActionId, FillId, GroupId, Party, Record, Step, Trade};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Mention {
     /// In its own group: an order's request, receipt, claims, fills, cancels and end.
     Order(ActionId),
-    /// In a maker group: its answer to a fill's claims.
+    /// In a maker group, its answer to a fill's claims. In any participant, its `Filled` records.
     Fill(FillId),
 }
 
@@ -62,15 +62,18 @@ impl Record {
             | Record::Closing { order: id, .. }
             | Record::NothingToCancel { order: id, .. } => order(*id),
             Record::Filled(filled) => {
-                let trades = filled.terms.trades.iter();
-                trades.flat_map(|trade| [trade.claimant.order, trade.offer.order]).for_each(order);
+                let parties = filled.terms.trades.iter().flat_map(Trade::parties);
+                let is_its = |party: &Party| self.share().is_none_or(|it| it.owner == party.owner);
+                parties.filter(is_its).for_each(|party| order(party.order));
+                visit(Mention::Fill(filled.terms.fill));
             }
-            Record::Sent(Envelope { message: Message::Fill(fill, step), .. }) => match step {
-                Step::Open(open) => open.legs.iter().for_each(|leg| order(leg.claimant.order)),
-                Step::Granted(_) | Step::Refused(_) => visit(Mention::Fill(*fill)),
+            _ => match self.step() {
+                Some((_, Step::Open(open))) => {
+                    open.legs.iter().for_each(|leg| order(leg.claimant.order))
+                }
+                Some((fill, Step::Granted(_) | Step::Refused(_))) => visit(Mention::Fill(fill)),
                 _ => {}
             },
-            _ => {}
         }
     }
 

@@ -101,6 +101,7 @@ pub struct Credentials {
     pub pass: Option<Pass>,
     /// Opens the records of its own actions.
     pub request: Option<Arc<SignedRequest>>,
-    /// A `Filled` among them opens its proof, and a `Duplicate` the first try's records.
+    /// A `Filled` among them opens its proof, a share its trades in other groups, and a `Duplicate` the
+    /// first try's records.
     pub records: Vec<Extract>,
 }

@@ -162,6 +162,8 @@ pub enum Record {
     },
     /// What this commit did to orders that have been claimed or have traded, for anyone to see (A6).
     Tape(Vec<crate::TapeEntry>),
+    /// One claimant's share of the [`Record::Sent`] that it follows (A8).
+    SharedStep(Box<crate::SharedStep>),
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).
@@ -256,7 +258,7 @@ pub enum ClaimResult {
 }
 
 /// A fill has its certificate.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Filled {
     pub terms: Terms,
     /// The records that make the certificate, in this group and others.
@@ -264,6 +266,14 @@ pub struct Filled {
     pub stage: FillStage,
     /// How long this group has held its locks.
     pub held_ms: u64,
+    /// Set if it repeats one account's trades of the record that it follows. `proof` is then empty (A8).
+    pub share: Option<Box<crate::Share>>,
+}
+
+impl Filled {
+    pub fn new(terms: Terms, proof: Vec<RecordRef>, stage: FillStage, held_ms: u64) -> Filled {
+        Filled { terms, proof, stage, held_ms, share: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -393,6 +403,7 @@ impl Record {
     }
 
     /// Calls `visit` with each account in whose history this record belongs, maybe repeatedly.
+    /// [`crate::Shares`] leaves out those who have a share in its place.
     pub fn for_each_account(&self, mut visit: impl FnMut(&Account)) {
         match self {
             Record::Escrowed(Escrowed { owner, .. })
@@ -408,6 +419,7 @@ impl Record {
             Record::Transferred { from, to, .. } | Record::FeePaid { from, to, .. } => {
                 [from, to].into_iter().for_each(visit)
             }
+            Record::Filled(Filled { share: Some(share), .. }) => visit(&share.owner),
             Record::Filled(filled) => {
                 for trade in &filled.terms.trades {
                     visit(&trade.claimant.owner);
@@ -418,7 +430,7 @@ impl Record {
         }
     }
 
-    /// Whether this record belongs in `account`'s history.
+    /// Whether this record belongs in `account`'s history, unless it has a share in its place.
     pub fn concerns(&self, account: &Account) -> bool {
         let mut found = false;
         self.for_each_account(|named| found |= named == account);

@@ -2,9 +2,11 @@
 
 use crate::{
     Account, ActionId, Envelope, Genesis, Mention, Message, PanelStep, PublicKey, Query, Record,
-    RecordRef, Step,
+    RecordRef, Share, Step, Terms,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 /// Auditors that one member may name.
@@ -75,6 +77,7 @@ impl Record {
             | Record::Acknowledged { owner, .. }
             | Record::StopDone { owner, .. }
             | Record::Stopped { owner, .. } => owner == account,
+            Record::SharedStep(shared) => shared.share.owner == *account,
             Record::Duplicate(duplicate) => duplicate.owner == *account,
             Record::Effects(effects) => effects.owner == *account,
             Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) => {
@@ -95,6 +98,8 @@ pub struct Sight {
     pub account: Option<Account>,
     pub actions: BTreeSet<ActionId>,
     pub places: BTreeSet<RecordRef>,
+    /// Shares of fills that the asker holds. Each opens the same trades in the fill's other groups.
+    pub shares: Vec<Terms>,
 }
 
 impl Sight {
@@ -102,12 +107,26 @@ impl Sight {
         Sight { is_whole: true, ..Sight::default() }
     }
 
-    pub fn shows(&self, at: RecordRef, record: &Record) -> bool {
-        self.is_whole
-            || record.is_public()
-            || self.account.is_some_and(|account| record.belongs_to(&account))
-            || self.places.contains(&at)
-            || self.shows_action_in(at, record)
+    /// Whether it shows `record`, which is at `at` among the encoded records of its `commit`.
+    pub fn shows(&self, at: RecordRef, record: &Record, commit: &[Bytes]) -> bool {
+        if self.is_whole || record.is_public() || self.places.contains(&at) {
+            return true;
+        }
+        let shares = LazyCell::new(|| record.shares_among(at.index, commit));
+        let is_owners = |owner: Account| {
+            let has_share = |it: &Record| it.share() == Some(Share { owner, whole: at.index });
+            record.belongs_to(&owner) && !shares.iter().any(has_share)
+        };
+        let is_for_action = |share: &Record| self.shows_action_in(at, share);
+        self.account.is_some_and(is_owners)
+            || self.shows_action_in(at, record) && !shares.iter().any(is_for_action)
+            || self.holds_trades_of(record)
+    }
+
+    fn holds_trades_of(&self, record: &Record) -> bool {
+        let Record::Filled(filled) = record else { return false };
+        let mut of_fill = self.shares.iter().filter(|held| held.fill == filled.terms.fill);
+        filled.share.is_some() && of_fill.any(|held| filled.terms.is_among(held))
     }
 
     fn shows_action_in(&self, at: RecordRef, record: &Record) -> bool {

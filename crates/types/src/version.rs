@@ -142,6 +142,8 @@ pub enum Rule {
     KnownFeePayees,
     /// A fill that a switch has ended goes to the panel before its other groups would take it there (O8).
     PromptAppeals,
+    /// Where accounts are private, each party has a share of a record that names strangers to it (A8).
+    Shares,
 }
 
 impl Rule {
@@ -167,7 +169,8 @@ impl Rule {
             | Rule::HeardClocks
             | Rule::AwaitedBonds
             | Rule::KnownFeePayees
-            | Rule::PromptAppeals => Rules(4),
+            | Rule::PromptAppeals
+            | Rule::Shares => Rules(4),
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             Rule::Revised
             | Rule::FreshClocks

@@ -3,11 +3,12 @@
 use crate::{Evidence, Facts, Misfit, Proven, Signed, Told};
 use harbourline_types::{
     ActionId, Effects, FillCertificate, Genesis, Lots, Millis, Reason, Record, RecordRef, Terms,
-    Trade, decides,
+    Trade, certifies, unsettled_in,
 };
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A fill whose certificate has been verified (F5).
+/// A fill whose certificate has been verified (F5), or one account's share of it (A8).
 #[derive(Clone, Debug)]
 pub struct Fill {
     pub terms: Terms,
@@ -21,13 +22,22 @@ impl Fill {
     /// The fill of the record `at`, if `gathered` holds a proof that decides its terms.
     pub fn assemble(genesis: &Genesis, at: RecordRef, gathered: &Evidence) -> Option<Fill> {
         let Record::Filled(filled) = gathered.get(at)? else { return None };
-        let mut evidence = Evidence::default();
-        for place in filled.proof.iter().chain([&at]) {
+        let (terms, mut evidence) = (filled.terms.clone(), Evidence::default());
+        let proof = match terms.is_share() {
+            true => settlements(genesis, at, &terms, gathered),
+            false => filled.proof.clone(),
+        };
+        for place in proof.iter().chain([&at]) {
             evidence.add(gathered.holder(*place)?.clone());
         }
-        let proof = filled.proof.iter().filter_map(|at| Some((at.group, gathered.get(*at)?)));
-        decides(genesis, &filled.terms, proof).ok()?;
-        Some(Fill { terms: filled.terms.clone(), at, proof: filled.proof.clone(), evidence })
+        let records = proof.iter().filter_map(|at| Some((at.group, gathered.get(*at)?)));
+        certifies(genesis, &terms, records).ok()?;
+        Some(Fill { terms, at, proof, evidence })
+    }
+
+    /// The places of the records that make its certificate.
+    pub fn proof(&self) -> &[RecordRef] {
+        &self.proof
     }
 
     /// The certificate alone, which anyone can check against the genesis file.
@@ -46,6 +56,23 @@ impl Fill {
     pub fn taken_by(&self, order: ActionId) -> impl Iterator<Item = &Trade> {
         self.terms.trades.iter().filter(move |trade| trade.taker().order == order)
     }
+}
+
+/// The share at `at`, and as few other records as show that its trades have settled. A whole names
+/// strangers, so it serves only where the evidence has no share of it.
+fn settlements(
+    genesis: &Genesis,
+    at: RecordRef,
+    share: &Terms,
+    gathered: &Evidence,
+) -> Vec<RecordRef> {
+    let is_own = |(_, record): &&(RecordRef, Record)| matches!(record, Record::Filled(it) if it.terms.is_among(share));
+    let (own, wider): (Vec<_>, Vec<_>) = gathered.settling(share).partition(is_own);
+    let lacking = unsettled_in(genesis, share, own.iter().map(|(at, record)| (at.group, record)));
+    let needed =
+        wider.into_iter().filter(|(at, _)| lacking.iter().flatten().any(|it| *it == at.group));
+    let places = own.into_iter().chain(needed).map(|(at, _)| *at).chain([at]);
+    Vec::from_iter(places.collect::<BTreeSet<_>>())
 }
 
 /// A group's verified answer to an action.

@@ -1,12 +1,12 @@
 //! Verified records, and the sets of them that back an answer.
 
 use harbourline_types::{
-    Digest, Envelope, Extract, Filled, GroupId, Header, Height, Message, NetworkId, Record,
-    RecordRef, Step, Verified, Verifier, participants,
+    Account, Digest, Envelope, Extract, FillStage, Filled, Genesis, GroupId, Header, Height,
+    Message, NetworkId, Record, RecordRef, Shares, Step, Terms, Verified, Verifier, participants,
 };
 use smallvec::SmallVec;
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 /// References go from an answer to its fills, and from a fill to its proof.
@@ -18,6 +18,7 @@ pub struct Proven {
     extract: Extract,
     digest: Digest,
     records: Vec<(RecordRef, Record)>,
+    shares: Shares,
 }
 
 impl Proven {
@@ -34,7 +35,8 @@ impl Proven {
             }
             None => extract.header.header.digest(network),
         };
-        Arc::new(Proven { extract, digest, records })
+        let shares = Shares::among(records.iter().map(|(_, record)| record));
+        Arc::new(Proven { extract, digest, records, shares })
     }
 
     pub fn extract(&self) -> &Extract {
@@ -58,6 +60,11 @@ impl Proven {
     pub fn get(&self, at: RecordRef) -> Option<&Record> {
         let position = self.records.binary_search_by_key(&at, |record| record.0).ok()?;
         Some(&self.records[position].1)
+    }
+
+    /// Whether `record`, which it has at `at`, belongs in `account`'s history.
+    pub fn concerns(&self, at: RecordRef, record: &Record, account: &Account) -> bool {
+        self.shares.concerns(at.index, record, account)
     }
 
     /// An extract of only the records that `keep` picks; `None` if it picks none.
@@ -130,6 +137,26 @@ impl Evidence {
         let citing =
             records.filter(|(_, record)| matches!(record, Record::Filled(it) if cites(it)));
         self.cut(&citing.map(|(at, _)| *at).collect::<Vec<_>>())
+    }
+
+    /// The records with trades of `share` that their groups have settled.
+    pub fn settling<'a>(
+        &'a self,
+        share: &'a Terms,
+    ) -> impl Iterator<Item = &'a (RecordRef, Record)> {
+        let own: HashSet<_> = share.numbered().collect();
+        self.0.iter().flat_map(|proven| proven.records()).filter(move |(_, record)| {
+            matches!(record, Record::Filled(Filled { terms, stage, .. })
+                if terms.fill == share.fill
+                    && *stage != FillStage::Certified
+                    && terms.numbered().any(|trade| own.contains(&trade)))
+        })
+    }
+
+    /// The groups whose settlement of `share` it lacks.
+    pub fn unsettled_in(&self, genesis: &Genesis, share: &Terms) -> Vec<GroupId> {
+        let records = self.settling(share).map(|(at, record)| (at.group, record));
+        harbourline_types::unsettled_in(genesis, share, records).unwrap_or_default()
     }
 
     pub fn add(&mut self, proven: Arc<Proven>) {
@@ -242,9 +269,7 @@ pub fn fetches(places: &[RecordRef]) -> impl Iterator<Item = harbourline_types::
 mod tests {
     use super::*;
     use harbourline_types::fixture::{self, Succession};
-    use harbourline_types::{
-        ActionId, Decision, FillId, FillStage, MarketId, Party, Seat, Side, Tag, Terms, Trade,
-    };
+    use harbourline_types::{ActionId, Decision, FillId, MarketId, Party, Seat, Side, Tag, Trade};
 
     #[test]
     fn an_abridged_vote_is_made_whole_from_the_known_handovers_or_else_fetched() {
@@ -271,10 +296,10 @@ mod tests {
         let (fill, vote_at) = (FillId { home, sequence: 1 }, vote.place(0));
         let decision = Decision { terms: None, proof: Vec::new(), pledges: vec![vote] };
         let proof = vec![vote_at, RecordRef { group: home, height: 1, index: 0 }];
-        let (terms, stage) = (Terms { fill, trades: vec![trade] }, FillStage::Settled);
+        let (terms, stage) = (Terms::new(fill, vec![trade]), FillStage::Settled);
         let records = [
             sent(Message::Fill(fill, Step::Decided(decision.into()))),
-            Record::Filled(Filled { terms, proof, stage, held_ms: 0 }),
+            Record::Filled(Filled::new(terms, proof, stage, 0)),
         ];
         let own = fixture::certify(&genesis, (home, 1, 1), Digest::ZERO, &records).extract(&[0, 1]);
 

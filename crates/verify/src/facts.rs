@@ -213,7 +213,8 @@ impl Facts {
         let at_hand = told.fills.len() + usize::from(told.effects.is_some());
         let totals = told.effects.and_then(|effects| effects.totals);
         let needed = if totals.is_some() { 1 } else { told.record.listed().len() };
-        require(at_hand == needed, Misfit::MissingFill)?;
+        let are_whole = told.fills.iter().all(|terms| !terms.is_share());
+        require(at_hand == needed && are_whole, Misfit::MissingFill)?;
         let action = signed.as_ref().map(|signed| &signed.action);
         let case = Case { genesis, told, group: id.group, action };
         let (owner, effect) = case.effect()?;

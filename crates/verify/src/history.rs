@@ -63,8 +63,9 @@ impl AccountCommit {
 
     /// The account's records other than its change, in order.
     pub fn records(&self) -> impl Iterator<Item = &(RecordRef, Record)> {
-        self.proven.records().iter().filter(|(_, record)| {
-            !matches!(record, Record::Account(_)) && record.concerns(&self.change.account)
+        self.proven.records().iter().filter(|(at, record)| {
+            !matches!(record, Record::Account(_))
+                && self.proven.concerns(*at, record, &self.change.account)
         })
     }
 }

@@ -205,7 +205,7 @@ impl ServedFill {
         let mut verifier = Verifier::new(genesis.clone());
         let mut evidence = evidence(&mut verifier, &self.evidence)?;
         evidence.gather(at, &mut verifier, |_| None);
-        if matches!(evidence.get(at), Some(Record::Filled(it)) if it.stage == FillStage::PairSettled)
+        if matches!(evidence.get(at), Some(Record::Filled(it)) if it.stage == FillStage::PairSettled && it.share.is_none())
         {
             return Err(SavedError::OnePair(at));
         }

@@ -5,7 +5,6 @@ use harbourline_types::{
     Account, ActionId, Atoms, Fee, FillId, FillStage, Genesis, Lots, MarketId, Millis, Party,
     Print, Record, RecordRef, Side, Terms, Ticks, Trade, limits::MAX_FEE_PPM,
 };
-use smallvec::SmallVec;
 use std::fmt;
 
 /// Names one trade, alike for both parties, for the public, and in every record that lists it.
@@ -25,17 +24,8 @@ impl fmt::Display for TradeId {
 
 /// A fill's trades with their ids.
 pub fn identified(terms: &Terms) -> impl Iterator<Item = (TradeId, &Trade)> {
-    let mut counts = SmallVec::<[(MarketId, u32); 2]>::new();
-    terms.trades.iter().map(move |trade| {
-        let known = counts.iter().position(|(market, _)| *market == trade.market);
-        let slot = known.unwrap_or_else(|| {
-            counts.push((trade.market, 0));
-            counts.len() - 1
-        });
-        let id = TradeId { fill: terms.fill, market: trade.market, position: counts[slot].1 };
-        counts[slot].1 += 1;
-        (id, trade)
-    })
+    let id = |position, trade: &Trade| TradeId { fill: terms.fill, market: trade.market, position };
+    terms.numbered().map(move |(position, trade)| (id(position, trade), trade))
 }
 
 /// The trades of one of `market`'s deltas with their ids. A delta never splits a fill.

@@ -6,7 +6,7 @@ from functools import partial
 from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
-from .errors import BadRequest, Forged, Unavailable
+from .errors import BadRequest, Forged, Private, Unavailable
 from .fills import certify, check_certificate
 from .proofs import fetch_life
 from .reading import Read
@@ -22,7 +22,12 @@ _LONGEST_GAP_MS = 600_000
 async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) -> FillCertificate:
     if at.height >= COUNTERSIGNED:
         raise BadRequest("that place is in no history; the order's own answer has the certificate")
-    found = await brokers.read(f"/v1/records/{at}", {}, partial(_certificate_or_pair, at))
+    try:
+        found = await brokers.read(f"/v1/records/{at}", {}, partial(_certificate_or_pair, at))
+    except Private:
+        found = None
+    if found is None:
+        return await brokers.read(f"/v1/fills/{at}", {}, partial(_certificate_of_share, at))
     if isinstance(found, FillCertificate):
         return found
     whole = await _find_whole(brokers, at, *found, account)
@@ -44,13 +49,28 @@ async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) ->
             raise Forged("the countersigned fill is not in the group's history")
 
 
-def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int]:
+def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int] | None:
+    """`None` for a share, whose certificate the broker must search for."""
     record = read.evidence.records.get(at)
     if record is not None and not isinstance(record, r.Filled):
         raise BadRequest(f"the record {at} is not a fill")
+    if record is not None and record.share:
+        return None
     if record is not None and record.stage is Stage.PAIR_SETTLED:
         return record, read.evidence.time(at)
     return certify(read.evidence, at)
+
+
+def _certificate_of_share(at: Ref, read: Read) -> FillCertificate:
+    """The share is at `at`, or stands for the whole that is."""
+    for place, filled in read.evidence.of(at.group, r.Filled):
+        if (
+            place.height == at.height
+            and filled.share
+            and at.index in (place.index, filled.share.whole)
+        ):
+            return certify(read.evidence, place)
+    raise Forged(f"the evidence has no share of the fill at {at}")
 
 
 async def _find_whole(

@@ -213,8 +213,13 @@ class AccountChain(Chain[Commit]):
     def links(self, evidence: Evidence) -> dict[int, Link[Commit]]:
         by_height: dict[int, list[Ref]] = {}
         admitted: dict[int, list[r.PartlyAdmitted]] = {}
+        shared = {
+            Ref(at.group, at.height, filled.share.whole)
+            for at, filled in evidence.of(self._asset.group, r.Filled)
+            if filled.share and filled.share.owner == self._account
+        }
         for at, record in evidence.of(self._asset.group, object):
-            if r.concerns(record, self._account):
+            if r.concerns(record, self._account) and at not in shared:
                 by_height.setdefault(at.height, []).append(at)
             if (whole := r.admission(record)) and whole.request.request.owner == self._account:
                 admitted.setdefault(at.height, []).append(whole)

@@ -25,6 +25,7 @@ from .steps import (
     Open,
     Panel,
     Ready,
+    Stage,
     Step,
     Terms,
     Trade,
@@ -118,9 +119,39 @@ def covers(leg: Leg, trades: Sequence[Trade]) -> bool:
     )
 
 
+def _certify_share(evidence: Evidence, at: Ref) -> FillCertificate:
+    """One account's share of a fill is certified once both groups of each trade have settled it."""
+    terms, markets = evidence.get(at, Filled).terms, evidence.verifier.network.markets
+    if any(trade.market >= len(markets) for trade in terms.trades):
+        raise Forged("a fill's terms name an unknown market")
+    lacking = {
+        (asset.group, position, trade)
+        for position, trade in terms.numbered()
+        for asset in (markets[trade.market].base, markets[trade.market].quote)
+    }
+    of_fill = [
+        (place, record)
+        for place, record in evidence.records.items()
+        if isinstance(record, Filled) and record.terms.fill == terms.fill
+        if record.stage is not Stage.CERTIFIED
+    ]
+    places = [at]
+    # A whole names strangers, so the shortest records are taken first.
+    for place, record in sorted(of_fill, key=lambda it: (it[0] != at, len(it[1].terms.trades))):
+        if settled := lacking & {(place.group, *trade) for trade in record.terms.numbered()}:
+            lacking -= settled
+            places.append(place)
+    if lacking:
+        raise Forged("a group's settlement of the share is left out")
+    extracts = (evidence.extracts[place] for place in places)
+    return FillCertificate(terms, tuple({id(held): held for held in extracts}.values()))
+
+
 def certify(evidence: Evidence, at: Ref) -> FillCertificate:
     """The certificate of the `Filled` record `at`. Raises `Forged` unless the evidence has one."""
     filled = evidence.get(at, Filled)
+    if filled.share:
+        return _certify_share(evidence, at)
     said = [each for place in filled.proof for each in evidence.messages.get(place, ())]
     # A Decided encloses the panel's votes, in case an over-faulted panel group denies its own.
     said += [each for _, message in said for each in evidence.enclosed_in(message)]
@@ -130,7 +161,13 @@ def certify(evidence: Evidence, at: Ref) -> FillCertificate:
 
 def check_certificate(verifier: Verifier, certificate: FillCertificate) -> None:
     """Checks that the signatures decide the terms, and not whether the signers have retired."""
-    _Case(verifier.network, certificate.terms, verifier.verify(certificate.evidence).said()).check()
+    terms, evidence = certificate.terms, verifier.verify(certificate.evidence)
+    for at, record in evidence.records.items():
+        own = record.terms if isinstance(record, Filled) and record.share else None
+        if own and (own.fill, own.trades) == (terms.fill, terms.trades):
+            _certify_share(evidence, at)
+            return
+    _Case(verifier.network, terms, evidence.said()).check()
 
 
 def verify_certificate(network: Network, certificate: FillCertificate) -> None:

@@ -7,8 +7,8 @@ from .errors import Forged
 from .evidence import Evidence
 from .keys import is_signed
 from .network import request_message
-from .steps import Fill, FillId, Open
-from .trades import trade_ids
+from .steps import FillId, Open
+from .trades import identified
 from .wire import Action, Id, Limit, Ref
 
 
@@ -22,8 +22,8 @@ def rank(at: Ref) -> tuple[int, int]:
 
 def opened_for(record: object, order: Id) -> tuple[FillId, Open] | None:
     """The fill that `record` opens, if it has `order` as a claimant."""
-    match record:
-        case r.Sent(message=Fill(fill, Open(legs=legs) as opening)):
+    match r.step_in(record):
+        case fill, Open(legs=legs) as opening:
             return (fill, opening) if any(leg.claimant.order == order for leg in legs) else None
     return None
 
@@ -161,8 +161,7 @@ class Life(Course):
         for at, record in self.records.items():
             if isinstance(record, r.Filled):
                 terms = record.terms
-                ids = trade_ids((terms.fill, trade.market) for trade in terms.trades)
-                for id, trade in zip(ids, terms.trades, strict=True):
+                for id, trade in identified(terms):
                     if party in (trade.claimant, trade.offer):
                         found.setdefault(id, (at, terms, trade))
         return found

@@ -2,6 +2,7 @@
 
 A dataclass is its fields, a union or an enum is a variant's position and then its fields,
 `tuple[T, ...]` is a list and `T | None` an option. `Annotated` gives widths and fixed lengths.
+A class with `encoded_as` is encoded as the type that this gives, with a function each way.
 Each value has one encoding, and no other decodes.
 """
 
@@ -161,6 +162,9 @@ def _codec(kind: Any) -> Codec:
     if kind is bool or issubclass(kind, enum.Enum):
         members = [False, True] if kind is bool else list(kind)
         return _mapped(_integer(32), members.__getitem__, members.index)
+    if hasattr(kind, "encoded_as"):
+        other, inward, outward = kind.encoded_as()
+        return _mapped(_codec(other), inward, outward)
     fields = dataclasses.fields(kind)
     return _forms(kind, fields) if fields and fields[-1].metadata else _struct(kind, fields)
 

@@ -14,7 +14,7 @@ from .facts import legs_of
 from .lives import Course, Life, PublicLife, in_order, opened_for, rank
 from .reading import Read
 from .results import Trade
-from .steps import Declined, Fill, FillId, Granted, Leg, Stage
+from .steps import Declined, FillId, Granted, Leg, Stage
 from .trades import own_trades
 from .transport import Query
 from .wire import Id, Limit, Place, Ref, Sweep, Take, struct
@@ -200,19 +200,21 @@ def _all_precede(evidence: Evidence, life: Life, grants: Iterable[Ref]) -> bool:
 def _attempts(evidence: Evidence, life: Course, claimant: Id) -> tuple[FillId, ...]:
     """The claimant's fills that asked for the offer, and got an answer."""
     placed = {claim.fill for claim in life.claims().values()}
-    answers = {
-        record.message.fill: record.message.step
-        for record in life.records.values()
-        if isinstance(record, r.Sent) and isinstance(record.message, Fill)
-        if isinstance(record.message.step, Declined | Granted)
-    }
     opens = (opened_for(record, claimant) for record in in_order(evidence, claimant.group).values())
-    fills = {
-        fill: None
+    owners = {
+        fill: leg.claimant.owner
         for fill, opening in filter(None, opens)
-        if fill.home == claimant.group and (fill in placed or fill in answers)
-        if any(leg.claimant.order == claimant and _asks_for(leg, life) for leg in opening.legs)
+        for leg in opening.legs
+        if fill.home == claimant.group and leg.claimant.order == claimant and _asks_for(leg, life)
     }
+    answers = {
+        said[0]: said[1]
+        for record in life.records.values()
+        if (said := r.step_in(record)) and isinstance(said[1], Declined | Granted)
+        # Another's share says nothing of what this claimant was granted.
+        if not isinstance(record, r.SharedStep) or record.share.owner == owners.get(record.fill)
+    }
+    fills = {fill: None for fill in owners if fill in placed or fill in answers}
     if not fills and isinstance(life, PublicLife):
         fills = {fill: None for fill in _claims_on_tape(evidence, life, claimant) if fill in placed}
     if not fills:

@@ -1,6 +1,8 @@
 """What groups certify. Order is part of the format."""
 
-from .steps import FillId, Message, Stage, Terms
+from .filled import Filled as Filled
+from .filled import Share as Share
+from .steps import Fill, FillId, Message, Step
 from .wire import (
     U8,
     U16,
@@ -421,11 +423,12 @@ class Sent:
 
 
 @struct
-class Filled:
-    terms: Terms
-    proof: tuple[Ref, ...]
-    stage: Stage
-    held_ms: int
+class SharedStep:
+    """One claimant's legs of a match's `Open`, or its trades of a match's `Granted`."""
+
+    share: Share
+    fill: FillId
+    step: Step
 
 
 @struct
@@ -696,6 +699,7 @@ Record = (
     | Trickled
     | Pooled
     | Tape
+    | SharedStep
 )
 
 
@@ -706,8 +710,16 @@ def admission(record: object) -> PartlyAdmitted | None:
     return record if isinstance(record, PartlyAdmitted) else None
 
 
+def step_in(record: object) -> tuple[FillId, Step] | None:
+    """The step that its group took in a fill's first run, or a share of that."""
+    match record:
+        case Sent(message=Fill(fill, step)) | SharedStep(fill=fill, step=step):
+            return fill, step
+    return None
+
+
 def concerns(record: object, account: bytes) -> bool:
-    """Whether the account's `Account` record counts this one."""
+    """Whether the account's `Account` record counts this one, unless it has a share of it."""
     match record:
         case Escrowed() | Completed() | Closed() | Closing() | Released() | Bonded() | Noted():
             return record.owner == account
@@ -715,6 +727,8 @@ def concerns(record: object, account: bytes) -> bool:
             return owner == account
         case Transferred() | FeePaid():
             return account in (record.from_, record.to)
+        case Filled(share=Share(owner=owner)):
+            return owner == account
         case Filled():
             return any(account in (t.claimant.owner, t.offer.owner) for t in record.terms.trades)
     return False

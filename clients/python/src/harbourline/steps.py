@@ -1,5 +1,7 @@
 """Fills, and the messages between groups that certify them. Order is part of the format."""
 
+from collections import Counter
+from collections.abc import Iterator
 from enum import StrEnum, auto
 
 from .postcard import Flag
@@ -58,6 +60,23 @@ class Trade:
 class Terms:
     fill: FillId
     trades: tuple[Trade, ...]
+
+    def numbered(self) -> Iterator[tuple[int, Trade]]:
+        """Each trade with its position among the whole fill's trades in its market, from 0."""
+        earlier = Counter[int]()
+        for trade in self.trades:
+            yield earlier[trade.market], trade
+            earlier[trade.market] += 1
+
+
+@struct
+class SharedTerms(Terms):
+    """Only one account's trades of a fill (A8)."""
+
+    positions: tuple[int, ...]
+
+    def numbered(self) -> Iterator[tuple[int, Trade]]:
+        return zip(self.positions, self.trades, strict=True)
 
 
 @struct

@@ -24,6 +24,11 @@ def trade_ids(trades: Iterable[tuple[FillId, int]]) -> Iterator[str]:
         earlier[fill, market] += 1
 
 
+def identified(terms: Terms) -> Iterator[tuple[str, steps.Trade]]:
+    """A fill's trades with their ids."""
+    return ((f"{terms.fill}-{it.market}-{position}", it) for position, it in terms.numbered())
+
+
 def payment(network: Network, trade: steps.Trade, side: Side) -> tuple[Asset, int]:
     """What `side` gives in a trade, in atoms."""
     market, listed = network.markets[trade.market], network.genesis.markets[trade.market]
@@ -48,8 +53,7 @@ def own_trades(
     """`rates` has the fees that are known, in parts per million, by order and paying group."""
     if any(trade.market >= len(network.markets) for trade in terms.trades):
         raise Forged("a fill names an unknown market")
-    ids = trade_ids((terms.fill, trade.market) for trade in terms.trades)
-    for id, trade in zip(ids, terms.trades, strict=True):
+    for id, trade in identified(terms):
         for party, side in trade.sides():
             if party.owner != account:
                 continue

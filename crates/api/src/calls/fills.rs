@@ -79,30 +79,39 @@ pub async fn file(call: Call) -> Result<Response> {
     call.plain(json!(SavedCertificate::of_fills(&app.genesis, &[fill])))
 }
 
-/// The record at `at`, or for one pair's settlement of a wider fill the record of the whole (F7).
-async fn whole_fill(app: &App, at: RecordRef) -> Result<(RecordRef, Arc<Proven>)> {
-    let proven = app.gateway.records(&[at], &Default::default()).await?;
-    if !matches!(proven.get(at), Some(Record::Filled(it)) if it.stage == FillStage::PairSettled) {
-        return Ok((at, proven));
+/// The record at `at` with its certificate. For one pair's settlement of a wider fill it is the record
+/// of the whole (F7), and for a caller who has a share of the fill it is that share (A8).
+async fn certified(app: &App, at: RecordRef) -> Result<(RecordRef, Vec<RecordRef>, Bundle)> {
+    let mut bundle = Bundle::default();
+    match app.gateway.records(&[at], &Default::default()).await {
+        Ok(proven) => {
+            let Some(Record::Filled(filled)) = proven.get(at) else { return Err(no_fill(at)) };
+            if filled.stage != FillStage::PairSettled && filled.share.is_none() {
+                bundle.add(at, &proven);
+                bundle.complete(&app.gateway).await?;
+                return Ok((at, filled.proof.clone(), bundle));
+            }
+        }
+        Err(error) if error.code == Code::Private => {}
+        Err(error) => return Err(error),
     }
     let missing =
         || Code::NotFound.because(format!("the certificate of the fill at {at} is not kept"));
-    let whole = app.gateway.fill(at).await?.ok_or_else(missing)?;
-    Ok((whole.at, whole.evidence.holder(whole.at).ok_or_else(Error::senseless)?.clone()))
+    let fill = app.gateway.fill(at).await?.ok_or_else(missing)?;
+    bundle.add_certificate(&fill);
+    Ok((fill.at, fill.proof().to_vec(), bundle))
 }
 
 pub async fn certificate(call: Call) -> Result<Response> {
     let (app, at) = (&*call.app, call.required::<RecordRef>("at")?);
     let _turn = app.history_turn(Some(at.group)).await?;
-    let (at, proven) = whole_fill(app, at).await?;
+    let (at, proof, mut bundle) = certified(app, at).await?;
+    let proven = bundle.get(at)?.1.clone();
     let Some(Record::Filled(filled)) = proven.get(at) else {
         return Err(no_fill(at));
     };
-    let (fill, mut bundle, mut steps) = (filled.terms.fill, Bundle::default(), Steps::default());
-    bundle.add(at, &proven);
-    bundle.complete(&app.gateway).await?;
-    let mut tops = BTreeMap::new();
-    for place in filled.proof.iter().chain([&at]) {
+    let (fill, mut steps, mut tops) = (filled.terms.fill, Steps::default(), BTreeMap::new());
+    for place in proof.iter().chain([&at]) {
         steps.note(fill, *place, bundle.get(*place)?.1);
         tops.entry(place.group).or_insert(place.height);
     }
@@ -125,7 +134,7 @@ pub async fn certificate(call: Call) -> Result<Response> {
         let signers = signed.signatures.iter().filter_map(|(seat, _)| members.get(seat.index()));
         json!({
             "at": text(at), "time": signed.header.time, "asset": render.symbol(at.group),
-            "step": name, "in_certificate": filled.proof.contains(at),
+            "step": name, "in_certificate": proof.contains(at),
             "signers": signers.collect::<Vec<_>>(),
         })
     });

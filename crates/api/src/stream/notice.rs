@@ -35,7 +35,8 @@ impl<T: Subject> Notice<T> {
     pub async fn text(&self, app: &App, Form { evidence, records }: Form) -> Result<Bytes> {
         let cell = &self.texts[usize::from(evidence)][usize::from(records)];
         let text = cell.get_or_try_init(async || {
-            let (outline, bundle) = self.subject.outline();
+            let (outline, mut bundle) = self.subject.outline();
+            bundle.is_streamed = true;
             let readable = if records { self.subject.readable(app) } else { json!({}) };
             let mut message = merge(readable, outline);
             bundle.attach(&app.gateway, &mut message, evidence).await;

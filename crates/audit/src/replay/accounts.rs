@@ -7,6 +7,7 @@ use crate::{
 };
 use harbourline_types::{
     Account, AccountChange, Atoms, Balance, GroupId, Height, Opening, Query, Reading, Record,
+    Shares,
 };
 use smallvec::SmallVec;
 
@@ -90,12 +91,12 @@ impl Accounts {
     }
 
     /// Notes the accounts in whose statements `record` belongs.
-    pub fn count(&mut self, record: &Record) {
+    pub fn count(&mut self, shares: &Shares, index: u32, record: &Record) {
         if matches!(record, Record::Account(_)) {
             return;
         }
         let mut named = SmallVec::<[Account; 4]>::new();
-        record.for_each_account(|account| named.push(*account));
+        shares.for_each_account(index, record, |account| named.push(*account));
         named.sort_unstable();
         named.dedup();
         for account in named {

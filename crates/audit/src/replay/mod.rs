@@ -10,6 +10,7 @@ mod fills;
 mod orders;
 mod replacing;
 mod settling;
+mod shares;
 mod stops;
 mod streams;
 mod switches;
@@ -22,7 +23,7 @@ use crate::{
     violation::{Check, Fault, require},
 };
 use harbourline_types::{
-    ActionId, Digest, Genesis, GroupId, Header, Millis, Record, RecordRef, Rules,
+    ActionId, Digest, Genesis, GroupId, Header, Millis, Record, RecordRef, Rules, Shares,
 };
 use std::sync::Arc;
 
@@ -89,9 +90,17 @@ impl Replay {
 
     pub fn apply(&mut self, Commit { header, records }: Commit) -> Result<(), Violation> {
         self.begin(&header).map_err(|fault| fault.in_commit(header.group, header.height))?;
+        let shares = Shares::among(&records);
+        for index in 0..records.len() {
+            shares::check(&records, index).map_err(|fault| fault.at(place(&header, index)))?;
+        }
         for (index, record) in records.into_iter().enumerate() {
             self.at = place(&header, index);
-            self.accounts.count(&record);
+            self.accounts.count(&shares, self.at.index, &record);
+            // A share moves nothing.
+            if record.share().is_some() {
+                continue;
+            }
             self.note_answer(&record);
             self.record(record).map_err(|fault| fault.at(self.at))?;
         }
@@ -165,7 +174,7 @@ impl Replay {
                 Ok(())
             }
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
-            Record::Round(_) => Ok(()),
+            Record::Round(_) | Record::SharedStep(_) => Ok(()),
             Record::Passing(_) => {
                 self.switches.firings += 1;
                 Ok(())

@@ -47,6 +47,29 @@ fn honest_histories_pass_and_give_their_figures() {
 }
 
 #[test]
+fn a_share_that_is_not_its_owners_part_of_the_whole() {
+    let with_shares = |edit: &dyn Fn(&mut Filled)| {
+        let mut story = Story::trade();
+        let shares = story.filled(at(0, 3, 0)).shares(0, None);
+        story.groups[0][2].splice(1..1, shares);
+        edit(story.filled(at(0, 3, 2)));
+        story
+    };
+    let honest = with_shares(&|_| ());
+    let report = honest.audit(&honest.sign());
+    assert_eq!((&*report.verdict(), report.fills), ("ok", 1));
+    let edits: [&dyn Fn(&mut Filled); 4] = [
+        &|it| it.terms.trades[0].lots += 1,
+        &|it| it.terms.positions[0] += 1,
+        &|it| it.stage = FillStage::Certified,
+        &|it| it.share.as_mut().unwrap().whole = 1,
+    ];
+    edits.into_iter().for_each(|edit| rejects(&with_shares(edit), TrueRecords, at(0, 3, 2)));
+    let first = trader(0).min(trader(1));
+    rejects(&with_shares(&|it| it.share.as_mut().unwrap().owner = first), AtMostOnce, at(0, 3, 2));
+}
+
+#[test]
 fn a_fill_that_one_group_has_yet_to_settle_is_open() {
     let mut story = Story::trade();
     story.groups[0].truncate(2);

@@ -71,8 +71,8 @@ fn buy(leg: u16, claimant: Party, offer: Party, Limit { market, price, lots, .. 
 }
 
 fn filled(fill: FillId, trades: &[Trade], proof: &[RecordRef], stage: FillStage) -> Record {
-    let terms = Terms { fill, trades: trades.to_vec() };
-    Record::Filled(Filled { terms, proof: proof.to_vec(), stage, held_ms: 0 })
+    let terms = Terms::new(fill, trades.to_vec());
+    Record::Filled(Filled::new(terms, proof.to_vec(), stage, 0))
 }
 
 fn completed(Party { order: id, owner }: Party, filled: Lots) -> Record {
@@ -207,7 +207,7 @@ impl Story {
     }
 
     pub fn ready(&self, fill: FillId, trades: &[Trade]) -> Step {
-        Step::Ready(Terms { fill, trades: trades.to_vec() }.digest(self.network.genesis.id()))
+        Step::Ready(Terms::new(fill, trades.to_vec()).digest(self.network.genesis.id()))
     }
 
     pub fn record(&mut self, at: RecordRef) -> &mut Record {
@@ -249,7 +249,9 @@ fn link(
     for record in &mut linked {
         let Record::Account(change) = record else { continue };
         let (sequence, previous) = links.entry(change.account).or_default();
-        change.records = records.iter().filter(|r| r.concerns(&change.account)).count() as u32 - 1;
+        let (shares, all) = (Shares::among(records), (0..).zip(records));
+        let own = all.filter(|(index, it)| shares.concerns(*index, it, &change.account));
+        change.records = own.count() as u32 - 1;
         (change.sequence, change.previous) = (*sequence + 1, change.previous + *previous);
         (*sequence, *previous) = (change.sequence, height);
     }

@@ -3,15 +3,29 @@
 use super::view::View;
 use super::{Tally, require};
 use crate::log::{Asker, Event, Reply};
+use crate::wire::{Record, Trade};
 
 fn is_refusal(error: &str) -> bool {
     error.contains("\"private\"") || error.contains("\"bad_pass\"")
 }
 
-/// No outsider is shown an account, and nobody with a right to an answer is refused it.
+/// No outsider is shown an account, no history has a trade of strangers (A8), and nobody with a right to an answer is refused it.
 pub fn kept(view: &View, tally: &mut Tally) {
     if view.genesis.test_network {
         return;
+    }
+    for ((account, _), history) in &view.histories {
+        for found in *history {
+            let Record::Filled { terms, .. } = &found.record else { continue };
+            let is_own =
+                |trade: &Trade| [trade.claimant.owner, trade.offer.owner].contains(account);
+            require!(
+                tally,
+                terms.trades.iter().all(is_own),
+                "{:?} shows {account:?} the trades of others",
+                found.at
+            );
+        }
     }
     for event in view.events {
         match event {

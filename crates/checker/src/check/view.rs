@@ -220,7 +220,8 @@ impl<'a> View<'a> {
             timeline: Timeline::of(events),
         };
         events.iter().enumerate().for_each(|(position, event)| view.add(position, event));
-        view.last.clone().into_values().for_each(|found| view.attribute(found));
+        let mut listed = HashMap::new();
+        view.last.clone().into_values().for_each(|found| view.attribute(found, &mut listed));
         Ok(view)
     }
 
@@ -250,7 +251,8 @@ impl<'a> View<'a> {
         }
     }
 
-    fn attribute(&mut self, found: &'a Certified) {
+    /// `listed` has the trades so far of each whole record, which its shares repeat.
+    fn attribute(&mut self, found: &'a Certified, listed: &mut HashMap<Ref, Vec<&'a Trade>>) {
         let at = found.at;
         let own = subject(&found.record).filter(|id| id.group == at.group);
         if let Some(act) = own.and_then(|id| self.acts.get_mut(&id)) {
@@ -262,7 +264,11 @@ impl<'a> View<'a> {
             act.releases.push(found);
         }
         let Some((fill, trades)) = found.record.settlement() else { return };
-        self.settled.entry((at.group, fill)).or_default().extend(trades);
+        let whole = Ref { index: found.record.share().map_or(at.index, |it| it.whole), ..at };
+        let listed = listed.entry(whole).or_default();
+        let trades: Vec<_> = trades.iter().filter(|trade| !listed.contains(trade)).collect();
+        listed.extend(&trades);
+        self.settled.entry((at.group, fill)).or_default().extend(&trades);
         for trade in trades {
             for (party, did) in trade.sides() {
                 if self.genesis.payer(did.market, did.side) == at.group

@@ -389,6 +389,9 @@ pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> R
         }
         None => {
             unchecked.push("the orders' limits, fees and other fills");
+            if proved.fills.iter().any(|terms| terms.is_share()) {
+                unchecked.push("any trades between other accounts in the same fill");
+            }
             let trades =
                 proved.fills.iter().flat_map(|terms| OwnTrade::of_claimants(genesis, terms));
             (None, Report::list(trades.map(|(owner, trade)| names.trade(owner, &trade))))

@@ -1,13 +1,14 @@
 //! Fills in which an order that already has its receipt proves to be the taker (M2).
 
-use super::Core;
-use super::jobs::Purpose;
+use super::jobs::{Purpose, Work};
 use super::pace::SECOND;
 use super::receive::AtHand;
 use super::resolve::Gathering;
+use super::{Access, Core};
 use crate::{Answer, Event, Fill, Proven, keeps_limit};
 use harbourline_types::{
-    Account, Action, ActionId, FillId, Filled, Limit, Micros, PeerId, RecordRef, TimeInForce,
+    Account, Action, ActionId, Fetch, FillId, FillStage, Filled, Limit, Mention, Micros, Party,
+    PeerId, RecordRef, Select, TimeInForce,
 };
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -63,9 +64,13 @@ impl Core {
         at_hand: &AtHand,
     ) {
         // A pair's settlement repeats part of a fill that has its certificate elsewhere.
-        let is_news = !filled.proof.is_empty();
+        let is_news = !filled.proof.is_empty()
+            || filled.share.is_some() && filled.stage == FillStage::Settled;
         for trade in filled.terms.trades.iter().filter(|_| is_news) {
-            let id = trade.taker().order;
+            let Party { order: id, owner } = *trade.taker();
+            if filled.share.as_ref().is_some_and(|share| share.owner != owner) {
+                continue;
+            }
             // Another group's word on a fill could only crowd out the true one.
             if id.group != at.group && trade.maker().order.group != at.group {
                 continue;
@@ -82,8 +87,24 @@ impl Core {
                 let (order, mut gathering) = (watched.order, Gathering::new(at));
                 gathering.evidence.add(proven.clone());
                 let number = self.jobs.take_number();
+                if filled.share.is_some() {
+                    self.seek_settlement(number, &mut gathering, filled);
+                }
                 self.prove_fill(peer, number, (order, gathering), at_hand);
             }
+        }
+    }
+
+    /// Asks the other group of a `share` for its record of the same trades (A8).
+    fn seek_settlement(&mut self, number: u64, gathering: &mut Gathering, share: &Filled) {
+        let select = Select::Mentions { mention: Mention::Fill(share.terms.fill), seat: None };
+        let access =
+            Access { records: gathering.evidence.cut(&[gathering.root]), ..Access::default() };
+        for group in gathering.evidence.unsettled_in(&self.genesis, &share.terms) {
+            let fetch = Fetch { group, height: 1, select: select.clone() };
+            let ticket = self.jobs.add(group, Work::Fetch(fetch, Purpose::LateFill(number)), None);
+            self.show(ticket, &access);
+            gathering.fetching += 1;
         }
     }
 
@@ -91,11 +112,11 @@ impl Core {
         &mut self,
         peer: PeerId,
         number: u64,
-        proven: Arc<Proven>,
+        found: Vec<Arc<Proven>>,
         at_hand: &AtHand,
     ) {
         if let Some(mut late) = self.resting.unproven.remove(&number) {
-            late.1.fetched(proven);
+            late.1.fetched(found);
             self.prove_fill(peer, number, late, at_hand);
         }
     }

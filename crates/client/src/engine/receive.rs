@@ -264,7 +264,15 @@ impl Core {
             return;
         };
         let (group, purpose) = (fetch.group, *purpose);
-        match reply_to(fetch, &delivery.extracts) {
+        // A group that has granted a late fill may have yet to settle it.
+        let is_early = |reply: &Reply| match (purpose, reply) {
+            (Purpose::LateFill(_), Reply::Commits(found)) => !found
+                .iter()
+                .flat_map(|it| it.records())
+                .any(|(_, it)| matches!(it, Record::Filled(_))),
+            _ => false,
+        };
+        match reply_to(fetch, &delivery.extracts).filter(|reply| !is_early(reply)) {
             Some(reply) => {
                 self.answered(token, peer, Subject::Token(token));
                 self.deliver((token, group), purpose, reply, peer, at_hand);
@@ -291,7 +299,10 @@ impl Core {
                 self.back_answer(peer, id, proven, at_hand)
             }
             (Purpose::LateFill(late), Reply::Records(proven)) => {
-                self.back_fill(peer, late, proven, at_hand)
+                self.back_fill(peer, late, vec![proven], at_hand)
+            }
+            (Purpose::LateFill(late), Reply::Commits(found)) => {
+                self.back_fill(peer, late, found, at_hand)
             }
             (Purpose::Search(by), reply) => self.search_on((by, group), reply),
             (Purpose::Locks, Reply::Reading(reading, _)) => self.take_locks(group, reading),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub struct Gathering {
     pub root: RecordRef,
     pub evidence: Evidence,
-    fetching: usize,
+    pub fetching: usize,
 }
 
 impl Gathering {
@@ -22,8 +22,8 @@ impl Gathering {
     }
 
     /// Takes the result of one of its fetches.
-    pub fn fetched(&mut self, proven: Arc<Proven>) {
-        self.evidence.add(proven);
+    pub fn fetched(&mut self, found: impl IntoIterator<Item = Arc<Proven>>) {
+        found.into_iter().for_each(|proven| self.evidence.add(proven));
         self.fetching -= 1;
     }
 }
@@ -264,7 +264,7 @@ impl Core {
         let Some(pending) = self.actions.get_mut(&id) else { return };
         match std::mem::replace(&mut pending.stage, Stage::Between) {
             Stage::Gathering(mut gathering) => {
-                gathering.fetched(proven);
+                gathering.fetched([proven]);
                 self.gather_answer(peer, id, *gathering, at_hand);
             }
             other => pending.stage = other,

@@ -11,6 +11,7 @@ mod prove;
 mod reads;
 mod repair;
 mod sealed;
+mod shares;
 mod signers;
 mod stamping;
 mod trade;
@@ -25,7 +26,7 @@ pub use watch::*;
 
 use crate::chain::ChainError;
 use crate::{Answer, Config, Driver, Fill, GoneProof, Proven, SubmitError, Unserved};
-use harbourline_types::{ActionId, Genesis, PeerId, Reason, SignedConsent, Topic};
+use harbourline_types::{ActionId, FillId, Genesis, PeerId, Reason, SignedConsent, Topic};
 use hub::{Command, Hub};
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +83,12 @@ pub enum Error {
     Unserved(#[from] Unserved),
     #[error("the history that its group keeps gives no proof")]
     Unproven(#[from] crate::proof::ProofError),
+    /// Only one account's share of a fill gives this. The trades stand, and their records verify.
+    #[error(
+        "only one asset's group shows that it has settled fill {0}; the other may yet, or may no \
+         longer keep that history"
+    )]
+    HalfShown(FillId),
     /// A read went unanswered. If it came before an action, the action was not sent.
     #[error(
         "no broker brought a certified answer in time; is the network running? If its members have \

@@ -215,16 +215,24 @@ impl Client {
 
     /// The certificate behind a [`harbourline_types::Filled`] record from a history or a trade
     /// feed; `None` for any other record. For one pair's settlement of a wider fill it is the
-    /// certificate of the whole fill.
+    /// certificate of the whole fill. A reader who has a share of the fill gets that of its share (A8).
     pub async fn fill(&self, at: RecordRef) -> Result<Option<Fill>, Error> {
-        let evidence = self.evidence(at).await?;
+        let (at, evidence) = self.whole_or_share(at).await?;
         let Some(Record::Filled(filled)) = evidence.get(at) else { return Ok(None) };
-        if filled.stage != FillStage::PairSettled {
-            return Ok(Fill::assemble(&self.genesis, at, &evidence));
+        if filled.stage != FillStage::PairSettled || filled.share.is_some() {
+            return self.certify(at, evidence).await;
         }
         let Some(whole) = self.certified_before(at, filled).await? else { return Ok(None) };
-        let fill = Fill::assemble(&self.genesis, whole, &self.evidence(whole).await?);
-        Ok(fill.filter(|fill| filled.terms.trades.iter().all(|t| fill.terms.trades.contains(t))))
+        let fill = self.certify(whole, self.evidence(whole).await?).await?;
+        Ok(fill.filter(|it| it.terms.is_share() || filled.terms.is_among(&it.terms)))
+    }
+
+    /// The certificate of the record `at`, which `evidence` has with all that it references.
+    pub async fn certify(&self, at: RecordRef, evidence: Evidence) -> Result<Option<Fill>, Error> {
+        match evidence.get(at).and_then(Record::share) {
+            Some(_) => self.shared_fill(at, evidence).await,
+            None => Ok(Fill::assemble(&self.genesis, at, &evidence)),
+        }
     }
 
     /// The trades of one of [`Answer::fill_places`], with their certificate. This pages through an

@@ -119,15 +119,12 @@ impl Ledger {
             offer_is_taker: false,
         };
         let fill = FillId { home: claimant.order.group, sequence: self.answers.len() as u64 };
-        let terms = Terms { fill, trades: vec![trade] };
+        let terms = Terms::new(fill, vec![trade]);
         let message = Message::Fill(fill, Step::Ready(terms.digest(self.genesis.id())));
         let ready = Record::Sent(Envelope { to: fill.home, sequence: 1, ack: 0, message });
         let groups = participants(&self.genesis, [market]).unwrap();
         let proof = groups.into_iter().map(|group| self.say(group, ready.clone())).collect();
-        self.say(
-            fill.home,
-            Record::Filled(Filled { terms, proof, stage: FillStage::Settled, held_ms: 0 }),
-        )
+        self.say(fill.home, Record::Filled(Filled::new(terms, proof, FillStage::Settled, 0)))
     }
 
     /// Returns the records that the sender waits for.

@@ -169,7 +169,7 @@ fn forge_a_grant(rules: Rules) -> Network {
     network.cut_off(2);
     let (id, open) = (fill(2, 1), samples::sweep(&network.genesis, &[(2, 0), (0, 1)], 5));
     let [ours, theirs] = [0, 1].map(|it| samples::grant(&network.genesis, &open, GroupId(it)));
-    let terms = Terms { fill: id, trades: [&ours[..], &theirs].concat() };
+    let terms = Terms::new(id, [&ours[..], &theirs].concat());
     let forged = vec![by_founders(&network, 1, Message::Fill(id, Step::Granted(theirs.into())))];
     let gathered = Gathered { pledges: Vec::new(), witnesses: forged.clone() };
     let terms = Some(terms.digest(network.genesis.id()));

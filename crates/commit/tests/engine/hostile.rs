@@ -77,7 +77,7 @@ fn a_grant_beyond_the_order_never_settles() {
         let mut trades = samples::grant(&network.genesis, &open, GroupId(1));
         open.legs[0].offers.push(trades[0].offer.order);
         cheat(&mut trades);
-        let ready = Terms { fill: fill(0, 1), trades: trades.clone() }.digest(network.genesis.id());
+        let ready = Terms::new(fill(0, 1), trades.clone()).digest(network.genesis.id());
         let steps = [Step::Granted(trades.into()), Step::Ready(ready)];
         let answer =
             forged(&network.genesis, 1, 1, steps.map(|s| Message::Fill(fill(0, 1), s)).into());

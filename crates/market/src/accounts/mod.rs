@@ -20,7 +20,7 @@ use crate::accounts::stops::Stops;
 use crate::accounts::usable::UsableKeys;
 use crate::tables::{Expiring, Paged};
 use harbourline_types::{
-    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record,
+    Account, AccountChange, Atoms, Balance, Holding, Millis, Output, Reason, Record, Shares,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -266,9 +266,10 @@ impl Accounts {
     pub fn chain(&mut self, out: &mut Output) {
         // Each is an account's number above a record's index, which sorts faster than a pair.
         let mut mentions = Vec::with_capacity(out.records().len());
-        for (index, record) in out.records().iter().enumerate() {
-            record.for_each_account(|account| {
-                mentions.push(u64::from(self.enter_recent(account).0) << 32 | index as u64)
+        let shares = Shares::among(out.records());
+        for (index, record) in (0..).zip(out.records()) {
+            shares.for_each_account(index, record, |account| {
+                mentions.push(u64::from(self.enter_recent(account).0) << 32 | u64::from(index))
             });
         }
         mentions.sort_unstable();

@@ -81,7 +81,9 @@ impl Exchange {
         self.desk().use_up_sizes(&filled);
         self.settlement().tally_certified(&filled.terms);
         self.credit(&filled, Mark::next(out).record(self.cx.group));
-        out.push(Record::Filled(filled));
+        // Only a sweep has three or more groups.
+        let claimant = filled.terms.trades.first().map(|trade| trade.claimant.owner);
+        out.push_filled(filled, claimant);
         if let Some(order) = self.taker_in(fill).filter(|order| order.group == self.cx.group) {
             self.complete(&order, out);
             let open = self.takers[&order].open.clone();
@@ -98,7 +100,7 @@ impl Exchange {
             self.feeds.print(&self.cx, &mut self.offers, fill, at, trade);
         }
         self.credit(&filled, at);
-        out.push(Record::Filled(filled));
+        out.push_filled(filled, open.sole_claimant());
         fees.for_each(|fee| _ = out.push(fee));
         for key in self.claims.holds()[&fill].own.clone() {
             let slot = self.offers.find(&key);

@@ -18,6 +18,10 @@ impl Disclosures {
             && std::mem::replace(&mut self.0[seat.index()], word.clone()) != *word
     }
 
+    pub fn is_public(&self) -> bool {
+        self.0.iter().filter(|word| word.is_public).count() >= QUORUM
+    }
+
     /// A member that would show everyone counts for each auditor too.
     pub fn agreed(&self) -> Disclosure {
         let is_agreed = |says: &dyn Fn(&Disclosure) -> bool| {
@@ -27,6 +31,6 @@ impl Disclosures {
         auditors.sort_unstable();
         auditors.dedup();
         auditors.retain(|key| is_agreed(&|word| word.auditors.contains(key)));
-        Disclosure { is_public: is_agreed(&|_| false), auditors }
+        Disclosure { is_public: self.is_public(), auditors }
     }
 }

@@ -81,7 +81,7 @@ impl Network {
             return;
         }
         match (Agreement::of(tls, &network), tls::remote_key(tls)) {
-            (Agreement::Wire(_), None) => self.open_session(id, connection.source),
+            (Agreement::Wire(wire), None) => self.open_session(id, connection.source, wire),
             (Agreement::Outdated, None) => {
                 self.set_role(id, Role::Outdated);
                 self.welcome_outdated(id);

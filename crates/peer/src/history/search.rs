@@ -16,6 +16,7 @@ use harbourline_types::{
     Account, ActionId, Bytes, CertifiedCommit, Depth, Extract, Fetch, Header, Height, MarketId,
     Mention, Micros, PeerId, Reason, Record, RecordRef, Select, Sight, StoredCommit, codec, limits,
 };
+use std::collections::BTreeSet;
 
 /// An answer is closed once it passes this size.
 const ANSWER_BYTES: u32 = 2 << 20;
@@ -113,7 +114,8 @@ impl Searches {
         if let Select::Records(_) | Select::Among(_) = search.select
             && let Some(commit) = cache.commit(fetch.group, fetch.height)
         {
-            search.pick_from(|indices| pick(&commit, indices));
+            let indices = search.shown_of(&commit.stored);
+            search.found.extend(pick(&commit, &indices));
             // There a repeat is answered by a bare pointer, and this spares its client two more trips.
             if let Some(found) = search.found.pop_if(|_| cx.genesis.guards_accounts()) {
                 search.found = cache.with_references(&found);
@@ -209,7 +211,8 @@ impl Search {
                             record(index).is_none_or(|it| !StoredCommit::is_dropped(it))
                         });
                     }
-                    self.pick_from(|indices| commit.select(indices));
+                    let indices = self.shown_of(&commit);
+                    self.found.extend(commit.select(&indices));
                 }
                 self.next = None;
             }
@@ -246,23 +249,32 @@ impl Search {
         Searched(self)
     }
 
-    /// Takes the records that were asked for by their indices.
-    fn pick_from(&mut self, pick: impl FnOnce(&[u32]) -> Option<Extract>) {
-        let (Select::Records(indices) | Select::Among(indices)) = &self.select else { return };
-        self.next = None;
-        let Some(all) = pick(indices) else { return };
-        if self.sight.is_whole {
-            return self.found.push(all);
-        }
-        let shown = all.decoded().filter(|(at, record)| self.sight.shows(*at, record));
-        let shown: Vec<_> = shown.map(|(at, _)| at.index).collect();
-        self.is_denied = match self.select {
-            Select::Among(_) => shown.is_empty(),
-            _ => shown.len() < indices.len(),
+    /// The indices that were asked for, as far as they are to be served; none if one is not kept.
+    /// `Among` gives the asker's share in place of a whole that it may not see.
+    fn shown_of(&mut self, commit: &StoredCommit) -> Vec<u32> {
+        let (Select::Records(indices) | Select::Among(indices)) = &self.select else {
+            return Vec::new();
         };
-        if !self.is_denied {
-            self.found.extend(all.tree().and_then(|tree| all.part(&tree, &shown)));
+        self.next = None;
+        if self.sight.is_whole || !indices.is_sorted_by(|a, b| a < b) {
+            return indices.clone();
         }
+        let (Header { group, height, .. }, all) = (commit.header.header, &commit.records);
+        let shows = |index, it: &_| self.sight.shows(RecordRef { group, height, index }, it, all);
+        let (is_among, mut shown) = (matches!(self.select, Select::Among(_)), BTreeSet::new());
+        for &index in indices {
+            let bytes = all.get(index as usize).filter(|it| !StoredCommit::is_dropped(it));
+            let Some(bytes) = bytes else { return Vec::new() };
+            let Ok(record) = codec::decode::<Record>(bytes) else { continue };
+            if shows(index, &record) {
+                shown.insert(index);
+            } else if is_among {
+                let shares = (index + 1..).zip(record.shares_among(index, all));
+                shown.extend(shares.filter(|(at, share)| shows(*at, share)).map(|(at, _)| at));
+            }
+        }
+        self.is_denied = shown.len() < if is_among { indices.len().min(1) } else { indices.len() };
+        if self.is_denied { Vec::new() } else { Vec::from_iter(shown) }
     }
 
     /// Follows a chain through `commits`, which should end at the next height. `link` gives a
@@ -344,6 +356,8 @@ fn concerning(commit: StoredCommit, account: &Account) -> Option<(Extract, Heigh
             Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. }
                 if signed.request.owner == *account);
         if is_own_request || record.concerns(account) {
+            // A share comes after the whole that it stands for, with none of the account's between.
+            indices.pop_if(|last| record.share().is_some_and(|share| share.whole == *last));
             indices.push(index);
             if let Record::Account(change) = record {
                 previous = Some(change.previous);
@@ -373,7 +387,8 @@ fn public(commit: StoredCommit, claims_on: Option<ActionId>, sight: &Sight) -> O
 fn mentioning(commit: StoredCommit, mention: Mention, sight: &Sight) -> Option<Extract> {
     let Header { group, height, .. } = commit.header.header;
     let is_wanted = |index, record: Record| {
-        record.mentions(group, mention) && sight.shows(RecordRef { group, height, index }, &record)
+        let at = RecordRef { group, height, index };
+        record.mentions(group, mention) && sight.shows(at, &record, &commit.records)
     };
     let found = (0..).zip(&commit.records);
     let found =

@@ -95,7 +95,11 @@ impl Batching {
     /// Counts the fill that a record of `group` ends, if it ends one.
     pub fn count_fill(&mut self, group: GroupId, record: &Record) {
         let (fill, is_sweep) = match record {
-            Record::Filled(filled) if filled.stage == FillStage::Certified => return,
+            Record::Filled(filled)
+                if filled.stage == FillStage::Certified || filled.share.is_some() =>
+            {
+                return;
+            }
             Record::Filled(filled) => (filled.terms.fill, filled.stage == FillStage::PairSettled),
             Record::PairAborted { fill, .. } => (*fill, true),
             _ => return,

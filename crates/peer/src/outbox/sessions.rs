@@ -15,6 +15,8 @@ struct Session {
     closing: bool,
     /// Whether it has asked to be told what its seals held.
     relays: bool,
+    /// Whether it speaks a version of the wire that has no shares (A8).
+    is_older: bool,
 }
 
 #[derive(Default)]
@@ -46,6 +48,14 @@ impl Sessions {
 
     pub fn note_relay(&mut self, id: SessionId) {
         self.open.entry(id).and_modify(|session| session.relays = true);
+    }
+
+    pub fn is_older(&self, id: SessionId) -> bool {
+        self.open.get(&id).is_some_and(|session| session.is_older)
+    }
+
+    pub fn note_older(&mut self, id: SessionId) {
+        self.open.entry(id).and_modify(|session| session.is_older = true);
     }
 
     /// The session's rate limit; `None` once it is closed.

@@ -8,7 +8,8 @@ use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::routing::pairing::serves_from_commits;
 use crate::routing::watches::{Askers, of_read};
-use harbourline_types::{Account, Feed, GroupId, Header, PeerId, Query, Record, Topic};
+use harbourline_types::{Account, Feed, Header, PeerId, Query, Record, Shares, Topic, Trade};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Whether a watch must outlast `answer`: a resting order may yet prove to be a taker, and two
@@ -22,16 +23,44 @@ fn more_may_follow(answer: &Record) -> bool {
     }
 }
 
+/// A certified record on its way out.
+#[derive(Clone, Copy)]
+pub struct Found<'a> {
+    pub source: &'a Arc<Source>,
+    /// Those that `source` holds.
+    pub shares: &'a Shares,
+    /// If `source` is only part of a commit, the accounts whose changes it holds.
+    pub changed: Option<&'a BTreeSet<Account>>,
+    pub index: u32,
+    pub record: &'a Record,
+}
+
+impl Found<'_> {
+    /// Whether it may go to `account`, which it names (A8).
+    fn is_for(&self, account: &Account) -> bool {
+        self.record.share().is_none_or(|share| share.owner == *account)
+            && !self.shares.replace(self.index, account)
+    }
+
+    /// The same for its stream. An answer brings a fill without its shares, and an account's change
+    /// comes with all of the account's.
+    fn is_in_stream_of(&self, account: &Account) -> bool {
+        let is_fill = matches!(self.record, Record::Filled(_));
+        self.is_for(account) && (!is_fill || self.changed.is_none_or(|all| all.contains(account)))
+    }
+
+    /// The indices of the shares by which the next peer tells which waiting takers may see it.
+    fn shares_to_pass_on(&self) -> impl Iterator<Item = u32> {
+        let has_taking_offer = matches!(self.record, Record::Filled(filled)
+            if filled.terms.trades.iter().any(|trade| trade.offer_is_taker));
+        (self.index + 1..).take(if has_taking_offer { self.shares.count_of(self.index) } else { 0 })
+    }
+}
+
 impl Shared {
     /// Sends one record, which came from the peer `from`, to all who want it.
-    pub fn deliver(
-        &mut self,
-        cx: &mut Context,
-        cache: &RecordCache,
-        found: (&Arc<Source>, u32, &Record),
-        from: PeerId,
-    ) {
-        let (source, index, record) = found;
+    pub fn deliver(&mut self, cx: &mut Context, cache: &RecordCache, found: Found, from: PeerId) {
+        let Found { source, index, record, .. } = found;
         // What comes from another member of our group has reached its last hop.
         let onward = from == cx.id || from.group() != cx.group();
         let group = source.header().group;
@@ -42,20 +71,24 @@ impl Shared {
             }
             return;
         }
-        let waiting = self.waiting_for(cx, (group, record), from, onward);
+        let waiting = self.waiting_for(cx, found, from, onward);
         let priority = match record {
             Record::Escrowed(_) | Record::Closed(_) | Record::NothingToCancel { .. } => {
                 Priority::Lazy
             }
             _ => Priority::Pressing,
         };
-        let following = self.following(cx, source, record, (from, &waiting));
+        let following = self.following(cx, found, (from, &waiting));
         let waiting = waiting.into_iter().map(|asker| (asker, priority));
         for (asker, priority) in waiting.chain(following.into_iter().map(|a| (a, Priority::Lazy))) {
             if (onward || matches!(asker, Asker::Client(_)))
                 && let Some(bundle) = cx.outbox.bundle(cx.now.monotonic, asker, priority)
             {
                 cache.gather(source, index, record, bundle);
+                if let Asker::Peer(_) = asker {
+                    let held = found.shares_to_pass_on().filter(|it| source.get(*it).is_some());
+                    held.for_each(|share| bundle.add(source, share));
+                }
             }
         }
     }
@@ -64,15 +97,17 @@ impl Shared {
     fn waiting_for(
         &mut self,
         cx: &Context,
-        (group, record): (GroupId, &Record),
+        found: Found,
         from: PeerId,
         may_be_last: bool,
     ) -> Askers {
+        let (group, record) = (found.source.header().group, found.record);
         if let Record::Filled(filled) = record {
-            let takers = filled.terms.trades.iter().map(|trade| &trade.taker().order);
+            let takers = filled.terms.trades.iter().map(Trade::taker);
             let watches = takers
-                .filter(|id| id.group == group)
-                .filter_map(|id| self.routing.watches.askers(id));
+                .filter(|it| it.order.group == group)
+                .filter(|it| found.is_for(&it.owner))
+                .filter_map(|it| self.routing.watches.askers(&it.order));
             let mut askers: Askers = watches.flatten().copied().collect();
             askers.dedup();
             return askers;
@@ -94,8 +129,7 @@ impl Shared {
     fn following(
         &mut self,
         cx: &Context,
-        source: &Source,
-        record: &Record,
+        found @ Found { source, record, .. }: Found,
         (from, waiting): (PeerId, &Askers),
     ) -> Askers {
         let (mut askers, group) = (Askers::new(), source.header().group);
@@ -108,7 +142,7 @@ impl Shared {
         } else if cx.genesis.guards_accounts() {
             // A gateway gets only spot checks, so it could make up a reading.
             if from.group() == group {
-                return self.viewing(cx, source.header(), record, waiting);
+                return self.viewing(cx, found, waiting);
             }
         } else if self.feeds.topics.has_accounts() {
             record.for_each_account(|account| add(Feed::Account(*account)));
@@ -121,10 +155,10 @@ impl Shared {
     fn viewing(
         &mut self,
         cx: &Context,
-        header @ &Header { group, height, .. }: &Header,
-        record: &Record,
+        found @ Found { source, record, .. }: Found,
         waiting: &Askers,
     ) -> Askers {
+        let header @ &Header { group, height, .. } = source.header();
         let (now, topics, viewers) =
             (cx.now.monotonic, &self.feeds.topics, &mut self.feeds.viewers);
         let subscribers = |account: &Account| {
@@ -146,7 +180,9 @@ impl Shared {
             record.for_each_account(|account| {
                 let wants =
                     |it: &Asker| matches!(it, Asker::Peer(_)) || subscribers(account).contains(it);
-                askers.extend(viewers.of(now, &(group, *account), height).filter(wants));
+                if found.is_in_stream_of(account) {
+                    askers.extend(viewers.of(now, &(group, *account), height).filter(wants));
+                }
             });
         }
         askers

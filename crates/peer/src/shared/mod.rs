@@ -5,6 +5,8 @@ mod opening;
 mod relaying;
 mod stale;
 
+pub use delivery::Found;
+
 use crate::admission::Admission;
 use crate::admission::intake::ids;
 use crate::context::Context;

@@ -11,6 +11,7 @@ mod privacy;
 mod refusals;
 mod relayed_seals;
 mod restarts;
+mod shares;
 mod stale;
 mod stalls;
 mod strangers;

@@ -20,7 +20,7 @@ fn guarded() -> Net {
     Net::guarded(3, &[BROKER], BTreeMap::new())
 }
 
-fn account(trader: u64) -> Account {
+pub fn account(trader: u64) -> Account {
     trader_key(trader).public()
 }
 
@@ -28,7 +28,7 @@ fn names_a_trader(bytes: &[u8]) -> bool {
     bytes.windows(32).any(|some| some == account(0).0 || some == account(1).0)
 }
 
-fn reader(key: u64, owner: u64) -> Access {
+pub fn reader(key: u64, owner: u64) -> Access {
     let trader = Trader::delegated(trader_key(key), account(owner));
     Access { reader: Some(Reader::Key(trader)), ..Access::default() }
 }
@@ -51,7 +51,7 @@ fn balance_as(net: &mut Net, access: &Access) -> Result<Reply, Unserved> {
     read_as(net, access, Query::Balances(vec![account(0)]))
 }
 
-fn fetch_as(net: &mut Net, access: &Access, fetch: Fetch) -> Result<Reply, Unserved> {
+pub fn fetch_as(net: &mut Net, access: &Access, fetch: Fetch) -> Result<Reply, Unserved> {
     let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
     net.client.show(ticket, access);
     net.reply(ticket).expect("a fetch is answered or refused")
@@ -402,24 +402,6 @@ fn a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof() {
     };
     let (public, right, wrong) = (proof_beside(0), proof_beside(0), proof_beside(1));
     assert_eq!(public == right, public == wrong, "a public proof confirms a guess");
-}
-
-#[test]
-#[should_panic(expected = "a maker is shown another maker")]
-fn a_maker_learns_nothing_of_the_other_makers_in_its_fill() {
-    let mut net = guarded();
-    rest(&mut net, 0, Side::Sell, 10, 1);
-    rest(&mut net, 2, Side::Sell, 11, 1);
-    act(&mut net, 1, order(limit(0, Side::Buy, 11, 2), TimeInForce::Ioc));
-    net.run(300);
-    let Ok(Reply::Reading(Reading::Balances(own), _)) = balance_as(&mut net, &reader(0, 0)) else {
-        panic!()
-    };
-    let select = Select::Account { account: account(0), commits: 9 };
-    let fetch = Fetch { group: BASE, height: own[0].height, select };
-    let Ok(Reply::Account(page)) = fetch_as(&mut net, &reader(0, 0), fetch) else { panic!() };
-    let mut records = page.iter().flat_map(|commit| commit.proven.records());
-    assert!(!records.any(|(_, it)| it.concerns(&account(2))), "a maker is shown another maker");
 }
 
 #[test]

@@ -72,7 +72,9 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     let scope = Scope { distrusted: plan.over_faulted.into_iter().collect(), live: !settled };
     let report = audit(&plan.network, &histories, &answers::witnesses(world), &scope);
     ensure!(report.violations.is_empty(), "{}", report.verdict());
-    let records: Vec<_> = histories.records().collect();
+    // The audit has held each share against the record that it repeats.
+    let (shares, records): (Vec<_>, Vec<_>) =
+        histories.records().partition(|(.., it)| it.share().is_some());
     if settled {
         answers::check(world, &records)?;
         follow_ups::check(world, &records)?;
@@ -84,7 +86,7 @@ pub fn safety(world: &World, settled: bool) -> Result<BTreeMap<String, u64>> {
     let mut counts = BTreeMap::from([("fills".to_owned(), report.fills)]);
     let outcomes = world.sent.iter().filter_map(|sent| Some(describe(&sent.ended.as_ref()?.1)));
     let faults = plan.faults.iter().map(|(_, _, fault)| format!("fault {}", variant(fault)));
-    let paths = records.iter().filter_map(|(_, _, record)| rare_path(record));
+    let paths = records.iter().chain(&shares).filter_map(|(_, _, record)| rare_path(record));
     let twice = world.signatures.iter().flat_map(|signatures| &signatures.unavoidable);
     let paths = paths.chain(twice.map(|_| "signs a lost round again".to_owned()));
     let early = losers::refused_early(world, &records);
@@ -104,6 +106,8 @@ fn rare_path(record: &Record) -> Option<String> {
             Some("fills counted".to_owned())
         }
         Record::Effects(_) => Some("own offer named".to_owned()),
+        Record::Filled(filled) if filled.share.is_some() => Some("share of a fill".to_owned()),
+        Record::SharedStep(_) => Some("share of a match".to_owned()),
         Record::PairAborted { .. } => Some("pair aborted".to_owned()),
         Record::Sent(envelope) => match &envelope.message {
             Message::Fill(_, Step::GiveUp) => Some("step give up".to_owned()),

@@ -136,6 +136,12 @@ impl Plan {
         plan
     }
 
+    /// No action's id changes.
+    pub fn make_private(&mut self) {
+        let file = GenesisFile { test_network: false, ..GenesisFile::clone(&self.network.genesis) };
+        self.network.genesis = Genesis::new(file).expect("it was in range").into();
+    }
+
     /// Has every market delay cancels. This makes another network, so it comes before any call.
     pub fn delay_cancels(&mut self, delay: Millis) {
         let mut file = GenesisFile::clone(&self.network.genesis);

@@ -52,12 +52,11 @@ pub(super) fn draw(plan: &mut Plan, rng: &mut Rng) {
     };
 }
 
-/// Only a test network lets a peer lie, so this comes after the faults. No action's id changes.
+/// Only a test network's real peers can lie, so this comes after the faults.
 pub(super) fn draw_privacy(plan: &mut Plan, rng: &mut Rng) {
     let has_liar = plan.faults.iter().any(|(_, _, fault)| matches!(fault, Fault::Lie(..)));
     if !has_liar && rng.random_bool(0.4) {
-        let file = GenesisFile { test_network: false, ..GenesisFile::clone(&plan.network.genesis) };
-        plan.network.genesis = Genesis::new(file).expect("it was in range").into();
+        plan.make_private();
     }
 }
 

@@ -52,7 +52,7 @@ impl<'a> World<'a> {
             Fault::Crash(peers, fate) => {
                 peers.iter().for_each(|peer| self.crash(index, *peer, *fate))
             }
-            Fault::Lie(peer, _) => self.set_lie(peer.index())?,
+            Fault::Lie(peer, _) => self.set_lie(peer.index()),
             Fault::Rot(peer) => self.rot(*peer),
             Fault::Replace(peer) => self.approve(*peer),
             Fault::Twins(peers) => self.start_twins(index, peers)?,
@@ -76,7 +76,7 @@ impl<'a> World<'a> {
                     }
                 }
             }
-            Fault::Lie(peer, _) => self.set_lie(peer.index())?,
+            Fault::Lie(peer, _) => self.set_lie(peer.index()),
             Fault::Replace(peer) => {
                 let crashes = &self.plan.faults;
                 self.faults.old_disks.retain(|fault, _| !matches!(&crashes[*fault].2, Fault::Crash(down, _) if down.contains(peer)));
@@ -156,19 +156,16 @@ impl<'a> World<'a> {
         (first..self.processes.len()).try_for_each(|twin| self.start(twin))
     }
 
-    pub(super) fn set_lie(&mut self, process: usize) -> Result<()> {
+    pub(super) fn set_lie(&mut self, process: usize) {
         let id = self.processes[process].id;
         let lie = self.active().find_map(|fault| match fault {
             Fault::Lie(liar, lie) if *liar == id => Some(*lie),
             _ => None,
         });
         if let Some(peer) = &mut self.processes[process].peer {
-            if !self.plan.network.genesis.guards_accounts() {
-                peer.set_lie(lie)?;
-            }
+            peer.simulate_lie(lie);
             self.wake(Node::Process(process), self.now);
         }
-        Ok(())
     }
 
     fn peer_of(&self, node: Node) -> Option<PeerId> {

@@ -4,8 +4,8 @@ use super::life::{Life, Records, opened_for, records_of};
 use super::{Dated, Detail, ProofError, Question, Verdict};
 use crate::Evidence;
 use harbourline_types::{
-    ActionId, ClaimResult, Claimed, Envelope, FillId, Leg, Limit, Lots, Message, Reason, Record,
-    RecordRef, Step, Trade,
+    ActionId, ClaimResult, Claimed, FillId, Leg, Limit, Lots, Party, Reason, Record, RecordRef,
+    Step, Trade,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -142,7 +142,7 @@ fn is_in_turn(claims: &[Dated<Claim>]) -> bool {
 /// A fill in which an order asked for an offer: by name, or with a limit that reaches it.
 pub struct Attempt {
     pub fill: FillId,
-    claimant: ActionId,
+    claimant: Party,
     opened_at: RecordRef,
     /// In a match, the place on the offer may be another order's.
     has_other_claimants: bool,
@@ -166,9 +166,15 @@ fn attempts_in(
     let mut seen = BTreeSet::new();
     let opens = records.iter().filter_map(|record| {
         let (fill, open) = opened_for(record.value, claimant)?;
-        let has_other_claimants = open.legs.iter().any(|leg| leg.claimant.order != claimant);
-        (fill.home == claimant.group && open.legs.iter().any(asks) && seen.insert(fill))
-            .then_some(Attempt { fill, claimant, opened_at: record.at, has_other_claimants })
+        let has_other_claimants = record.value.share().is_some()
+            || open.legs.iter().any(|leg| leg.claimant.order != claimant);
+        let claimant = open.legs.iter().find(|leg| asks(leg))?.claimant;
+        (fill.home == claimant.order.group && seen.insert(fill)).then_some(Attempt {
+            fill,
+            claimant,
+            opened_at: record.at,
+            has_other_claimants,
+        })
     });
     opens.collect()
 }
@@ -181,7 +187,12 @@ impl Attempt {
         (offer, limit): (ActionId, Limit),
         claims: &mut Vec<Dated<Claim>>,
     ) -> Result<Vec<RecordRef>, ProofError> {
-        let &Attempt { fill, claimant, opened_at, has_other_claimants } = self;
+        let &Attempt {
+            fill,
+            claimant: Party { order: claimant, .. },
+            opened_at,
+            has_other_claimants,
+        } = self;
         let own = || claims.iter().filter(|claim| claim.value.fill == fill);
         let is_reserved = own().any(|claim| matches!(claim.value.result, Served::Reserved(_)));
         let mut used = vec![opened_at];
@@ -217,15 +228,15 @@ impl Attempt {
 
     /// What the offer's group granted in this fill, or why it would not.
     fn answer<'a>(&self, life: &Life<'a>) -> Option<Dated<Result<&'a [Trade], Reason>>> {
-        life.records.iter().find_map(|record| match record.value {
-            Record::Sent(Envelope { message: Message::Fill(id, step), .. }) if *id == self.fill => {
-                match step {
-                    Step::Granted(trades) => Some(record.with(Ok(&trades[..]))),
-                    Step::Refused(reason) => Some(record.with(Err(*reason))),
-                    _ => None,
-                }
+        // Another's share says nothing of what this claimant was granted.
+        let is_its =
+            |it: &Record| it.share().is_none_or(|share| share.owner == self.claimant.owner);
+        life.records.iter().filter(|record| is_its(record.value)).find_map(|record| {
+            match record.value.step().filter(|(fill, _)| *fill == self.fill)?.1 {
+                Step::Granted(trades) => Some(record.with(Ok(&trades[..]))),
+                Step::Refused(reason) => Some(record.with(Err(*reason))),
+                _ => None,
             }
-            _ => None,
         })
     }
 }

@@ -3,8 +3,8 @@
 use super::ProofError::{self, Incomplete};
 use crate::{Evidence, OwnTrade, Signed, Told};
 use harbourline_types::{
-    Account, ActionId, Claimed, CloseCause, Envelope, Fate, FillId, Genesis, Limit, Lots, Message,
-    Millis, Open, OpenOrder, Query, Reading, Record, RecordRef, Step, TapeEntry,
+    Account, ActionId, Claimed, CloseCause, Fate, FillId, Genesis, Limit, Lots, Millis, Open,
+    OpenOrder, Query, Reading, Record, RecordRef, Step, TapeEntry,
 };
 use std::collections::BTreeMap;
 
@@ -58,11 +58,8 @@ pub(super) fn records_until_read(evidence: &Evidence, order: ActionId) -> Record
 
 /// The fill that `record` opens, if it has `order` as a claimant.
 pub(super) fn opened_for(record: &Record, order: ActionId) -> Option<(FillId, &Open)> {
-    let Record::Sent(Envelope { message: Message::Fill(fill, Step::Open(open)), .. }) = record
-    else {
-        return None;
-    };
-    open.legs.iter().any(|leg| leg.claimant.order == order).then_some((*fill, open))
+    let (fill, Step::Open(open)) = record.step()? else { return None };
+    open.legs.iter().any(|leg| leg.claimant.order == order).then_some((fill, open))
 }
 
 pub(super) struct Life<'a> {
@@ -180,6 +177,10 @@ fn trades(
     let (mut trades, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
     for record in records {
         let Record::Filled(filled) = record.value else { continue };
+        // A counterparty's share repeats some of them.
+        if record.value.share().is_some_and(|share| share.owner != owner) {
+            continue;
+        }
         let own = OwnTrade::all_of(genesis, &filled.terms, owner);
         let new = own.filter(|trade| trade.order == order && seen.insert(trade.id));
         trades.extend(new.map(|trade| record.with(trade)));

@@ -84,8 +84,8 @@ pub struct Finding {
     pub detail: Detail,
     /// Whether the group kept the promise in question.
     pub holds: bool,
-    /// Whether it rests on the claimant's own records. They name its account, and those of the others
-    /// in its fills.
+    /// Whether it rests on the claimant's own records. They name its account, and those of its
+    /// counterparties.
     pub names_claimant: bool,
     /// Undecided fills that an open order may also have had (S2).
     pub in_doubt: Vec<FillId>,

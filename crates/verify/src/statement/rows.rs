@@ -159,12 +159,12 @@ impl Sheet<'_> {
             has_requests && request_in(record).is_some_and(|r| r.request.owner == account)
         };
         let (mut rows, mut signed) = (Vec::new(), HashMap::new());
-        for (_, record) in proven.records() {
+        for (at, record) in proven.records() {
             if is_request(record) {
                 for action in Signed::all_in(record) {
                     signed.entry(action.id).or_insert(action);
                 }
-            } else if record.concerns(&account) {
+            } else if proven.concerns(*at, record, &account) {
                 let id = if let Record::Noted { id, .. } = record {
                     Some(*id)
                 } else {
@@ -175,7 +175,8 @@ impl Sheet<'_> {
             }
         }
         let row = Row { entry: "balance".into(), ..blank };
-        let is_own = |_, record: &Record| record.concerns(&account) || is_request(record);
+        let is_own =
+            |at, record: &Record| proven.concerns(at, record, &account) || is_request(record);
         rows.extend(self.certified(row, (change.free, change.escrowed), proven, is_own));
         rows
     }

@@ -50,7 +50,7 @@ fn a_file_reads_as_people_save_it_or_its_fault_is_named() {
 fn a_served_fill_with_only_one_pairs_part_is_refused() {
     let answer = &CORPUS.case("sweep").answer;
     let (at, terms) = (answer.at, answer.fills[0].terms.clone());
-    let part = Filled { terms, proof: Vec::new(), stage: FillStage::PairSettled, held_ms: 0 };
+    let part = Filled::new(terms, Vec::new(), FillStage::PairSettled, 0);
     let evidence = [BASE64_STANDARD.encode(codec::encode(&CORPUS.said(at, Record::Filled(part))))];
     let served =
         serde_json::json!({ "at": at.to_string(), "evidence": evidence, "fill": "", "trades": [] });

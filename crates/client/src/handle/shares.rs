@@ -1,0 +1,83 @@
+//! The certificate of one account's share of a fill: each of its trades as both groups settled it (A8).
+
+use super::past::unless_pruned;
+use super::{Client, Error};
+use crate::{Evidence, Fill, Reply};
+use harbourline_types::{Fetch, GroupId, Mention, Record, RecordRef, Seat, Select, Terms};
+use std::time::Duration;
+
+/// The waits between searches. One group settles a commit or two after the other, unless it appeals.
+const WAITS_MS: [u64; 7] = [0, 25, 50, 100, 200, 400, 800];
+
+impl Client {
+    /// The record `at` with all that it references, or else this reader's share of it, and its place.
+    pub(super) async fn whole_or_share(
+        &self,
+        at: RecordRef,
+    ) -> Result<(RecordRef, Evidence), Error> {
+        let refusal = match self.evidence(at).await {
+            Err(error) if error.is_private() => error,
+            whole => return Ok((at, whole?)),
+        };
+        let fetch =
+            Fetch { group: at.group, height: at.height, select: Select::Among(vec![at.index]) };
+        let Reply::Records(proven) = self.fetch_from(fetch, None).await? else {
+            return Err(Error::Nonsense);
+        };
+        let is_its = |record: &Record| record.share().is_some_and(|share| share.whole == at.index);
+        let &(share, _) = proven.records().iter().find(|(_, it)| is_its(it)).ok_or(refusal)?;
+        let mut evidence = Evidence::default();
+        evidence.add(proven);
+        Ok((share, evidence))
+    }
+
+    /// `evidence` has the share, at `at`.
+    pub(super) async fn shared_fill(
+        &self,
+        at: RecordRef,
+        mut evidence: Evidence,
+    ) -> Result<Option<Fill>, Error> {
+        let Some(Record::Filled(filled)) = evidence.get(at) else { return Ok(None) };
+        let (share, holder) = (filled.terms.clone(), self.citing(evidence.cut(&[at])));
+        for (turn, wait) in WAITS_MS.into_iter().enumerate() {
+            if wait > 0 {
+                tokio::time::sleep(Duration::from_millis(wait)).await;
+            }
+            // A member can leave a record out of a search, so each has its turn.
+            let seat = (turn > 0).then(|| Seat::wrapping(turn));
+            for group in evidence.unsettled_in(&self.genesis, &share) {
+                holder
+                    .search((group, Mention::Fill(share.fill)), seat, &share, &mut evidence)
+                    .await?;
+            }
+            if let Some(fill) = Fill::assemble(&self.genesis, at, &evidence) {
+                return Ok(Some(fill));
+            }
+        }
+        // What a group settled under an earlier release is indexed by its orders alone.
+        for party in share.trades.iter().flat_map(|trade| trade.parties()) {
+            let about = (party.order.group, Mention::Order(party.order));
+            holder.search(about, None, &share, &mut evidence).await?;
+        }
+        Fill::assemble(&self.genesis, at, &evidence).map(Some).ok_or(Error::HalfShown(share.fill))
+    }
+
+    /// Adds `group`'s records with `mention`, until they show that it has settled its trades of `share`.
+    async fn search(
+        &self,
+        (group, mention): (GroupId, Mention),
+        seat: Option<Seat>,
+        share: &Terms,
+        evidence: &mut Evidence,
+    ) -> Result<(), Error> {
+        let mut height = 1;
+        while evidence.unsettled_in(&self.genesis, share).contains(&group) {
+            let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
+            let page = unless_pruned(self.fetch_from(fetch, seat).await)?;
+            let Some(Reply::Commits(page)) = page else { break };
+            height = page.last().map_or(height, |last| last.header().height).saturating_add(1);
+            page.into_iter().for_each(|proven| evidence.add(proven));
+        }
+        Ok(())
+    }
+}
