@@ -60,10 +60,10 @@ What did not help:
 The network does little useful work during such a surge: 93% of takers fail, since cancels alone exceed what the core holds. In the simulator it does 41% of its best and 3% of its fills.
 `at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal` asks for 80% and 70%, as it did in entry 215, and is expected to fail.
 
-A fate that is asked 20 s late needs a search of history. After the largest surges, up to 158,000 of 660,000 actions still awaited their outcome 70 s later.
+A fate that is asked 20 s late needs a search of history. After the largest surges, up to a quarter of the actions still awaited their outcome 70 s later.
 
 ## Test
 
-`a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds` in `crates/sim/src/surge.rs`, `crates/cli/tests/replay_overload.rs`,
+`a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds` in `crates/sim/src/surge.rs`,
 `the_fates_of_a_surge_are_asked_no_faster_than_the_group_answers` in the Rust client, and `test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel` in Python.
-Each rule also has its own, in `share.rs`, `queue.rs`, `backpressure.rs` and `requests.rs`.
+`crates/cli/tests/replay_overload.rs` is back too, though its surge is too short to show the fault. Each rule also has its own test, in `share.rs`, `queue.rs`, `backpressure.rs` and `requests.rs`.

@@ -22,7 +22,7 @@ An overload that creeps up is refused up to 4 s later, and orders may wait 2 s m
 
 ## Test
 
-`a_failover_on_long_links_is_not_taken_for_overload` in `crates/sim/src/drill.rs`, and the test in `carried.rs`.
+`a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload` in `crates/sim/src/drill.rs`, and the test in `carried.rs`.
 
 ## Tried, and left
 
@@ -38,4 +38,19 @@ That fits claims that wait for rivals, for 1 s (C4) or 1.5 s (C7) of a fill's 2 
 | Try the order again, or give a waiting claim a later deadline | It holds escrow longer, most of all in an overload or a partition. |
 | Wait less for rivals on long links | A shelter must outlast the ties that it waits for, and the maker's group would have to trust the home's clock. |
 
-The script's `--one-room` mode shows capacity that has been lost since `bc3b83e`, and not this fault.
+The script's `--one-room` mode shows capacity that has been lost since `bc3b83e`, and not this fault. At four fifths of what that release holds, `dd38be1` failed 13,845 of 99,120 takers. It was not run again.
+
+## On 240 peers
+
+One run each on nine cores, in a `quick` build. Every action was answered, and every audit passed.
+
+| Case | Actions a second | Longest lock, s | Takers that the network failed |
+|---|---|---|---|
+| Five peers paused for 30 s, one in the busiest group | 3,000 | 0.7 | 0 of 21,515 |
+| 300 takers for one offer each second, five sweeps a second over 8 groups, and stale claims | 500 | 0.6 | None |
+| 60 peers killed for 12 s | 300 | 2.5 | 10 of 1,847, in the 3 s after the kill |
+| The same | 1,000 | 3.5 | 213 of 5,636, in the 4 s after the kill and the 8 s after the restart |
+| 27 groups cut off for 20 s | 1,000 | 4.5 | 2,028 of 7,266, until 7 s after healing, and then 12 more at 15 to 17 s |
+
+Even at 300 a second, the kill and the restart each fill the nine cores for about 2 s. At 3,000 the last three cases overload the machine until their load ends, with locks of 6.4 to 9.9 s,
+and 2,452 actions had no outcome 30 s after the cut's run. The kill at that rate was as bad before this fix.

@@ -149,10 +149,11 @@ fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
     assert_quick_failover(40 * MILLISECOND, 4_000, 230);
 }
 
+/// A simulated failover is quicker than a real one, so two members stop for as long as that takes.
 #[test]
-fn a_failover_on_long_links_is_not_taken_for_overload() {
-    let paused = vec![Fault::Pause(vec![PeerId::new(GroupId(0), Seat(1))])];
-    let takers = trade(40 * MILLISECOND, paused, 2 * SECOND, 0, MILLISECOND / 3);
+fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
+    let paused = vec![Fault::Pause(members(GroupId(0))[..2].to_vec())];
+    let takers = trade(40 * MILLISECOND, paused, 600 * MILLISECOND, SECOND, MILLISECOND / 4);
     assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
 }
 
