@@ -10,6 +10,6 @@
 
 **Cost.** The winner may take over 4 s. The younger is refused even if the older later fails, as under rules 3. On links of over 500 ms the refusal comes after the deadline, so both may still lose.
 
-**Test.** `market` `sweeps::of_two_sweeps_that_each_hold_funds_which_the_other_needs_the_older_fills`.
+**Test.** `market` `sweeps::of_two_sweeps_that_each_hold_funds_which_the_other_needs_the_older_fills`. `known_issue_two_sweeps_that_hold_each_others_funds_both_lose_on_very_slow_links` is expected to fail.
 
 **Not chosen.** Refusing either at once. The other may be one that a broker has already refused (M5), whose funds its owner takes to be free.
