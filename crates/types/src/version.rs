@@ -108,7 +108,7 @@ pub enum Rule {
     PromptSwitches,
     /// An order whose cancel came first is refused on admission, and not when its turn comes (O5).
     EarlyBars,
-    /// A first try that is dated in the future proves nothing (O9).
+    /// A client id outlasts a first try that is dated in the future (O9).
     PastTries,
     /// No switch or order is refused for what other accounts' switches did (O8).
     SharedHaste,

@@ -6,8 +6,12 @@ use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule};
 
-/// How far ahead of the group's time a signer may have dated its first try.
+/// How far ahead of the group's time a signer's clock is taken to be, unless a date shows more.
 const DATED_AHEAD_MS: Millis = 15_000;
+/// How long ago a transfer with no useful date may have been tried: as long as format 2 held its id.
+const UNDATED_TRANSFER_MS: Millis = 7 * ORDER_ID_MS;
+/// A date that is further ahead than this could outlast an id that is held for a day.
+const MOST_AHEAD_MS: Millis = 3_600_000;
 
 impl Exchange {
     /// Gives the action at `position` its client id, if it has one. If another action holds that, or
@@ -56,7 +60,7 @@ impl Exchange {
     /// How long a new client id will be kept, and until when that has been paid for (O13).
     ///
     /// An order that dates its first try needs no bond. It gets a minute if the free room is used
-    /// up, since a later retry can then be refused.
+    /// up, since a later retry can then be refused. A date in the future earns neither.
     fn find_term(
         &mut self,
         party: Party,
@@ -68,11 +72,17 @@ impl Exchange {
         if first_tried.is_some_and(|time| self.may_have_forgotten(term, time)) {
             return Err(Reason::RetryTooOld);
         }
-        if term != Term::Day || self.actions.names.of_orders() < self.cx.room.free_order_ids {
+        // Every retry is taken for a recent one until that date, so a minute would not do.
+        let is_ahead = first_tried.is_some_and(|time| self.is_ahead(time, DATED_AHEAD_MS));
+        let has_room = self.actions.names.of_orders() < self.cx.room.free_order_ids;
+        if is_ahead && has_room && term == Term::Minute {
+            return Ok((Term::Day, None));
+        }
+        if term != Term::Day || has_room {
             return Ok((term, None));
         }
         self.accounts.authorise(request, action)?;
-        if first_tried.is_some() {
+        if first_tried.is_some() && !is_ahead {
             self.actions.names.cut_short_at = Some(now);
             return Ok((Term::Minute, None));
         }
@@ -100,19 +110,30 @@ impl Exchange {
         Ok(())
     }
 
+    fn is_ahead(&self, time: Millis, by: Millis) -> bool {
+        self.cx.has(Rule::PastTries) && time.saturating_sub(by) > self.cx.now
+    }
+
     /// Whether an action that was first tried at `time` could have run, and lost its id since.
     fn may_have_forgotten(&self, term: Term, time: Millis) -> bool {
         let earliest = time.saturating_sub(DATED_AHEAD_MS);
         // A clock that is further ahead says nothing of when the try was made.
-        let is_undated = self.cx.has(Rule::PastTries) && earliest > self.cx.now;
-        if is_undated || self.actions.names.known_from.is_some_and(|from| earliest < from) {
+        let known_since = match self.is_ahead(time, DATED_AHEAD_MS) {
+            true if term == Term::Ever => self.cx.now.saturating_sub(UNDATED_TRANSFER_MS),
+            true => self.cx.now.saturating_sub(MOST_AHEAD_MS),
+            false => earliest,
+        };
+        if self.actions.names.known_from.is_some_and(|from| known_since < from) {
             return true;
         }
         let is_cut_short = self.actions.names.cut_short_at.is_some_and(|at| at >= earliest);
         let held_for = match term {
             Term::Ever => return false,
-            Term::Day if !is_cut_short => ORDER_ID_MS,
-            Term::Day | Term::Minute => OTHER_ID_MS,
+            _ if self.is_ahead(time, MOST_AHEAD_MS) => return true,
+            Term::Day if is_cut_short => OTHER_ID_MS,
+            Term::Day if self.cx.has(Rule::PastTries) => ORDER_ID_MS - MOST_AHEAD_MS,
+            Term::Day => ORDER_ID_MS,
+            Term::Minute => OTHER_ID_MS,
         };
         self.cx.now > earliest.saturating_add(held_for)
     }

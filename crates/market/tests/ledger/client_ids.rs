@@ -2,6 +2,7 @@
 
 use crate::harness::Conditions;
 use crate::script::*;
+use harbourline_market::bounds::Room;
 use harbourline_types::*;
 
 /// Signs `action` anew, under the client id `name`.
@@ -187,4 +188,48 @@ fn a_first_try_that_is_dated_in_the_future_is_not_taken_for_a_recent_one() {
         [first, retry].map(|order| s.outcome(order))
     });
     assert_eq!(trades, [[Ok(1); 2], [Err(Reason::RetryTooOld); 2]]);
+}
+
+#[test]
+fn an_order_from_a_fast_clock_trades_once_however_late_it_is_retried() {
+    let (minute, day) = (60_000, limits::ORDER_ID_MS);
+    for free_order_ids in [0, 9] {
+        for (ahead, late) in [20_000, 59 * minute]
+            .into_iter()
+            .flat_map(|ahead| [62_000, 30 * minute, day + 3_000].map(|late| (ahead, late)))
+        {
+            let mut s = Script::new(2, 2);
+            s.set_room(Room { free_order_ids, ..Room::STANDARD });
+            s.rest(1, buy(9, 5));
+            let (ioc, date) = (Action::Place(Order::new(sell(9, 1), Ioc)), Some(s.now + ahead));
+            let first = dated(&mut s, 0, ("a", date), &ioc);
+            assert_eq!(s.outcome(first), Ok(1));
+            wait(&mut s, late);
+            dated(&mut s, 0, ("a", date), &ioc);
+            s.finish();
+            assert_eq!(s.trades, 1, "{ahead} ms ahead, {late} ms later");
+        }
+    }
+}
+
+#[test]
+fn a_transfer_from_a_fast_clock_is_paid_once_also_if_format_2_forgot_it() {
+    let mut s = Script::under(Rules(2), (2, 2), 0);
+    let (pay, day) = (Action::Transfer { to: account(1), amount: 5 }, limits::ORDER_ID_MS);
+    let date = Some(s.now + 30 * day);
+    named(&mut s, 0, "old", &pay);
+    wait(&mut s, 200_000);
+    named(&mut s, 0, "other", &pay);
+    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+    (0..20).for_each(|_| _ = s.read(BASE, Query::Health));
+    let retry = dated(&mut s, 0, ("old", date), &pay);
+    assert_eq!(s.outcome(retry), Err(Reason::RetryTooOld));
+
+    wait(&mut s, 8 * day);
+    let first = dated(&mut s, 0, ("new", date), &pay);
+    assert_eq!(s.outcome(first), Ok(0));
+    wait(&mut s, 2 * day);
+    let again = dated(&mut s, 0, ("new", date), &pay);
+    assert_eq!(duplicate(&mut s, again).map(|it| it.first), Some(first));
+    s.finish();
 }
