@@ -35,6 +35,8 @@ pub struct Net {
     pub silent: BTreeSet<PeerId>,
     /// Peers whose syncs never end.
     pub stuck_disks: BTreeSet<PeerId>,
+    /// Peers that cannot read their history just now.
+    pub absent_archives: BTreeSet<PeerId>,
     /// Why peers have stopped themselves.
     pub halts: Vec<String>,
     pub client: Core,
@@ -82,6 +84,7 @@ impl Net {
             disks: genesis.peers().map(|_| MemoryDisk::default()).collect(),
             silent: BTreeSet::new(),
             stuck_disks: BTreeSet::new(),
+            absent_archives: BTreeSet::new(),
             halts: Vec::new(),
             client: Core::new(genesis.clone(), config, [7; 32]),
             events: Vec::new(),
@@ -233,6 +236,11 @@ impl Net {
                 self.tell(id, Event::SessionClosed(session));
             }
             Effect::Disk(DiskOp::Sync(_)) if self.stuck_disks.contains(&id) => {}
+            Effect::Disk(DiskOp::ReadHistory { token, .. })
+                if self.absent_archives.contains(&id) =>
+            {
+                self.tell(id, Event::Disk(harbourline_types::io::DiskReply::HistoryBusy { token }));
+            }
             Effect::Disk(op) => {
                 let reply = self.disks[id.index()].apply(op);
                 reply.into_iter().for_each(|reply| self.tell(id, Event::Disk(reply)));

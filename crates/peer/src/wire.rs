@@ -98,6 +98,10 @@ pub enum PeerMessage {
         token: u64,
         keepers: [bool; SEATS],
     },
+    /// The sender has looked and lacks that history, but is too far behind to say what exists.
+    Behind {
+        token: u64,
+    },
 }
 
 /// A read of accounts, as [`harbourline_types::ClientMessage::ReadAs`] has it.

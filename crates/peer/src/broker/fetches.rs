@@ -73,6 +73,10 @@ struct Asked {
     denials: [bool; SEATS],
     /// For each member, how many of those have said that it may keep this.
     referrals: [usize; SEATS],
+    /// Those that lack it and are behind. They are not its keepers, but their word denies nothing.
+    behind: [bool; SEATS],
+    /// How many members have answered in any way.
+    heard: usize,
     /// Whether a member has said that it cannot tell now. It may be the only one that keeps this.
     is_undecided: bool,
     /// The members that have refused it to this asker.
@@ -85,7 +89,9 @@ impl Asked {
     /// unless two others, and so an honest one, know better.
     fn is_denied(&self) -> bool {
         let denials = self.denials.iter().filter(|denies| **denies).count();
-        let lacks = |seat: usize| self.denials[seat] || self.referrals[seat] + 2 <= denials;
+        let lacks = |seat: usize| {
+            self.denials[seat] || self.behind[seat] || self.referrals[seat] + 2 <= denials
+        };
         denials >= SEATS - 1 && !self.is_undecided && (0..SEATS).all(lacks)
     }
 }
@@ -165,6 +171,8 @@ impl Fetches {
             tries,
             denials,
             referrals,
+            behind: [false; SEATS],
+            heard: 0,
             is_undecided: false,
             refusals,
             deadline,
@@ -202,6 +210,9 @@ impl Fetches {
     }
 
     fn ask_next(&mut self, cx: &mut Context, mut asked: Asked) {
+        if asked.tries == SEATS && asked.heard < SEATS - 1 {
+            return self.refuse(cx, asked, Reason::GroupUnreachable);
+        }
         if asked.tries == SEATS {
             let is_denied = asked.is_denied();
             return self.end_fetch(cx, asked, is_denied.then(Vec::new));
@@ -221,6 +232,11 @@ impl Fetches {
         Self::answer(cx, asked.session, asked.client_token, found);
     }
 
+    fn refuse(&mut self, cx: &mut Context, asked: Asked, reason: Reason) {
+        self.leave_line(cx, &asked, 0);
+        Self::deny(cx, asked.session, asked.client_token, reason);
+    }
+
     fn leave_line(&mut self, cx: &Context, asked: &Asked, bytes: usize) {
         self.held.release(asked.session, asked.bytes);
         if is_large(&asked.fetch) {
@@ -230,7 +246,7 @@ impl Fetches {
 
     fn answered_by(&mut self, from: PeerId, token: u64) -> Option<Asked> {
         self.asked.get(&token).filter(|asked| asked.member == from)?;
-        self.asked.remove(&token)
+        self.asked.remove(&token).map(|asked| Asked { heard: asked.heard + 1, ..asked })
     }
 
     /// Handles a member's word that the asker may not see what it asked for.
@@ -240,8 +256,14 @@ impl Fetches {
         if asked.refusals < REFUSALS {
             return self.ask_next(cx, asked);
         }
-        self.leave_line(cx, &asked, 0);
-        Self::deny(cx, asked.session, asked.client_token, reason);
+        self.refuse(cx, asked, reason);
+    }
+
+    /// Handles the word of a member that is behind, and lacks that history.
+    pub fn behind(&mut self, cx: &mut Context, from: PeerId, token: u64) {
+        let Some(mut asked) = self.answered_by(from, token) else { return };
+        asked.behind[from.seat().index()] = true;
+        self.ask_next(cx, asked);
     }
 
     /// Handles a member's word that it lacks that history, which `keepers` may have.

@@ -185,11 +185,13 @@ impl Searches {
         let Search { asker, token, height, found: extracts, next, .. } = search;
         if !extracts.is_empty() {
             cx.send(asker, Priority::Urgent, &PeerMessage::Fetched { token, extracts });
-        } else if next.is_none() && self.is_caught_up {
+        } else if next.is_some() {
+            // It has not looked everywhere, so it may keep this.
+            say_busy(cx, asker, token);
+        } else if self.is_caught_up {
             self.fruitless.push(Fruitless { asker, token, height });
         } else {
-            // It has not looked, or is behind, so it cannot tell what does not exist.
-            say_busy(cx, asker, token);
+            cx.send(asker, Priority::Urgent, &PeerMessage::Behind { token });
         }
     }
 }

@@ -277,12 +277,18 @@ fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<Unserved> {
 
 #[test]
 fn history_is_not_denied_while_its_one_keeper_cannot_give_it() {
+    let answer = ask_with_one_keeper(|net| _ = net.absent_archives.insert(MEMBERS[0]));
+    assert_eq!(answer, Some(Unserved::Rejected(Reason::Overloaded)));
+}
+
+#[test]
+fn history_that_nobody_has_is_denied_though_one_member_is_still_catching_up() {
     let answer = ask_with_one_keeper(|net| {
         let full = Space { reserve_bytes: 1000, free_bytes: 1000, ..Space::default() };
         net.tell(MEMBERS[0], Event::Disk(DiskReply::Space(full)));
         lose(net, MEMBERS[0], 1..9);
     });
-    assert_ne!(answer, Some(Unserved::NoSuchHistory));
+    assert_eq!(answer, Some(Unserved::NoSuchHistory));
 }
 
 #[test]

@@ -24,7 +24,8 @@ fn history_that_does_not_exist_is_denied_with_a_member_silent_but_not_with_two()
     net.silent.insert(PeerId(0));
     assert_eq!(fetch(&mut net, commits(999)).err(), Some(Unserved::NoSuchHistory));
     net.silent.insert(PeerId(1));
-    assert_eq!(fetch(&mut net, commits(999)).err(), Some(Unserved::Rejected(Reason::Overloaded)));
+    let unreachable = Unserved::Rejected(Reason::GroupUnreachable);
+    assert_eq!(fetch(&mut net, commits(999)).err(), Some(unreachable));
     assert!(fetch(&mut net, commits(1)).is_ok());
 }
 
