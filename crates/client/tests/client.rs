@@ -297,6 +297,25 @@ async fn a_statement_with_any_row_changed_added_or_left_out_fails() {
 }
 
 #[tokio::test]
+async fn pruned_history_from_before_a_start_cuts_nothing_short() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);
+    let old = client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+    served.brokers().kept_from = old.at.height + 1;
+    for _ in 0..20 {
+        served.brokers().ledger.time += 1;
+        client.balance(assets[0], account).await.unwrap();
+    }
+    client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+    for (since, is_pruned) in [(old.time + 5, false), (old.time, true)] {
+        let page = client.trades(account, &assets, Start::Since(since), 9).await.unwrap();
+        assert_eq!((page.trades.len(), !page.pruned.is_empty()), (1, is_pruned));
+        let made = client.statement(account, &assets, since).await.unwrap();
+        assert_eq!(made.assets[0].is_pruned, is_pruned);
+    }
+}
+
+#[tokio::test]
 async fn pruned_history_shortens_a_statement_and_breaks_no_call() {
     let served = Served::start(Manner::Honest).await;
     let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);

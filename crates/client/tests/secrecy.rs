@@ -30,6 +30,17 @@ fn a_taker_follows_an_earlier_cancel_in_its_own_request_and_holds_up_no_later_on
 }
 
 #[test]
+fn every_request_of_takers_follows_an_earlier_cancel() {
+    let mut world = World::new(&[0], 10 * MS);
+    let first = cancel(&mut world);
+    (0..=limits::MAX_ACTIONS).for_each(|_| _ = world.place(Ioc));
+    world.run(9);
+    assert_eq!(ids(&world), [[first]]);
+    world.run(100);
+    assert_eq!(world.outcomes.len(), limits::MAX_ACTIONS + 2);
+}
+
+#[test]
 fn a_taker_does_not_wait_long_for_a_cancel_that_has_no_answer() {
     let mut world = World::new(&[0], 10 * MS);
     world.set_all(Manner::Swallow);

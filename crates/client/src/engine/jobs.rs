@@ -190,8 +190,8 @@ pub struct Jobs {
     /// Groups that have been asked the time.
     pub syncing: HashSet<GroupId>,
     pub unplaced: VecDeque<u64>,
-    /// By a job, the one that is first sent when it ends.
-    followers: HashMap<u64, u64>,
+    /// By a job, those that are first sent when it ends.
+    followers: HashMap<u64, Vec<u64>>,
     /// Jobs that every ready broker has turned away, for the next one that connects.
     pub spurned: BTreeSet<u64>,
     pub timers: BinaryHeap<Reverse<(Micros, u64)>>,
@@ -263,16 +263,16 @@ impl Jobs {
     pub fn put_after(&mut self, number: u64, earlier: u64, due: Micros) {
         self.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
         self.timers.push(Reverse((due, number)));
-        self.followers.insert(earlier, number);
+        self.followers.entry(earlier).or_default().push(number);
     }
 
     pub fn remove(&mut self, number: u64) -> Option<Job> {
         self.unlist_seal(number);
-        if let Some(next) = self.followers.remove(&number)
-            && let Some(job) = self.table.get_mut(&next).filter(|job| job.sends == 0)
-        {
-            job.wait = Wait::Broker;
-            self.unplaced.push_back(next);
+        for next in self.followers.remove(&number).unwrap_or_default() {
+            if let Some(job) = self.table.get_mut(&next).filter(|job| job.sends == 0) {
+                job.wait = Wait::Broker;
+                self.unplaced.push_back(next);
+            }
         }
         let job = self.table.remove(&number)?;
         self.spurned.remove(&number);

@@ -2,7 +2,9 @@
 
 use super::Core;
 use crate::Proven;
-use harbourline_types::{Action, GroupId, Micros, Reason, Record, Request, Seen, Stamp, io::Now};
+use harbourline_types::{
+    Action, GroupId, Height, Micros, Reason, Record, Request, Seen, Stamp, io::Now,
+};
 
 pub struct Session {
     pub id: u32,
@@ -27,8 +29,12 @@ impl Core {
 
     /// The heights that `request` should cite if it is signed now.
     pub fn seen(&self, request: &Request) -> Seen {
-        let height = |group: GroupId| self.clocks.get(group.index()).map_or(0, |it| it.height);
-        request.payers(&self.genesis).map(|group| (group, height(group))).collect()
+        request.payers(&self.genesis).map(|group| (group, self.height(group))).collect()
+    }
+
+    /// The highest of a group's commits that this client has seen.
+    pub(crate) fn height(&self, group: GroupId) -> Height {
+        self.clocks.get(group.index()).map_or(0, |it| it.height)
     }
 
     /// Whether a sweep that `group` pays for can be signed without reading that group first. A

@@ -10,6 +10,9 @@ use harbourline_types::{Account, Fetch, FillId, GroupId, Height, Millis, Seat, S
 use std::collections::VecDeque;
 use tokio::time::timeout;
 
+/// A denial takes several brokers, so a search among commits goes only this part of the way down.
+const STEP: Height = 8;
+
 /// Some of an account's trades, oldest first.
 #[derive(Clone, Debug)]
 pub struct TradePage {
@@ -45,13 +48,13 @@ struct AssetTrades {
 
 impl Client {
     /// Shows `visit` an account's commits, back from the height `from`, until it returns false.
-    /// Returns whether the walk was cut short because no more history is kept.
+    /// If the walk was cut short, returns the height of the first commit that is no longer kept.
     pub(super) async fn walk_back(
         &self,
         (asset, account): (GroupId, Account),
         from: Height,
         mut visit: impl FnMut(AccountCommit) -> bool,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<Height>, Error> {
         let (mut height, mut commits) = (from, 4);
         // A broker that serves a long history in short pages is left, like one that is slow with a page.
         let mut schedule = Schedule::new(Core::report_slow);
@@ -61,7 +64,9 @@ impl Client {
             let start = |core: &mut Core, now| core.fetch(now, fetch, Options::default());
             let page = timeout(self.read_timeout, self.request_on_schedule(&mut schedule, start));
             let page = page.await.map_err(|_| Error::Timeout)?;
-            let Some(Reply::Account(page)) = unless_pruned(page)? else { return Ok(true) };
+            let Some(Reply::Account(page)) = unless_pruned(page)? else {
+                return Ok(Some(height));
+            };
             // Short pages at the start are the walk's own choice, so a full one earns as much as any.
             schedule.earn(if page.len() == commits as usize {
                 ACCOUNT_PAGE
@@ -74,7 +79,30 @@ impl Client {
             }
             commits = ACCOUNT_PAGE.min(4 * commits);
         }
-        Ok(false)
+        Ok(None)
+    }
+
+    /// Whether the commit at which a walk was `cut` may be from the group time `since` on. A kept
+    /// commit above it that is older proves that it is not.
+    pub(super) async fn is_cut_after(
+        &self,
+        group: GroupId,
+        cut: Option<Height>,
+        since: Millis,
+    ) -> Result<bool, Error> {
+        let Some(mut pruned) = cut.filter(|_| since > 0) else { return Ok(cut.is_some()) };
+        let mut recent = 1 + self.call(move |hub| hub.driver.core().height(group)).await?;
+        while recent > pruned + 1 {
+            let height = recent - ((recent - pruned) / STEP).max(1);
+            let fetch = Fetch { group, height, select: Select::Public { claims_on: None } };
+            match unless_pruned(self.fetch_from(fetch, None).await)? {
+                Some(Reply::Records(kept)) if kept.header().time < since => return Ok(false),
+                Some(Reply::Records(_)) => recent = height,
+                Some(_) => return Err(Error::Nonsense),
+                None => pruned = height,
+            }
+        }
+        Ok(true)
     }
 
     /// Nothing signed counts an account's requests, so a broker can leave them out. Asks two of the
@@ -122,7 +150,8 @@ impl Client {
                 commits.extend(is_wanted.then_some(commit));
                 is_wanted
             };
-            let is_pruned = client.walk_back((asset, account), closing.value.height, keep).await?;
+            let cut = client.walk_back((asset, account), closing.value.height, keep).await?;
+            let is_pruned = client.is_cut_after(asset, cut, since).await?;
             client.restore_requests((asset, account), &mut commits).await?;
             commits.reverse();
             Ok(AssetStatement { asset, commits, closing, is_pruned })
@@ -195,7 +224,8 @@ impl Client {
             commit.proven.header().time >= since && commit.change.sequence > first.0
         };
         let from = if head.sequence < first.0 { 0 } else { head.height };
-        let is_pruned = self.walk_back((asset, account), from, visit).await?;
+        let cut = self.walk_back((asset, account), from, visit).await?;
+        let is_pruned = self.is_cut_after(asset, cut, since).await?;
         Ok(AssetTrades { trades, sequence: head.sequence, is_pruned, in_doubt })
     }
 }

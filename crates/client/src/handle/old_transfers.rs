@@ -72,7 +72,8 @@ impl Client {
             found.is_none() && commit.proven.header().time >= since
         };
         let head = self.balance(asset, from).await?.value.height;
-        let is_pruned = self.walk_back((asset, from), head, search).await?;
+        let cut = self.walk_back((asset, from), head, search).await?;
+        let is_pruned = self.is_cut_after(asset, cut, since).await?;
         Ok(found.unwrap_or(if is_pruned { Past::Unknown } else { Past::Unpaid }))
     }
 }

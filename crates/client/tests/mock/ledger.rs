@@ -291,7 +291,7 @@ impl Ledger {
             Select::Mentions { mention, .. } => (height..=self.history[group.index()].len() as u64)
                 .flat_map(|h| self.select((group, h), |record| record.mentions(group, mention)))
                 .collect(),
-            Select::Public { .. } => Vec::new(),
+            Select::Public { .. } => Vec::from_iter(self.select((group, height), |_| true).pop()),
             Select::Deltas { commits, .. } => {
                 let commit =
                     |height| self.select((group, height), |r| matches!(r, Record::Depth(_)));
