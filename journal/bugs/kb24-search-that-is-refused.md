@@ -27,4 +27,4 @@ One fetch for each such order.
 
 ## Tried, and left
 
-Those records can show an answer, but never that there is none. An action that did not run, a cancel and a transfer still end as `private` for a reader with no grant, which claims nothing.
+Those records can show an answer, but never that there is none. An action that did not run still ends as `private` for a reader with no grant, which claims nothing. Cancels and transfers [are found too](door-reposted-transfer-is-private.md).

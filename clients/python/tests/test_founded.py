@@ -106,6 +106,21 @@ async def test_an_edit_that_waited_keeps_its_client_id_and_its_size(exchange: An
     assert [[order[name] for name in facts] for order in seen] == [wanted] * 5
 
 
+async def test_a_broker_answers_large_batches_of_retries_without_a_second_call(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], patience=20)
+    bids = [
+        hl.OrderRequest(MARKET, "buy", "0.001", 10, "PO", client_id=f"{n}") for n in range(1024)
+    ]
+    first = await client.create_orders(bids)
+    liar.seen.clear()
+    liar.ask = {"records": "true"}
+    assert await client.create_orders(bids) == first
+    answers = [answer for seen in liar.seen for answer in seen.get("answers", [])]
+    assert [answer["status"] for answer in answers] == ["answered"] * len(bids)
+
+
 async def test_a_hidden_key_is_in_no_call_before_its_order_has_a_place(
     dev: Founded, trader: NewTrader, liar: Liar
 ) -> None:

@@ -9,7 +9,10 @@ from conftest import NewTrader
 from liar import Liar
 
 import harbourline as hl
+from harbourline import wire
+from harbourline.answers import Answer, forgotten
 from harbourline.clock import Instant
+from harbourline.submitting import Submission
 
 MARKET = "BTC/EUR"
 
@@ -74,3 +77,22 @@ async def test_a_recent_since_needs_no_older_change_of_the_account(
     assert await maker.sequence_before("BTC", since) == before
     with pytest.raises(hl.NotKept):
         await maker.fetch_my_trades(MARKET, old.timestamp)
+
+
+async def test_a_forgotten_action_is_found_though_what_came_before_it_is_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=600)
+    await prune_all(liar, client)
+    group = client.network.asset("EUR").group
+    pay = wire.Transfer(bytes.fromhex(hl.Key.generate().public), 5)
+    signed = await client._sender.sign([(group, pay)])
+    late = Submission(client._brokers, signed, client._sender.sealers)
+    (first,) = await Submission(client._brokers, signed, client._sender.sealers).run()
+    assert isinstance(first, Answer)
+    await late._search_history([first.id])
+    assert late._found == {first.id: first}
+
+
+def test_a_forgotten_cancel_all_is_not_said_to_have_done_nothing() -> None:
+    assert "may have run" in str(forgotten(wire.Id(1, 0, bytes(16)), wire.CancelAll(None)))

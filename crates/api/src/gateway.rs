@@ -259,7 +259,7 @@ impl Gateway {
         retry: &Duplicate,
     ) -> Option<std::result::Result<Answer, Failure>> {
         let client = self.client().await.ok()?.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        Some(client.holding_duplicate(answer).first_answer(retry.first, retry.fate.clone()).await)
+        Some(client.answer_to_retry(answer, retry).await)
     }
 
     /// Has `answer` tell what its request asked, if that can be found.

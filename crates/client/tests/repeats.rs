@@ -43,6 +43,22 @@ fn a_walk_that_has_passed_an_answer_does_not_call_its_repeat_forgotten() {
 }
 
 #[test]
+fn a_late_repeat_is_answered_though_its_caller_never_waits_for_the_whole_walk() {
+    let mut world = World::new(&[0], 10 * MS);
+    let trader = world.trader.clone();
+    let id = world.send(&trader, order(Ioc), fixed(1));
+    for _ in 0..100 {
+        world.run(10);
+        world.place(Gtc);
+    }
+    world.run(200_000);
+    world.outcomes.clear();
+    world.send(&trader, order(Ioc), fixed(1));
+    world.run(300);
+    assert!(matches!(world.outcomes.get(&id), Some(Outcome::Answered(it)) if it.fills.len() == 1));
+}
+
+#[test]
 fn a_search_that_is_not_served_says_nothing_and_ends_with_its_last_caller() {
     let mut world = after_a_forgotten_fill();
     world.brokers.kept_from = Height::MAX;

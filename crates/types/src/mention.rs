@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Mention {
-    /// In its own group: an order's request, receipt, claims, fills, cancels and end.
+    /// In its own group: an order's request, receipt, claims, fills, cancels and end, or a
+    /// transfer's answer.
     Order(ActionId),
     /// In a maker group, its answer to a fill's claims. In any participant, its `Filled` records.
     Fill(FillId),
@@ -59,6 +60,8 @@ impl Record {
             Record::Tape(entries) => entries.iter().for_each(|entry| order(entry.order)),
             Record::Claimed(claimed) => order(claimed.offer),
             Record::Refused { id, .. }
+            | Record::Transferred { id, .. }
+            | Record::Trickled { id, .. }
             | Record::Closing { order: id, .. }
             | Record::NothingToCancel { order: id, .. } => order(*id),
             Record::Filled(filled) => {

@@ -60,6 +60,13 @@ def is_protective(request: wire.Request) -> bool:
     return all(isinstance(action, kinds) for _, action in request.actions)
 
 
+def forgotten(id: Id, action: Action) -> errors.Forgotten:
+    """What it means that the owner's history has no answer to an action."""
+    if isinstance(action, wire.Place | wire.Take | wire.Sweep | wire.Transfer | wire.Cancel):
+        return errors.Forgotten(f"{id} is over, and placed, filled and moved nothing")
+    return errors.Forgotten(f"{id} is over, and may have run; it is safe to send again")
+
+
 def may_end_early(request: Request) -> bool:
     """Under a client id, it may be the action's own first use that took the offers (M5, O9)."""
     return not any(isinstance(extra, wire.ClientId) for _, extra in request.extras)

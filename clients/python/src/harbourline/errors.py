@@ -60,7 +60,10 @@ class NeverRan(HarbourlineError):
 
 
 class Forgotten(HarbourlineError):
-    """Too old for the ledger. The account's history shows that it placed and moved nothing."""
+    """Too old for the ledger. The account's history shows that it placed and moved nothing.
+
+    A cancel-all, a switch or a change of keys leaves no answer there, and so may have run.
+    """
 
 
 class DuplicateId(HarbourlineError):

@@ -11,6 +11,7 @@ from .answers import (
     Outcome,
     actions_by_id,
     first_uses,
+    forgotten,
     is_protective,
     may_end_early,
     missing_records,
@@ -22,9 +23,10 @@ from .brokers import Brokers
 from .causes import Causes
 from .chains import AccountChain
 from .clock import Instant
-from .errors import AlreadyRan, CutOff, Forgotten, NeverRan, NotKept, OutcomeUnknown, Unavailable
+from .errors import AlreadyRan, CutOff, NeverRan, NotKept, OutcomeUnknown, Unavailable
 from .evidence import Evidence
 from .follow_ups import FollowUps
+from .kept import back_to
 from .postcard import encode
 from .sealing import Sealers
 from .tasks import running
@@ -49,6 +51,8 @@ class Submission:
         self._brokers, self._signed, self._signed_at = brokers, signed, signed_at
         is_sealed = sealers.want(action for _, action in signed.request.actions)
         self._group, self._sealers = signed.request.group, sealers if is_sealed else None
+        # A gtc order that is not sealed here is a quote.
+        self._marks = {"quote": "true"} if sealers.quotes else {}
         self._ids = list(actions_by_id(signed.request))
         self._found: dict[Id, Outcome] = {}
         self._forgotten: set[Id] = set()
@@ -97,8 +101,7 @@ class Submission:
             "wait_ms": wait_ms,
             "records": "false",
             "early": str(may_end_early(signed.request)).lower(),
-            # A gtc order that was not sealed here is a quote.
-            "quote": "true",
+            **self._marks,
         }
         try:
             answer = await self._post(url + "/v1/requests", query)
@@ -176,18 +179,27 @@ class Submission:
         network, request = self._brokers.network, self._signed.request
         chain = AccountChain(self._brokers, network.assets[request.group], request.owner)
         earliest, places = request.admit_by - network.genesis.timings.admit_window_ms, {}
-        async for link in chain.backward():
-            if link.timestamp < earliest:
-                break
-            for at, record in zip(link.value.places, link.value.change.records, strict=True):
-                if (id := subject(record)) in sought:
-                    places[id] = at
-        for id in sought:
-            if id in places:
-                with suppress(Unavailable):
-                    await self._fetch_answer(id, places[id])
-            else:
-                self._found[id] = Forgotten(f"{id} is over, and placed, filled and moved nothing")
+        try:
+            async for link in back_to(chain, earliest):
+                if link.timestamp < earliest:
+                    break
+                for at, record in zip(link.value.places, link.value.change.records, strict=True):
+                    if (id := subject(record)) and id in sought:
+                        places[id] = at
+                if len(places) == len(sought):
+                    break
+        except NotKept:
+            await self._fetch_answers(places)
+            raise
+        await self._fetch_answers(places)
+        for id, action in actions_by_id(request).items():
+            if id in sought and id not in places:
+                self._found[id] = forgotten(id, action)
+
+    async def _fetch_answers(self, places: dict[Id, Ref]) -> None:
+        for id, at in places.items():
+            with suppress(Unavailable):
+                await self._fetch_answer(id, at)
 
     async def _fetch_first(self, retry: Id) -> None:
         """An order stays open, and a client id holds, for longer than an answer may be kept."""

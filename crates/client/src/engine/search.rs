@@ -5,9 +5,14 @@ use super::jobs::{Job, Purpose, Work};
 use super::resolve::Pending;
 use crate::{ACCOUNT_PAGE, Access, Outcome, Reader, Reply, Ticket};
 use harbourline_types::{
-    Account, ActionId, Digest, Fetch, GroupId, Height, Mention, Query, Reading, Select, codec,
+    Account, Action, ActionId, Digest, Fetch, GroupId, Height, Mention, Query, Reading, Select,
+    codec,
 };
 use hashbrown::{HashMap, HashSet};
+
+/// A long walk can outlast its callers, and would begin again with their retries. So meanwhile this
+/// many of its actions are looked up at each page.
+const TRACED_AT_A_STEP: usize = 32;
 
 /// An action and the number of its wait. A walk can speak only for a wait that was there from its
 /// start: it may have passed the answer before the same request was sent again.
@@ -21,7 +26,7 @@ pub struct Search {
     next: Vec<Sought>,
     /// The job of the walk's present step.
     step: Option<Ticket>,
-    /// The waits that have been traced, since the walk is refused.
+    /// The waits that have been traced, since the walk is refused or long.
     traced: HashSet<Sought>,
 }
 
@@ -83,17 +88,29 @@ impl Core {
         }
     }
 
-    /// For a reader that may not walk the owner's history, such as a revoked key: asks once for the
-    /// records that name each order. Those can show its answer, but never that it has none.
+    /// For a reader that may not walk the owner's history, such as a revoked key.
     pub(super) fn trace_each(&mut self, key: (Searcher, GroupId)) {
+        self.trace(key, usize::MAX);
+    }
+
+    /// Asks once for the records that name each of `most` more actions. Those can show its answer,
+    /// but never that it has none.
+    fn trace(&mut self, key: (Searcher, GroupId), most: usize) {
         let Some(Search { sought, next, traced, .. }) = self.searches.get_mut(&key) else { return };
         let waiting = sought.iter().chain(&*next).filter(|it| still_waits(&self.actions, it));
-        let new: Vec<_> = waiting.filter(|it| traced.insert(**it)).map(|(id, _)| *id).collect();
-        for id in new {
-            let select = Select::Mentions { mention: Mention::Order(id), seat: None };
+        let new: Vec<_> = waiting.filter(|it| traced.insert(**it)).take(most).copied().collect();
+        for (id, _) in new {
+            let access = self.access_for(Purpose::Answer(id));
+            let mut actions = access.request.iter().flat_map(|signed| signed.request.identified());
+            // A cancel's answer is filed under its order.
+            let named = match actions.find(|(other, _)| *other == id) {
+                Some((_, Action::Cancel { order })) => *order,
+                _ => id,
+            };
+            let select = Select::Mentions { mention: Mention::Order(named), seat: None };
             let fetch = Fetch { group: id.group, height: 1, select };
             let ticket = self.jobs.add(id.group, Work::Fetch(fetch, Purpose::Trace), None);
-            self.show(ticket, &self.access_for(Purpose::Answer(id)));
+            self.show(ticket, &access);
         }
     }
 
@@ -125,6 +142,7 @@ impl Core {
         search.sought.retain(|sought| still_waits(&self.actions, sought));
         let window = self.genesis.timings.admit_window_ms;
         let earliest = search.sought.iter().map(|(id, _)| id.admit_by.saturating_sub(window)).min();
+        let is_past_a_page = matches!(reply, Reply::Account(_));
         let height: Height = match (reply, earliest) {
             (Reply::Reading(Reading::Balances(balances), _), Some(_)) => {
                 balances.first().map_or(0, |balance| balance.height)
@@ -136,6 +154,9 @@ impl Core {
             _ => 0,
         };
         if height > 0 {
+            if is_past_a_page {
+                self.trace(key, TRACED_AT_A_STEP);
+            }
             let select = Select::Account { account: key.0.owner, commits: ACCOUNT_PAGE };
             let fetch = Fetch { group: key.1, height, select };
             let ticket = self.jobs.add(key.1, Work::Fetch(fetch, Purpose::Search(key.0)), None);

@@ -2,16 +2,18 @@
 
 use super::past::unless_pruned;
 use super::{Client, Error};
-use crate::{Answer, Effect, Options, Outcome, SubmitError, Trader, Unserved};
+use crate::{Answer, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis, OpenOrder,
-    Order, OrderDetail, PublicKey, Record, SignedRequest, SweepLeg, Ticks, TimeInForce,
+    Account, Action, ActionId, Atoms, Duplicate, Fate, Fee, GroupId, Limit, Lots, MarketId, Millis,
+    OpenOrder, Order, OrderDetail, PublicKey, Reason, Record, RecordRef, SignedRequest, SweepLeg,
+    Ticks, TimeInForce,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-/// The pause between two questions about an earlier try that is still pending.
+/// The pause between two questions about an earlier try that is still pending, or that a
+/// broker was too busy to fetch.
 const POLL_GAP: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// An action that is under way. Dropping this does not stop it.
@@ -32,11 +34,7 @@ impl Sent {
         let answer = self.own_answer().await?;
         match (&answer.record, &answer.facts.effect) {
             (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
-                match client
-                    .holding_duplicate(&answer)
-                    .first_answer(duplicate.first, duplicate.fate.clone())
-                    .await
-                {
+                match client.answer_to_retry(&answer, duplicate).await {
                     Err(Error::Unserved(Unserved::NoSuchHistory)) => Ok(answer),
                     first => first,
                 }
@@ -95,7 +93,27 @@ impl Edit {
 
 impl Client {
     /// The answer to `first`, which an earlier try sent, once it has one.
-    pub async fn first_answer(&self, first: ActionId, mut fate: Fate) -> Result<Answer, Error> {
+    pub async fn first_answer(&self, first: ActionId, fate: Fate) -> Result<Answer, Error> {
+        self.await_first((first, None), fate).await
+    }
+
+    /// The same for `retry`, whose record is `duplicate`. If that certifies that both tries are one
+    /// action, history is not searched for the first one's request.
+    pub async fn answer_to_retry(
+        &self,
+        retry: &Answer,
+        duplicate: &Duplicate,
+    ) -> Result<Answer, Error> {
+        let (id, same) = (duplicate.first, retry.facts.signed.clone().filter(|_| duplicate.same));
+        let first = (id, same.map(|signed| Signed { id, ..signed }));
+        self.holding_duplicate(retry).await_first(first, duplicate.fate.clone()).await
+    }
+
+    async fn await_first(
+        &self,
+        (first, signed): (ActionId, Option<Signed>),
+        mut fate: Fate,
+    ) -> Result<Answer, Error> {
         let deadline = tokio::time::Instant::now() + self.action_timeout;
         let unresolved = |_| Error::Unresolved(first);
         while matches!(fate, Fate::Pending { .. }) && tokio::time::Instant::now() < deadline {
@@ -103,8 +121,32 @@ impl Client {
             fate = self.fate_alone(first).await.map_err(unresolved)?.value;
         }
         let Fate::Answered { answer: at, .. } = fate else { return Err(Error::Unresolved(first)) };
-        let found = unless_pruned(self.answer_at(first, at).await).map_err(unresolved)?;
+        let found = loop {
+            match self.answer_as((first, signed.clone()), at).await {
+                Err(Error::Unserved(Unserved::Rejected(Reason::Overloaded)))
+                    if tokio::time::Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(POLL_GAP).await
+                }
+                found => break unless_pruned(found).map_err(unresolved)?,
+            }
+        };
         unless_refused(Answer { is_repeat: true, ..found.ok_or(Unserved::NoSuchHistory)? })
+    }
+
+    /// The tries may differ in `full_size`, which matters only to an answer that lists effects.
+    async fn answer_as(
+        &self,
+        sent @ (id, _): (ActionId, Option<Signed>),
+        at: RecordRef,
+    ) -> Result<Answer, Error> {
+        if sent.1.is_some()
+            && let Ok(answer) = Answer::assemble(&self.genesis, sent, at, self.evidence(at).await?)
+            && answer.places() == [at]
+        {
+            return Ok(answer);
+        }
+        self.answer_at(id, at).await
     }
 
     /// Changes an open order's price or size. It goes to the back of its price, under a new id.

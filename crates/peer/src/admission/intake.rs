@@ -154,8 +154,11 @@ impl Admission {
     pub fn charge(&mut self, cx: &mut Context, asker: Asker, traffic: Traffic, cost: u64) -> bool {
         let (now, limits) = (cx.now.monotonic, &cx.tuning.limits);
         match asker {
-            Asker::Client(session) => (cx.outbox.sessions.rate(session))
-                .is_some_and(|rate| rate.take(now, cost, limits.session_rate)),
+            Asker::Client(session) => match traffic {
+                Traffic::Fetches => cx.outbox.sessions.fetch_rate(session),
+                _ => cx.outbox.sessions.rate(session),
+            }
+            .is_some_and(|rate| rate.take(now, cost, limits.session_rate)),
             Asker::Peer(peer) => {
                 self.peer_rates[peer.index()][traffic as usize].take(now, cost, limits.peer_rate)
             }

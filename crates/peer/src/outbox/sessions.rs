@@ -11,6 +11,7 @@ struct Session {
     messages: Vec<BrokerMessage>,
     bundle: Bundle,
     rate: RateLimiter,
+    fetch_rate: RateLimiter,
     reserve: RateLimiter,
     closing: bool,
     /// Whether it has asked to be told what its seals held.
@@ -61,6 +62,11 @@ impl Sessions {
     /// The session's rate limit; `None` once it is closed.
     pub fn rate(&mut self, id: SessionId) -> Option<&mut RateLimiter> {
         self.open.get_mut(&id).filter(|session| !session.closing).map(|session| &mut session.rate)
+    }
+
+    /// Its rate for fetches, which so crowd out no order.
+    pub fn fetch_rate(&mut self, id: SessionId) -> Option<&mut RateLimiter> {
+        self.open.get_mut(&id).filter(|it| !it.closing).map(|session| &mut session.fetch_rate)
     }
 
     /// Its further rate for protective requests.

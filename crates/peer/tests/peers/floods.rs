@@ -59,6 +59,24 @@ fn fetches_with_large_credentials_are_held_within_a_bound_and_small_ones_still_p
 }
 
 #[test]
+fn a_session_whose_fetches_are_past_their_rate_can_still_trade() {
+    let (mut net, key) = (network(), fixture::trader_key(0));
+    let select = Select::Records((0..1000).collect());
+    let fetch = Fetch { group: GroupId(99), height: 1, select };
+    let mut messages = vec![ClientMessage::Fetch { token: 1, fetch }; 300];
+    let sell = order(limit(0, Side::Sell, 10, 1), TimeInForce::Gtc);
+    let actions = (0..200).map(|number| (number, sell.clone())).collect();
+    let request =
+        fixture::stamped(Request::new(key.public(), BASE, net.now().wall + 9_000, actions));
+    let small = Fetch { group: GroupId(99), height: 1, select: Select::Commits(1) };
+    messages.extend(vec![ClientMessage::Fetch { token: 1, fetch: small }; 30]);
+    messages.push(ClientMessage::Submit(request.sign(net.genesis.id(), &key).into()));
+    let heard = replies(&mut net, &[&messages]);
+    assert!(heard.contains(&BrokerMessage::Busy { token: 1 }));
+    assert!(!heard.iter().any(|it| matches!(it, BrokerMessage::Rejected { .. })));
+}
+
+#[test]
 fn a_session_that_is_past_its_rate_can_still_cancel_and_renew_its_switch() {
     let (mut net, key) = (network(), fixture::trader_key(0));
     let submit = |action| {

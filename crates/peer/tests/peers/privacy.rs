@@ -327,6 +327,32 @@ fn a_signed_request_alone_gets_its_first_answer_again() {
 }
 
 #[test]
+fn a_forgotten_transfer_or_cancel_needs_only_its_signed_request() {
+    let mut net = guarded();
+    let order = rest(&mut net, 0, Side::Sell, 10, 9);
+    let actions =
+        vec![(1, Action::Transfer { to: account(1), amount: 5 }), (2, Action::Cancel { order })];
+    let stamp = Some(Stamp { time: net.now().wall, session: 1, sequence: 1 });
+    let request =
+        Request { stamp, ..Request::new(account(0), BASE, net.now().wall + 2000, actions) };
+    let signed = Arc::new(request.sign(net.genesis.id(), &trader_key(0)));
+    let send = |net: &mut Net| -> Vec<_> {
+        net.events.clear();
+        let ids = net.client.submit_signed(net.now(), signed.clone(), Options::default()).unwrap();
+        let answer = |id| match net.outcome(id) {
+            Some((_, Outcome::Answered(answer))) => (id, answer.at),
+            other => panic!("{other:?}"),
+        };
+        ids.into_iter().map(answer).collect()
+    };
+    let first = send(&mut net);
+    while read(&mut net, BASE, Query::Fate(first[1].0)) != Reading::Fate(Fate::Forgotten) {
+        net.run(1000);
+    }
+    assert_eq!(send(&mut net), first);
+}
+
+#[test]
 fn it_takes_three_members_to_open_a_group_to_everyone_or_to_an_auditor() {
     let word = |is_public, auditors: &[u64]| Disclosure {
         is_public,
