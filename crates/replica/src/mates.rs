@@ -48,9 +48,9 @@ impl Mates {
     /// Chooses whom to link with, if `unfinished` is the first committee whose commits this member
     /// has not all seen certified. The last of them may need the outgoing member's signature.
     /// Returns the seats whose links now lead to another key.
-    pub fn relink(&mut self, unfinished: &Arc<Committee>) -> Option<Seats> {
+    pub fn relink(&mut self, unfinished: &Arc<Committee>, needs_newcomer: bool) -> Option<Seats> {
         let is_last = unfinished.epoch() + 1 == self.present.epoch();
-        let wanted = if is_last { unfinished } else { &self.present };
+        let wanted = if is_last && !needs_newcomer { unfinished } else { &self.present };
         if Arc::ptr_eq(wanted, &self.linked) {
             return None;
         }
@@ -58,9 +58,14 @@ impl Mates {
         (before.lineage() != wanted.lineage()).then(|| other_keys(&before, wanted))
     }
 
+    /// Whether the link for `seat` leads to its holder in `own`, and to no earlier or later one.
+    pub fn leads_to_holder(&self, seat: usize, own: &Committee) -> bool {
+        !other_keys(&self.linked, own).contains(seat)
+    }
+
     /// Whether the link for `seat` leads to a member that had left it by the epoch of `own`.
     pub fn has_left(&self, seat: usize, own: &Committee) -> bool {
-        self.linked.epoch() < own.epoch() && other_keys(&self.linked, own).contains(seat)
+        self.linked.epoch() < own.epoch() && !self.leads_to_holder(seat, own)
     }
 }
 

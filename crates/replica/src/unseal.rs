@@ -4,7 +4,8 @@
 //! - A member gives its parts for every round that it sees decided, however many commits wait.
 //! - A commit is opened only from blocks in the log, and more blocks never take a part away. So
 //!   whoever fetches the blocks of a member that has opened it, opens it too.
-//! - A member that has not opened it gives its parts, also after a restart.
+//! - A member that has not opened it gives its parts, also after a restart. So does one whose replay
+//!   has opened it as format 3 did, with blocks that nobody would fetch.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -49,6 +50,8 @@ struct Parts {
     given: VecDeque<(Round, Vec<Digest>)>,
     /// The seals of both.
     under_way: BTreeSet<Digest>,
+    /// Seals that the replay has opened with obsolete blocks, until this member is at work.
+    replayed: Vec<Seal>,
 }
 
 impl Parts {
@@ -58,6 +61,12 @@ impl Parts {
         {
             self.under_way.insert(name);
             self.owed.push((name, parts));
+        }
+    }
+
+    fn owe_replayed(&mut self) {
+        if self.keyholder.is_some() {
+            std::mem::take(&mut self.replayed).iter().for_each(|seal| self.owe(seal.name(), seal));
         }
     }
 
@@ -85,7 +94,7 @@ struct Hearing {
     decided_at: Micros,
     /// Whether format 3 may have opened the commit, which counted obsolete blocks too.
     may_be_old: bool,
-    /// Whether the replay has heard such a block. No other member need have it, or count it.
+    /// Whether the replay has heard parts in such a block. No other member need have it, or count it.
     has_obsolete: bool,
 }
 
@@ -109,7 +118,7 @@ impl Hearing {
         for block in order.blocks_with_parts() {
             let is_obsolete = order.position().frontier.is_obsolete(&block.id());
             if (self.may_be_old || !is_obsolete) && self.blocks.insert(block.id()) {
-                self.has_obsolete |= is_obsolete;
+                self.has_obsolete |= is_obsolete && self.opening.is_concerned_by(&block.parts);
                 self.opening.hear(block.head().author, &block.parts);
             }
         }
@@ -206,6 +215,9 @@ impl<M: Machine> Unsealer<M> {
             self.parts.complete(cx.me, &pending);
         }
         let (mut commit, hearing) = pending;
+        if hearing.has_obsolete {
+            self.parts.replayed.extend(seals_in(&commit).cloned());
+        }
         if is_at_work {
             self.opened.get_or_insert(hearing);
         }
@@ -241,6 +253,7 @@ impl<M: Machine> Unsealer<M> {
         if !order.is_at_work(cx) || self.has_locks(order, executor) != Some(true) {
             return;
         }
+        self.parts.owe_replayed();
         self.opened.take_if(|opened| opened.is_unanimous(cx) || opened.judge(cx, order));
         if let Some(pending) = &mut self.pending {
             if pending.1.judge(cx, order) {

@@ -63,7 +63,7 @@ impl<M: Machine> Catchup<M> {
     pub fn on_offer(
         &mut self,
         cx: &mut Context,
-        (order, checkpoints, certified): (&Order, &Checkpoints, Height),
+        (order, checkpoints, certified): (&Order, &mut Checkpoints, Height),
         from: usize,
         offer: Offer,
     ) -> Option<Height> {
@@ -79,6 +79,7 @@ impl<M: Machine> Catchup<M> {
             cx.refuse(from);
             return None;
         };
+        checkpoints.offers.hear(&cx.mates, from, &offer);
         let (sources, is_trusted) = (cx.others(), checkpoints.offers.is_trusted(&cx.mates, &offer));
         *self = match std::mem::take(self) {
             Catchup::Offered(first, at) if first == from && now < at + OFFER_WAIT => {

@@ -83,8 +83,13 @@ impl Checkpoints {
         self.state_bytes
     }
 
-    pub fn own_vote(&self) -> Option<CheckpointVote> {
-        self.own_vote
+    /// Its latest vote. After a restart that is the one in its saved checkpoint.
+    pub fn own_vote(&self, me: Seat) -> Option<CheckpointVote> {
+        self.own_vote.or_else(|| {
+            let Offer { manifest, signatures } = self.saved.as_ref()?;
+            let &(_, signature) = signatures.iter().find(|(seat, _)| *seat == me)?;
+            Some(CheckpointVote { checkpoint: manifest.number(), signature })
+        })
     }
 
     pub fn hear(&mut self, from: usize, vote: CheckpointVote) {

@@ -198,7 +198,7 @@ impl Server {
         let endorsements = held.certifier.endorsements(cx.me, fetch.certified);
         let recovery = (complete && fetch.standing != Standing::Joined)
             .then(|| held.order.recovery_response(cx, to).into());
-        let checkpoint_vote = held.checkpoints.own_vote();
+        let checkpoint_vote = held.checkpoints.own_vote(cx.me);
         cx.send(
             to,
             Body::FetchResponse(FetchResponse {

@@ -77,7 +77,7 @@ impl Order {
             (signed.head.group, signed.head.author) == (self.committee.group(), cx.me)
                 && signed.is_by(&cx.network, &cx.key.public())
         };
-        if !self.signing.has_joined() && !cx.mates.has_left(seat, &self.committee) {
+        if !self.signing.has_joined() && cx.mates.leads_to_holder(seat, &self.committee) {
             let yours =
                 yours.filter(is_ours).map(|it| (it.head.epoch, it.head.vertex(&cx.network)));
             self.signing.heard_all_from(seat, Response { decided, reached, yours });

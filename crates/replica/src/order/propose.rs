@@ -1,7 +1,7 @@
 //! Making this member's blocks (G1-G3).
 
 use harbourline_types::io::DiskOp;
-use harbourline_types::{Digest, Micros, QUORUM, Rules, SEATS};
+use harbourline_types::{Digest, Micros, QUORUM, SEATS};
 
 use super::dag::unresolved_conflict;
 use super::share::Fared;
@@ -230,7 +230,7 @@ impl Order {
             clock: self.clock.read(cx.now, previous, &self.position.time, cx.me.index()),
             complaints: self.complaints(cx),
             wants_checkpoint: if wants_checkpoint { self.position.checkpoint + 1 } else { 0 },
-            work: Flagged::new(has_work, Rules::NEWEST),
+            work: Flagged::new(has_work, cx.stated_rules),
             payload: Digest::of(&payload),
         };
         self.returning &= !has_work;

@@ -19,12 +19,16 @@ impl<M: Machine> Replica<M> {
 
     /// Tells the driver whom to link with. What is known of a link goes with the key at its end.
     pub(super) fn follow_handovers(&mut self) {
-        let Replica { cx, order, certifier, .. } = self;
+        let Replica { cx, order, certifier, checkpoints, .. } = self;
         let own = order.committee();
         if own.epoch() > cx.mates.present().epoch() && cx.mates.kinship(own) == Kinship::Later {
             cx.mates.set_present(own.clone());
         }
-        let Some(seats) = cx.mates.relink(certifier.next_committee().unwrap_or(own)) else {
+        let reached = (order.position(), certifier.certified());
+        let needs_newcomer =
+            checkpoints.offers.needs_newcomer(&cx.mates, reached, cx.now.monotonic);
+        let unfinished = certifier.next_committee().unwrap_or(own);
+        let Some(seats) = cx.mates.relink(unfinished, needs_newcomer) else {
             return;
         };
         cx.events.push_back(Event::Link(cx.mates.linked().clone()));

@@ -1,11 +1,12 @@
 //! T7: a member goes by the handovers that it has heard of, and owes nothing to retired keys.
 
 use harbourline_store::MemoryDisk;
-use harbourline_types::Seat;
+use harbourline_types::{Bytes, Seat};
 
 use super::scenarios::{ALL, SOUND, healthy, with_frequent_checkpoints};
 use super::world::{Conditions, World};
 use super::{MS, SECOND};
+use crate::block::Entry;
 use crate::{Phase, Urgency};
 
 const VICTIM: usize = 0;
@@ -173,4 +174,69 @@ fn a_member_that_only_hears_of_its_replacement_is_unseated() {
     assert_eq!(world.replica(3).phase(), Phase::Active);
     world.tell(3, 0);
     assert_eq!(world.replica(3).phase(), Phase::Unseated);
+}
+
+/// Seat 1 is replaced while seat 3 is away, and seat 2 dies before the group's next checkpoint. So
+/// only seat 0 and the newcomer hold the last one, which has the retired key's signature.
+fn return_after_a_handover(mut world: World) {
+    let new = world.replace(Seat(1), 1, 0);
+    world.run_for(SECOND);
+    world.crash(1);
+    world.start(new);
+    world.tell(new, 0);
+    let deadline = world.now + 5 * SECOND;
+    while world.replica(new).committee().epoch() == 0 && world.now < deadline {
+        world.run_for(MS / 10);
+    }
+    world.crash(2);
+    world.run_for(SECOND);
+    let offer = world.saved(0).unwrap();
+    assert_eq!((offer.manifest.position.epoch(), offer.signatures[1].0), (0, Seat(1)));
+    assert_eq!(world.saved(new).unwrap().manifest, offer.manifest);
+
+    // It then serves no log from before that checkpoint.
+    world.flush(0);
+    world.crash(0);
+    world.start(0);
+    world.start(3);
+    world.tell(3, new);
+    world.submit(0, Urgency::Urgent);
+    world.settle(&[0, new, 3], true);
+}
+
+/// Seat 1's votes on checkpoints reach seat 0 first.
+fn with_a_quick_seat_1() -> World {
+    let mut world = with_frequent_checkpoints();
+    world.checks_keys = true;
+    [2, 3].into_iter().for_each(|p| world.processes[p].slowness = 20 * MS);
+    world
+}
+
+#[test]
+fn a_member_that_returns_after_a_handover_hears_the_newcomers_offer() {
+    let mut world = with_a_quick_seat_1();
+    world.crash(3);
+    world.load(&SOUND, 200, 3 * SECOND);
+    world.run_for(SECOND);
+    return_after_a_handover(world);
+}
+
+#[test]
+fn a_member_that_lacks_only_certificates_hears_the_newcomers_offer_too() {
+    let mut world = with_a_quick_seat_1();
+    while world.saved(0).is_none() {
+        world.load(&SOUND, 200, 20 * MS);
+    }
+    world.settle(&ALL, true);
+    world.flush(3);
+    world.crash(3);
+    let mut segments = std::mem::take(&mut world.processes[3].disk).segments;
+    let is_block = |entry: &Bytes| matches!(Entry::parse(entry), Some((Entry::Block(_), _)));
+    segments.values_mut().for_each(|entries| entries.retain(is_block));
+    world.processes[3].disk.segments = segments;
+    SOUND.into_iter().for_each(|p| world.flush(p));
+    SOUND.into_iter().for_each(|p| world.crash(p));
+    SOUND.into_iter().for_each(|p| world.start(p));
+    world.run_for(SECOND);
+    return_after_a_handover(world);
 }

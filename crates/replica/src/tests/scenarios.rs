@@ -628,3 +628,22 @@ fn a_member_that_catches_up_spends_no_job_on_a_round_with_no_inputs() {
     assert!(world.replica(2).status().decided_round >= 2 * INPUTS);
     assert_eq!(world.executions - before, INPUTS);
 }
+
+#[test]
+fn a_member_saves_a_checkpoint_that_it_passes_after_the_others_have_restarted() {
+    let mut world = with_frequent_checkpoints();
+    world.crash(3);
+    while world.saved(0).is_none() {
+        world.load(&SOUND, 200, 20 * MS);
+    }
+    world.settle(&SOUND, true);
+    // Its log has the commit, and it was stopped before it had saved the checkpoint.
+    world.flush(2);
+    SOUND.into_iter().for_each(|p| world.crash(p));
+    let segments = std::mem::take(&mut world.processes[2].disk).segments;
+    world.processes[2].disk.segments = segments;
+    assert!(world.saved(2).is_none());
+    SOUND.into_iter().for_each(|p| world.start(p));
+    world.run_for(5 * SECOND);
+    assert_eq!(world.saved(2).map(|it| it.manifest), world.saved(0).map(|it| it.manifest));
+}

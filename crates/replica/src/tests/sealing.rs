@@ -10,7 +10,6 @@ use super::scenarios::{ALL, SOUND};
 use super::world::{Conditions, World};
 use super::{MS, SECOND};
 use crate::block::{Entry, Head, decode_inputs};
-use crate::checkpoint::Offer;
 use crate::message::{Body, Broadcast};
 use crate::unseal::parts_in;
 use crate::{Flagged, Message, Round, Urgency};
@@ -92,27 +91,47 @@ fn rounds_stop_while_a_commit_waits_for_parts() {
     world.settle(&ALL, false);
 }
 
-/// Its parts for the first time are in its log, but in a block that the others no longer count.
-#[test]
-fn a_member_that_restarts_gives_its_parts_for_a_seal_that_is_ordered_again() {
-    let mut world = sealing(1, Conditions::default());
+/// A seal is ordered again, and `silent` give no parts for that until they have restarted. Their
+/// parts for the first time are in their logs, but in blocks that the others no longer count.
+fn restart_in_a_repeat(rules: Rules, silent: &[usize]) -> World {
+    let mut world = sealing(1, Conditions { rules, ..Conditions::default() });
     world.processes[SPARE].paused_until = u64::MAX;
     let seal = submit_sealed(&mut world, 0);
     world.run_for(SECOND);
     world.submit(0, Urgency::Urgent);
     world.run_for(SECOND);
-    world.set_lie(LIAR, Some(Lie::NoParts));
+    silent.iter().for_each(|&p| world.set_lie(p, Some(Lie::NoParts)));
     world.give(0, Input::Sealed { seal: seal.into(), broker: PeerId(0) }, Urgency::Urgent);
     world.run_for(SECOND);
     world.submit(0, Urgency::Urgent);
     world.run_for(SECOND);
-    assert_eq!(world.checker.ordered.len(), 2);
-    let stuck_at = world.replica(0).height();
-    world.set_lie(LIAR, None);
-    world.flush(LIAR);
-    bring_back(&mut world, LIAR);
-    world.run_for(5 * SECOND);
-    assert!(SOUND.iter().all(|p| world.replica(*p).certified_height() > stuck_at));
+    assert_eq!((world.checker.ordered.len(), world.replica(0).rules()), (2, rules));
+    for &p in silent {
+        world.set_lie(p, None);
+        world.flush(p);
+        bring_back(&mut world, p);
+    }
+    world
+}
+
+#[test]
+fn a_member_that_restarts_gives_its_parts_for_a_seal_that_is_ordered_again() {
+    for rules in [Rules::NEWEST, Rules(3)] {
+        let mut world = restart_in_a_repeat(rules, &[LIAR]);
+        let stuck_at = world.replica(0).height();
+        world.run_for(5 * SECOND);
+        assert!(SOUND.iter().all(|p| world.replica(*p).certified_height() > stuck_at), "{rules:?}");
+    }
+}
+
+#[test]
+fn the_spare_opens_a_repeated_seal_that_the_others_have_replayed() {
+    for rules in [Rules::NEWEST, Rules(3)] {
+        let mut world = restart_in_a_repeat(rules, &SOUND);
+        world.run_for(5 * SECOND);
+        bring_back(&mut world, SPARE);
+        world.settle(&ALL, true);
+    }
 }
 
 /// Format 3 ran rounds all the while, so its members hold more blocks than one fetch can list.
@@ -203,9 +222,7 @@ fn a_member_that_stopped_at_a_sealed_commit_takes_the_checkpoint_of_that_commit(
         world.flush(2);
         world.crash(2);
         world.run_for(SECOND);
-        let saved = world.processes[0].disk.recover().checkpoint;
-        let saved = saved.map(|saved| codec::decode::<Offer>(&saved.manifest).unwrap());
-        if saved.is_some_and(|offer| offer.manifest.position.at() == (0, decided)) {
+        if world.saved(0).is_some_and(|offer| offer.manifest.position.at() == (0, decided)) {
             cases += 1;
             [0, 1, 3].into_iter().for_each(|p| bring_back(&mut world, p));
             world.run_for(SECOND);

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use super::checker::Checker;
 use super::toy::{self, Toy};
 use super::{MS, SECOND};
+use crate::checkpoint::Offer;
 use crate::{Event, Message, Replica, Settings, Setup, Urgency};
 
 pub const START: Millis = 1_800_000_000_000;
@@ -28,6 +29,8 @@ pub struct Conditions {
     pub settings: Settings,
     /// Whether the members deal locks and open seals.
     pub has_seals: bool,
+    /// The rules that their blocks state.
+    pub rules: Rules,
 }
 
 impl Default for Conditions {
@@ -38,6 +41,7 @@ impl Default for Conditions {
             sync: MS / 2,
             settings: Settings::default(),
             has_seals: false,
+            rules: Rules::NEWEST,
         }
     }
 }
@@ -207,6 +211,12 @@ impl World {
         self.processes[p].replica.as_ref().expect("the process is running")
     }
 
+    /// The checkpoint that `p` would start from.
+    pub fn saved(&mut self, p: usize) -> Option<Offer> {
+        let saved = self.processes[p].disk.recover().checkpoint;
+        saved.map(|saved| codec::decode(&saved.manifest).unwrap())
+    }
+
     pub fn live(&self) -> Vec<usize> {
         (0..self.processes.len()).filter(|&p| self.processes[p].replica.is_some()).collect()
     }
@@ -228,6 +238,7 @@ impl World {
         let replica =
             process.replica.insert(Replica::open(setup, process.disk.recover(), now).unwrap());
         replica.set_lie(process.lie);
+        replica.state_rules(self.conditions.rules);
         if self.conditions.has_seals {
             replica.unseal_with(|toy| &toy.sealing);
         }
