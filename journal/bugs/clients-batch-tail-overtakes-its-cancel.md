@@ -6,12 +6,12 @@
 
 **Cause.** Takers and cancels now go in separate requests. Only the request just after a cancel's waited for it, and a cancel-all passed the taker that was waiting.
 
-**Fix.** In Python and Rust, every later request with a taker waits. In Python a cancel-all also waits for the earlier takers of its own batch. All share one limit of 2 s.
+**Fix.** In Python and Rust, every later request with a taker waits.
 
-**Cost.** Such a cancel-all can be 2 s late. `cancel_all_orders` waits for nothing.
+**Cost.** Up to 2 s for those takers.
 
-**Left.** In Rust a cancel-all still stops a taker of the same turn that has yet to run. A turn may hold unrelated calls, so a stop there must not wait.
+**Left as it is.** A cancel-all stops an earlier taker of its batch that has yet to run, which is answered as `stopped`. Making it wait up to 2 s was built in Python, and undone: a cancel waits for no order.
 
 **Tried, and left.** Numbering the cancel-all before the taker. It would no longer end an order that a broker holds back.
 
-**Test.** `test_every_taker_of_a_long_batch_waits_for_its_cancel_all`, `test_a_cancel_all_does_not_stop_an_earlier_taker_of_its_batch`, and `every_request_of_takers_follows_an_earlier_cancel` in `crates/client/tests/secrecy.rs`.
+**Test.** `test_every_taker_of_a_long_batch_waits_for_its_cancel_all`, `test_a_cancel_all_waits_for_no_taker_of_its_batch`, and `every_request_of_takers_follows_an_earlier_cancel` in `crates/client/tests/secrecy.rs`.

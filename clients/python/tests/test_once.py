@@ -369,10 +369,18 @@ async def test_every_taker_of_a_long_batch_waits_for_its_cancel_all(
     assert forms == ["request", "seal", "seal"]
 
 
-async def test_a_cancel_all_does_not_stop_an_earlier_taker_of_its_batch(trader: NewTrader) -> None:
-    client = await trader()
+async def test_a_cancel_all_waits_for_no_taker_of_its_batch(trader: NewTrader, liar: Liar) -> None:
+    client = await trader([liar.url], patience=20)
     bid = await client.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="PO")
-    old, taker = wire.Id.parse(bid.id), client._place(hl.OrderRequest(MARKET, "buy", 1, 10, "IOC"))
-    actions: list[wire.Action] = [wire.Cancel(old), taker, wire.CancelAll(None)]
-    outcomes = await client.batch([(old.group, action) for action in actions])
-    assert not [outcome for outcome in outcomes if isinstance(outcome, hl.HarbourlineError)]
+    forms, group = list[str](), wire.Id.parse(bid.id).group
+
+    async def note(request: web.Request) -> web.Response:
+        is_sealed = "seal" in await request.json()
+        await asyncio.sleep(1.0 if is_sealed else 0)
+        forms.append("seal" if is_sealed else "request")
+        return await liar.relay(request)
+
+    liar.instead["/requests"] = note
+    taker = client._place(hl.OrderRequest(MARKET, "buy", 1, 10, "IOC"))
+    await client.batch([(group, taker), (group, wire.CancelAll(None))])
+    assert forms[0] == "request"

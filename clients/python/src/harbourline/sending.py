@@ -41,12 +41,11 @@ class _Part:
     positions: list[int] = field(default_factory=list)
     takes: bool = False
     waits: bool = False
-    stops: bool = False
     ended: asyncio.Event = field(default_factory=asyncio.Event)
 
     def follows(self, earlier: "_Part") -> bool:
-        """A taker may need what a cancel frees, and a cancel-all would stop one that it passed."""
-        return (self.takes and earlier.waits) or (self.stops and earlier.takes)
+        """A taker may need what a cancel frees. A cancel waits for no order."""
+        return self.takes and earlier.waits
 
 
 class Sender:
@@ -107,7 +106,6 @@ class Sender:
                 parts.append(last := _Part(last.group))
             last.positions.append(position)
             last.waits, last.takes = last.waits or waits, last.takes or takes
-            last.stops |= isinstance(action, wire.CancelAll)
         return parts
 
     async def sign(self, items: Sequence[Item]) -> SignedRequest:

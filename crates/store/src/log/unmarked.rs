@@ -91,15 +91,21 @@ pub fn tidy(directory: &Path) -> Result<()> {
     fs::remove_file(&path).or_else(files::unless_gone).at(&path)
 }
 
-/// Refuses if one of `unclaimed` starts just where the log ends, as after a copy that left out its mark.
+/// Refuses if a log among `unclaimed` starts just where this one ends, as after a copy that left out
+/// its mark. Any later file of a log may start there by chance.
 pub fn check_none_goes_on(directory: &Path, unclaimed: &[FileName], next: u64) -> Result<()> {
+    let mut starts = Vec::new();
     for file in unclaimed.iter().filter(|_| next > 0) {
-        let path = file.path(directory);
-        if batches_in(&path, *file)?.first().is_some_and(|first| first.batch.sequence == next) {
-            return Err(StoreError::Unplaced(path));
-        }
+        let first = batches_in(&file.path(directory), *file)?.first().map(|it| it.batch.sequence);
+        starts.extend(first.map(|first| (*file, first)));
     }
-    Ok(())
+    let has_earlier = |log: Option<u64>| {
+        log.is_some() && starts.iter().any(|(file, first)| file.name.1 == log && *first < next)
+    };
+    match starts.iter().find(|(file, first)| *first == next && !has_earlier(file.name.1)) {
+        Some((file, _)) => Err(StoreError::Unplaced(file.path(directory))),
+        None => Ok(()),
+    }
 }
 
 /// Disk version 3 set aside files that its log needed. If some of those, or of `unclaimed`, hold

@@ -250,6 +250,21 @@ fn logs_that_cannot_be_put_in_order_are_refused_by_name_and_left_as_they_are() {
 }
 
 #[test]
+fn another_peers_file_that_happens_to_start_where_the_log_ends_is_set_aside() {
+    let root = tempdir().unwrap();
+    let [own, other] = ["own", "other"].map(|name| root.path().join(name));
+    run(&own, 0..3);
+    // Each start begins a file, so one of these starts at any number that the own log may end at.
+    (0..8).for_each(|n| {
+        let mut disk = try_open(&other, 4).unwrap().0;
+        disk.write(item(100 + n, 100));
+        disk.store.close();
+    });
+    shell(root.path(), "cp other/log/*.log own/log");
+    assert_eq!(entries(&own), 3);
+}
+
+#[test]
 fn an_upgrade_is_refused_each_time_if_the_checkpoint_may_need_files_beyond_a_gap() {
     let root = tempdir().unwrap();
     let data = root.path().join("data");
