@@ -1,7 +1,7 @@
 //! The record of a run: all that the clients sent and got, the final state, and the faults.
 
 use crate::evidence::Certified;
-use crate::wire::{Bytes, Digest, Genesis, Id, Key, Member, Query, Request};
+use crate::wire::{Bytes, Digest, Genesis, Id, Key, Member, Query, Ref, Request};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -175,6 +175,16 @@ pub enum Event {
         shown: Vec<Key>,
         error: Option<String>,
     },
+    /// Where a group's commits admit the clients' kind of request, fetched at the end.
+    Admissions(Vec<Admission>),
+}
+
+/// A request of one action was admitted by its own group.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub id: Id,
+    pub at: Ref,
+    pub time: u64,
 }
 
 /// Who asked about an account that is not its own.

@@ -109,8 +109,19 @@ pub fn once_as_signed(view: &View, tally: &mut Tally) {
                 && !matches!(act.action, Action::Transfer { .. })
         });
         for run in runs {
-            let sound = allowed && run.time <= id.admit_by && is_as_signed(*id, act, &run.record);
+            let sound = allowed && is_as_signed(*id, act, &run.record);
             require!(tally, sound, "{:?} is not what {id:?} was signed or allowed to do", run.at);
+            // An action may wait once it is admitted (S1, S3, J7), and so run after its admit-by time.
+            let admitted_by = match act.admission {
+                Some(admission) if admission.at < run.at => admission.time,
+                _ => run.time,
+            };
+            require!(
+                tally,
+                admitted_by <= id.admit_by,
+                "{id:?} ran at {:?}, and nothing shows that it was admitted in time",
+                run.at
+            );
         }
     }
     for found in view.last.values() {

@@ -2,7 +2,7 @@
 
 use super::timeline::Timeline;
 use crate::evidence::Certified;
-use crate::log::{Call, Event, Reply};
+use crate::log::{Admission, Call, Event, Reply};
 use crate::signing::{action_id, encode, hash};
 use crate::wire::{
     Action, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Replaced,
@@ -19,6 +19,8 @@ pub struct Act<'a> {
     /// The positions in the record at which it was signed, and first answered.
     pub signed: usize,
     pub answered: Option<usize>,
+    /// `None` if it was never admitted, or the record lacks its group's commits.
+    pub admission: Option<Admission>,
     /// The records of its own group's final history that are about it, oldest first.
     pub story: Vec<&'a Certified>,
     /// The same for the returns of its escrow.
@@ -228,11 +230,21 @@ impl<'a> View<'a> {
     fn add(&mut self, position: usize, event: &'a Event) {
         match event {
             Event::Signed(request) => {
-                let (calls, answered, story, releases, trades) = Default::default();
+                let (calls, answered, admission, story, releases, trades) = Default::default();
                 let (action, signed) = (&request.actions[0].1, position);
                 self.acts.insert(
                     action_id(request),
-                    Act { request, action, calls, signed, answered, story, releases, trades },
+                    Act {
+                        request,
+                        action,
+                        calls,
+                        signed,
+                        answered,
+                        admission,
+                        story,
+                        releases,
+                        trades,
+                    },
                 );
             }
             Event::Posted { id, call, .. } => {
@@ -245,6 +257,13 @@ impl<'a> View<'a> {
             Event::History { account, group, records } => {
                 self.histories.insert((*account, *group), records);
                 self.last.extend(records.iter().map(|found| (found.at, found)));
+            }
+            Event::Admissions(all) => {
+                for admission in all {
+                    if let Some(act) = self.acts.get_mut(&admission.id) {
+                        act.admission.get_or_insert(*admission);
+                    }
+                }
             }
             Event::Claims { offer, records } => _ = self.claims.insert(*offer, records),
             _ => {}

@@ -3,9 +3,9 @@
 use super::{Brokers, Cast, together};
 use crate::evidence::Certified;
 use crate::http::persist;
-use crate::log::{Event, Link, Reply};
-use crate::signing::Signer;
-use crate::wire::{Action, Extract, Id, Key, Query, Reading, Record};
+use crate::log::{Admission, Event, Link, Reply};
+use crate::signing::{Signer, action_id};
+use crate::wire::{Action, Extract, Id, Key, Query, Reading, Record, Ref, Request};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -43,21 +43,25 @@ pub fn close(brokers: &Brokers, cast: &Cast) {
     });
 }
 
-/// Writes each group's whole chain of commits.
+/// Writes each group's whole chain of commits, and the admissions in it.
 pub fn fetch_chains(brokers: &Brokers, cast: &Cast) {
     together(&cast.groups, WIDTH, |&group| {
         let problem = |error| Event::Problem(format!("the history of group {group}: {error:#}"));
-        brokers.log.write(&chain(brokers, group).unwrap_or_else(problem));
+        match chain(brokers, group) {
+            Ok(events) => events.iter().for_each(|event| brokers.log.write(event)),
+            Err(error) => brokers.log.write(&problem(error)),
+        }
     });
 }
 
-fn chain(brokers: &Brokers, group: u16) -> Result<Event> {
+fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 2]> {
     let symbol = brokers.symbol(group);
     let head = persist(PATIENCE_S, || {
         let extracts = brokers.extracts(&format!("/v1/groups?assets={symbol}"))?;
         Ok(extracts.first().context("no reading")?.0.header.height)
     })?;
     let (mut links, mut newcomers, mut next) = (Vec::new(), Vec::new(), 1);
+    let mut admissions = Vec::new();
     while next <= head {
         let path = format!("/v1/commits?asset={symbol}&height={next}&limit=1000&records=false");
         let page = persist(PATIENCE_S, || {
@@ -66,6 +70,7 @@ fn chain(brokers: &Brokers, group: u16) -> Result<Event> {
             ensure!(!page.is_empty(), "no broker serves commit {next}");
             Ok(page)
         })?;
+        admissions.extend(page.iter().flat_map(|(extract, _)| admissions_in(extract)));
         for (Extract { header, lineage, .. }, digest) in page {
             // A large commit comes in parts.
             if header.height >= next {
@@ -75,7 +80,20 @@ fn chain(brokers: &Brokers, group: u16) -> Result<Event> {
             }
         }
     }
-    Ok(Event::Chain { group, links, newcomers })
+    Ok([Event::Chain { group, links, newcomers }, Event::Admissions(admissions)])
+}
+
+/// An account's history lacks the admission of an action that waited, since that changed nothing.
+fn admissions_in(Extract { header, records, .. }: &Extract) -> impl Iterator<Item = Admission> {
+    records.iter().filter_map(|(index, bytes)| {
+        let (Record::Admitted, signed) = postcard::take_from_bytes(bytes).ok()? else {
+            return None;
+        };
+        let request: Request = postcard::from_bytes(signed).ok()?;
+        let at = Ref { group: header.group, height: header.height, index: *index };
+        let is_own = request.group == at.group && request.actions.len() == 1;
+        is_own.then(|| Admission { id: action_id(&request), at, time: header.time })
+    })
 }
 
 fn cancel_all(brokers: &Brokers, one: &Signer, group: u16) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use crate::forgery::{Forgery, change};
 use harbourline_checker::evidence::Certified;
-use harbourline_checker::log::{Event, Reply};
+use harbourline_checker::log::{Admission, Event, Reply};
 use harbourline_checker::wire::{Fate, Message, Reading, Record, Step};
 
 #[test]
@@ -31,6 +31,28 @@ fn a_second_run_or_an_altered_action_is_caught() {
             .edit(change!(Record::Transferred { amount, .. } => *amount += 1))
             .breaks("once, as signed")
     );
+}
+
+#[test]
+fn an_action_may_run_after_its_admit_by_time_only_if_it_was_admitted_by_then() {
+    let late_run = || {
+        let mut forgery = Forgery::new();
+        forgery.edit_all(|found| {
+            if let Record::Escrowed { id, .. } | Record::Transferred { id, .. } = found.record {
+                found.time = id.admit_by + 39;
+            }
+        });
+        forgery
+    };
+    assert_eq!(late_run().breaches("once, as signed"), [""; 0]);
+    let breaks = |edit: fn(&mut Admission)| {
+        let edit_each = change!(Event::Admissions(all) => all.iter_mut().for_each(edit));
+        late_run().edit_event(edit_each).breaks("once, as signed")
+    };
+    assert!(!breaks(|it| it.time = it.id.admit_by));
+    assert!(breaks(|it| it.time = it.id.admit_by + 1));
+    assert!(breaks(|it| it.at.height += 1));
+    assert!(breaks(|it| it.id.tag.0[0] ^= 1));
 }
 
 #[test]
