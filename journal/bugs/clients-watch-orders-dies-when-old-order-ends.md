@@ -11,4 +11,4 @@ One that ends before that read still raises, after the commit's other orders hav
 
 **Cost.** A watch starts with one more read for each thousand open orders, and holds them until they end.
 
-**Test.** `test_a_watch_tells_how_orders_end_whose_receipts_are_pruned`.
+**Test.** `test_a_watch_tells_how_orders_end_whose_receipts_are_pruned`. What is left has the expected failure `test_a_watch_tells_the_end_of_an_old_order_that_its_first_read_missed`. Both are in `clients/python/tests/test_pruned.py`.

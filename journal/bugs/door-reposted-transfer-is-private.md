@@ -12,5 +12,6 @@ Python's walk stops at the last answer that it seeks, and keeps what it found if
 **Cost.** One index entry for each transfer, and one fetch for each action of a long walk.
 
 **Left.** Transfers that format 3 indexed still need a pass. A lookup never shows that there is no answer, so an action that left none needs a pass and the whole walk. A cancel-all leaves none.
+In Rust and HTTP such an action stays unresolved if the walk meets pruned history. The expected failure is `known_issue_a_forgotten_action_with_no_answer_gets_no_outcome_once_history_is_pruned` in `crates/client/tests/repeats.rs`.
 
 **Test.** `a_forgotten_transfer_or_cancel_needs_only_its_signed_request`, `a_late_repeat_is_answered_though_its_caller_never_waits_for_the_whole_walk`, and two tests in `clients/python/tests/test_pruned.py`.

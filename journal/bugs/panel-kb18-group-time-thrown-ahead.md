@@ -24,6 +24,11 @@ A whole group that starts over 10 minutes after its last commit does nothing unt
 
 `a_start_far_ahead_waits_for_two_clocks_of_one_group` in `crates/replica/src/order/wall_clock.rs`, and `g5_a_start_after_a_long_silence_needs_other_clocks` in `crates/replica/src/tests/scenarios.rs`.
 
+## Still open
+
+If the only group that a starting member reaches is over-faulted, it can show an old time. After 2 s the member goes by that, against its own right clock, until a sound group answers (G5).
+The expected failure is `known_issue_a_right_clock_yields_to_the_only_group_in_reach_though_that_is_over_faulted` in `wall_clock.rs`.
+
 ## Tried, and left
 
 Going on from the old group time until a witness comes. The group would serve, but treat expired offers as live.

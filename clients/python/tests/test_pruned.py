@@ -5,6 +5,7 @@ from contextlib import aclosing
 from decimal import Decimal as D
 
 import pytest
+from aiohttp import web
 from conftest import NewTrader
 from liar import Liar
 
@@ -54,6 +55,35 @@ async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(
         other.id: [("open", D("0.1")), ("canceled", D("0.1"))],
         new.id: [("canceled", 0)],
     }
+
+
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(hl.NotKept, match="ended before the watch had read it"),
+    strict=True,
+    reason="nothing kept has the order's terms",
+)
+async def test_a_watch_tells_the_end_of_an_old_order_that_its_first_read_missed(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker = await trader([liar.url], timeout=600)
+    old = await maker.create_order(MARKET, "limit", "buy", 1, 1000)
+    await prune_all(liar, maker)
+    is_reading, has_ended = asyncio.Event(), asyncio.Event()
+
+    async def read_late(request: web.Request) -> web.Response:
+        is_reading.set()
+        await has_ended.wait()
+        return await liar.relay(request)
+
+    await asyncio.sleep(0.05)
+    liar.instead["/orders"] = read_late
+    async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
+        waiting = asyncio.ensure_future(anext(orders))
+        await is_reading.wait()
+        await maker.cancel_all_orders()
+        has_ended.set()
+        told = await waiting
+    assert (told.id, told.status) == (old.id, "canceled")
 
 
 async def test_a_recent_since_needs_no_older_change_of_the_account(

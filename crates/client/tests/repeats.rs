@@ -71,6 +71,23 @@ fn a_search_that_is_not_served_says_nothing_and_ends_with_its_last_caller() {
     assert_eq!(world.core.resent(), copies);
 }
 
+/// The outcome of an action that never ran, and is as old as the account's whole history.
+fn repeat_one_with_no_answer(kept_from: Height) -> Option<Outcome> {
+    let mut world = after_a_forgotten_fill();
+    world.brokers.kept_from = kept_from;
+    let id = world.send(&world.trader.clone(), order(Ioc), fixed(2));
+    world.run(60_000);
+    world.outcomes.remove(&id)
+}
+
+/// Only the whole walk shows that there is no answer, and it cannot pass pruned history.
+#[test]
+#[should_panic(expected = "stays unresolved")]
+fn known_issue_a_forgotten_action_with_no_answer_gets_no_outcome_once_history_is_pruned() {
+    assert!(matches!(repeat_one_with_no_answer(0), Some(Outcome::Forgotten)));
+    assert!(repeat_one_with_no_answer(30).is_some(), "it stays unresolved");
+}
+
 #[test]
 fn a_stop_does_not_run_after_an_order_that_was_called_for_later() {
     let mut world = World::new(&[0], 10 * MS);

@@ -7,6 +7,7 @@ mod history;
 mod losses;
 mod matchers;
 mod omissions;
+mod panel;
 mod privacy;
 mod refusals;
 mod relayed_seals;

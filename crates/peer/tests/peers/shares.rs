@@ -28,7 +28,7 @@ fn names(bytes: &[u8], trader: u64) -> bool {
     bytes.windows(32).any(|some| some == account(trader).0)
 }
 
-fn history(net: &Net) -> Vec<(RecordRef, Record)> {
+pub fn history(net: &Net) -> Vec<(RecordRef, Record)> {
     let commits = net.disks.iter().step_by(4).flat_map(|disk| disk.history.values());
     let whole = commits.map(|it| codec::decode::<StoredCommit>(it).unwrap().into_whole());
     whole.flat_map(|commit| commit.decoded().collect::<Vec<_>>()).collect()

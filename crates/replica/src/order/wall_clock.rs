@@ -304,6 +304,20 @@ mod tests {
         }
     }
 
+    /// Its members all show the time at which the starting group stopped, a year ago.
+    #[test]
+    #[should_panic(expected = "holds its time back")]
+    fn known_issue_a_right_clock_yields_to_the_only_group_in_reach_though_that_is_over_faulted() {
+        let mut clock = WallClock::new(at(0, YEAR), true);
+        (4..8).for_each(|peer| clock.hear(PeerId(peer), 5_000, 0));
+        for second in 0..100 {
+            let now = at(second, YEAR + 1_000 * second);
+            clock.judge_start(now, 5_000);
+            let is_behind = clock.is_judged() && clock.follow(now, 5_000) < YEAR;
+            assert!(!is_behind, "an over-faulted group holds its time back");
+        }
+    }
+
     #[test]
     fn one_slow_witness_does_not_set_the_time_of_a_new_group() {
         let mut clock = WallClock::new(at(0, YEAR), true);
