@@ -129,6 +129,28 @@ fn a_cancel_that_meets_an_overload_is_sent_until_it_runs() {
 }
 
 #[test]
+fn orders_that_sleep_until_their_admit_by_time_keep_no_cancel_from_being_sent_again() {
+    let mut world = World::new(&[0], 10 * MS);
+    let order = world.place(Gtc);
+    world.run(500);
+    world.set_all(Manner::Reject(Reason::Overloaded));
+    world.load(100, 100, &[]);
+    world.run(200);
+    // These are not refused at first, so their next copies go through the window.
+    world.set_all(Manner::Swallow);
+    world.load(1_000, 50, &[]);
+    world.run(300);
+    world.set_all(Manner::Reject(Reason::Overloaded));
+    world.run(2_000);
+    let trader = Trader::new(fixture::trader_key(0));
+    let cancel = world.send(&trader, Action::Cancel { order }, Options::default());
+    world.run(200);
+    world.set_all(Manner::Honest);
+    world.run(3_000);
+    assert!(world.outcomes.contains_key(&cancel));
+}
+
+#[test]
 fn the_fates_of_a_surge_are_asked_no_faster_than_the_group_answers() {
     let mut world = World::new(&[0], 10 * MS);
     world.set_all(Manner::Reject(Reason::Overloaded));

@@ -65,14 +65,16 @@ impl Reach {
     }
 }
 
-/// What a step takes from the free balance. A replacement has its old order's escrow to begin with.
+/// What a step takes from the free balance. A replacement has its old order's escrow to begin with,
+/// and counts what that has filled.
 pub fn cost(genesis: &Genesis, state: &State, step: &Step) -> Atoms {
     let Task::Place { order, replaces, .. } = step.task else { return 0 };
+    let Some(order) = state.open_order(order) else { return 0 };
     let escrow = |Terms { limit, .. }: &Terms| {
-        let market = &genesis.markets[limit.market.index()];
-        market.cost(limit.side, limit.price, limit.lots).unwrap_or(0)
+        let (market, lots) = (&genesis.markets[limit.market.index()], limit.lots);
+        market.cost(limit.side, limit.price, lots.saturating_sub(order.filled)).unwrap_or(0)
     };
-    let old = state.open_order(order).filter(|_| replaces).map_or(0, |it| escrow(&it.terms));
+    let old = if replaces { escrow(&order.terms) } else { 0 };
     terms_of(state, step).map_or(0, escrow).saturating_sub(old)
 }
 
@@ -255,11 +257,9 @@ pub fn ready(
             _ if step.sent.is_some() => {}
             Task::Place { .. } if orders.closed.contains(&group) => {}
             Task::Place { replaces, .. } => {
-                // One that is short, with nothing to wait for, will be refused and change nothing.
                 let after = left.get(&group).map(|it| it.checked_sub(cost(genesis, state, step)));
                 left.extend(after.flatten().map(|after| (group, after)));
                 let may_get_funds = earlier.proceeds.contains(&group);
-                is_short = after == Some(None) && !may_get_funds;
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
                     let must_wait = earlier.unrun.contains(&group)
                         || earlier.meet(genesis, terms)
@@ -269,6 +269,8 @@ pub fn ready(
                         false => mix.turn(group, terms, replaces, after.flatten().is_some()),
                     }
                 });
+                // One that goes now though it is short will be refused, and change nothing.
+                is_short = after == Some(None) && matches!(turn, Turn::Now);
                 match turn {
                     Turn::Now => orders.add(number, step),
                     Turn::IsPassed => {}

@@ -35,6 +35,8 @@ pub enum Errand {
 pub struct FollowUps {
     due: BTreeSet<(Errand, u64)>,
     under_way: BTreeSet<u64>,
+    /// Those of them that protect. They have a window of their own, which no order can fill.
+    protecting: BTreeSet<u64>,
     /// How far the window is beyond its narrowest, in steps.
     width: usize,
     quickest: Option<Micros>,
@@ -43,7 +45,7 @@ pub struct FollowUps {
 impl FollowUps {
     /// Job `number` is due. If a copy of it was under way, that was too much.
     pub fn push(&mut self, number: u64, errand: Errand) {
-        if self.under_way.remove(&number) {
+        if self.release(number) {
             self.width = self.width.saturating_sub(STEPS);
         }
         self.due.insert((errand, number));
@@ -55,7 +57,16 @@ impl FollowUps {
     }
 
     pub fn is_due(&self) -> bool {
-        !self.due.is_empty() && self.under_way.len() < NARROWEST + self.width / STEPS
+        self.due.first().is_some_and(|(errand, _)| {
+            let rivals =
+                if *errand == Errand::Protect { &self.protecting } else { &self.under_way };
+            rivals.len() < NARROWEST + self.width / STEPS
+        })
+    }
+
+    fn begin(&mut self, number: u64, errand: Errand) {
+        self.under_way.insert(number);
+        self.protecting.extend((errand == Errand::Protect).then_some(number));
     }
 
     /// The group has answered job `number`, which may be no follow-up, after `wait`.
@@ -69,9 +80,10 @@ impl FollowUps {
         }
     }
 
-    /// Job `number` has ended.
-    pub fn release(&mut self, number: u64) {
-        self.under_way.remove(&number);
+    /// Job `number` has ended, or has no copy to wait for. Says whether it had a place.
+    pub fn release(&mut self, number: u64) -> bool {
+        self.protecting.remove(&number);
+        self.under_way.remove(&number)
     }
 }
 
@@ -102,7 +114,7 @@ impl Core {
                         self.follow_ups(group).push(number, errand)
                     }
                     Some(_) => {
-                        self.follow_ups(group).under_way.insert(number);
+                        self.follow_ups(group).begin(number, then);
                         self.resend(number);
                     }
                 }
@@ -110,7 +122,7 @@ impl Core {
         }
     }
 
-    fn follow_ups(&mut self, group: GroupId) -> &mut FollowUps {
+    pub(super) fn follow_ups(&mut self, group: GroupId) -> &mut FollowUps {
         &mut self.jobs.budgets.entry(group).or_default().follow_ups
     }
 }

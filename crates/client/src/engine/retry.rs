@@ -134,6 +134,7 @@ impl Core {
             return false;
         };
         let due = self.now.monotonic.saturating_add(left.saturating_add(1).saturating_mul(MS));
+        self.follow_ups(job.group).release(number);
         self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
         self.jobs.timers.push(Reverse((due, number)));
         true

@@ -492,6 +492,25 @@ fn a_replacement_of_the_same_cost_is_never_short_and_keeps_no_taker_back() {
 }
 
 #[test]
+fn a_bid_waits_for_a_sale_that_a_cancel_will_fund() {
+    let (mut rig, _) = Rig::resting();
+    rig.trading.funds.free.extend([(BASE, 0), (QUOTE, 0)]);
+    rig.ask(&cancel("c", "a")).ask(&(order("x", 2, "1", 50) + "|59=3"));
+    let [] = rig.ask(&order("y", 1, "1", 40)).sign(QUOTE);
+}
+
+#[test]
+fn a_replacement_has_only_the_escrow_of_what_has_not_filled() {
+    let mut rig = Rig::new();
+    let [bid] = rig.ask(&order("a", 1, "1", 10)).sign(QUOTE);
+    rig.receipt(&bid, 10).fill(&bid, 9, 100);
+    rig.trading.funds.promised.clear();
+    rig.trading.funds.free.insert(QUOTE, 0);
+    rig.ask(&(order("x", 2, "1", 50) + "|59=3"));
+    let [] = rig.ask(&format!("35=G|41=a|{}", terms("b", 1, "1.6", 6))).sign(QUOTE);
+}
+
+#[test]
 fn bids_that_are_all_short_share_a_request() {
     let mut rig = Rig::new();
     rig.trading.funds.free.insert(QUOTE, 0);
