@@ -11,3 +11,6 @@
 **Cost.** None. A close names no market, so that of another program's order still counts for the first.
 
 **Test.** `fix` `a_close_counts_for_the_mass_cancel_of_its_own_market`.
+
+**Still open.** A second independent test showed that rest (`load-fix-mass-cancel-still-runs-twice`): if the second request closed only other programs' orders, it runs again. The gateway could look up each such order's receipt for its market; that was not built.
+`known_issue_a_second_mass_cancel_that_closed_only_other_programs_orders_runs_again` is expected to fail.

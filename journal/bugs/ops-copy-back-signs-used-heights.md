@@ -27,3 +27,6 @@ In `crates/replica/src/tests/amnesia.rs`: `members_in_doubt_sign_no_block_while_
 ## Tried, and left
 
 Never signing at those heights. A power cut can take a certificate from every log and leave its commit in history, and the group would then stop. For the same reason a disk that looks whole still signs blocks: with one member down, that commit may need more rounds.
+
+A group that format 3 already restarted so has certified other commits at heights that its history holds. After the upgrade it signs nothing while that history is ahead, and only its operators can say which past stands.
+`known_issue_a_group_whose_history_is_ahead_of_all_its_logs_stays_down` is expected to fail.

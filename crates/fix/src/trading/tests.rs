@@ -638,3 +638,19 @@ fn a_close_counts_for_the_mass_cancel_of_its_own_market() {
     rig.trading.take(&mut rig.wire, News::Forgotten(own.0, own.1, 0)).unwrap();
     rig.expect(&["35=r|11=own|533=1"]).sign::<0>(BASE);
 }
+
+#[test]
+#[should_panic(expected = "it is signed again")]
+fn known_issue_a_second_mass_cancel_that_closed_only_other_programs_orders_runs_again() {
+    let mut rig = Rig::new();
+    let [first] = rig.ask("35=q|11=first|530=1|55=A0/A2|54=2").sign(BASE);
+    let [second] = rig.ask("35=q|11=second|530=1|55=A0/A1|54=2").sign(BASE);
+    // The second closed an order that the session never had.
+    let other = ActionId::new(BASE, 1, &rig.wire.state.account, 99);
+    rig.close(&Sent(0, other, first.2), CloseCause::CancelAll);
+    rig.trading.take(&mut rig.wire, News::Forgotten(second.0, second.1, 0)).unwrap();
+    assert!(
+        rig.wire.state.steps.get(&second.0).is_none_or(|it| it.sent.is_some()),
+        "it is signed again"
+    );
+}

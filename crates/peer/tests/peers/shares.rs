@@ -8,8 +8,8 @@ use harbourline_fuzz::Wire;
 use harbourline_types::fixture::trader_key;
 use harbourline_types::{
     BrokerMessage, ClientMessage, Credentials, Disclosure, Feed, Fetch, FillCertificate, FillStage,
-    Mention, Reason, Record, RecordRef, Select, SignedRequest, Step, StoredCommit, SweepLeg, Topic,
-    Verifier, codec,
+    Limit, MarketId, Mention, Order, Reason, Record, RecordRef, Request, Select, SignedRequest,
+    Stamp, Step, StoredCommit, SweepLeg, Topic, Verifier, codec,
     io::{self, SessionId},
 };
 use std::collections::BTreeMap;
@@ -286,6 +286,35 @@ fn a_client_that_cannot_read_its_share_is_refused() {
         panic!("{answers:?}")
     };
     assert_eq!((*reason, extracts.is_empty()), (Reason::Unstamped, false));
+}
+
+/// The last release's FIX gateway shows no sign of that refusal, and trades on.
+#[test]
+#[should_panic(expected = "it trades blind")]
+fn known_issue_a_client_that_cannot_read_its_share_still_has_its_orders_taken() {
+    let mut net = guarded();
+    two_makers(&mut net);
+    let at = buy_both(&mut net).fills[0].at;
+    let (session, key) = (net.connect(BROKER), trader_key(SMALL));
+    net.tell(BROKER, io::Event::SessionIsOlder(session));
+    let until = net.now().wall + 10_000;
+    let pass = Trader::new(trader_key(SMALL)).pass(net.genesis.id(), (BROKER, until), Tag([1; 16]));
+    let select = Select::Account { account: account(SMALL), commits: 9 };
+    let fetch = Fetch { group: at.group, height: at.height, select };
+    let credentials = Credentials { pass: Some(pass), ..Credentials::default() }.into();
+    net.say(BROKER, session, &[ClientMessage::FetchAs { token: 1, fetch, credentials }]);
+    net.run(200);
+    assert!(matches!(net.heard[&session].last(), Some(BrokerMessage::Denied { .. })));
+    let limit = Limit { market: MarketId(0), side: Side::Sell, price: 20, lots: 1 };
+    let offer = vec![(1, Action::Place(Order::new(limit, TimeInForce::PostOnly)))];
+    let stamp = Some(Stamp { time: net.now().wall, session: 9, sequence: 1 });
+    let request = Request::new(key.public(), GroupId(0), until, offer);
+    let request = Request { stamp, ..request };
+    let id = request.action_id(1);
+    net.say(BROKER, session, &[ClientMessage::Submit(request.sign(net.genesis.id(), &key).into())]);
+    net.run(500);
+    let rests = |(_, it): &(_, Record)| matches!(it, Record::Escrowed(it) if it.id == id);
+    assert!(!history(&net).iter().any(rests), "it trades blind");
 }
 
 /// So a client that knows of no shares reads these as before.

@@ -368,6 +368,12 @@ fn members_in_doubt_sign_no_block_while_their_history_is_ahead() {
     assert!(world.replica(0).status().history_ahead.is_some());
 }
 
+#[test]
+#[should_panic(expected = "the group stays down")]
+fn known_issue_a_group_whose_history_is_ahead_of_all_its_logs_stays_down() {
+    assert!(blocks_made(&with_history_ahead(true), 0) > 0, "the group stays down");
+}
+
 /// The checker fails at a second certificate for one height.
 #[test]
 fn members_whose_disks_look_whole_certify_nothing_against_their_history() {
