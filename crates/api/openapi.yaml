@@ -1121,6 +1121,7 @@ components:
         | claimed | offer, place, previous, fill, result (queued, reserved or refused), reserved_lots or reason | One claim on one offer. |
         | sent | to (asset), sequence, ack, step, fill (or null) | A message to another group. |
         | filled | as in Fill | |
+        | share | as in Fill | In `/v1/commits` only: one party's copy of trades that a `filled` before it has. Elsewhere a share is that party's `filled`. |
         | shared_step | share_of, fill, step (open or granted) | One claimant's part of a match's message. |
         | aborted | fill, held_ms | |
         | pair_aborted | fill, with (asset) | |

@@ -67,6 +67,14 @@ pub async fn record(call: Call) -> Result<Response> {
     call.proven(json!({ "record": call.app.render.record(at, bundle.get(at)?.1) }), bundle).await
 }
 
+/// A whole commit holds a fill and its shares. A reader that adds up `filled` must count it once (A8).
+fn beside_its_whole(mut record: Value) -> Value {
+    if record["type"] == "filled" && !record["share_of"].is_null() {
+        record["type"] = "share".into();
+    }
+    record
+}
+
 pub async fn commits(call: Call) -> Result<Response> {
     let (group, height, limit) = (call.asset()?, call.height()?.unwrap_or(1), call.limit()?);
     let readable = call.optional("records")?.unwrap_or(true);
@@ -80,7 +88,8 @@ pub async fn commits(call: Call) -> Result<Response> {
     }
     let rows = commits.iter().map(|commit| {
         let records = commit.records().iter().filter(|_| readable);
-        let records: Value = records.map(|(at, _)| call.app.render.record(*at, commit)).collect();
+        let records = records.map(|(at, _)| call.app.render.record(*at, commit));
+        let records: Value = records.map(beside_its_whole).collect();
         let header = commit.header();
         json!({
             "height": header.height, "time": header.time, "epoch": header.epoch,
@@ -89,4 +98,17 @@ pub async fn commits(call: Call) -> Result<Response> {
     });
     let page = json!({ "commits": rows.collect::<Value>(), "next": height + commits.len() as u64 });
     call.proven(page, Bundle::of_commits(commits)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_commit_lists_a_fill_once_and_its_shares_under_another_type() {
+        let filled = |share_of: Option<&str>| json!({ "type": "filled", "share_of": share_of });
+        let step = json!({ "type": "shared_step", "share_of": "a" });
+        let listed = [filled(None), filled(Some("a")), step].map(beside_its_whole);
+        assert_eq!(listed.map(|it| it["type"].clone()), ["filled", "share", "shared_step"]);
+    }
 }
