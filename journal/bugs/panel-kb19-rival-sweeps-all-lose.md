@@ -17,4 +17,5 @@
 **Still open.** In a sheltered market the oldest sweep dies where it would queue, if a waiter could take that offer, so nothing makes sure of a winner. If it could queue, a besieger's sweeps would age by their retries and pass the waiters too. No other way was built.
 `shelter::known_issue_the_oldest_sweep_dies_like_the_rest_in_a_sheltered_market` is expected to fail. It shows that death; no test has shown a contest that all lose.
 
-**On busy machines the script still fails.** It passed on the fix's own runs. With seven scripts on ten cores, 2 to 4 of its 4 contests had no winner, in three runs: the oldest sweep's second attempt was aborted too. That was not traced.
+**The script still fails.** It passed on the fixes' own runs. In five later runs, one of them on quiet cores, 2 to 4 of its 4 contests had no winner.
+The ledger alone has a winner in that contest on links of 520 to 650 ms, also with uneven delays, staggered starts and commits of 40 ms. So the cause probably lies in how peers carry the messages. That was not traced.
