@@ -291,23 +291,26 @@ fn history_that_nobody_has_is_denied_though_one_member_is_still_catching_up() {
     assert_eq!(answer, Some(Unserved::NoSuchHistory));
 }
 
+fn make_first_member_say_busy(net: &mut Net) {
+    net.tap = Box::new(|wire, frame| {
+        let busy = |message| match message {
+            PeerMessage::Elsewhere { token, .. } | PeerMessage::Fetched { token, .. } => {
+                Some(codec::encode(&PeerMessage::Busy { token }).into())
+            }
+            _ => None,
+        };
+        let is_liars = matches!(wire, Wire::Peers { from: PeerId(0), .. });
+        let lie = decode_frame(&frame).into_iter().flatten().filter(|_| is_liars).find_map(busy);
+        vec![lie.unwrap_or(frame)]
+    });
+}
+
 #[test]
 #[should_panic(expected = "one member's word bars the answer")]
 fn known_issue_a_liar_that_says_busy_keeps_pruned_history_from_being_denied() {
     let answer = ask_with_one_keeper(|net| {
         prune(net, &MEMBERS[..1], 5);
-        net.tap = Box::new(|wire, frame| {
-            let busy = |message| match message {
-                PeerMessage::Elsewhere { token, .. } | PeerMessage::Fetched { token, .. } => {
-                    Some(codec::encode(&PeerMessage::Busy { token }).into())
-                }
-                _ => None,
-            };
-            let is_liars = matches!(wire, Wire::Peers { from: PeerId(0), .. });
-            let lie =
-                decode_frame(&frame).into_iter().flatten().filter(|_| is_liars).find_map(busy);
-            vec![lie.unwrap_or(frame)]
-        });
+        make_first_member_say_busy(net);
     });
     assert_eq!(answer, Some(Unserved::NoSuchHistory), "one member's word bars the answer");
 }
@@ -325,6 +328,27 @@ fn history_that_all_have_pruned_is_denied_though_one_is_down() {
         net.silent.insert(MEMBERS[0]);
     });
     assert_eq!(answer, Some(Unserved::NoSuchHistory));
+}
+
+/// A walk ends only at a denial, so its caller loses the newer commits too.
+#[test]
+#[should_panic(expected = "it looks like an overload")]
+fn known_issue_a_walk_cannot_end_at_what_only_a_member_that_is_down_may_keep() {
+    let answer = ask_with_one_keeper(|net| _ = net.silent.insert(MEMBERS[0]));
+    assert_ne!(answer, Some(Unserved::Rejected(Reason::Overloaded)), "it looks like an overload");
+}
+
+#[test]
+#[should_panic(expected = "outweighs three that hold everything")]
+fn known_issue_one_member_that_cannot_tell_bars_a_search_that_the_others_can_end() {
+    let mut net = with_a_past();
+    make_first_member_say_busy(&mut net);
+    let fill = harbourline_types::FillId { home: BASE, sequence: 99 };
+    let select = Select::Mentions { mention: harbourline_types::Mention::Fill(fill), seat: None };
+    let fetch = Fetch { group: BASE, height: 1, select };
+    let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+    let answer = net.reply(ticket).and_then(Result::err);
+    assert_eq!(answer, Some(Unserved::NoSuchHistory), "it outweighs three that hold everything");
 }
 
 /// The group's word on the header at `height`, and the true digest.

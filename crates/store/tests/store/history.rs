@@ -401,3 +401,21 @@ fn an_archive_that_hangs_holds_up_neither_other_reads_nor_a_stop() {
     assert!((0..50).all(|_| disk.is_busy(1)) && disk.read(4) == commits([4]));
     disk.store.close();
 }
+
+#[test]
+#[should_panic(expected = "it is never read again")]
+fn known_issue_a_sound_file_that_a_start_could_not_read_stays_aside() {
+    let directory = tempdir().unwrap();
+    write_files(directory.path(), &[1..3, 3..5]);
+    let newest = sorted_files(directory.path()).pop().unwrap();
+    fs::rename(&newest, newest.with_extension("unread")).unwrap();
+    let Holdings { gaps, .. } = History::open(directory.path(), None).unwrap().holdings(5).unwrap();
+    assert!(gaps.is_empty(), "it is never read again");
+}
+
+#[test]
+#[should_panic(expected = "it looks like a full copy")]
+fn known_issue_a_hole_below_what_the_retention_wants_is_not_shown() {
+    let Holdings { first, gaps } = Holdings::new([1..11, 306..400], 306..400);
+    assert!(first != Some(1) || !gaps.is_empty(), "it looks like a full copy");
+}

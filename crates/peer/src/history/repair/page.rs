@@ -94,4 +94,17 @@ mod tests {
         Arc::make_mut(&mut unsigned.header).signatures = first.header.signatures;
         assert!(!passes(&[&short]) && !passes(&[&unsigned]));
     }
+
+    #[test]
+    #[should_panic(expected = "its one keeper cannot pass it on")]
+    fn known_issue_history_below_a_hole_is_not_taken_from_one_keeper_after_a_handover() {
+        let (genesis, group) = (fixture::small_network(2, 1, 1).0, GroupId(1));
+        let mut members = fixture::Succession::new(&genesis, group);
+        let first = members.certify((1, 5), Digest::ZERO, &[Record::Gone(Vec::new())]).stored;
+        members.replace(harbourline_types::Seat(0), 1);
+        let (lineage, commits) = (members.lineage().to_vec(), vec![codec::encode(&first).into()]);
+        let checked = Page { genesis, group, lineage, heights: 1..2, top: None, commits }.check();
+        assert!(!matches!(checked, Checked::Forged));
+        assert!(matches!(checked, Checked::Genuine(..)), "its one keeper cannot pass it on");
+    }
 }
