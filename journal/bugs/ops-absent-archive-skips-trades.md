@@ -10,19 +10,20 @@ past them.
 **Fix.** The store answers `HistoryBusy` when the catalog has the height, or a file that it cannot read may have it. The search then ends as one that
 ran out of time does: with what it has, or "busy".
 
-That was not enough: the script still failed, since a broker took three denials for final whatever the fourth member had said. One member's "busy" now
-outweighs them. The same test also made a transfer from before the upgrade pay twice in this way (`ops-absent-archive-pays-twice`).
+That was not enough: the script still failed, since a broker took three denials for final whatever the fourth member had said. The same test also made a transfer from before the upgrade pay twice in this way (`ops-absent-archive-pays-twice`).
 
 Three denials also counted while the one keeper was down. Taking silence for "busy" would fail every list that reaches pruned history whenever any member is down.
-So members now tell each other the first height that they keep, and a denial names those that may have the height. A silent member counts as lacking it only if two
+So members now tell each other the first height that they keep, and a denial names those that may have the height. A silent or busy member counts as lacking it only if two
 of the others, and so an honest one, have heard that from it.
 
-**Cost.** A liar that always says "busy" can fail the calls that reach pruned history. Calls for archived history fail with 503 while the archive is away, and so do calls for
-history that only a member which is down may keep. What members have heard is in memory. So if two restart while another is down, calls that reach pruned history fail
+**Cost.** Such history is [away](ops-one-dead-member-bars-latest-trades.md) meanwhile. What members have heard is in memory. So if two restart while another is down, all pruned history is away
 until it is back or replaced.
 
 **Test.** `history_is_not_denied_while_its_one_keeper_is_down`, `history_that_all_have_pruned_is_denied_though_one_is_down` and
 `history_is_not_denied_while_its_one_keeper_cannot_give_it`. In the store, `a_file_that_cannot_be_read_at_all_is_a_gap_and_no_failure` and `older_files_move_to_the_archive_and_are_read_and_scrubbed_there`, which
 both expected the empty list.
 
-**Still open.** A liar's "busy" looks just like that of the one keeper whose archive is away, and overruling it would bring this bug back. `known_issue_a_liar_that_says_busy_keeps_pruned_history_from_being_denied` is expected to fail.
+**Tried.** At first any "busy" outweighed three denials. That let a liar fail every call that reached pruned history, and [barred proofs](ops-one-repairing-member-bars-proofs.md).
+
+**Still open, with no fix.** A liar that claims to keep everything and says "busy" looks just like the one keeper whose archive is away, and overruling it would bring this bug back. Lists still give what is kept.
+`known_issue_a_liar_that_claims_to_keep_pruned_history_keeps_it_from_being_denied` is expected to fail.

@@ -39,20 +39,20 @@ class Liar:
                 return await handler(request)
         return await (self.stream if request.path == "/v1/stream" else self.relay)(request)
 
-    def prune(self, before: int) -> None:
+    def prune(self, before: int, code: str = "not_found") -> None:
         """Serves no record older than a time, as when every member has pruned its history."""
 
         def keep_the_recent(answer: Json) -> Json:
             is_kept = [extract.header.time >= before for extract in extracts(answer)]
             if is_kept and not any(is_kept):
-                return {"error": {"code": "not_found"}}
+                return {"error": {"code": code}}
             return answer | {"evidence": [*compress(answer.get("evidence", []), is_kept)]}
 
         async def history(request: web.Request) -> web.Response:
             # A first page begins with a fresh read, which is no part of the history.
             answer = json.loads((await self.relay(request)).body)
             is_bare = len(answer.get("evidence", [])) == 1 and "height" not in request.query
-            return web.json_response({"error": {"code": "not_found"}} if is_bare else answer)
+            return web.json_response({"error": {"code": code}} if is_bare else answer)
 
         self.lie, self.instead["/history"] = keep_the_recent, history
 

@@ -18,15 +18,41 @@ from harbourline.submitting import Submission
 MARKET = "BTC/EUR"
 
 
-async def prune_all(liar: Liar, client: hl.Client) -> int:
+async def prune_all(liar: Liar, client: hl.Client, code: str = "not_found") -> int:
     """Returns a time before which some commits are still kept."""
 
     async def times() -> list[int]:
         await asyncio.sleep(0.05)
         return [held.timestamp for held in (await client.fetch_balance()).values()]
 
-    liar.prune(max(await times()) + 1)
+    liar.prune(max(await times()) + 1, code)
     return max(await times()) + 1
+
+
+async def test_history_whose_keeper_is_away_ends_a_list_but_is_never_called_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+
+    async def trade(price: int) -> None:
+        await maker.create_order(MARKET, "limit", "sell", 1, price)
+        await taker.create_order(MARKET, "limit", "buy", 1, price, time_in_force="IOC")
+
+    await trade(1000)
+    (old,) = await maker.fetch_my_trades(MARKET)
+    since = await prune_all(liar, maker, "history_away")
+    await trade(1010)
+    latest, public = await maker.fetch_my_trades(MARKET), await maker.fetch_trades(MARKET)
+    orders = await maker.fetch_orders(MARKET)
+    for rows in (latest, public, orders):
+        assert ([row.price for row in rows], rows.history_away) == ([1010], True)
+    recent = await maker.fetch_my_trades(MARKET, since)
+    assert (recent, recent.history_away) == (latest, False)
+    with pytest.raises(hl.HistoryAway) as raised:
+        await maker.fetch_my_trades(MARKET, after=old.cursor)
+    assert raised.value.kept == latest
+    with pytest.raises(hl.HistoryAway):
+        await maker.fetch_orders(MARKET, old.timestamp)
 
 
 async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(

@@ -29,6 +29,7 @@ pub enum Code {
     DiskFull,
     CatchingUp,
     Unavailable,
+    HistoryAway,
     Timeout,
     GroupUnreachable,
     InDoubt,
@@ -53,6 +54,11 @@ impl Code {
         Error { code: self, message: message.to_string() }
     }
 
+    /// As [`Unserved::ends_history`].
+    pub fn ends_history(self) -> bool {
+        matches!(self, Code::NotFound | Code::HistoryAway)
+    }
+
     fn status(self) -> StatusCode {
         use Code::*;
         match self {
@@ -66,7 +72,9 @@ impl Code {
             Conflict | StaleLocks => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             RateLimited | TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
-            Overloaded | DiskFull | CatchingUp | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Overloaded | DiskFull | CatchingUp | Unavailable | HistoryAway => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Timeout | GroupUnreachable | InDoubt => StatusCode::GATEWAY_TIMEOUT,
         }
     }
@@ -156,9 +164,13 @@ impl From<ChainError> for Error {
 
 impl From<Unserved> for Error {
     fn from(error: Unserved) -> Error {
-        let Unserved::Rejected(reason) = error else {
-            return Code::NotFound
-                .because("no member gave that record; it may not exist, or be past retention");
+        let reason = match error {
+            Unserved::Rejected(reason) => reason,
+            Unserved::Away => return Code::HistoryAway.because(error),
+            Unserved::NoSuchHistory => {
+                return Code::NotFound
+                    .because("no member gave that record; it may not exist, or be past retention");
+            }
         };
         let code = match reason {
             Reason::Overloaded => Code::Overloaded,

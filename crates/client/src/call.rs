@@ -252,6 +252,11 @@ pub enum Unserved {
     Rejected(Reason),
     #[error("the brokers cannot get that part of history; it may be pruned, or not yet made")]
     NoSuchHistory,
+    /// Three members lack it, and the fourth is down or cannot read it. Ask again later.
+    #[error(
+        "only a member that is away may keep that part of history; try again once it is back or replaced"
+    )]
+    Away,
 }
 
 /// Brokers also say "busy" when they cannot tell whether some history is kept.
@@ -260,6 +265,11 @@ fn away_hint(reason: Reason) -> &'static str {
 }
 
 impl Unserved {
+    /// Whether a walk back through history can get no further, for good or for now.
+    pub fn ends_history(self) -> bool {
+        matches!(self, Unserved::NoSuchHistory | Unserved::Away)
+    }
+
     /// Whether asking again, as the same reader, is of no use.
     pub fn is_final(self) -> bool {
         matches!(self, Unserved::Rejected(Reason::Private | Reason::BadPass))

@@ -316,6 +316,33 @@ async fn pruned_history_from_before_a_start_cuts_nothing_short() {
 }
 
 #[tokio::test]
+async fn history_whose_keeper_is_away_ends_a_list_but_is_never_skipped_by_a_follower() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);
+    let start = client.trades(account, &assets, Start::Latest, 9).await.unwrap().next;
+    let old = client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+    served.brokers().kept_from = old.at.height + 1;
+    served.brokers().keeper_is_away = true;
+    for _ in 0..20 {
+        served.brokers().ledger.time += 1;
+        client.balance(assets[0], account).await.unwrap();
+    }
+    client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+
+    let page = client.trades(account, &assets, Start::Latest, 9).await.unwrap();
+    assert_eq!((page.trades.len(), &page.away[..], &page.pruned[..]), (1, &assets[..], &[][..]));
+    let page = client.trades(account, &assets, Start::Since(old.time + 5), 9).await.unwrap();
+    assert!(page.trades.len() == 1 && page.away.is_empty());
+    for start in [Start::After(start), Start::Since(old.time)] {
+        let failed = client.trades(account, &assets, start, 9).await.err();
+        assert!(matches!(failed, Some(Error::Unserved(harbourline_client::Unserved::Away))));
+    }
+    let part = client.statement(account, &assets, 0).await.unwrap().assets.remove(0);
+    assert!(part.is_away && (part.commits.len(), part.omitted()) == (1, 1));
+    assert!(client.fate(old.id).await.unwrap().answer.is_none());
+}
+
+#[tokio::test]
 async fn pruned_history_shortens_a_statement_and_breaks_no_call() {
     let served = Served::start(Manner::Honest).await;
     let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);

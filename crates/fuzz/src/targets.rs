@@ -140,7 +140,13 @@ impl Rig {
         let Ok(Reply::Account(mut commits)) = net.reply(fetch)? else { return None };
         commits.reverse();
         let closing = Certified { value: found[0], proof };
-        let assets = vec![AssetStatement { asset: GROUP, commits, closing, is_pruned: false }];
+        let assets = vec![AssetStatement {
+            asset: GROUP,
+            commits,
+            closing,
+            is_pruned: false,
+            is_away: false,
+        }];
         let mut csv = Vec::new();
         Statement { account, assets }.write_csv(&net.genesis, &mut csv).ok()?;
         self.samples.push((Target::Statement, csv));

@@ -156,7 +156,8 @@ impl OwnPeer {
             self.candidates = report.status.candidates;
             self.is_unheard = report.status.handover_is_unheard;
         }
-        Ok(report.status.ready)
+        // The member that offers what nothing proves may be the liar that is to be replaced.
+        Ok(report.status.ready || report.status.working && report.status.history.unproven.is_some())
     }
 
     fn is_seated(&self) -> bool {

@@ -203,20 +203,29 @@ pub struct Holdings {
     pub first: Option<Height>,
     /// The heights that it lacks and has room for, ascending.
     pub gaps: Vec<Range<Height>>,
+    /// Those above `first` that it lacks and has no room for, ascending.
+    pub unwanted: Vec<Range<Height>>,
+    /// The lowest height of the files that it has and cannot read now.
+    pub unread_from: Option<Height>,
 }
 
 impl Holdings {
     /// `held` is in order of first height.
     pub fn new(held: impl IntoIterator<Item = Range<Height>>, wanted: Range<Height>) -> Holdings {
-        let (mut held, mut gaps, mut next) =
-            (held.into_iter().peekable(), Vec::new(), wanted.start);
-        let first = held.peek().map(|part| part.start);
-        for part in held.chain(std::iter::once(wanted.end..wanted.end)) {
-            gaps.extend(Some(next..part.start.min(wanted.end)).filter(|gap| !gap.is_empty()));
-            next = next.max(part.end);
-        }
-        Holdings { first, gaps }
+        let held = Vec::from_iter(held);
+        let first = held.first().map(|part| part.start);
+        let unwanted = gaps_in(first.unwrap_or(wanted.start)..wanted.start, &held);
+        Holdings { first, gaps: gaps_in(wanted, &held), unwanted, unread_from: None }
     }
+}
+
+fn gaps_in(heights: Range<Height>, held: &[Range<Height>]) -> Vec<Range<Height>> {
+    let (mut gaps, mut next) = (Vec::new(), heights.start);
+    for part in held.iter().chain([&(heights.end..heights.end)]) {
+        gaps.extend(Some(next..part.start.min(heights.end)).filter(|gap| !gap.is_empty()));
+        next = next.max(part.end);
+    }
+    gaps
 }
 
 /// The items up to the one that passes `bytes`, which is how far every read goes.

@@ -138,4 +138,7 @@ pub enum BrokerMessage {
     /// The seal of this [name](crate::Seal::name) has its place, and held `request`. This comes
     /// before the answers (A7).
     Opened { name: crate::Digest, request: Arc<SignedRequest> },
+    /// Three members lack that history. The fourth may keep it, but is down or cannot give it now.
+    /// A session of an older wire gets [`BrokerMessage::Busy`].
+    Away { token: u64 },
 }

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 from . import records as r
 from .clock import GroupClocks, Instant
 from .decoding import Decoding
-from .errors import BadRequest, Forged, NotKept, Private, Unavailable
+from .errors import BadRequest, Forged, HistoryAway, NotKept, Private, Unavailable
 from .evidence import Evidence, Verifier
 from .faults import Faults
 from .follow_ups import FollowUps
@@ -196,7 +196,8 @@ class Brokers:
                         return result
                     fault = self.demote(url, error)
                     faults.note(url, error)
-                if faults.mean_not_kept() and faults.leave_only({t.url for t in running.values()}):
+                waiting = {each.url for each in running.values()}
+                if faults.mean_history_ends() and faults.leave_only(waiting):
                     deadline = min(deadline, time.monotonic() + self._last_word_within)
                 all_tried = faults.count + len(running) >= len(self.urls)
                 if done and all_tried and faults.earn_a_pause() and not faults.are_final():
@@ -207,6 +208,8 @@ class Brokers:
                 raise Private(f"this key may not read that ({fault})")
             if faults.mean_not_kept():
                 raise NotKept(f"no broker has that part of the history ({fault})")
+            if faults.mean_history_ends():
+                raise HistoryAway(f"only a member that is away may keep that history ({fault})")
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
             for task, (url, began) in running.items():

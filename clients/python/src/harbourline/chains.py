@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 from . import records as r
 from .brokers import Brokers
 from .clock import Instant
-from .errors import Forged, NotKept
+from .errors import Forged, HistoryEnds
 from .evidence import Evidence
 from .fills import certify
 from .network import Asset, Market
@@ -56,6 +56,7 @@ class Chain(ABC, Generic[T]):
         self.brokers, self.group, self.topic = brokers, group, topic
         # As of the last walk that began at the head.
         self.in_doubt: tuple[str, ...] = ()
+        self.history_away = False
 
     @abstractmethod
     async def head(self) -> Position:
@@ -76,7 +77,7 @@ class Chain(ABC, Generic[T]):
     async def start(self, began: Instant) -> Position:
         """The last link that is sure to be older than `began`, however long this takes to ask."""
         start, since = await self.head(), self.time_at(began)
-        with suppress(NotKept):
+        with suppress(HistoryEnds):
             async for link in self.backward(start=start, size=1):
                 if since is None or link.timestamp <= since:
                     break
@@ -124,7 +125,7 @@ class Chain(ABC, Generic[T]):
 
         try:
             first, page = await brokers.read(*self._page_call(start, size), use)
-        except NotKept:
+        except HistoryEnds:
             if start is None:
                 self.in_doubt = (await self.head()).in_doubt
             raise

@@ -16,6 +16,7 @@ from .errors import (
     CancelFailed,
     DuplicateId,
     HarbourlineError,
+    HistoryEnds,
     MayHaveRun,
     NotKept,
     OrderNotFound,
@@ -164,7 +165,7 @@ class Client(Reader):
             raise OrderNotFound(f"{order} is not an open order of this account")
         try:
             return await self.fetch_order(str(order))
-        except NotKept:
+        except HistoryEnds:
             # A first try that is still open has kept the terms, and the ledger compares the rest.
             with suppress(OrderNotFound):
                 return await self.fetch_open_order(client_id, symbol)

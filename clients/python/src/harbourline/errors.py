@@ -29,10 +29,18 @@ class Unavailable(HarbourlineError):
     """No broker gave a verified answer to a read in time. If an action needed it, none was sent."""
 
 
-class NotKept(Unavailable):
-    """The brokers say that the history needed is no longer kept. `kept` has any trades found."""
+class HistoryEnds(Unavailable):
+    """The brokers serve no history from as far back as needed. `kept` has any rows found."""
 
     kept: Sequence[Any] = ()
+
+
+class NotKept(HistoryEnds):
+    """The brokers say that the history needed is no longer kept."""
+
+
+class HistoryAway(HistoryEnds):
+    """Only a member that is away may keep the history needed. Ask again later."""
 
 
 class Private(Unavailable):

@@ -7,13 +7,15 @@ import aiohttp
 
 from .transport import BrokerError
 
-_NOT_KEPT = ("not_found", "pruned")
+_NOT_KEPT, _AWAY = ("not_found", "pruned"), "history_away"
 _AGREE_ON_NOT_KEPT, _AGREE_ON_PRIVATE = 3, 2
 
 
 class Faults:
     def __init__(self, urls: Collection[str]) -> None:
         self._urls, self._failures, self._denials = urls, Counter[str](), Counter[str]()
+        # Of the brokers with denials, those whose last was for good.
+        self._sure: set[str] = set()
         self._barring: set[str] = set()
         # How many times in a row each has refused a connection.
         self._absences, self._was_denial = Counter[str](), False
@@ -21,7 +23,11 @@ class Faults:
     def note(self, url: str, fault: BaseException) -> None:
         code = fault.code if isinstance(fault, BrokerError) else None
         self._failures[url] += 1
-        self._was_denial = code in _NOT_KEPT
+        self._was_denial = code in _NOT_KEPT or code == _AWAY
+        if code in _NOT_KEPT:
+            self._sure.add(url)
+        elif code == _AWAY:
+            self._sure.discard(url)
         self._denials[url] += self._was_denial
         is_absent = isinstance(fault, aiohttp.ClientConnectorError | ConnectionRefusedError)
         self._absences[url] = self._absences[url] + 1 if is_absent else 0
@@ -41,7 +47,7 @@ class Faults:
         if self.mean_private():
             return all(self._failures[url] for url in self._urls)
         is_heard = (self._denials[url] > 1 or self._is_down(url) for url in self._urls)
-        return all(is_heard) and self.mean_not_kept()
+        return all(is_heard) and self.mean_history_ends()
 
     def leave_only(self, waiting: Collection[str]) -> bool:
         """Whether every broker has failed, but for those that the call is `waiting` for."""
@@ -53,11 +59,17 @@ class Faults:
     def mean_private(self) -> bool:
         return len(self._barring) >= min(_AGREE_ON_PRIVATE, len(self._urls))
 
+    def mean_history_ends(self) -> bool:
+        """For good, or while a member is away."""
+        return self._suffice([url for url in self._urls if self._denials[url]])
+
     def mean_not_kept(self) -> bool:
+        return self._suffice(self._sure)
+
+    def _suffice(self, deniers: Collection[str]) -> bool:
         """A broker that is silent may have the history, so most must deny it.
 
         They must also be three, or all that are not down.
         """
-        brokers, deniers = len(self._urls), sum(self._denials[url] > 0 for url in self._urls)
         up = sum(not self._is_down(url) for url in self._urls)
-        return deniers >= min(_AGREE_ON_NOT_KEPT, up) and 2 * deniers > brokers
+        return len(deniers) >= min(_AGREE_ON_NOT_KEPT, up) and 2 * len(deniers) > len(self._urls)

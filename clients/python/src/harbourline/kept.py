@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from .brokers import Brokers
 from .chains import Chain, Link, Position
-from .errors import Forged, NotKept
+from .errors import Forged, HistoryAway, HistoryEnds, NotKept
 from .reading import Read
 from .transport import Query
 
@@ -25,15 +25,16 @@ async def back_to(
 ) -> AsyncGenerator[Link[T], None]:
     """As `chain.backward`, for a caller that stops at the first link before `since`.
 
-    It raises `NotKept` only if what is pruned may be from `since` on. A walk for the latest
-    things, which has no `since`, ends where history does.
+    It raises `HistoryEnds` only if what is not served may be from `since` on. A walk for the latest
+    things, which has no `since`, ends where history does, and notes why on the chain.
     """
     try:
         async for link in chain.backward(after, start, size):
             start = link.before
             yield link
-    except NotKept:
+    except HistoryEnds as end:
         if since is None:
+            chain.history_away = isinstance(end, HistoryAway)
             return
         if since <= 0:
             raise
@@ -51,16 +52,25 @@ def _height(position: Position) -> int:
 
 
 async def _is_before(brokers: Brokers, group: int, pruned: int, time: int) -> bool:
-    """Whether a kept commit above the height `pruned` is older than `time`."""
-    recent = brokers.clocks.heights[group] + 1
+    """Whether a kept commit above the height `pruned` is older than `time`.
+
+    It raises `HistoryAway` in place of saying no, if a member that is away may keep such a one.
+    """
+    recent, away = brokers.clocks.heights[group] + 1, None
     while recent - pruned > 1:
         height = recent - max(1, (recent - pruned) // _STEP)
-        if (made := await _time_of(brokers, group, height)) is None:
+        try:
+            made = await _time_of(brokers, group, height)
+        except HistoryAway as error:
+            made, away = None, error
+        if made is None:
             pruned = height
         elif made < time:
             return True
         else:
             recent = height
+    if away:
+        raise away
     return False
 
 

@@ -12,7 +12,7 @@ from .answers import admitted_actions
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
 from .clock import Instant
-from .errors import Forged, NotKept
+from .errors import Forged, HistoryEnds, NotKept
 from .evidence import Evidence
 from .kept import back_to
 from .network import Asset, Market
@@ -66,8 +66,8 @@ class OrderHistory:
 
     async def latest(
         self, market: Market, since: int | None, limit: int, ended: bool
-    ) -> tuple[list[Order], bool]:
-        """Every order from `since`, or else the last `limit`, and whether history goes so far."""
+    ) -> tuple[list[Order], HistoryEnds | None]:
+        """Every order from `since`, or else the last `limit`, and why history falls short."""
         found: list[Order] = []
         try:
             async for id in self._placed(None, since or 0):
@@ -75,14 +75,14 @@ class OrderHistory:
                 del self._lives[id]
                 if since is None and len(found) >= limit:
                     break
-        except NotKept:
+        except HistoryEnds as end:
             # An order stays open for longer than its receipt is kept.
             held = [] if ended else await read_open_orders(self._brokers, self._owner, self._asset)
             older = (o for o in held if (since or 0) <= o.timestamp <= self._walked_to)
             known = {order.id for order in found}
             kept = [o for o in older if o.symbol == market.symbol and o.id not in known]
-            return kept + found[::-1], False
-        return found[::-1], True
+            return kept + found[::-1], end
+        return found[::-1], None
 
     async def watch(self, market: Market | None, began: Instant) -> AsyncGenerator[Order, None]:
         old = OldOrders(self._chain, self._asset, self._owner)
@@ -157,7 +157,7 @@ class OrderHistory:
                 past = self._lives[other]
                 if other not in kept and (past.is_answered_for_good or past.is_released):
                     del self._lives[other]
-        except NotKept:
+        except HistoryEnds:
             self._is_pruned = True
         return await self._states(id) if life.receipt or not self._is_pruned else None
 
@@ -279,7 +279,7 @@ class OrderHistory:
             return found
 
         if id not in self._fetched:
-            with suppress(NotKept):
+            with suppress(HistoryEnds):
                 self._fetched = await self._brokers.read(f"/v1/actions/{id}/request", {}, use)
         return self._fetched.get(id)
 

@@ -5,7 +5,7 @@ import time
 
 from .balances import read_balances
 from .brokers import Brokers
-from .errors import NotKept, Unavailable
+from .errors import HistoryAway, Unavailable
 from .network import Market
 from .order_history import OrderHistory
 from .paging import check_limit, page
@@ -38,9 +38,11 @@ async def read_order_page(
             raise Unavailable(f"a group of {market.symbol} is {behind:g} s behind the other's time")
         await asyncio.sleep(behind)
     dated = await with_trade_times(brokers, owner, (o for o in orders if o.timestamp <= passed))
-    listed = Listed(dated, (fill for history in histories for fill in history.in_doubt))
-    if since is not None and not all(is_whole for _, is_whole in sides):
-        error = NotKept(f"the account's history is not kept as far back as {since}")
+    ends = [end for _, end in sides if end]
+    away = [end for end in ends if isinstance(end, HistoryAway)]
+    listed = Listed(dated, (fill for history in histories for fill in history.in_doubt), bool(away))
+    if since is not None and ends:
+        error = away[0] if away else ends[0]
         error.kept = listed
         raise error
     return listed

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple, Self, TypeVar
 
 from .chains import Chain, Link
-from .errors import BadRequest, NotKept
+from .errors import BadRequest, HistoryEnds
 from .kept import back_to
 from .results import Listed, Order, PublicTrade, Trade
 
@@ -67,13 +67,13 @@ async def window(
             if len(found) > 2 * held:
                 found = deque(_enough(list(found), limit))
                 held = len(found)
-    except NotKept as error:
+    except HistoryEnds as error:
         pruned = error
     trades = page(await finish(_enough(list(found), limit)), since or 0, limit)
     if pruned:
         pruned.kept = Listed(trades, chain.in_doubt)
         raise pruned
-    return Listed(trades if after is None else trades[:limit], chain.in_doubt)
+    return Listed(trades if after is None else trades[:limit], chain.in_doubt, chain.history_away)
 
 
 def _enough(trades: list[T], limit: int) -> list[T]:

@@ -17,7 +17,7 @@ from .brokers import FIRST_PAUSE, Brokers
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
-from .errors import BadRequest, Forged, NotKept, OrderNotFound, Unavailable
+from .errors import BadRequest, Forged, HistoryEnds, OrderNotFound, Unavailable
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
@@ -239,7 +239,7 @@ class Reader:
             path = f"/v1/offers/{id}/claims"
             try:
                 claims += await self._brokers.read(path, query, partial(use, at))
-            except NotKept:
+            except HistoryEnds:
                 if not claims:
                     raise
                 break
@@ -350,7 +350,7 @@ class Reader:
                     break
                 trades.setdefault(start, []).append((trade.price, trade.amount))
         candles = (views.candle(start, trades[start][::-1]) for start in sorted(trades)[:limit])
-        return Listed(candles, tape.chain.in_doubt)
+        return Listed(candles, tape.chain.in_doubt, tape.chain.history_away)
 
     def watch_order_book(self, symbol: str, limit: int = 100) -> AsyncGenerator[OrderBook, None]:
         """The book now, and after it changes. A slow reader gets the newest state."""

@@ -153,11 +153,16 @@ class Order:
 
 
 class Listed(list[T]):
-    """Rows from history. `in_doubt` names undecided fills whose trades they may leave out."""
+    """Rows from history. `in_doubt` names undecided fills whose trades they may leave out.
 
-    def __init__(self, rows: Iterable[T], in_doubt: Iterable[str]) -> None:
+    `history_away` says that a member which is away may keep earlier rows that were asked for.
+    """
+
+    def __init__(
+        self, rows: Iterable[T], in_doubt: Iterable[str], history_away: bool = False
+    ) -> None:
         super().__init__(rows)
-        self.in_doubt = tuple(sorted(set(in_doubt)))
+        self.in_doubt, self.history_away = tuple(sorted(set(in_doubt))), history_away
 
 
 class Swept(list[Trade]):

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE
 from .chains import AccountChain, Commit, Link
 from .clock import Instant
-from .errors import NotKept, Unavailable
+from .errors import HistoryEnds, Unavailable
 from .results import Trade
 from .wire import Side
 
@@ -52,7 +52,7 @@ class OtherLeg:
         while key not in self._seen and self._walk and self._walked_to >= earliest:
             try:
                 page = await anext(self._walk, None)
-            except NotKept:
+            except HistoryEnds:
                 page, self._is_pruned = None, True
             if page is None:
                 return False

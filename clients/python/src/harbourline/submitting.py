@@ -23,7 +23,7 @@ from .brokers import Brokers
 from .causes import Causes
 from .chains import AccountChain
 from .clock import Instant
-from .errors import AlreadyRan, CutOff, NeverRan, NotKept, OutcomeUnknown, Unavailable
+from .errors import AlreadyRan, CutOff, HistoryEnds, NeverRan, NotKept, OutcomeUnknown, Unavailable
 from .evidence import Evidence
 from .follow_ups import FollowUps
 from .kept import back_to
@@ -188,7 +188,7 @@ class Submission:
                         places[id] = at
                 if len(places) == len(sought):
                     break
-        except NotKept:
+        except HistoryEnds:
             await self._fetch_answers(places)
             raise
         await self._fetch_answers(places)

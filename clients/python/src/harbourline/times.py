@@ -15,7 +15,7 @@ from . import views
 from .brokers import Brokers
 from .chains import AccountChain, DepthChain, Link
 from .clock import Instant
-from .errors import Forged, NotKept
+from .errors import Forged, HistoryEnds
 from .facts import Answer
 from .kept import back_to
 from .network import Market
@@ -86,7 +86,7 @@ class Tape:
 
         while heights:
             query = {"asset": self._market.base.symbol, "heights": ",".join(map(str, heights))}
-            with suppress(NotKept):
+            with suppress(HistoryEnds):
                 return await self.chain.brokers.read("/v1/times", query, partial(use, heights))
             heights = heights[1:]
         return {}

@@ -129,7 +129,7 @@ pub async fn fate(call: Call) -> Result<Response> {
         match sheet.fetch_answer(id, at).await {
             Ok(fields) => answer = fields,
             // An order may stay open for longer than its answer is kept. Only its fate is public.
-            Err(error) if matches!(error.code, Code::NotFound | Code::Private) => {}
+            Err(error) if error.code.ends_history() || error.code == Code::Private => {}
             Err(error) => return Err(error),
         }
     }

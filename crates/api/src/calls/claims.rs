@@ -53,7 +53,7 @@ pub async fn claims(call: Call) -> Result<Response> {
     {
         // Only a caller who asks for the pruned part itself is told that it is not found.
         let mut commit = match app.gateway.public((offer.group, height), Some(offer)).await {
-            Err(error) if error.code == Code::NotFound && height != ceiling => break,
+            Err(error) if error.code.ends_history() && height != ceiling => break,
             commit => commit?,
         };
         known = match known.or_else(|| last_in(&commit, offer)) {

@@ -3,7 +3,7 @@
 use super::certified;
 use crate::call::{Call, malformed};
 use crate::chain::{Head, fetch_delta};
-use crate::error::{Code, Error, Result};
+use crate::error::{Error, Result};
 use crate::render::{self, maybe};
 use crate::{bundle::Bundle, limits};
 use axum::response::Response;
@@ -65,7 +65,7 @@ pub async fn walk(
         let Some(at) = next.filter(|_| started.elapsed() < limits::PAGE_TIME) else { break };
         let delta = match fetch_delta(&call.app, id, at, DELTAS_AHEAD.min(4 * taken as u32)).await {
             Ok(delta) if take(&delta) => delta,
-            Err(error) if taken == 0 && (has_cursor || error.code != Code::NotFound) => {
+            Err(error) if taken == 0 && (has_cursor || !error.code.ends_history()) => {
                 return Err(error);
             }
             _ => break,

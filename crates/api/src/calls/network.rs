@@ -48,7 +48,7 @@ fn no_opening(error: impl std::fmt::Display) -> Error {
 /// A group's opening balances are for those to whom it gives whole commits (A5).
 async fn may_read_all(app: &App, groups: impl Iterator<Item = GroupId>) -> Result<()> {
     let ask = async |group| match app.gateway.commits(group, 1, 1).await {
-        Err(error) if error.code != Code::NotFound => Err(error),
+        Err(error) if !error.code.ends_history() => Err(error),
         _ => Ok(()),
     };
     try_join_all(groups.filter(|_| app.genesis.guards_accounts()).map(ask)).await.map(drop)

@@ -167,9 +167,11 @@ impl Statement {
         let statement = client.statement(account, &assets, self.since.unwrap_or(0)).await?;
         for part in statement.assets.iter().filter(|part| part.is_pruned) {
             let (symbol, omitted) = (&genesis.assets[part.asset.index()].symbol, part.omitted());
-            harbourline_console::eprintln!(
-                "warning: {symbol}'s custodians no longer keep the account's first {omitted} changes"
-            );
+            let why = match part.is_away {
+                true => format!("only a custodian of {symbol} that is away may keep"),
+                false => format!("{symbol}'s custodians no longer keep"),
+            };
+            harbourline_console::eprintln!("warning: {why} the account's first {omitted} changes");
         }
         conclude(CheckedFile::statement(statement), Some(file), (&self.online, &client)).await
     }

@@ -305,7 +305,7 @@ pub fn standing(genesis: &Genesis, id: ActionId, standing: &Standing) -> Report 
             let answer = match standing.answer {
                 Some(_) => "was",
                 None if standing.is_private => "is private to its owner",
-                None => "is no longer kept",
+                None => "is no longer kept by any member that answers",
             };
             (
                 fate,

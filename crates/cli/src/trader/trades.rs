@@ -82,8 +82,13 @@ impl Trades {
         let (account, assets) = (self.online.signer.account()?, self.assets.groups(&genesis)?);
         let page =
             client.trades(account, &assets, start.unwrap_or(Start::Latest), self.limit).await?;
-        let pruned: Vec<_> =
-            page.pruned.iter().map(|g| &genesis.assets[g.index()].symbol).collect();
+        let [pruned, away] = [&page.pruned, &page.away]
+            .map(|all| Vec::from_iter(all.iter().map(|g| &genesis.assets[g.index()].symbol)));
+        for symbol in &away {
+            eprintln!(
+                "warning: only a member that is away may keep earlier trades paid in {symbol}"
+            );
+        }
         for symbol in &pruned {
             eprintln!("warning: earlier trades paid in {symbol} are no longer kept");
         }
@@ -92,7 +97,8 @@ impl Trades {
             Report::table(COLUMNS, page.trades.iter().map(|t| row(&genesis, &mut names, t)));
         let next = page.next.to_string();
         let hint = if page.has_more { "more" } else { "later trades" };
-        let head = Report::new("", json!({ "has_more": page.has_more, "pruned": pruned }));
+        let head =
+            Report::new("", json!({ "has_more": page.has_more, "pruned": pruned, "away": away }));
         let next = Report::new(format!("for {hint}: --after {next}"), next.into());
         let report = head.with("trades", table).with("in_doubt", show::in_doubt(page.in_doubt));
         self.online.print(report.with("next", next))

@@ -110,6 +110,7 @@ impl Work {
 pub enum Excuse {
     Rejected(Reason),
     NoSuchHistory,
+    Away,
     /// History that is not what was asked for, or that nobody can vouch for. It denies nothing.
     Misfit,
 }

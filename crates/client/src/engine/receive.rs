@@ -103,8 +103,13 @@ impl Core {
                 BrokerMessage::Rejected { ids, reason } => rejections.push((peer, ids, reason)),
                 BrokerMessage::Opened { name, request } => self.seal_opened(name, &request),
                 BrokerMessage::Locks(all) => self.offer_locks(all),
-                BrokerMessage::Busy { token } => unserved.push((peer, token, Reason::Overloaded)),
-                BrokerMessage::Denied { token, reason } => unserved.push((peer, token, reason)),
+                BrokerMessage::Busy { token } => {
+                    unserved.push((peer, token, Excuse::Rejected(Reason::Overloaded)))
+                }
+                BrokerMessage::Denied { token, reason } => {
+                    unserved.push((peer, token, Excuse::Rejected(reason)))
+                }
+                BrokerMessage::Away { token } => unserved.push((peer, token, Excuse::Away)),
                 BrokerMessage::Lineage(lineage) if self.learn_lineage(&lineage) => {}
                 BrokerMessage::Lineage(_) => self.caught_lying(peer),
                 BrokerMessage::Welcome { .. }
@@ -141,9 +146,9 @@ impl Core {
             ids.retain(|id| reason != Reason::OfferGone || !self.learn_gone(peer, *id));
             self.rejected(peer, &ids, reason);
         }
-        for (peer, token, reason) in unserved {
+        for (peer, token, excuse) in unserved {
             if self.jobs.table.get(&token).is_some_and(|job| matches!(job.work, Work::Fetch(..))) {
-                self.excused(token, peer, Excuse::Rejected(reason));
+                self.excused(token, peer, excuse);
             }
         }
     }

@@ -400,6 +400,7 @@ impl Core {
                 let (least, why) = match last {
                     Excuse::Rejected(reason) => (AGREE_ON_REJECTION, Unserved::Rejected(reason)),
                     Excuse::NoSuchHistory => (AGREE_ON_NO_HISTORY, Unserved::NoSuchHistory),
+                    Excuse::Away => (AGREE_ON_REJECTION, Unserved::Away),
                     Excuse::Misfit => return false,
                 };
                 if !agreed(least, excuses().filter(|excuse| *excuse == last).count()) {

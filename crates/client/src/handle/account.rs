@@ -1,17 +1,20 @@
 //! What is read from an account's history as a whole: its statement and its trades.
 
-use super::past::unless_pruned;
+use super::past::if_served;
 use super::reads::distinct;
 use super::repair::Schedule;
 use super::{Client, Error};
 use crate::statement::{AssetStatement, Statement};
-use crate::{ACCOUNT_PAGE, AccountCommit, Bookmark, Core, Options, Reply, SettledTrade};
+use crate::{ACCOUNT_PAGE, AccountCommit, Bookmark, Core, Options, Reply, SettledTrade, Unserved};
 use harbourline_types::{Account, Fetch, FillId, GroupId, Height, Millis, Seat, Select};
 use std::collections::VecDeque;
 use tokio::time::timeout;
 
 /// A denial takes several brokers, so a search among commits goes only this part of the way down.
 const STEP: Height = 8;
+
+/// The height at which a walk was cut short, and why that commit is not served.
+pub(super) type Cut = (Height, Unserved);
 
 /// Some of an account's trades, oldest first.
 #[derive(Clone, Debug)]
@@ -23,6 +26,9 @@ pub struct TradePage {
     pub has_more: bool,
     /// The assets whose custodians no longer keep all of the history that was asked for.
     pub pruned: Vec<GroupId>,
+    /// For [`Start::Latest`], those whose earlier trades only a member that is away may keep. From any
+    /// other start that is [`Unserved::Away`], since `next` would pass over them.
+    pub away: Vec<GroupId>,
     /// Undecided fills that may have traded, though the read has waited for them (S2). The trades of
     /// one that did come after `next`.
     pub in_doubt: Vec<FillId>,
@@ -42,19 +48,19 @@ struct AssetTrades {
     trades: VecDeque<SettledTrade>,
     /// The account's last change.
     sequence: u64,
-    is_pruned: bool,
+    /// Why some of the history that was asked for is left out.
+    cut: Option<Unserved>,
     in_doubt: Vec<FillId>,
 }
 
 impl Client {
     /// Shows `visit` an account's commits, back from the height `from`, until it returns false.
-    /// If the walk was cut short, returns the height of the first commit that is no longer kept.
     pub(super) async fn walk_back(
         &self,
         (asset, account): (GroupId, Account),
         from: Height,
         mut visit: impl FnMut(AccountCommit) -> bool,
-    ) -> Result<Option<Height>, Error> {
+    ) -> Result<Option<Cut>, Error> {
         let (mut height, mut commits) = (from, 4);
         // A broker that serves a long history in short pages is left, like one that is slow with a page.
         let mut schedule = Schedule::new(Core::report_slow);
@@ -63,9 +69,11 @@ impl Client {
                 Fetch { group: asset, height, select: Select::Account { account, commits } };
             let start = |core: &mut Core, now| core.fetch(now, fetch, Options::default());
             let page = timeout(self.read_timeout, self.request_on_schedule(&mut schedule, start));
-            let page = page.await.map_err(|_| Error::Timeout)?;
-            let Some(Reply::Account(page)) = unless_pruned(page)? else {
-                return Ok(Some(height));
+            let page = match page.await.map_err(|_| Error::Timeout)? {
+                Ok(Reply::Account(page)) => page,
+                Ok(_) => return Err(Error::Nonsense),
+                Err(Error::Unserved(why)) if why.ends_history() => return Ok(Some((height, why))),
+                Err(error) => return Err(error),
             };
             // Short pages at the start are the walk's own choice, so a full one earns as much as any.
             schedule.earn(if page.len() == commits as usize {
@@ -82,27 +90,32 @@ impl Client {
         Ok(None)
     }
 
-    /// Whether the commit at which a walk was `cut` may be from the group time `since` on. A kept
-    /// commit above it that is older proves that it is not.
-    pub(super) async fn is_cut_after(
+    /// The reason for a `cut`, if its commit may be from the group time `since` on. A kept commit
+    /// above it that is older proves that it is not.
+    pub(super) async fn cut_after(
         &self,
         group: GroupId,
-        cut: Option<Height>,
+        cut: Option<Cut>,
         since: Millis,
-    ) -> Result<bool, Error> {
-        let Some(mut pruned) = cut.filter(|_| since > 0) else { return Ok(cut.is_some()) };
+    ) -> Result<Option<Unserved>, Error> {
+        let Some((mut pruned, why)) = cut.filter(|_| since > 0) else {
+            return Ok(cut.map(|(_, why)| why));
+        };
+        let mut has_met_away = false;
         let mut recent = 1 + self.call(move |hub| hub.driver.core().height(group)).await?;
         while recent > pruned + 1 {
             let height = recent - ((recent - pruned) / STEP).max(1);
             let fetch = Fetch { group, height, select: Select::Public { claims_on: None } };
-            match unless_pruned(self.fetch_from(fetch, None).await)? {
-                Some(Reply::Records(kept)) if kept.header().time < since => return Ok(false),
+            let found = self.fetch_from(fetch, None).await;
+            has_met_away |= matches!(found, Err(Error::Unserved(Unserved::Away)));
+            match if_served(found)? {
+                Some(Reply::Records(kept)) if kept.header().time < since => return Ok(None),
                 Some(Reply::Records(_)) => recent = height,
                 Some(_) => return Err(Error::Nonsense),
                 None => pruned = height,
             }
         }
-        Ok(true)
+        Ok(Some(if has_met_away { Unserved::Away } else { why }))
     }
 
     /// Nothing signed counts an account's requests, so a broker can leave them out. Asks two of the
@@ -121,7 +134,7 @@ impl Client {
                     rest.iter().take(ACCOUNT_PAGE as usize).rposition(|it| it.unsigned() > 0);
                 let select = Select::Account { account, commits: 1 + span.unwrap_or(0) as u32 };
                 let fetch = Fetch { group, height: rest[0].proven.header().height, select };
-                let page = unless_pruned(self.fetch_from(fetch, Some(*seat)).await)?;
+                let page = if_served(self.fetch_from(fetch, Some(*seat)).await)?;
                 let Some(Reply::Account(page)) = page else { break };
                 let (served, older) = rest.split_at_mut(page.len().min(rest.len()));
                 for (held, other) in served.iter_mut().zip(page) {
@@ -151,10 +164,11 @@ impl Client {
                 is_wanted
             };
             let cut = client.walk_back((asset, account), closing.value.height, keep).await?;
-            let is_pruned = client.is_cut_after(asset, cut, since).await?;
+            let cut = client.cut_after(asset, cut, since).await?;
+            let (is_pruned, is_away) = (cut.is_some(), cut == Some(Unserved::Away));
             client.restore_requests((asset, account), &mut commits).await?;
             commits.reverse();
-            Ok(AssetStatement { asset, commits, closing, is_pruned })
+            Ok(AssetStatement { asset, commits, closing, is_pruned, is_away })
         };
         let parts = self.in_each(assets, part).await.into_iter().map(|(_, part)| part);
         Ok(Statement { account, assets: parts.collect::<Result<_, Error>>()? })
@@ -193,9 +207,11 @@ impl Client {
             }
         }
         let has_more = parts.iter().any(|(_, part)| !part.trades.is_empty());
-        let pruned = parts.iter().filter(|(_, part)| part.is_pruned).map(|part| part.0).collect();
+        let [pruned, away] = [Unserved::NoSuchHistory, Unserved::Away].map(|why| {
+            parts.iter().filter(|(_, part)| part.cut == Some(why)).map(|part| part.0).collect()
+        });
         let in_doubt = distinct(parts.into_iter().flat_map(|(_, part)| part.in_doubt).collect());
-        Ok(TradePage { trades, next, has_more, pruned, in_doubt })
+        Ok(TradePage { trades, next, has_more, pruned, away, in_doubt })
     }
 
     /// Keeps one trade more than `most`, which shows where the next page starts.
@@ -225,7 +241,10 @@ impl Client {
         };
         let from = if head.sequence < first.0 { 0 } else { head.height };
         let cut = self.walk_back((asset, account), from, visit).await?;
-        let is_pruned = self.is_cut_after(asset, cut, since).await?;
-        Ok(AssetTrades { trades, sequence: head.sequence, is_pruned, in_doubt })
+        let cut = self.cut_after(asset, cut, since).await?;
+        if cut == Some(Unserved::Away) && !matches!(start, Start::Latest) {
+            return Err(Unserved::Away.into());
+        }
+        Ok(AssetTrades { trades, sequence: head.sequence, cut, in_doubt })
     }
 }

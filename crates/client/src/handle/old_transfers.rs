@@ -2,7 +2,7 @@
 //! of history for it. So for seven days after an upgrade, a retry still needs that search (O9).
 
 use super::{Client, Error};
-use crate::{AccountCommit, Answer, Effect, Options, SEARCHED_MS, Trader};
+use crate::{AccountCommit, Answer, Effect, Options, SEARCHED_MS, Trader, Unserved};
 use harbourline_types::{
     Account, Action, ActionId, ClientId, GroupId, Millis, Reason, Record, RecordRef, Request,
 };
@@ -73,7 +73,10 @@ impl Client {
         };
         let head = self.balance(asset, from).await?.value.height;
         let cut = self.walk_back((asset, from), head, search).await?;
-        let is_pruned = self.is_cut_after(asset, cut, since).await?;
-        Ok(found.unwrap_or(if is_pruned { Past::Unknown } else { Past::Unpaid }))
+        match self.cut_after(asset, cut, since).await? {
+            None => Ok(found.unwrap_or(Past::Unpaid)),
+            Some(Unserved::NoSuchHistory) => Ok(Past::Unknown),
+            Some(why) => Err(why.into()),
+        }
     }
 }

@@ -36,6 +36,14 @@ pub(super) fn unless_pruned<T>(fetched: Result<T, Error>) -> Result<Option<T>, E
     }
 }
 
+/// `None` also if its one keeper is away. It is for what the caller can do without, or says it lacks.
+pub(super) fn if_served<T>(fetched: Result<T, Error>) -> Result<Option<T>, Error> {
+    match fetched {
+        Err(Error::Unserved(why)) if why.ends_history() => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 impl Client {
     async fn start_fetch(&self, fetch: Fetch) -> Result<oneshot::Receiver<ReplyResult>, Error> {
         self.ask(move |core, now| core.fetch(now, fetch, Options::default())).await
@@ -102,7 +110,7 @@ impl Client {
     pub(super) async fn answer_at(&self, id: ActionId, at: RecordRef) -> Result<Answer, Error> {
         let answer = Answer::assemble(&self.genesis, (id, None), at, self.evidence(at).await?);
         let mut answer = answer.map_err(|_| Error::Nonsense)?;
-        unless_pruned(self.add_request(&mut answer).await)?;
+        if_served(self.add_request(&mut answer).await)?;
         Ok(answer)
     }
 
@@ -112,7 +120,7 @@ impl Client {
         self.add_request_nearby(answer).await?;
         if answer.admitted.is_none()
             && matches!(answer.facts.effect, Effect::Order(_) | Effect::Refused(_))
-            && let Some((_, proven)) = self.admission(answer.id).await?
+            && let Some((_, proven)) = if_served(self.admission(answer.id).await)?.flatten()
         {
             answer.admit(&self.genesis, &proven).map_err(|_| Error::Conflict(answer.id))?;
         }
@@ -268,9 +276,11 @@ impl Client {
         };
         let mut parties = settled.terms.trades.iter().map(|trade| trade.offer.owner);
         let maker = self.account().filter(|own| parties.any(|party| party == *own));
-        self.walk_back((at.group, maker.unwrap_or(trade.claimant.owner)), at.height, search)
-            .await?;
-        Ok(found)
+        let party = maker.unwrap_or(trade.claimant.owner);
+        match self.walk_back((at.group, party), at.height, search).await? {
+            Some((_, Unserved::Away)) => Err(Unserved::Away.into()),
+            _ => Ok(found),
+        }
     }
 
     /// One or more whole commits of a group, from the height `from` on.
@@ -330,7 +340,7 @@ impl Client {
 
     /// Up to `most` results of claims on an offer, newest first (C1). They go back from the
     /// record `from`, or else from the last claim if the offer is still open, as far as history
-    /// is kept. If that cuts them short, the oldest has a `previous`, or there is none for `from`.
+    /// is served. If that cuts them short, the oldest has a `previous`, or there is none for `from`.
     pub async fn claims(
         &self,
         offer: ActionId,
@@ -343,7 +353,7 @@ impl Client {
         };
         let mut claims = Vec::new();
         while let Some(at) = next.filter(|_| claims.len() < most) {
-            let found = unless_pruned(self.record(at).await)?;
+            let found = if_served(self.record(at).await)?;
             let Some(Certified { value: Record::Claimed(value), proof }) = found else {
                 break;
             };

@@ -1,9 +1,9 @@
 //! Gathers the records that settle a dispute about an order (K8).
 
-use super::past::unless_pruned;
+use super::past::if_served;
 use super::{Client, Error};
 use crate::proof::{Detail, Finding, ProofError, Question, SavedProof, attempts};
-use crate::{Evidence, Proven, Reply, SubmitError};
+use crate::{Evidence, Proven, Reply, SubmitError, Unserved};
 use harbourline_types::{Fate, Fetch, GroupId, Height, Mention, Seat, Select};
 use std::sync::Arc;
 
@@ -15,6 +15,8 @@ struct Inquiry<'a> {
     seat: Option<Seat>,
     /// Whether only a public proof will do.
     is_public: bool,
+    /// Whether a search ended at history that a member which is away may keep.
+    has_met_away: bool,
 }
 
 impl Inquiry<'_> {
@@ -39,8 +41,9 @@ impl Inquiry<'_> {
         seat: Option<Seat>,
     ) -> Result<Option<Height>, Error> {
         let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
-        let page = self.client.fetch_from(fetch, seat);
-        let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { return Ok(None) };
+        let page = self.client.fetch_from(fetch, seat).await;
+        self.has_met_away |= matches!(page, Err(Error::Unserved(Unserved::Away)));
+        let Some(Reply::Commits(page)) = if_served(page)? else { return Ok(None) };
         let next = page.last().map_or(height, |last| last.header().height).saturating_add(1);
         // A search gives no reading. An old one that finds the order open would end its life there.
         let is_history =
@@ -116,8 +119,13 @@ impl Client {
             Fate::Pending { .. } => return Err(Error::Unresolved(question.order)),
             Fate::Answered { .. } | Fate::Forgotten => {}
         }
-        let mut inquiry =
-            Inquiry { client: self, evidence: Evidence::default(), seat: None, is_public };
+        let mut inquiry = Inquiry {
+            client: self,
+            evidence: Evidence::default(),
+            seat: None,
+            is_public,
+            has_met_away: false,
+        };
         inquiry.evidence.add(fate.proof);
         let mut result = inquiry.pursue(question).await;
         for seat in Seat::ALL {
@@ -133,6 +141,8 @@ impl Client {
             && Finding::of(self.genesis(), question, &inquiry.evidence).err()
                 == Some(ProofError::NoOrder);
         match result {
+            Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel)) => result,
+            Err(Error::Unproven(_)) if inquiry.has_met_away => Err(Unserved::Away.into()),
             Err(Error::Unproven(ProofError::Incomplete(_))) if is_anothers => {
                 Err(ProofError::PartlyPublic.into())
             }

@@ -2,7 +2,7 @@
 
 use super::access::unless_private;
 use super::hub::{Hub, ReplyResult};
-use super::past::unless_pruned;
+use super::past::if_served;
 use super::{Client, Error, PerGroup};
 use crate::{Answer, Certified, Core, HoldingRounds, Options, Reply, SubmitError, Ticket};
 use harbourline_types::{
@@ -239,7 +239,7 @@ impl Client {
         let fate = self.fate_alone(id).await?;
         let answer = match fate.value {
             Fate::Answered { answer, .. } => {
-                unless_private(unless_pruned(self.answer_at(id, answer).await))?
+                unless_private(if_served(self.answer_at(id, answer).await))?
             }
             _ => Some(None),
         };
@@ -296,9 +296,9 @@ impl Client {
             Fate::Answered { answer, .. } => answer,
             _ => return Ok(None),
         };
-        let mut record = unless_pruned(self.record(answer).await)?.map(|found| found.value);
+        let mut record = if_served(self.record(answer).await)?.map(|found| found.value);
         if let Some(Record::Completed(completed)) = record {
-            record = unless_pruned(self.record(completed.receipt).await)?.map(|found| found.value);
+            record = if_served(self.record(completed.receipt).await)?.map(|found| found.value);
         }
         let Some(Record::Escrowed(receipt)) = record else { return Ok(None) };
         Ok(receipt.offer.map(|offer| offer.market))

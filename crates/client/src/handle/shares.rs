@@ -1,6 +1,6 @@
 //! The certificate of one account's share of a fill: each of its trades as both groups settled it (A8).
 
-use super::past::unless_pruned;
+use super::past::if_served;
 use super::{Client, Error};
 use crate::{Evidence, Fill, Reply};
 use harbourline_types::{Fetch, GroupId, Mention, Record, RecordRef, Seat, Select, Terms};
@@ -73,7 +73,7 @@ impl Client {
         let mut height = 1;
         while evidence.unsettled_in(&self.genesis, share).contains(&group) {
             let fetch = Fetch { group, height, select: Select::Mentions { mention, seat } };
-            let page = unless_pruned(self.fetch_from(fetch, seat).await)?;
+            let page = if_served(self.fetch_from(fetch, seat).await)?;
             let Some(Reply::Commits(page)) = page else { break };
             height = page.last().map_or(height, |last| last.header().height).saturating_add(1);
             page.into_iter().for_each(|proven| evidence.add(proven));

@@ -123,7 +123,7 @@ impl Client {
         let Fate::Answered { answer: at, .. } = fate else { return Err(Error::Unresolved(first)) };
         let found = loop {
             match self.answer_as((first, signed.clone()), at).await {
-                Err(Error::Unserved(Unserved::Rejected(Reason::Overloaded)))
+                Err(Error::Unserved(Unserved::Rejected(Reason::Overloaded) | Unserved::Away))
                     if tokio::time::Instant::now() < deadline =>
                 {
                     tokio::time::sleep(POLL_GAP).await

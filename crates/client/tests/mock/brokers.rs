@@ -46,6 +46,8 @@ pub struct Brokers {
     pub outage: bool,
     /// Heights below this are no longer kept.
     pub kept_from: Height,
+    /// Whether a member that is away may keep those.
+    pub keeper_is_away: bool,
     /// The inputs that the groups can take in one round.
     pub capacity: usize,
     /// Every copy of a request that each broker was sent.
@@ -63,6 +65,7 @@ impl Brokers {
             manners,
             outage: false,
             kept_from: 0,
+            keeper_is_away: false,
             capacity: usize::MAX,
             submitted,
             queue,
@@ -114,8 +117,10 @@ impl Brokers {
                 (_, ClientMessage::Unsubscribe(topic)) => drop(self.topics.remove(&(peer, topic))),
                 (manner, ClientMessage::Fetch { token, fetch }) => {
                     let (group, top) = (fetch.group, fetch.height);
-                    let mut places =
-                        self.ledger.fetch(fetch).split_off(usize::from(manner == Manner::Partial));
+                    let mut places = self
+                        .ledger
+                        .fetch(fetch.clone())
+                        .split_off(usize::from(manner == Manner::Partial));
                     let is_left_out = |at| {
                         matches!(self.ledger.record(at), Record::Admitted(_) | Record::Claimed(_))
                     };
@@ -131,6 +136,10 @@ impl Brokers {
                         self.kept_from
                     };
                     places.retain(|at| at.height >= lowest);
+                    if self.keeper_is_away && fetch.height < self.kept_from && places.is_empty() {
+                        self.out.push((peer, BrokerMessage::Away { token }));
+                        continue;
+                    }
                     self.out.push((
                         peer,
                         BrokerMessage::Fetched {

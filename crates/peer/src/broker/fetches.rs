@@ -77,22 +77,32 @@ struct Asked {
     behind: [bool; SEATS],
     /// How many members have answered in any way.
     heard: usize,
-    /// Whether a member has said that it cannot tell now. It may be the only one that keeps this.
-    is_undecided: bool,
     /// The members that have refused it to this asker.
     refusals: u8,
     deadline: Micros,
 }
 
+/// What it means that no member gave some history (K5).
+enum Verdict {
+    NotKept,
+    /// Only a member that could not be heard may keep it.
+    Away,
+    Unknown,
+}
+
 impl Asked {
-    /// Whether the history is known not to exist. A member that has not said so may be its one keeper,
-    /// unless two others, and so an honest one, know better.
-    fn is_denied(&self) -> bool {
+    /// Silence, "busy" and nonsense all count alike: that member may be the one keeper, unless two
+    /// others, and so an honest one, hold those heights themselves or have heard that it does not.
+    fn verdict(&self) -> Verdict {
         let denials = self.denials.iter().filter(|denies| **denies).count();
         let lacks = |seat: usize| {
             self.denials[seat] || self.behind[seat] || self.referrals[seat] + 2 <= denials
         };
-        denials >= SEATS - 1 && !self.is_undecided && (0..SEATS).all(lacks)
+        match (denials >= SEATS - 1, (0..SEATS).all(lacks)) {
+            (true, true) => Verdict::NotKept,
+            (true, false) => Verdict::Away,
+            (false, _) => Verdict::Unknown,
+        }
     }
 }
 
@@ -173,7 +183,6 @@ impl Fetches {
             referrals,
             behind: [false; SEATS],
             heard: 0,
-            is_undecided: false,
             refusals,
             deadline,
         };
@@ -214,8 +223,15 @@ impl Fetches {
             return self.refuse(cx, asked, Reason::GroupUnreachable);
         }
         if asked.tries == SEATS {
-            let is_denied = asked.is_denied();
-            return self.end_fetch(cx, asked, is_denied.then(Vec::new));
+            return match asked.verdict() {
+                Verdict::NotKept => self.end_fetch(cx, asked, Some(Vec::new())),
+                Verdict::Away if !cx.outbox.sessions.is_older(asked.session) => {
+                    self.leave_line(cx, &asked, 0);
+                    let token = asked.client_token;
+                    cx.outbox.sessions.send(asked.session, BrokerMessage::Away { token })
+                }
+                Verdict::Away | Verdict::Unknown => self.end_fetch(cx, asked, None),
+            };
         }
         let seat = Seat::wrapping(asked.member.seat().index() + 1);
         asked.member = PeerId::new(asked.fetch.group, seat);
@@ -284,7 +300,6 @@ impl Fetches {
         found: Option<Vec<Extract>>,
     ) {
         let Some(mut asked) = self.answered_by(from, token) else { return };
-        asked.is_undecided |= found.is_none();
         let Some(extracts) = found else { return self.ask_next(cx, asked) };
         if answers(verifier, &asked.fetch, &extracts) {
             self.end_fetch(cx, asked, Some(extracts));

@@ -56,6 +56,8 @@ pub struct Fruitless {
     pub asker: PeerId,
     pub token: u64,
     pub height: Height,
+    /// Whether it was of all commits from that height up.
+    pub is_upward: bool,
 }
 
 pub struct Searches {
@@ -182,14 +184,15 @@ impl Searches {
             let denial = PeerMessage::Denied { token: search.token, reason: Reason::Private };
             return cx.send(search.asker, Priority::Urgent, &denial);
         }
-        let Search { asker, token, height, found: extracts, next, .. } = search;
+        let Search { asker, token, height, found: extracts, next, select, .. } = search;
         if !extracts.is_empty() {
             cx.send(asker, Priority::Urgent, &PeerMessage::Fetched { token, extracts });
         } else if next.is_some() {
             // It has not looked everywhere, so it may keep this.
             say_busy(cx, asker, token);
         } else if self.is_caught_up {
-            self.fruitless.push(Fruitless { asker, token, height });
+            let is_upward = matches!(select, Select::Mentions { .. });
+            self.fruitless.push(Fruitless { asker, token, height, is_upward });
         } else {
             cx.send(asker, Priority::Urgent, &PeerMessage::Behind { token });
         }

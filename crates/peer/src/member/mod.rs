@@ -299,10 +299,17 @@ impl Member {
 
     /// Tells the askers whose searches found nothing. Another member may keep what this one has pruned.
     fn deny_history(&mut self, cx: &mut Context) {
-        for Fruitless { asker, token, height } in std::mem::take(&mut self.searches.fruitless) {
+        for fruitless in std::mem::take(&mut self.searches.fruitless) {
+            let (Fruitless { asker, token, height, is_upward }, own) =
+                (fruitless, &self.repair.pass);
             let height = height.max(1);
-            let is_lacking = self.repair.pass.held_from(height) > height;
-            let keepers = self.disk.reports.map(|it| is_lacking && it.keeps_from <= height);
+            // The heights that were asked about, up to the last that this member lacks.
+            let lacking = match is_upward {
+                true => height..own.whole_from(),
+                false => height..own.held_from(height).min(height.saturating_add(1)),
+            };
+            let keepers =
+                self.disk.reports.map(|it| !lacking.is_empty() && it.keeps_from < lacking.end);
             let denial = match keepers.contains(&true) && token < OWN_SEARCH {
                 true => PeerMessage::Elsewhere { token, keepers },
                 false => PeerMessage::Fetched { token, extracts: Vec::new() },

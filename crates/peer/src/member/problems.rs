@@ -43,11 +43,11 @@ impl Member {
             conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
         let slow = (sync >= SLOW && !self.disk.is_stuck(now))
             .then(|| format!("its disk takes {} ms to sync", sync / 1000));
-        let history = self.history_problem().filter(|_| self.replica.is_caught_up());
+        let history = self.history_problem(cx).filter(|_| self.replica.is_caught_up());
         phase_problem(cx, replica).into_iter().chain(slow).chain(present).chain(history).collect()
     }
 
-    fn history_problem(&self) -> Option<String> {
+    fn history_problem(&self, cx: &Context) -> Option<String> {
         let history = self.repair.pass.status();
         let (count, gaps) = (history.missing_commits, history.missing.iter().rev());
         let heights = Vec::from_iter(gaps.map(|(first, last)| format!("{first} to {last}")));
@@ -58,14 +58,25 @@ impl Member {
             (_, true) => {
                 Some(format!("it {lacks}, and is fetching them; wipe no other member yet"))
             }
-            (_, false) => Some(format!("it {lacks}, and so does every member that answers")),
+            (_, false) => Some(match history.unproven {
+                Some((seat, height)) => format!(
+                    "it {lacks}; {} alone offers some, up to {height}, but they lie below a hole, so \
+                     nothing proves them; do not wipe that member, and, if you trust it, stop this \
+                     peer and copy those files into its `history`",
+                    member_name(cx, &Seat(seat))
+                ),
+                None => format!("it {lacks}, and so does every member that answers"),
+            }),
         }
     }
 }
 
+fn member_name(cx: &Context, seat: &Seat) -> String {
+    format!("{}/{seat}", cx.genesis.asset(cx.group()).map_or("?", |asset| &asset.symbol))
+}
+
 fn phase_problem(cx: &Context, replica: &Status) -> Option<String> {
-    let asset = cx.genesis.asset(cx.group()).map_or("?", |asset| &asset.symbol);
-    let name = |seat: &Seat| format!("{asset}/{seat}");
+    let name = |seat: &Seat| member_name(cx, seat);
     if let Some(Disagreement { height, seats }) = &replica.disagreement {
         let others = Vec::from_iter(seats.iter().map(name)).join(" and ");
         return Some(format!(

@@ -4,10 +4,12 @@ use crate::*;
 use harbourline_client::Unserved;
 use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, RepairMessage, decode_frame};
-use harbourline_peer::{Peer, Status};
+use harbourline_peer::{Peer, Setup, Status};
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskReply, Event, Lie, Space};
-use harbourline_types::{Bytes, Digest, Fetch, Reason, Select, StoredCommit, codec};
+use harbourline_types::{
+    Bytes, ClientMessage, Consent, Digest, Fetch, Member, Select, StoredCommit, codec, fixture,
+};
 
 const MEMBERS: [PeerId; 4] = [PeerId(0), PeerId(1), PeerId(2), PeerId(3)];
 
@@ -30,8 +32,28 @@ fn status(net: &Net, peer: PeerId) -> Status {
 }
 
 fn wipe(net: &mut Net, peer: PeerId) {
+    start_empty(net, net.setup(peer, &frequent_checkpoints()));
+}
+
+/// Gives `peer`'s seat to a new key on an empty disk. It must be the group's first handover.
+fn replace(net: &mut Net, peer: PeerId) {
+    let key = fixture::successor_key(peer, 1);
+    let candidate = Some(Member { key: key.public(), ..net.genesis.member(peer).unwrap().clone() });
+    for by in MEMBERS.into_iter().filter(|other| *other != peer) {
+        let (group, seat, candidate) = (BASE, peer.seat(), candidate.clone());
+        let consent =
+            Consent { group, by: by.seat(), sequence: 1, seat, candidate, is_running: true };
+        let consent = consent.sign(net.genesis.id(), &fixture::peer_key(by));
+        let session = net.connect(by);
+        net.say(by, session, &[ClientMessage::Approve(consent)]);
+    }
+    assert!(net.run_until(30_000, |net| status(net, MEMBERS[0]).epoch == 1));
+    start_empty(net, Setup { key, ..net.setup(peer, &frequent_checkpoints()) });
+}
+
+fn start_empty(net: &mut Net, setup: Setup) {
+    let peer = setup.id;
     net.disks[peer.index()] = MemoryDisk::default();
-    let setup = net.setup(peer, &frequent_checkpoints());
     net.peers[peer.index()] = Peer::open(setup, Default::default(), net.now()).unwrap();
     for other in MEMBERS.into_iter().filter(|other| *other != peer) {
         net.tell(peer, Event::LinkUp(other));
@@ -100,6 +122,42 @@ fn history_that_no_member_gives_is_shown_and_is_fetched_once_its_holder_is_back(
     net.tell(MEMBER, Event::LinkUp(MEMBERS[3]));
     assert!(net.run_until(5_000, |net| status(net, MEMBER).problems.is_empty()));
     assert_eq!(records(&net, MEMBER), before);
+}
+
+/// The first member alone keeps the commits below 100, but for a hole. Then the last is replaced.
+fn with_a_newcomer_above_a_hole(ail: impl FnOnce(&mut Net)) -> Net {
+    let mut net = with_a_past();
+    ail(&mut net);
+    prune(&mut net, &MEMBERS[2..], 100);
+    lose(&mut net, MEMBERS[0], 40..50);
+    replace(&mut net, MEMBERS[3]);
+    assert!(net.run_until(60_000, |net| !status(net, MEMBERS[3]).history.repairing));
+    net
+}
+
+#[test]
+fn a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_proves() {
+    let mut net = with_a_newcomer_above_a_hole(|net| prune(net, &MEMBERS[1..2], 100));
+    assert!(!net.run_until(50_000, |net| status(net, MEMBERS[3]).ready));
+    let found = status(&net, MEMBERS[3]);
+    assert!(found.working && found.history.unproven == Some((0, 39)), "{found:?}");
+    assert!(found.problems[0].contains("/0 alone offers some, up to 39"), "{found:?}");
+
+    let copied = net.disks[0].history.clone();
+    net.disks[3].history.extend(copied);
+    await_ready(&mut net, MEMBERS[3]);
+}
+
+#[test]
+fn below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has() {
+    for shorter in [MEMBERS[0], MEMBERS[1]] {
+        let net = with_a_newcomer_above_a_hole(|net| {
+            prune(net, &[shorter], 39);
+            net.disks[1].history.retain(|height, _| !(40..50).contains(height));
+        });
+        let found = status(&net, MEMBERS[3]);
+        assert!(found.ready && found.history.missing == [(40, 49)], "{found:?}");
+    }
 }
 
 /// Has [`MEMBER`] fetch all its history from `keepers`, whose answers each take `lag` ms, and one more for each `rate` bytes.
@@ -255,6 +313,24 @@ fn status_gives_the_first_height_that_the_retention_has_left() {
     assert_eq!(status(&net, MEMBERS[0]).history.first_height, 40);
 }
 
+#[test]
+fn a_hole_that_the_retention_has_no_room_for_is_neither_hidden_nor_denied() {
+    let mut net = with_a_past();
+    prune(&mut net, &MEMBERS[1..], 60);
+    for peer in &MEMBERS[1..] {
+        let oldest = net.disks[0].history[&1].clone();
+        net.disks[peer.index()].history.insert(1, oldest);
+        lose(&mut net, *peer, 0..0);
+        await_ready(&mut net, *peer);
+        let history = status(&net, *peer).history;
+        assert_eq!((history.first_height, history.missing_commits), (60, 0));
+    }
+    net.silent.insert(MEMBERS[0]);
+    let fetch = Fetch { group: BASE, height: 30, select: Select::Commits(1) };
+    let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
+    assert_eq!(net.reply(ticket).and_then(Result::err), Some(Unserved::Away));
+}
+
 /// Deletes what `peers` have below `first`, as a retention does.
 fn prune(net: &mut Net, peers: &[PeerId], first: u64) {
     for peer in peers {
@@ -278,7 +354,7 @@ fn ask_with_one_keeper(ail: impl FnOnce(&mut Net)) -> Option<Unserved> {
 #[test]
 fn history_is_not_denied_while_its_one_keeper_cannot_give_it() {
     let answer = ask_with_one_keeper(|net| _ = net.absent_archives.insert(MEMBERS[0]));
-    assert_eq!(answer, Some(Unserved::Rejected(Reason::Overloaded)));
+    assert_eq!(answer, Some(Unserved::Away));
 }
 
 #[test]
@@ -306,19 +382,29 @@ fn make_first_member_say_busy(net: &mut Net) {
 }
 
 #[test]
-#[should_panic(expected = "one member's word bars the answer")]
-fn known_issue_a_liar_that_says_busy_keeps_pruned_history_from_being_denied() {
+fn pruned_history_is_denied_though_one_that_has_pruned_it_says_busy() {
     let answer = ask_with_one_keeper(|net| {
         prune(net, &MEMBERS[..1], 5);
         make_first_member_say_busy(net);
     });
-    assert_eq!(answer, Some(Unserved::NoSuchHistory), "one member's word bars the answer");
+    assert_eq!(answer, Some(Unserved::NoSuchHistory));
+}
+
+/// It looks just like an honest keeper whose archive is away.
+#[test]
+#[should_panic(expected = "one member's word bars the denial")]
+fn known_issue_a_liar_that_claims_to_keep_pruned_history_keeps_it_from_being_denied() {
+    let answer = ask_with_one_keeper(|net| {
+        net.disks[0].history.retain(|height, _| *height >= 5);
+        make_first_member_say_busy(net);
+    });
+    assert_ne!(answer, Some(Unserved::Away), "one member's word bars the denial");
 }
 
 #[test]
 fn history_is_not_denied_while_its_one_keeper_is_down() {
     let answer = ask_with_one_keeper(|net| _ = net.silent.insert(MEMBERS[0]));
-    assert_eq!(answer, Some(Unserved::Rejected(Reason::Overloaded)));
+    assert_eq!(answer, Some(Unserved::Away));
 }
 
 #[test]
@@ -330,25 +416,32 @@ fn history_that_all_have_pruned_is_denied_though_one_is_down() {
     assert_eq!(answer, Some(Unserved::NoSuchHistory));
 }
 
-/// A walk ends only at a denial, so its caller loses the newer commits too.
-#[test]
-#[should_panic(expected = "it looks like an overload")]
-fn known_issue_a_walk_cannot_end_at_what_only_a_member_that_is_down_may_keep() {
-    let answer = ask_with_one_keeper(|net| _ = net.silent.insert(MEMBERS[0]));
-    assert_ne!(answer, Some(Unserved::Rejected(Reason::Overloaded)), "it looks like an overload");
-}
-
-#[test]
-#[should_panic(expected = "outweighs three that hold everything")]
-fn known_issue_one_member_that_cannot_tell_bars_a_search_that_the_others_can_end() {
+/// Searches all commits from `height` up for a fill that never was, while the first member says "busy".
+fn search_from(height: u64, ail: impl FnOnce(&mut Net)) -> Option<Unserved> {
     let mut net = with_a_past();
+    ail(&mut net);
     make_first_member_say_busy(&mut net);
     let fill = harbourline_types::FillId { home: BASE, sequence: 99 };
     let select = Select::Mentions { mention: harbourline_types::Mention::Fill(fill), seat: None };
-    let fetch = Fetch { group: BASE, height: 1, select };
+    let fetch = Fetch { group: BASE, height, select };
     let ticket = net.client.fetch(net.now(), fetch, Options::default()).unwrap();
-    let answer = net.reply(ticket).and_then(Result::err);
-    assert_eq!(answer, Some(Unserved::NoSuchHistory), "it outweighs three that hold everything");
+    net.reply(ticket).and_then(Result::err)
+}
+
+#[test]
+fn one_member_that_cannot_tell_bars_no_search_that_the_others_can_end() {
+    assert_eq!(search_from(1, |_| {}), Some(Unserved::NoSuchHistory));
+    let prune_others = |net: &mut Net| prune(net, &MEMBERS[1..], 50);
+    assert_eq!(search_from(50, prune_others), Some(Unserved::NoSuchHistory));
+}
+
+#[test]
+fn a_search_is_not_ended_while_the_member_that_keeps_most_cannot_tell() {
+    let answer = search_from(1, |net| {
+        prune(net, &MEMBERS[..1], 20);
+        prune(net, &MEMBERS[1..], 50);
+    });
+    assert_eq!(answer, Some(Unserved::Away));
 }
 
 /// The group's word on the header at `height`, and the true digest.

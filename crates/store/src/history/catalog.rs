@@ -80,6 +80,11 @@ impl ClosedFile {
         self.path.parent().is_some_and(|directory| directory.ends_with(super::ARCHIVE))
     }
 
+    /// Whether it was left open, and a start could not read it.
+    pub fn is_unread(&self) -> bool {
+        self.path.extension().is_some_and(|ending| ending == super::UNREAD)
+    }
+
     /// Takes the file at its name's word. `None` if that is not a closed file's.
     pub fn named(Name(first, last): Name, path: &Path) -> Option<ClosedFile> {
         let heights = first..last.filter(|last| *last >= first)?.checked_add(1)?;
@@ -156,6 +161,13 @@ impl Catalog {
     pub fn remove(&mut self, file: &ClosedFile) {
         if self.closed.get(&file.heights.start) == Some(file) {
             self.closed.remove(&file.heights.start);
+        }
+    }
+
+    /// What a file of unknown length has from `height` up is being written again.
+    pub fn end_unread_at(&mut self, height: Height) {
+        for file in self.unreadable.iter_mut().filter(|file| file.heights.end == Height::MAX) {
+            file.heights.end = height.max(file.heights.start.saturating_add(1));
         }
     }
 

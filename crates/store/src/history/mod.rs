@@ -31,6 +31,8 @@ use std::path::{Path, PathBuf};
 
 const DIRECTORY: &str = "history";
 const EXTENSION: &str = "history";
+/// Of a file that was left open, and that a start could not read.
+const UNREAD: &str = "unread";
 /// In the directory, a link to where older files are kept.
 const ARCHIVE: &str = "archive";
 /// A file is closed at this size, or at an eighth of the retention.
@@ -73,7 +75,7 @@ impl History {
         for (name, path) in list(&directory)? {
             match ClosedFile::named(name, &path) {
                 Some(file) => catalog.insert(file),
-                None => left_open.push(path),
+                None => left_open.push((name.0, path)),
             }
         }
         let (catalog, mended) = (Shared::new(catalog), Run::default());
@@ -91,12 +93,23 @@ impl History {
         };
         // The disk may be full, so room is made before anything is written.
         history.trim();
-        for path in left_open {
-            let closed = salvage::close(&path)?;
+        for (first, path) in left_open {
+            let closed = salvage::close(&path, first)?;
             closed.into_iter().for_each(|file| history.catalog.lock().insert(file));
         }
+        history.list_unread()?;
         history.trim();
         Ok(history)
+    }
+
+    /// Leaves the files that a start could not read to the scrubber, which tries them at once. Where
+    /// they end is unknown until this run appends a commit.
+    fn list_unread(&self) -> Result<()> {
+        for name in files::names(&self.directory, UNREAD)? {
+            let (heights, path) = (name.0..Height::MAX, name.path(&self.directory, UNREAD));
+            self.catalog.lock().unreadable.push(ClosedFile { heights, path, bytes: 0 });
+        }
+        Ok(())
     }
 
     /// The lowest height that is held, if that is because of the retention.
@@ -122,14 +135,14 @@ impl History {
 
     /// Keeps a commit, unless its height is not above the last.
     pub fn append(&mut self, height: Height, commit: Bytes) -> Result<()> {
-        let (end, waiting) = {
+        let (end, run_end, waiting) = {
             let catalog = self.catalog.lock();
-            (catalog.end(), catalog.unwritten.bytes())
+            (catalog.end(), catalog.unwritten.heights().end, catalog.unwritten.bytes())
         };
         if height < end {
             return Ok(());
         }
-        if height > end || waiting >= BLOCK {
+        if height != run_end || waiting >= BLOCK {
             self.flush()?;
         }
         let Thinned { commit, time, later } = Thinned::new(commit, 0);
@@ -141,6 +154,7 @@ impl History {
         }
         let mut catalog = self.catalog.lock();
         catalog.unwritten.push(height, commit);
+        catalog.end_unread_at(height);
         catalog.time = time;
         self.surplus.add(later);
         if catalog.due_for_thinning().is_some() {
@@ -168,8 +182,10 @@ impl History {
     pub fn holdings(&mut self, end: Height) -> Result<Holdings> {
         self.write_mended()?;
         let wanted = self.wanted_from()..end;
-        let held: Vec<_> = self.catalog.lock().parts().into_iter().map(|part| part.0).collect();
-        Ok(Holdings::new(held, wanted))
+        let catalog = self.catalog.lock();
+        let held = catalog.parts().into_iter().map(|part| part.0);
+        let unread_from = catalog.unreadable.iter().map(|file| file.heights.start).min();
+        Ok(Holdings { unread_from, ..Holdings::new(held, wanted) })
     }
 
     /// Makes all commits so far durable.

@@ -1,16 +1,17 @@
 //! Keeps what is whole of a file, in files that hold just what their names say.
 
+use super::UNREAD;
 use super::block::Block;
 use super::catalog::ClosedFile;
 use crate::direct::{DirectReader, PAGE};
 use crate::error::{At, Result, StoreError};
-use crate::files::{self, ReadAt};
+use crate::files::{self, Name, ReadAt};
 use crate::unread::patiently;
 use harbourline_types::Height;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Enough for several small blocks, and little beside a large one.
 pub const READ_AHEAD: usize = 16 << 10;
@@ -18,7 +19,7 @@ const DRAFT: &str = "salvaged";
 
 /// Closes a file that an earlier run left open. Its last writes may be torn, or be only in the page
 /// cache. A file of disk version 1 may also have gaps.
-pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
+pub fn close(path: &Path, first: Height) -> Result<Vec<ClosedFile>> {
     File::open(path).and_then(|file| file.sync_data()).at(path)?;
     let is_unread = |result: &Result<_>| matches!(result, Err(StoreError::Corrupt { .. }));
     let closed = patiently(|| close_if_readable(path), is_unread);
@@ -29,11 +30,18 @@ pub fn close(path: &Path) -> Result<Vec<ClosedFile>> {
     let pieces = pieces(path, &mut reader, &blocks);
     let pieces = if is_unread(&pieces) { Vec::new() } else { pieces? };
     tracing::warn!(file = %path.display(), "a history file cannot all be read, and has been renamed to .unread");
-    files::rename(path, &path.with_extension("unread")).map(|()| pieces)
+    files::rename(path, &unread_name(path, first)).map(|()| pieces)
+}
+
+/// An earlier start may have set aside a longer file with the same first height.
+fn unread_name(path: &Path, first: Height) -> PathBuf {
+    let directory = path.parent().unwrap_or(path);
+    let names = [None].into_iter().chain((1..).map(Some)).map(|copy| Name(first, copy));
+    names.map(|name| name.path(directory, UNREAD)).find(|it| !it.exists()).expect("some are free")
 }
 
 /// Gives [`StoreError::Corrupt`], and leaves the file, if a page that matters cannot be read.
-fn close_if_readable(path: &Path) -> Result<Vec<ClosedFile>> {
+pub fn close_if_readable(path: &Path) -> Result<Vec<ClosedFile>> {
     let (mut reader, blocks) = whole_blocks(path)?;
     match Block::span(&blocks).filter(|(_, bytes)| reader.length().is_ok_and(|all| all == *bytes)) {
         Some((heights, bytes)) => {

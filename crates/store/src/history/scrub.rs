@@ -245,6 +245,12 @@ impl Scrubber {
             if is_spare {
                 delete(&file.path)
                     .unwrap_or_else(|error| tracing::warn!(%error, "could not delete history"));
+            } else if file.is_unread() {
+                match salvage::close_if_readable(&file.path) {
+                    Ok(closed) => closed.into_iter().for_each(|it| self.catalog.lock().insert(it)),
+                    Err(StoreError::Io(_, error)) if error.kind() == ErrorKind::NotFound => {}
+                    Err(_) => continue,
+                }
             } else if !is_replaced {
                 if !self.read(&file.path, true).is_ok_and(|found| !found.reader.has_failed) {
                     continue;
@@ -252,7 +258,7 @@ impl Scrubber {
                 // The next pass judges what it holds.
                 self.catalog.lock().insert(file.clone());
             }
-            self.catalog.lock().unreadable.retain(|other| other != file);
+            self.catalog.lock().unreadable.retain(|other| other.path != file.path);
         }
         self.catalog.lock().unreadable.is_empty()
     }

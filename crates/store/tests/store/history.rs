@@ -121,7 +121,10 @@ fn mending_goes_down_until_the_retention_is_nearly_used() {
         let last = pages.find(|&first| !history.mend(first, commits(first..first + 5)).unwrap());
         let first = last.unwrap_or(1);
         assert!(lowest.contains(&first), "{first}");
-        assert_eq!(history.holdings(302).unwrap(), Holdings { first: Some(first), gaps: vec![] });
+        assert_eq!(
+            history.holdings(302).unwrap(),
+            Holdings { first: Some(first), ..Holdings::default() }
+        );
         history.sync().unwrap();
         assert!(streamed(directory.path()).into_iter().eq((first..=301).map(Some)));
     }
@@ -402,20 +405,41 @@ fn an_archive_that_hangs_holds_up_neither_other_reads_nor_a_stop() {
     disk.store.close();
 }
 
-#[test]
-#[should_panic(expected = "it is never read again")]
-fn known_issue_a_sound_file_that_a_start_could_not_read_stays_aside() {
-    let directory = tempdir().unwrap();
-    write_files(directory.path(), &[1..3, 3..5]);
-    let newest = sorted_files(directory.path()).pop().unwrap();
-    fs::rename(&newest, newest.with_extension("unread")).unwrap();
-    let Holdings { gaps, .. } = History::open(directory.path(), None).unwrap().holdings(5).unwrap();
-    assert!(gaps.is_empty(), "it is never read again");
+/// Commits 1 and 2 in a closed file, and 3 and 4 in one that a start has set aside.
+fn with_an_unread_file(data: &Path) -> PathBuf {
+    open_with(&options(data)).unwrap().0.store.close();
+    write_files(data, &[1..3, 3..5]);
+    let aside = data.join("history").join(format!("{:020}.unread", 3));
+    fs::rename(sorted_files(data).pop().unwrap(), &aside).unwrap();
+    aside
 }
 
 #[test]
-#[should_panic(expected = "it looks like a full copy")]
-fn known_issue_a_hole_below_what_the_retention_wants_is_not_shown() {
-    let Holdings { first, gaps } = Holdings::new([1..11, 306..400], 306..400);
-    assert!(first != Some(1) || !gaps.is_empty(), "it looks like a full copy");
+fn a_file_that_a_start_could_not_read_is_not_denied_and_is_taken_back_once_it_can_be() {
+    let directory = tempdir().unwrap();
+    let (aside, away) = (with_an_unread_file(directory.path()), directory.path().join("away"));
+    // A link to itself cannot be opened.
+    fs::rename(&aside, &away).unwrap();
+    std::os::unix::fs::symlink(&aside, &aside).unwrap();
+    let (mut disk, _) = open_with(&options(directory.path())).unwrap();
+    disk.store.submit(DiskOp::AppendHistory { height: 5, commit: item(5, SIZE) });
+    assert!(disk.is_busy(3) && disk.is_busy(4) && disk.read(6).is_empty());
+    let DiskReply::Gaps(held) = disk.ask_history(DiskOp::FindGaps { end: 6 }) else { panic!() };
+    assert_eq!(held.unread_from, Some(3));
+
+    fs::rename(&away, &aside).unwrap();
+    let started = std::time::Instant::now();
+    while disk.is_busy(3) {
+        assert!(started.elapsed() < Duration::from_secs(60), "it is never read again");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert!(disk.read(1) == commits(1..6) && disk.gaps(6).is_empty() && !aside.exists());
+    disk.store.close();
+}
+
+#[test]
+fn a_hole_below_what_the_retention_wants_is_listed_apart() {
+    let held = Holdings::new([1..11, 20..30, 306..400], 306..402);
+    assert_eq!((held.first, held.unwanted), (Some(1), vec![11..20, 30..306]));
+    assert!(matches!(held.gaps[..], [Range { start: 400, end: 402 }]));
 }

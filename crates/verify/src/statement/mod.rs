@@ -26,8 +26,10 @@ pub struct AssetStatement {
     /// Oldest first and with no gap, up to the closing balance.
     pub commits: Vec<AccountCommit>,
     pub closing: Certified<Balance>,
-    /// Whether earlier changes were asked for and are no longer kept. A file does not show this.
+    /// Whether earlier changes were asked for and are not served. A file does not show this.
     pub is_pruned: bool,
+    /// Whether a member that is away may still keep them.
+    pub is_away: bool,
 }
 
 impl AssetStatement {

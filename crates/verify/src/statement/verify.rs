@@ -159,7 +159,13 @@ fn assemble(certificates: Vec<(u64, Arc<Proven>)>) -> Result<Statement, Statemen
             }
             let closing = Certified { value: balance, proof: proven };
             let commits = std::mem::take(&mut commits);
-            assets.push(AssetStatement { asset, commits, closing, is_pruned: false });
+            assets.push(AssetStatement {
+                asset,
+                commits,
+                closing,
+                is_pruned: false,
+                is_away: false,
+            });
         } else {
             let is_next =
                 |commit: &AccountCommit| commit.change.sequence.checked_sub(1).is_some_and(follows);

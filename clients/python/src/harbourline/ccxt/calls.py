@@ -14,6 +14,7 @@ from ..errors import (
     CancelFailed,
     DuplicateId,
     HarbourlineError,
+    HistoryAway,
     MayHaveRun,
     OrderNotFound,
     OutcomeUnknown,
@@ -22,7 +23,7 @@ from ..errors import (
 )
 from ..keys import parse_key
 from ..network import Market
-from ..results import Cancellation, Listed, Order, OrderRequest
+from ..results import Cancellation, Listed, Order, OrderRequest, PublicTrade
 from ..wire import Reason
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
@@ -92,14 +93,20 @@ class Calls(Connection):
 
     async def _ticker(self, symbol: str) -> Any:
         book = await self._client.fetch_order_book(symbol, 1)
-        return self._show.ticker(book, await self._client.fetch_last_trade(symbol))
+        return self._show.ticker(book, await self._last_trade(symbol))
+
+    async def _last_trade(self, symbol: str) -> PublicTrade | None:
+        """In a ticker, `None` says only that the last price is not known."""
+        with suppress(HistoryAway):
+            return await self._client.fetch_last_trade(symbol)
+        return None
 
     async def fetch_trades(
         self, symbol: str, since: int | None = None, limit: int | None = None, params: Params = None
     ) -> Any:
         name, options = self._market(symbol).symbol, accept(params, "after")
         trades = await self._client.fetch_trades(name, since, limit or _LIMIT, **options)
-        return Listed(map(self._show.trade, trades), trades.in_doubt)
+        return Listed(map(self._show.trade, trades), trades.in_doubt, trades.history_away)
 
     async def fetch_ohlcv(
         self,
@@ -113,7 +120,7 @@ class Calls(Connection):
         name = self._market(symbol).symbol
         candles = await self._client.fetch_ohlcv(name, timeframe, since, limit or _LIMIT)
         rows = ([candle[0], *map(self._show.number, candle[1:])] for candle in candles)
-        return Listed(rows, candles.in_doubt)
+        return Listed(rows, candles.in_doubt, candles.history_away)
 
     async def fetch_balance(self, params: Params = None) -> Any:
         return self._show.balances(await self._reader.fetch_balance(self._assets(params)))
@@ -131,7 +138,7 @@ class Calls(Connection):
     ) -> Any:
         name, options = self._market(symbol).symbol, accept(params, "after")
         trades = await self._reader.fetch_my_trades(name, since, limit or _LIMIT, **options)
-        return Listed(map(self._show.trade, trades), trades.in_doubt)
+        return Listed(map(self._show.trade, trades), trades.in_doubt, trades.history_away)
 
     async def fetch_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         order = await self._reader.fetch_order(
@@ -171,7 +178,7 @@ class Calls(Connection):
         orders = await self._reader.fetch_orders(
             self._market(symbol).symbol, since, limit or _LIMIT
         )
-        return Listed(self._orders(orders), orders.in_doubt)
+        return Listed(self._orders(orders), orders.in_doubt, orders.history_away)
 
     async def fetch_closed_orders(
         self,
@@ -183,7 +190,7 @@ class Calls(Connection):
         accept(params)
         name = self._market(symbol).symbol
         orders = await self._reader.fetch_orders(name, since, limit or _LIMIT, ended=True)
-        return Listed(self._orders(orders), orders.in_doubt)
+        return Listed(self._orders(orders), orders.in_doubt, orders.history_away)
 
     async def create_order(
         self,

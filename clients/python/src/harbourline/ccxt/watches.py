@@ -59,7 +59,7 @@ class Watches(Calls):
 
     async def _tickers(self, symbol: str) -> AsyncGenerator[Any, None]:
         trades = self._client.watch_trades(symbol, began=Instant.now())
-        book, last = None, await self._client.fetch_last_trade(symbol)
+        book, last = None, await self._last_trade(symbol)
         streams: list[AsyncGenerator[Any, None]] = [
             self._client.watch_order_book(symbol, 1),
             trades,

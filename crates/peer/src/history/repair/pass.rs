@@ -33,7 +33,7 @@ const SHOWN: usize = 16;
 /// What a member has of its group's history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryStatus {
-    /// The lowest height that it keeps.
+    /// From this height up it has all commits but the missing ones.
     pub first_height: Height,
     /// Commits that it lacks, and that its retention has room for.
     pub missing_commits: u64,
@@ -41,6 +41,9 @@ pub struct HistoryStatus {
     pub missing: Vec<(Height, Height)>,
     /// Whether it is still looking. If not, no member that answers has what is missing.
     pub repairing: bool,
+    /// A seat that alone offers missing commits, up to this height, which nothing proves.
+    #[serde(default)]
+    pub unproven: Option<(u8, Height)>,
     /// Commits fetched, and files found damaged or gone, since the peer started.
     pub repaired_commits: u64,
     pub damaged_files: u64,
@@ -91,6 +94,8 @@ pub struct Pass {
     /// The gaps that this pass has yet to fill. It works at the top of the last.
     holdings: Holdings,
     given_up: Vec<Range<Height>>,
+    /// As [`HistoryStatus::unproven`], by the last whole pass.
+    unproven: Option<(u8, Height)>,
     /// A height and the digest of its header, if known: at the top of the gap, and when the pass began.
     anchor: Option<(Height, Digest)>,
     head: (Height, Digest),
@@ -121,6 +126,7 @@ impl Pass {
             step: Step::Idle,
             holdings: Holdings::default(),
             given_up: Vec::new(),
+            unproven: None,
             anchor: None,
             head: (0, Digest::ZERO),
             sources: Default::default(),
@@ -144,25 +150,45 @@ impl Pass {
         self.is_settled && !self.is_stale
     }
 
+    /// Whether no member that answers has more that this one wants, so that any may be wiped.
+    pub fn is_complete(&self) -> bool {
+        self.is_settled() && self.unproven.is_none()
+    }
+
+    fn first(&self) -> Height {
+        self.holdings.first.unwrap_or(self.head.0 + 1)
+    }
+
+    fn holes(&self) -> impl Iterator<Item = &Range<Height>> {
+        self.given_up.iter().chain(&self.holdings.gaps).chain(&self.holdings.unwanted)
+    }
+
+    /// The height from which this member lacks nothing.
+    pub fn whole_from(&self) -> Height {
+        self.holes().map(|hole| hole.end).fold(self.first(), Height::max)
+    }
+
     /// The first height from `height` up that this member has, or is yet to make.
     pub fn held_from(&self, height: Height) -> Height {
-        let height = height.max(self.holdings.first.unwrap_or(self.head.0 + 1));
-        let mut gaps = self.given_up.iter().chain(&self.holdings.gaps);
-        gaps.find(|gap| gap.contains(&height)).map_or(height, |gap| gap.end)
+        let height = height.max(self.first());
+        self.holes().find(|hole| hole.contains(&height)).map_or(height, |hole| hole.end)
     }
 
     /// As [`crate::wire::DiskReport::keeps_from`].
     pub fn keeps_from(&self) -> Height {
-        if self.is_settled() { self.held_from(1) } else { 0 }
+        let unread_from = self.holdings.unread_from.unwrap_or(Height::MAX);
+        if self.is_settled() { self.held_from(1).min(unread_from) } else { 0 }
     }
 
     pub fn status(&self) -> HistoryStatus {
         let gaps = || self.given_up.iter().chain(self.holdings.gaps.iter().rev());
+        let unlisted_to = self.holdings.unwanted.last().map_or(0, |hole| hole.end);
         HistoryStatus {
-            first_height: self.holdings.first.unwrap_or(self.head.0 + 1),
+            first_height: self.first().max(unlisted_to),
             missing_commits: gaps().map(|gap| gap.end - gap.start).sum(),
             missing: gaps().take(SHOWN).map(|gap| (gap.start, gap.end - 1)).collect(),
             repairing: !self.is_settled(),
+            unproven: self.unproven,
             repaired_commits: self.repaired_commits,
             damaged_files: self.damaged_files,
         }
@@ -251,9 +277,10 @@ impl Pass {
         let written = std::mem::take(&mut self.unsurveyed);
         self.room = self.room.map(|room| room.saturating_sub(written));
         if is_last || self.holdings.gaps.is_empty() {
+            self.unproven = self.highest_unproven();
             let HistoryStatus { missing_commits, missing, .. } = self.status();
             if missing_commits > 0 && !self.is_settled {
-                tracing::warn!(?missing, "no member that answers has some of the group's history");
+                tracing::warn!(?missing, "some of the group's history could not be fetched");
             }
             (self.step, self.is_settled) = (Step::Idle, true);
             self.retry_at = (missing_commits > 0).then_some(cx.now.monotonic + RETRY);
@@ -261,6 +288,12 @@ impl Pass {
             self.sources = Default::default();
             self.start_gap(cx);
         }
+    }
+
+    fn highest_unproven(&self) -> Option<(u8, Height)> {
+        let sent = self.others().filter_map(|(seat, source)| Some((seat.0, source.sent?.0)));
+        sent.filter(|(_, height)| self.holdings.gaps.iter().any(|gap| gap.contains(height)))
+            .max_by_key(|(_, height)| *height)
     }
 
     fn start_gap(&mut self, cx: &mut Context) {
@@ -445,6 +478,9 @@ impl Pass {
                 if self.sources.iter().any(|other| other.sent == Some(top)) =>
             {
                 self.anchor = Some(top);
+                // The first to send it may keep more than the second.
+                let first = self.sources.iter_mut().filter(|other| other.sent == Some(top));
+                first.for_each(|source| source.lacks_from = None);
             }
             Checked::Unanchored(top) => {
                 let source = &mut self.sources[seat.index()];
