@@ -7,9 +7,10 @@
 **Cause.** A home keeps a sweep's escrow through its retries, and a payer waits for its owner's other sweeps (S1). So every attempt met the same ring.
 
 **Fix.** Part of `Rule::StakedSweeps`. At the end of its wait, a sweep that is behind an older one of that kind is refused for good, as `insufficient_funds`. The older fills on its next attempt.
+On links of over 500 ms that refusal misses the deadline. So a sweep that is 2 s old is refused with no second wait, and the payer tells the older one's home to [keep trying](panel-kb19-rival-sweeps-all-lose.md).
 
-**Cost.** The winner may take over 4 s. The younger is refused even if the older later fails, as under rules 3. On links of over 500 ms the refusal comes after the deadline, so both may still lose.
+**Cost.** The winner may take over 4 s. The younger is refused even if the older later fails, as under rules 3.
 
-**Test.** `market` `sweeps::of_two_sweeps_that_each_hold_funds_which_the_other_needs_the_older_fills`. `known_issue_two_sweeps_that_hold_each_others_funds_both_lose_on_very_slow_links` is expected to fail.
+**Test.** `market` `sweeps::of_two_sweeps_that_each_hold_funds_which_the_other_needs_the_older_fills`, on links of 5 to 650 ms.
 
 **Not chosen.** Refusing either at once. The other may be one that a broker has already refused (M5), whose funds its owner takes to be free.

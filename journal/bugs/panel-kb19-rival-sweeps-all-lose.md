@@ -5,17 +5,21 @@
 **How it showed.** On links of 520 ms, 7 of 8 contests of two sweeps had no winner, though a lone sweep fills there.
 
 **Cause.** A lone sweep takes three hops, and a contest five, so from 400 ms a hop the oldest times out. Its retry came 10 ms later, and was refused by a payer that still held the last attempt. The 3 s were then over. Meanwhile the younger one's retry took the offers again.
+In a sheltered market the oldest died like the rest where it would queue, and over 64 waiters were taken to want every offer.
 
-**Fix.** `Rule::RivalsYield`. A maker group tells the home that a sweep has queued, which only an older one may. If that attempt times out, it pauses until its payers have let go, and has 6 s and not 3. A sweep that died pauses for twice its attempt's length.
+**Fix.** `Rule::RivalsYield`. A maker group tells the home when a sweep meets no older rival there, whether it queues or dies for waiters. That sweep tries again soon, and on slow links for up to 8.5 s. The others stay away until 4.5 s. A payer waits for the last attempt to end. Many waiters count only up to their widest limit.
 
-**Cost.** The oldest sweep of a slow contest is answered after about 5 s. A younger one has fewer attempts.
+**A first form failed on real peers**, in 2 to 4 of 4 contests. It had the oldest retry at 3.3 s and the others at 4 s, a gap of just over a hop. The peers' records showed idle groups committing up to 130 ms late for a timer. That came twice in the oldest's path, and lengthened its pause too. The ledger's harness was never late. It now can be, and then 20 of 800 random contests had no winner.
 
-**Test.** `market` `sweeps::one_of_several_rival_sweeps_wins_on_any_link_that_a_lone_one_can_use`, with 2 to 8 rivals on links of 50 to 650 ms.
+**Cost.** The oldest sweep of a slow contest is answered after about 5 s, and at worst after about 10 s. A younger one has fewer attempts.
 
-**Not chosen.** A pause for the younger alone found a winner at only one more speed. With a pause of one attempt's length, and not two, there was none at 490 ms. KB19 also names sheltered markets with over 64 waiters, where the oldest dies like the rest. Under a siege with up to 200 waiters, six contests had a winner under rules 3 and now (`shelter::one_of_two_rival_sweeps_wins_in_a_market_under_siege` is one), so that rule is unchanged. Nor did one home's line, which lets all go after 1 s, lose a contest.
+**Test.** `market` `contests`, and `sweeps::one_of_several_rival_sweeps_wins_on_any_link_that_a_lone_one_can_use`.
 
-**Still open.** In a sheltered market the oldest sweep dies where it would queue, if a waiter could take that offer, so nothing makes sure of a winner. If it could queue, a besieger's sweeps would age by their retries and pass the waiters too. No other way was built.
-`shelter::known_issue_the_oldest_sweep_dies_like_the_rest_in_a_sheltered_market` is expected to fail. It shows that death; no test has shown a contest that all lose.
+**Still open.** Pauses only make it likely that the oldest has an attempt to itself. Of 6,000 contests of 2 to 5 rivals on links of 200 to 640 ms, 5 had no winner. All had three or more rivals, on links of about 600 ms. Under a siege whose waiters could take the offers, 3 of 150 contests had none, all on links of over 500 ms.
+`contests::known_issue_many_rivals_can_all_lose_on_the_slowest_links` and `known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_their_offers` are expected to fail.
 
-**The script still fails.** It passed on the fixes' own runs. In five later runs, one of them on quiet cores, 2 to 4 of its 4 contests had no winner.
-The ledger alone has a winner in that contest on links of 520 to 650 ms, also with uneven delays, staggered starts and commits of 40 ms. So the cause probably lies in how peers carry the messages. That was not traced.
+| Way | Why not |
+|---|---|
+| A home's line waits 3 s and not 1 s (built, and undone) | 8 of 12,000 contests had no winner, which is no better |
+| Makers keep a sweep's precedence between its attempts | One whose group is cut off would keep its offers from rivals past their 3 s |
+| The oldest may queue in a sheltered market | A besieger's sweeps would age by their retries, and pass the waiters |

@@ -9,7 +9,7 @@ use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Reach};
 use crate::tables::Lookup;
 use harbourline_types::limits::MAX_TRADES;
-use harbourline_types::{Account, Reason};
+use harbourline_types::{Account, MarketId, Reason};
 
 /// The offers that this commit's claims have visited.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,8 @@ pub struct ClaimWork {
     /// Those past each claim's first few.
     pub long: usize,
     pub by_owner: Lookup<Account, usize>,
+    /// In a market with many waiters, the rank of the worst price that any accepts (C7).
+    pub waiters_limit: Lookup<MarketId, u64>,
 }
 
 impl Desk<'_> {

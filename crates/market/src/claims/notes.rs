@@ -19,7 +19,15 @@ impl Desk<'_> {
         }
     }
 
-    /// A group may speak only of its own offers, and only if it makes a leg of the fill.
+    /// Tells a sweep's home that no older rival is in its way here, so that it is the one to try again (C5).
+    pub(super) fn tell_rank(&mut self, fill: FillId, out: &mut Output) {
+        if self.cx.has(Rule::RivalsYield) && self.cx.is_spanning(&self.claims.holds[&fill].open) {
+            self.send_note(fill, Note { more: true, ..Note::default() }, out);
+        }
+    }
+
+    /// A group may speak only of its own offers, and only if it makes a leg of the fill. One that only
+    /// pays may say that a sweep outranks its owner's others (S1).
     pub fn take_note(&mut self, from: GroupId, fill: FillId, note: Note, out: &mut Output) {
         let hold = self.claims.holds.get(&fill).filter(|_| fill.home == self.cx.group);
         if hold.is_some_and(|hold| hold.open.legs.iter().any(|leg| self.cx.maker_of(leg) == from)) {
@@ -30,6 +38,11 @@ impl Desk<'_> {
                 &mut noted.own_offers,
                 note.own_offers.into_iter().filter(|id| id.group == from),
             );
+        } else if self.cx.has(Rule::StakedSweeps)
+            && hold
+                .is_some_and(|it| it.open.legs.iter().any(|l| self.cx.payer_of(&l.limit) == from))
+        {
+            self.claims.hold_mut(fill).noted.more |= note.more;
         }
     }
 }

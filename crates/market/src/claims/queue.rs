@@ -5,7 +5,7 @@ use crate::bounds::{MAX_PLACES, MAX_QUEUE};
 use crate::claims::Desk;
 use crate::claims::plan::{Decision, Plan};
 use crate::waits::Timer;
-use harbourline_types::{ClaimResult, FillId, Note, Output, Reason, Rule};
+use harbourline_types::{ClaimResult, FillId, Output, Reason};
 
 impl Desk<'_> {
     /// Puts a claim in the queue of every offer in its plan, unless it must die.
@@ -31,9 +31,7 @@ impl Desk<'_> {
         self.cx.waits.set_timer(until, Timer::WaitOver(fill));
         let hold = self.claims.hold_mut(fill);
         (hold.places, hold.wait_until) = (places, Some(until));
-        if self.cx.has(Rule::RivalsYield) && self.cx.is_spanning(&self.claims.holds[&fill].open) {
-            self.send_note(fill, Note { more: true, ..Note::default() }, out);
-        }
+        self.tell_rank(fill, out);
         if let [(slot, _)] = plan.offers[..] {
             self.tell_if_spoken_for(fill, slot, out);
         }
@@ -44,7 +42,7 @@ impl Desk<'_> {
     /// One group's queues share one order, so a cycle must pass through a sweep that spans groups.
     /// The obstacles are such sweeps, and the claims that tie several offers behind one. A claim
     /// waits only on obstacles younger than itself, and all else ends without its help.
-    fn may_wait(&self, fill: FillId, plan: &Plan) -> Option<bool> {
+    pub(super) fn may_wait(&self, fill: FillId, plan: &Plan) -> Option<bool> {
         let hold = &self.claims.holds[&fill];
         let mut is_obstacle = self.cx.is_spanning(&hold.open);
         // Whoever queues behind a claim on one offer sees for itself all that this claim waits on.

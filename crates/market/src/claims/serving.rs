@@ -38,10 +38,14 @@ impl Desk<'_> {
         if self.waits_out_delay(fill, decision, &plan) {
             return None;
         }
+        self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
             return None;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
+            if decision == Decision::Queue && self.may_wait(fill, &plan).is_some() {
+                self.tell_rank(fill, out);
+            }
             decision = Decision::Refuse(Reason::Contended);
         }
         self.evict(fill, decision, &mut plan, out);

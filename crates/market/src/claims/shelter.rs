@@ -11,7 +11,7 @@ use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::tables::Key;
 use crate::waits::{ForTies, Timer};
-use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis};
+use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Rule};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 const COST: Millis = 10;
 const ALLOWANCE_MS: Millis = 2_000;
 const MOST_DEBT_MS: Millis = 12_000;
-/// More waiters than this are taken to want every offer.
+/// More waiters than this are taken to want every offer within the widest of their limits.
 const WAITERS_COMPARED: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -116,7 +116,35 @@ impl Desk<'_> {
         self.cx.waits.set_timer(until, Timer::Market(market));
         let turn = self.claims.shelter_mut(market).next_turn();
         self.cx.waits.push(ForTies(market), Sheltered { turn, fill, until });
+        if let Some(limit) = self.claims.work.waiters_limit.get(&market) {
+            let limit = self.limit_of(fill, market).max(*limit);
+            self.claims.work.waiters_limit.insert(market, limit);
+        }
         true
+    }
+
+    /// The rank of the worst price that a claim accepts in `market`.
+    fn limit_of(&self, fill: FillId, market: MarketId) -> u64 {
+        let legs =
+            self.claims.holds.get(&fill).into_iter().flat_map(|it| self.cx.made_here(&it.open));
+        let limits = legs.map(|leg| leg.limit).filter(|limit| limit.market == market);
+        limits.map(|limit| rank(limit.side.opposite(), limit.price)).max().unwrap_or(0)
+    }
+
+    /// Goes through a long line of waiters once in a commit, and not for each claim.
+    pub(super) fn survey_waiters(&mut self, plan: &Plan) {
+        if !self.cx.has(Rule::RivalsYield) || !self.cx.waits.has_any::<ForTies>() {
+            return;
+        }
+        for market in plan.offers.iter().map(|(slot, _)| self.offers[*slot].market) {
+            if self.cx.waits.count(ForTies(market)) > WAITERS_COMPARED
+                && self.claims.work.waiters_limit.get(&market).is_none()
+            {
+                let waiters = self.cx.waits.waiters(ForTies(market));
+                let limit = waiters.map(|it| self.limit_of(it.fill, market)).max().unwrap_or(0);
+                self.claims.work.waiters_limit.insert(market, limit);
+            }
+        }
     }
 
     /// Whether a new claim would tie offers that waiters are to have first.
@@ -145,10 +173,13 @@ impl Desk<'_> {
                 && (leg.offers.len() != 1 || leg.offers[0] == id)
         };
         let line = ForTies(offer.market);
+        if self.cx.waits.count(line) > WAITERS_COMPARED {
+            let limit = self.claims.work.waiters_limit.get(&offer.market);
+            return limit.is_none_or(|limit| offer.priority().0 <= *limit);
+        }
         let mut holds =
             self.cx.waits.waiters(line).filter_map(|it| self.claims.holds.get(&it.fill));
-        self.cx.waits.count(line) > WAITERS_COMPARED
-            || holds.any(|hold| self.cx.made_here(&hold.open).any(could_take))
+        holds.any(|hold| self.cx.made_here(&hold.open).any(could_take))
     }
 
     /// Notes the offers that a claim is about to tie, if it is.

@@ -2,40 +2,49 @@
 
 use crate::context::Context;
 use crate::takers::Taker;
-use harbourline_types::{Millis, Reason, Rule};
+use harbourline_types::{Millis, Reason, Rule, Timings};
 
 /// The least pause: this, times the attempts so far.
 const STEP_MS: Millis = 10;
 
-/// `None` if it has no time left. Its last attempt took `held_ms`, and may have had to queue.
+/// `None` if it has no time left. Its last attempt took `held_ms`, and `has_outranked` a rival if a
+/// group said so.
 ///
 /// On slow links a contest outlasts the oldest sweep's deadline, so it can win only in a later
-/// attempt that meets no rival. Only the oldest queues, and the others die.
+/// attempt that meets no rival. Commits are late for timers, so no pause counts on a narrow gap.
 pub fn retry_at(
     cx: &Context,
     taker: &Taker,
     (aborted, held_ms): (Option<Reason>, Millis),
-    has_queued: bool,
+    has_outranked: bool,
 ) -> Option<Millis> {
-    let (leg, retry_for) = (&taker.open.legs[0], cx.genesis.timings.retry_for_ms);
-    let until = leg.escrowed_at.saturating_add(retry_for);
-    let is_rival = cx.has(Rule::RivalsYield) && cx.is_spanning(&taker.open);
+    let Timings { retry_for_ms, fill_deadline_ms, claim_wait_ms, .. } = cx.genesis.timings;
+    let (leg, now) = (&taker.open.legs[0], cx.now);
+    let until = leg.escrowed_at.saturating_add(retry_for_ms);
     // Its other payers fund none long after its admit-by time.
-    let longer = until.saturating_add(retry_for).min(leg.claimant.order.admit_by).max(until);
-    let (pause, until) = match aborted {
+    let after = |ms| leg.escrowed_at.saturating_add(ms).min(leg.claimant.order.admit_by).max(until);
+    let soonest = now + STEP_MS * taker.attempts;
+    let is_sweep = cx.has(Rule::RivalsYield) && taker.open.kind.sweep().is_some();
+    let (again, until) = if is_sweep && has_outranked {
+        // Its other payers need over a hop to let the last attempt go. Besides its wait, that took
+        // two hops or more, or all of a deadline that has room for three.
+        let travelled = held_ms.min(fill_deadline_ms).saturating_sub(claim_wait_ms);
+        let again = now + travelled * 3 / 4;
+        // It outlasts those that it has beaten, since the last to try meets no rival.
+        let is_slow = travelled >= fill_deadline_ms / 5;
+        (again, if is_slow { after(fill_deadline_ms * 17 / 4) } else { until })
+    } else if is_sweep && aborted == Some(Reason::Contended) && cx.is_spanning(&taker.open) {
         // It stays away until what it held has been released, and the oldest has had time for that.
-        Some(Reason::Contended) if is_rival && !has_queued => {
-            if cx.now < until && until < cx.now + 2 * held_ms {
-                // It is owed another attempt, which comes once the oldest's second has its offers.
-                let last = leg.escrowed_at.saturating_add(2 * cx.genesis.timings.fill_deadline_ms);
-                (last.clamp(until, longer) - cx.now, longer)
-            } else {
-                (2 * held_ms, until)
-            }
+        let is_slow = held_ms >= fill_deadline_ms * 2 / 5;
+        if now < until && (is_slow || until < now + 2 * held_ms) {
+            // It is owed another attempt, which comes once the oldest's second has its offers.
+            let last = after(fill_deadline_ms * 9 / 4);
+            (last, last)
+        } else {
+            (now + 2 * held_ms, until)
         }
-        // An attempt takes three hops, and its other payers need two to let the last one go.
-        Some(Reason::FillAborted) if is_rival && has_queued => (held_ms * 2 / 3, longer),
-        _ => (0, until),
+    } else {
+        (now, until)
     };
-    Some(cx.now + pause.max(STEP_MS * taker.attempts)).filter(|again| *again <= until)
+    Some(again.max(soonest)).filter(|again| *again <= until)
 }

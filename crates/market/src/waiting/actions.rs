@@ -8,17 +8,16 @@ use crate::bounds::MAX_WAITING_ACTIONS;
 use crate::exchange::Exchange;
 use crate::tables::Mark;
 use crate::waiting::arrival;
-use crate::waits::{Arrival, ForFunds, ForOwner, Ticket, UnfundedSweep, WaitingRequest};
+use crate::waits::{Arrival, ForOwner, Ticket, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, FillId, MarketId, Open, Output, Party, Reason, Request, Rule,
-    SignedRequest,
+    Account, Action, ActionId, Atoms, MarketId, Output, Party, Reason, Request, Rule, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// What to do with an action that could not run.
 #[derive(PartialEq)]
-enum Ruling {
+pub(super) enum Ruling {
     Wait,
     Refuse(Reason),
 }
@@ -137,7 +136,7 @@ impl Exchange {
         Some(if is_in_doubt { Ruling::Refuse(Reason::InDoubt) } else { Ruling::Wait })
     }
 
-    fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
+    pub(super) fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
         let exposure = self.exposure_of_balance(owner);
         if exposure.staked_at.is_some_and(|height| height <= arrival.height) {
             return Ruling::Wait;
@@ -240,55 +239,6 @@ impl Exchange {
         ended
             .into_iter()
             .for_each(|order| self.refuse(Party { order, owner: *owner }, reason, out));
-    }
-
-    /// Funds this group's legs of another home's sweep, now or after its wait. The sweep may hold
-    /// offers meanwhile, so it waits no longer than a claim may queue, and then dies (C5).
-    pub(crate) fn fund_or_wait(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
-        self.try_funding(UnfundedSweep { fill, open, arrival: arrival(out) }, out);
-    }
-
-    fn try_funding(&mut self, sweep: UnfundedSweep, out: &mut Output) {
-        let Err(reason) = self.fund(sweep.fill, sweep.open.clone(), out) else { return };
-        let until = sweep.arrival.time.saturating_add(self.cx.genesis.timings.claim_wait_ms);
-        let ruling = match reason {
-            Reason::InDoubt => {
-                self.rule_on_funds(&sweep.open.legs[0].claimant.owner, sweep.arrival)
-            }
-            _ => Ruling::Refuse(reason),
-        };
-        match ruling {
-            Ruling::Refuse(reason) => self.cx.engine.refuse(sweep.fill, reason, out),
-            Ruling::Wait if until <= self.cx.now => {
-                let reason = self.reason_unfunded(&sweep);
-                self.cx.engine.refuse(sweep.fill, reason, out)
-            }
-            Ruling::Wait => {
-                self.cx.waits.wake_by(until);
-                self.cx.waits.push(ForFunds, sweep);
-            }
-        }
-    }
-
-    /// An owner's sweeps may each hold at home what another waits for, and would do so through every
-    /// retry. So the younger is refused for good, unless a fill may yet bring it the funds.
-    fn reason_unfunded(&mut self, sweep: &UnfundedSweep) -> Reason {
-        let leg = &sweep.open.legs[0];
-        let exposure = self.exposure_of_balance(&leg.claimant.owner);
-        let gives_way =
-            exposure.eldest.is_some_and(|it| it < (leg.escrowed_at, leg.claimant.order))
-                && exposure.pledged_at.is_none_or(|height| height >= sweep.arrival.height)
-                && !exposure.is_in_doubt;
-        if gives_way { Reason::InsufficientFunds } else { Reason::Contended }
-    }
-
-    fn resume_sweeps(&mut self, out: &mut Output) {
-        for sweep in self.cx.waits.take(ForFunds) {
-            if self.cx.engine.wants_funds(sweep.fill) {
-                self.try_funding(sweep, out);
-                self.follow_through(out);
-            }
-        }
     }
 
     /// Phase 5: tries every waiting action again, now that the commit's inputs and timers have run.

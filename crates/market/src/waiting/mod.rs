@@ -6,6 +6,7 @@ mod actions;
 mod delays;
 pub mod exposure;
 pub mod load;
+mod sweeps;
 
 use crate::waits::Arrival;
 use harbourline_types::Output;

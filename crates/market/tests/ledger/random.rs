@@ -132,6 +132,7 @@ impl Run {
 fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
     let conditions = Conditions {
         commit_ms: 1 + seed % 3 * 7,
+        idle_ms: 1,
         delay_ms: (1, 5 + seed % 5 * 15),
         repeats: 0.2,
         losses: if seed % 4 == 3 { 0.02 } else { 0.0 },

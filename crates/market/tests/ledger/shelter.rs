@@ -215,31 +215,3 @@ fn contest_beside_waiters(waiters: usize) -> usize {
 fn one_of_two_rival_sweeps_wins_in_a_market_under_siege() {
     assert_eq!(contest_beside_waiters(10), 1);
 }
-
-/// The older of two rivals must queue for one offer, while an ioc that could take it waits for a tie.
-#[test]
-#[should_panic(expected = "died behind a younger one")]
-fn known_issue_the_oldest_sweep_dies_like_the_rest_in_a_sheltered_market() {
-    let mut s = Script::with(4, 5, Conditions { delay_ms: (200, 200), ..Conditions::CALM }, 1);
-    let [near, far] = [100, 200].map(|price| [s.rest(0, on(2, sell(price, 1)))]);
-    let other = [s.rest(0, on(3, sell(200, 1)))];
-    let doomed = [(on(2, buy(100, 1)), &near[..]), (on(4, buy(1, 1)), &[][..])];
-    s.sweep(1, &doomed);
-    s.run_for(1_000);
-    let [here, there] = [(on(2, buy(200, 1)), &far[..]), (on(3, buy(200, 1)), &other[..])];
-    s.sweep(3, &[there, here]);
-    s.run_for(1);
-    s.sweep(1, &doomed);
-    s.sweep(4, &[here, there]);
-    s.run_for(1);
-    s.place(2, on(2, buy(200, 1)), Ioc);
-    s.finish();
-    let result = |record: &Record| match record {
-        Record::Claimed(claimed) if claimed.offer == far[0] => Some(claimed.result),
-        _ => None,
-    };
-    let results: Vec<_> = s.records(far[0].group).filter_map(result).take(2).collect();
-    assert_eq!(results[0], ClaimResult::Reserved(1));
-    let has_died = results[1] == ClaimResult::Refused(Reason::Contended);
-    assert!(!has_died, "the oldest sweep died behind a younger one");
-}

@@ -25,6 +25,8 @@ pub const START: Millis = 1_700_000_000_000;
 pub struct Conditions {
     /// A group with something to do commits this often.
     pub commit_ms: Millis,
+    /// A group with no input commits for its timers only this often, as an idle peer is late for them.
+    pub idle_ms: Millis,
     /// The least and the most time that an input travels.
     pub delay_ms: (Millis, Millis),
     /// The chance that an input arrives once more, up to a second later.
@@ -44,6 +46,7 @@ pub struct Conditions {
 impl Conditions {
     pub const CALM: Conditions = Conditions {
         commit_ms: 1,
+        idle_ms: 1,
         delay_ms: (5, 5),
         repeats: 0.0,
         losses: 0.0,
@@ -178,9 +181,10 @@ impl Net {
                 let group = &self.groups[id.index()];
                 let is_due =
                     || group.exchange.next_timer().is_some_and(|due| due <= self.now + group.ahead);
-                let has_turn =
-                    (self.now + u64::from(id.0)).is_multiple_of(self.conditions.commit_ms);
-                if has_turn && (!group.inbox.is_empty() || is_due()) {
+                let Conditions { commit_ms, idle_ms, .. } = self.conditions;
+                let has_turn = |gap| (self.now + u64::from(id.0)).is_multiple_of(gap);
+                let is_busy = !group.inbox.is_empty();
+                if has_turn(commit_ms) && (is_busy || has_turn(idle_ms) && is_due()) {
                     self.commit(id);
                 }
             }

@@ -1,0 +1,74 @@
+//! Another home's sweep waits for its funds (S1), or for its last attempt to free them (C5). It may
+//! hold offers meanwhile, so it waits no longer than a claim may queue, and then dies.
+
+use crate::exchange::Exchange;
+use crate::waiting::actions::Ruling;
+use crate::waiting::arrival;
+use crate::waits::{ForFunds, UnfundedSweep};
+use harbourline_types::{FillId, Note, Open, Output, Reason, Rule};
+use std::sync::Arc;
+
+impl Exchange {
+    /// Funds this group's legs of another home's sweep, now or after its wait.
+    pub(crate) fn fund_or_wait(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
+        let sweep = UnfundedSweep { fill, open, arrival: arrival(out) };
+        // Its owner's younger sweeps will give way, though maybe too late for this attempt.
+        if self.try_funding(sweep.clone(), out) == Some(Reason::InDoubt)
+            && self.exposure_of_balance(&sweep.open.legs[0].claimant.owner).eldest.is_some()
+            && !self.gives_way(&sweep)
+        {
+            self.cx.engine.send_note(fill, Note { more: true, ..Note::default() }, out);
+        }
+    }
+
+    /// Gives the cause for which it waits, if it does.
+    fn try_funding(&mut self, sweep: UnfundedSweep, out: &mut Output) -> Option<Reason> {
+        let cause = self.fund(sweep.fill, sweep.open.clone(), out).err()?;
+        let (leg, now, timings) = (&sweep.open.legs[0], self.cx.now, &self.cx.genesis.timings);
+        let until = sweep.arrival.time.saturating_add(timings.claim_wait_ms);
+        // On slow links a refusal after the wait misses the deadline, so a retry has no second wait.
+        let has_waited =
+            until <= now || now.saturating_sub(leg.escrowed_at) >= timings.fill_deadline_ms;
+        let ruling = match cause {
+            Reason::InDoubt => match self.rule_on_funds(&leg.claimant.owner, sweep.arrival) {
+                Ruling::Wait if has_waited && self.gives_way(&sweep) => {
+                    Ruling::Refuse(Reason::InsufficientFunds)
+                }
+                ruling => ruling,
+            },
+            Reason::Contended if self.cx.has(Rule::RivalsYield) => Ruling::Wait,
+            _ => Ruling::Refuse(cause),
+        };
+        match ruling {
+            Ruling::Refuse(reason) => self.cx.engine.refuse(sweep.fill, reason, out),
+            Ruling::Wait if until <= now => {
+                self.cx.engine.refuse(sweep.fill, Reason::Contended, out)
+            }
+            Ruling::Wait => {
+                self.cx.waits.wake_by(until);
+                self.cx.waits.push(ForFunds, sweep);
+                return Some(cause);
+            }
+        }
+        None
+    }
+
+    /// An owner's sweeps may each hold at home what another waits for, and would do so through every
+    /// retry. So the younger is refused for good, unless a fill may yet bring it the funds.
+    fn gives_way(&mut self, sweep: &UnfundedSweep) -> bool {
+        let leg = &sweep.open.legs[0];
+        let exposure = self.exposure_of_balance(&leg.claimant.owner);
+        exposure.eldest.is_some_and(|it| it < (leg.escrowed_at, leg.claimant.order))
+            && exposure.pledged_at.is_none_or(|height| height >= sweep.arrival.height)
+            && !exposure.is_in_doubt
+    }
+
+    pub(super) fn resume_sweeps(&mut self, out: &mut Output) {
+        for sweep in self.cx.waits.take(ForFunds) {
+            if self.cx.engine.wants_funds(sweep.fill) {
+                self.try_funding(sweep, out);
+                self.follow_through(out);
+            }
+        }
+    }
+}

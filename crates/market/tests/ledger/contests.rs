@@ -1,0 +1,115 @@
+//! C5 and C7: of rival sweeps one wins, whatever the links, the homes and the moments at which they start.
+
+use crate::harness::Conditions;
+use crate::script::*;
+use harbourline_types::*;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use std::ops::RangeInclusive;
+
+/// The asks of markets 0, 3 and 5 are in groups 0, 1 and 2, and are paid in 1, 2 and 3.
+const SHAPES: [&[u16]; 4] = [&[0, 5], &[0, 5], &[0, 3], &[0, 3, 5]];
+
+/// Links on which a lone sweep has time for its three hops, and timers that are late as a peer's are.
+fn network(seed: u64, traders: u32, link_ms: RangeInclusive<Millis>) -> Script {
+    let mut s = Script::with(4, traders, Conditions::CALM, seed);
+    let link_ms = s.rng.random_range(link_ms);
+    s.conditions.delay_ms = (link_ms - s.rng.random_range(0..=60), link_ms);
+    s.conditions.idle_ms = s.rng.random_range(1..=150);
+    s
+}
+
+/// Has sweeps that start within `spread_ms` want the same offers, and calls `meanwhile` each 50 ms. Gives the winners.
+fn contest(
+    s: &mut Script,
+    (rivals, spread_ms): (u64, Millis),
+    mut meanwhile: impl FnMut(&mut Script),
+) -> usize {
+    let shape = SHAPES[s.rng.random_range(0..SHAPES.len())];
+    let rest = |market: &u16| (on(*market, buy(200, 1)), [s.rest(0, on(*market, sell(200, 1)))]);
+    let mut wanted: Vec<_> = shape.iter().map(rest).collect();
+    s.run_for(2_000);
+    let starts: Vec<Millis> =
+        (0..rivals).map(|_| 2_000 + s.rng.random_range(0..=spread_ms)).collect();
+    let mut sweeps = Vec::new();
+    for time in 0..10_000 {
+        if time % 50 == 0 {
+            meanwhile(s);
+        }
+        for _ in starts.iter().filter(|start| **start == time) {
+            wanted.shuffle(&mut s.rng);
+            let legs: Vec<_> = wanted.iter().map(|(limit, offer)| (*limit, &offer[..])).collect();
+            sweeps.push(s.sweep(1 + sweeps.len() as u64, &legs));
+        }
+        s.run_for(1);
+    }
+    s.finish();
+    sweeps.into_iter().filter(|sweep| s.outcome(*sweep).is_ok()).count()
+}
+
+/// The contest's markets are under siege, and `waiters` takes of a cheaper offer come with each doomed sweep.
+fn besieged(s: &mut Script, rivals: (u64, Millis), (waiters, limit): (usize, Ticks)) -> usize {
+    let mut key = 10;
+    let tied =
+        [0, 5].map(|market| [100, 150].map(|price| s.rest(0, on(market, sell(price, 100_000)))));
+    contest(s, rivals, |s| {
+        for (market, tied) in [0, 5].into_iter().zip(&tied) {
+            key = 10 + (key + 1) % 390;
+            s.sweep(key, &[(on(market, buy(150, 100_000)), tied), (on(3, buy(1, 1)), &[])]);
+            let limit = on(market, buy(limit, 1));
+            let takes = vec![Action::Take { limit, offer: tied[0], fee: None }; waiters];
+            let request = s.request(key, s.payer(&limit), takes);
+            s.submit(key, &request);
+        }
+    })
+}
+
+#[test]
+fn one_of_two_rivals_wins_on_slow_links_though_timers_are_late() {
+    for_each_seed("0..60", |seed| {
+        let rivals = (2, [0, 50, 500, 1_500][seed as usize % 4]);
+        assert_eq!(contest(&mut network(seed, 3, 350..=640), rivals, |_| {}), 1);
+    });
+}
+
+#[test]
+fn one_of_several_rivals_wins_though_timers_are_late() {
+    for_each_seed("0..40", |seed| {
+        let rivals = (3 + seed % 3, [0, 50, 500, 1_500][seed as usize % 4]);
+        assert_eq!(contest(&mut network(seed, 6, 200..=550), rivals, |_| {}), 1);
+    });
+}
+
+#[test]
+fn one_rival_wins_beside_any_number_of_waiters_whose_limits_are_too_low() {
+    for_each_seed("0..8", |seed| {
+        assert_eq!(besieged(&mut network(seed, 400, 450..=600), (4, 50), (12, 100)), 1);
+    });
+}
+
+#[test]
+fn the_oldest_rival_wins_though_waiters_keep_it_from_queueing() {
+    for_each_seed("0..8", |seed| {
+        assert_eq!(besieged(&mut network(seed, 400, 400..=450), (2, 0), (12, 200)), 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "no winner")]
+fn known_issue_many_rivals_can_all_lose_on_the_slowest_links() {
+    for seed in 0..400 {
+        assert_eq!(contest(&mut network(seed, 9, 630..=640), (8, 1_500), |_| {}), 1, "no winner");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no winner")]
+fn known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_their_offers() {
+    for seed in 0..100 {
+        assert_eq!(
+            besieged(&mut network(seed, 400, 530..=600), (5, 500), (12, 200)),
+            1,
+            "no winner"
+        );
+    }
+}
