@@ -22,7 +22,7 @@ The replica now knows the present members (`mates.rs`, rule T7).
 
 ## Cost
 
-One checkpoint for each handover. A member that has not heard of a handover still takes the outgoing key for a present one. A checkpoint that a retired key signed needs two members that hold it; if only one does and the fourth is down, the transfer waits.
+One checkpoint for each handover. A member that has not heard of a handover still takes the outgoing key for a present one. A checkpoint that a retired key signed needs two members that hold it, [or a third signature](core-handover-leaves-one-holder-stuck.md).
 
 ## Test
 

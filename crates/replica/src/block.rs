@@ -7,6 +7,7 @@ use harbourline_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::CheckpointVote;
 use crate::flagged::Flagged;
 use crate::order::{BlockRef, Round, Seats, Vertex};
 use crate::unseal::{Given, parts_in};
@@ -115,7 +116,7 @@ impl SignedHead {
     pub fn of_entry(entry: &Bytes) -> Option<SignedHead> {
         match Entry::parse(entry)?.0 {
             Entry::Block(signed) => Some(*signed),
-            Entry::Certificate(..) | Entry::Signed(_) => None,
+            Entry::Certificate(..) | Entry::Signed(_) | Entry::Vote(..) => None,
         }
     }
 
@@ -175,6 +176,8 @@ pub enum Entry {
     Certificate(Height, Box<Signatures>),
     /// Only in a member's own log: it has learnt that it signed this round, and no later one (K2).
     Signed(EpochRound),
+    /// Only in a member's own log: one more signature on its saved checkpoint (K3).
+    Vote(Seat, CheckpointVote),
 }
 
 impl Entry {
@@ -191,7 +194,7 @@ impl Entry {
                         || payload.is_empty()
                         || head.work.rules().has(harbourline_types::Rule::Sealing))
             }
-            Entry::Certificate(..) | Entry::Signed(_) => payload.is_empty(),
+            Entry::Certificate(..) | Entry::Signed(_) | Entry::Vote(..) => payload.is_empty(),
         };
         sound.then(|| (entry, bytes.slice(bytes.len() - payload.len()..)))
     }

@@ -15,6 +15,7 @@ pub enum Logged {
     Block(u32, BlockRef),
     Certificate(Height),
     Signed(EpochRound),
+    Vote,
 }
 
 /// An entry's segment, and its number there.
@@ -81,6 +82,8 @@ impl Log {
             }
             Logged::Certificate(height) => *height > base.height,
             Logged::Signed(at) => *at > base.at(),
+            // It is logged after its checkpoint is saved, and so lies in a segment that is replayed.
+            Logged::Vote => false,
         };
         let ((segment, _), bytes) = self.first(needed).unwrap_or((self.next, 0));
         (segment, bytes)

@@ -107,7 +107,7 @@ impl Supplied {
                 self.certificate = self.certificate.max(height);
                 height <= before.1
             }
-            Some((Entry::Signed(_), _)) | None => true,
+            Some((Entry::Signed(_) | Entry::Vote(..), _)) | None => true,
         };
         let repeated: usize = entries.iter().filter(is_repeat).map(Bytes::len).sum();
         let work = (read / REPEATED_BYTES).max(entries.len() / ENTRIES_IN_VAIN);

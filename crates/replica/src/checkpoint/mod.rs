@@ -4,6 +4,7 @@ mod catchup;
 mod encoder;
 mod manifest;
 mod offers;
+mod saved;
 mod transfer;
 
 use bytes::Bytes;
@@ -12,7 +13,10 @@ use harbourline_types::{Height, Micros, SEATS, Seat, codec};
 
 use self::encoder::{Draft, Encoder};
 use self::offers::Offers;
+use self::saved::Saved;
+use crate::block::Entry;
 use crate::context::Context;
+use crate::log::Logged;
 use crate::message::Body;
 use crate::order::{Order, Position};
 
@@ -48,8 +52,7 @@ enum Progress {
 #[derive(Default)]
 pub struct Checkpoints {
     progress: Progress,
-    /// The newest checkpoint on disk.
-    saved: Option<Offer>,
+    saved: Option<Saved>,
     own_vote: Option<CheckpointVote>,
     /// The others' latest votes, until they are checked.
     votes: [Option<CheckpointVote>; SEATS],
@@ -72,10 +75,10 @@ impl Checkpoints {
     /// For a member that starts from the checkpoint of `offer`.
     pub fn starting_from(offer: Offer, chunks: &[Bytes]) -> Checkpoints {
         let (epoch, state_bytes) = (offer.manifest.position.epoch(), total_size(chunks));
-        Checkpoints { saved: Some(offer), epoch, state_bytes, ..Default::default() }
+        Checkpoints { saved: Some(Saved::new(offer)), epoch, state_bytes, ..Default::default() }
     }
 
-    pub fn saved(&self) -> Option<&Offer> {
+    pub fn saved(&self) -> Option<&Saved> {
         self.saved.as_ref()
     }
 
@@ -86,7 +89,7 @@ impl Checkpoints {
     /// Its latest vote. After a restart that is the one in its saved checkpoint.
     pub fn own_vote(&self, me: Seat) -> Option<CheckpointVote> {
         self.own_vote.or_else(|| {
-            let Offer { manifest, signatures } = self.saved.as_ref()?;
+            let Offer { manifest, signatures } = &self.saved.as_ref()?.offer;
             let &(_, signature) = signatures.iter().find(|(seat, _)| *seat == me)?;
             Some(CheckpointVote { checkpoint: manifest.number(), signature })
         })
@@ -94,6 +97,22 @@ impl Checkpoints {
 
     pub fn hear(&mut self, from: usize, vote: CheckpointVote) {
         self.votes[from] = Some(vote);
+    }
+
+    /// Logs the votes that the saved checkpoint did not wait for. One of its signers may retire (T7).
+    pub fn keep_later_votes(&mut self, cx: &mut Context) {
+        let Some(saved) = &mut self.saved else { return };
+        for (seat, vote) in Seat::ALL.into_iter().zip(&mut self.votes) {
+            if let Some(vote) = vote.take_if(|vote| vote.checkpoint == saved.number())
+                && saved.keep(cx, seat, vote)
+            {
+                cx.append(Logged::Vote, Entry::Vote(seat, vote).encode(&[]));
+            }
+        }
+    }
+
+    pub fn replay_vote(&mut self, cx: &mut Context, seat: Seat, vote: CheckpointVote) {
+        self.saved.iter_mut().for_each(|saved| _ = saved.keep(cx, seat, vote));
     }
 
     /// The log has grown by a commit's `bytes`.
@@ -183,7 +202,7 @@ impl Checkpoints {
     ) {
         let Progress::Voting(draft) = &self.progress else { return };
         let number = draft.manifest.number();
-        if is_catching_up || self.saved.as_ref().is_some_and(|s| s.manifest.number() >= number) {
+        if is_catching_up || self.saved.as_ref().is_some_and(|s| s.number() >= number) {
             self.progress = Progress::Idle;
         } else if self.own_vote.is_some_and(|vote| vote.checkpoint == number) {
             self.count_votes(cx);
@@ -228,8 +247,8 @@ impl Checkpoints {
                 cx.counters.checkpoints_saved += 1;
                 // The log goes back to the checkpoint before: for members that were away a short
                 // while, and in case this one is damaged.
-                if let Some(previous) = self.saved.replace(*offer) {
-                    prune_log(cx, previous.manifest.position);
+                if let Some(previous) = self.saved.replace(Saved::new(*offer)) {
+                    prune_log(cx, previous.offer.manifest.position);
                 }
                 true
             }
@@ -258,7 +277,7 @@ impl Checkpoints {
             cx.counters.checkpoints_fetched += 1;
             prune_log(cx, offer.manifest.position.clone());
         }
-        self.saved = Some(offer);
+        self.saved = Some(Saved::new(offer));
     }
 }
 

@@ -127,9 +127,10 @@ impl Server {
                 && offer.manifest.position.epoch() > fetch.epoch
                 && offer.present_signers(&cx.mates).count() == offer.signatures.len()
         };
-        let is_better = |offer: &&Offer| !in_reach || saves_much(offer) || is_safer(offer);
-        if let Some(offer) = held.checkpoints.saved().filter(is_better) {
-            let (Fetch { run, number, .. }, offer) = (fetch, Box::new(offer.clone()));
+        let is_better = |offer: &Offer| !in_reach || saves_much(offer) || is_safer(offer);
+        let offer = held.checkpoints.saved().map(|saved| saved.best_offer(&cx.mates));
+        if let Some(offer) = offer.filter(is_better) {
+            let (Fetch { run, number, .. }, offer) = (fetch, Box::new(offer));
             return cx.send(to, Body::Offer { run, number, offer });
         }
         let Some(((segment, from), _)) = first else {
@@ -165,7 +166,7 @@ impl Server {
             Some((Entry::Certificate(height, _), _)) => {
                 held.should_send(&fetch, &Logged::Certificate(height))
             }
-            Some((Entry::Signed(_), _)) | None => false,
+            Some((Entry::Signed(_) | Entry::Vote(..), _)) | None => false,
         };
         let (entries, _) = one_message(&fetch, entries.into_iter().filter(wanted));
         let requests = &mut self.requests[to];
@@ -224,7 +225,7 @@ impl Holdings<'_> {
                 fetch.needs_block(*epoch, id) && self.order.may_share(*epoch, id)
             }
             Logged::Certificate(height) => *height > fetch.certified,
-            Logged::Signed(_) => false,
+            Logged::Signed(_) | Logged::Vote => false,
         }
     }
 

@@ -140,7 +140,7 @@ impl Order {
                 Some((Entry::Certificate(height, signatures), _)) => {
                     certificate(height, *signatures)
                 }
-                Some((Entry::Signed(_), _)) | None => cx.refuse(from),
+                Some((Entry::Signed(_) | Entry::Vote(..), _)) | None => cx.refuse(from),
             }
         }
         blocks

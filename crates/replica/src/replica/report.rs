@@ -147,7 +147,7 @@ impl<M: Machine> Replica<M> {
             height: self.height(),
             certified_height: self.certified_height(),
             group_time: self.group_time(),
-            checkpoint: self.checkpoints.saved().map_or(0, |offer| offer.manifest.number()),
+            checkpoint: self.checkpoints.saved().map_or(0, |saved| saved.number()),
             backlog: self.backlog(),
             silent: Seat::ALL.into_iter().filter(|&seat| self.is_silent(seat)).collect(),
             demoted: self.demoted(),

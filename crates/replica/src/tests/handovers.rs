@@ -215,6 +215,7 @@ fn with_a_quick_seat_1() -> World {
 #[test]
 fn a_member_that_returns_after_a_handover_hears_the_newcomers_offer() {
     let mut world = with_a_quick_seat_1();
+    world.processes[2].withholds_checkpoint_votes = true;
     world.crash(3);
     world.load(&SOUND, 200, 3 * SECOND);
     world.run_for(SECOND);
@@ -224,6 +225,7 @@ fn a_member_that_returns_after_a_handover_hears_the_newcomers_offer() {
 #[test]
 fn a_member_that_lacks_only_certificates_hears_the_newcomers_offer_too() {
     let mut world = with_a_quick_seat_1();
+    [2, 3].into_iter().for_each(|p| world.processes[p].withholds_checkpoint_votes = true);
     while world.saved(0).is_none() {
         world.load(&SOUND, 200, 20 * MS);
     }
@@ -239,4 +241,41 @@ fn a_member_that_lacks_only_certificates_hears_the_newcomers_offer_too() {
     SOUND.into_iter().for_each(|p| world.start(p));
     world.run_for(SECOND);
     return_after_a_handover(world);
+}
+
+/// Seat 1 is replaced while seat 3 is away, and seat 2 dies before anyone has fetched the state.
+fn leave_one_holder(mut world: World) {
+    world.crash(3);
+    world.load(&SOUND, 200, 3 * SECOND);
+    world.run_for(SECOND);
+    let new = world.replace(Seat(1), 1, 0);
+    world.run_for(SECOND);
+    [1, 2].into_iter().for_each(|p| world.crash(p));
+    let offer = world.saved(0).unwrap();
+    assert_eq!((offer.manifest.position.epoch(), offer.signatures[1].0), (0, Seat(1)));
+
+    world.flush(0);
+    world.crash(0);
+    world.start(0);
+    world.run_for(SECOND);
+    for p in [3, new] {
+        world.start(p);
+        world.tell(p, 0);
+    }
+    world.submit(0, Urgency::Urgent);
+    world.settle(&[0, new, 3], true);
+}
+
+#[test]
+fn the_only_holder_of_a_checkpoint_offers_it_with_a_present_members_later_vote() {
+    leave_one_holder(with_a_quick_seat_1());
+}
+
+/// To the other two, seat 0 may be a liar that holds the retired key.
+#[test]
+#[should_panic(expected = "or a member is behind")]
+fn known_issue_a_checkpoint_that_only_its_holder_and_a_retired_key_signed_is_not_taken() {
+    let mut world = with_a_quick_seat_1();
+    world.processes[2].withholds_checkpoint_votes = true;
+    leave_one_holder(world);
 }

@@ -14,6 +14,7 @@ use super::checker::Checker;
 use super::toy::{self, Toy};
 use super::{MS, SECOND};
 use crate::checkpoint::Offer;
+use crate::message::Body;
 use crate::{Event, Message, Replica, Settings, Setup, Urgency};
 
 pub const START: Millis = 1_800_000_000_000;
@@ -66,6 +67,7 @@ pub struct Process {
     pub is_on_a_fork: bool,
     pub reads_in_full: bool,
     pub may_halt: bool,
+    pub withholds_checkpoint_votes: bool,
     /// Why it has halted, which otherwise only one with a bug may do.
     pub halted: Option<String>,
     /// Added to its wall clock, in milliseconds, and to the delay of all that it sends.
@@ -192,6 +194,7 @@ impl World {
             line: None,
             reads_in_full: false,
             may_halt: false,
+            withholds_checkpoint_votes: false,
             halted: None,
             linked: None,
             skew,
@@ -424,7 +427,14 @@ impl World {
         self.processes[p].replica.as_mut().unwrap().tick(now);
         while let Some(event) = self.processes[p].replica.as_mut().unwrap().poll_event() {
             match event {
-                Event::Send { to, message } => self.send(p, to, &message),
+                Event::Send { to, mut message } => {
+                    match (&mut message.0, self.processes[p].withholds_checkpoint_votes) {
+                        (Body::CheckpointVote(_), true) => continue,
+                        (Body::FetchResponse(answer), true) => answer.checkpoint_vote = None,
+                        _ => {}
+                    }
+                    self.send(p, to, &message)
+                }
                 Event::Disk(
                     op @ (DiskOp::StageChunk { .. }
                     | DiskOp::SaveStaged { .. }
