@@ -41,9 +41,12 @@ pub struct Args {
     descriptor: PathBuf,
     #[command(flatten)]
     target: ForSeat,
+    /// Go on though a member that stays is down. The group then stops until the new member has caught up
+    #[arg(long)]
+    allow_pause: bool,
 }
 
-pub fn approve(Args { descriptor, target }: Args) -> Result<String> {
+pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String> {
     let (mut own, descriptor) =
         (OwnPeer::open(&target.own.config)?, Descriptor::load(&descriptor)?);
     let (seat, member) = (own.fellow(&target.seat)?, descriptor.member());
@@ -54,7 +57,9 @@ pub fn approve(Args { descriptor, target }: Args) -> Result<String> {
     if !is_seated(&own) {
         own.check_candidate(seat, &member)?;
         let absence = own.probe(seat, &member).err();
-        own.consent(seat.seat(), Some(&member), absence.is_none())?;
+        // A new key can fetch the state only once it has the seat, which may take any time.
+        let may_count = allow_pause || own.network.member(seat).key == member.key;
+        own.consent(seat.seat(), Some(&member), absence.is_none() && may_count)?;
         let approvals = |own: &OwnPeer| own.candidate(seat.seat()).map(|c| c.approved_by.len());
         own.wait_until(|own| is_seated(own) || approvals(own) < Some(QUORUM))?;
         match approvals(&own).filter(|_| !is_seated(&own)) {
@@ -62,6 +67,11 @@ pub fn approve(Args { descriptor, target }: Args) -> Result<String> {
                 "the group has not handed {name} over, since under half of the other groups know \
                  your group's last handover. Another one now could let retired keys deceive a \
                  newcomer. The approvals stand, and take effect once it is in touch with them"
+            ),
+            Some(QUORUM..) if absence.is_none() && !may_count => bail!(
+                "the group has not handed {name} over, since one of the other members is not running. \
+                 The group would stop until the new member has caught up. The approvals stand, and take \
+                 effect once that one is back. Or replace it first, or approve again with --allow-pause"
             ),
             Some(QUORUM..) => bail!(no_quorum(&name, &member, absence)),
             Some(count) => {

@@ -267,6 +267,27 @@ fn a_handover_that_would_stop_the_group_waits_and_can_be_withdrawn() {
 }
 
 #[test]
+fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
+    let mut network = Network::found(17469);
+    network.start_all();
+    network.stop("BTC-3", "KILL");
+    let (next, seat) = (network.successor("BTC-2", 12), network.seat("BTC-2"));
+    network.start(&next, "true");
+    eventually("the newcomer to start", || {
+        network.run(&format!("status --local --config {next}/node.toml")).ok()
+    });
+    ["BTC-0", "BTC-1"].iter().for_each(|by| drop(network.approve("BTC-2", by).unwrap()));
+    let refusal = network.approve("BTC-2", "BTC-2").unwrap_err();
+    assert!(refusal.contains("would stop until the new member has caught up"), "{refusal}");
+    network.trade("unharmed");
+
+    let approve = format!("member approve {next}/member.json --seat {seat} --allow-pause");
+    assert!(network.ok(&format!("{approve} --config BTC-0/node.toml")).contains("from epoch 1"));
+    network.await_ready([3, 4]);
+    network.trade("after");
+}
+
+#[test]
 fn a_member_moves_to_a_new_address_with_its_key_and_its_disk() {
     let mut network = Network::found(17416);
     network.start_all();

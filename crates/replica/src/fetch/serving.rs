@@ -122,16 +122,22 @@ impl Server {
                 && lacks.saturating_sub(cx.log.after(position).1)
                     > held.checkpoints.worth_in_log(cx)
         };
+        let could_be_forged = cx.mates.could_be_forged(fetch.epoch);
         let is_safer = |offer: &Offer| {
-            cx.mates.could_be_forged(fetch.epoch)
+            could_be_forged
                 && offer.manifest.position.epoch() > fetch.epoch
                 && offer.present_signers(&cx.mates).count() == offer.signatures.len()
         };
-        let is_better = |offer: &Offer| !in_reach || saves_much(offer) || is_safer(offer);
-        let offer = held.checkpoints.saved().map(|saved| saved.best_offer(&cx.mates));
-        if let Some(offer) = offer.filter(is_better) {
-            let (Fetch { run, number, .. }, offer) = (fetch, Box::new(offer));
-            return cx.send(to, Body::Offer { run, number, offer });
+        if let Some(offer) = held.checkpoints.saved().map(|saved| saved.best_offer(&cx.mates)) {
+            let is_better = !in_reach || saves_much(&offer) || is_safer(&offer);
+            // T7: the asker needs two offers or two answers with blocks, and the other may give either.
+            if is_better || could_be_forged && offer.manifest.position.at() > fetch.at() {
+                let (run, number, offer) = (fetch.run, fetch.number, Box::new(offer));
+                cx.send(to, Body::Offer { run, number, offer });
+            }
+            if is_better {
+                return;
+            }
         }
         let Some(((segment, from), _)) = first else {
             return self.respond(cx, held, to, &fetch, Vec::new(), true);

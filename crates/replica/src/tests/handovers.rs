@@ -279,3 +279,33 @@ fn known_issue_a_checkpoint_that_only_its_holder_and_a_retired_key_signed_is_not
     world.processes[2].withholds_checkpoint_votes = true;
     leave_one_holder(world);
 }
+
+/// Seat 0 misses two handovers, and the second newcomer never starts. The other two have a
+/// checkpoint with the retired key's signature, and only one of them still serves the log before it.
+#[test]
+fn a_member_that_gives_blocks_backs_the_checkpoint_that_another_offers() {
+    let mut world = healthy();
+    world.checks_keys = true;
+    world.crash(0);
+    let new = world.replace(Seat(2), 1, 1);
+    [3, new].into_iter().for_each(|p| world.processes[p].withholds_checkpoint_votes = true);
+    world.run_for(SECOND);
+    world.crash(2);
+    world.start(new);
+    world.tell(new, 1);
+    world.submit(1, Urgency::Urgent);
+    world.settle(&[1, new, 3], true);
+    world.load(&[1], 100, 300 * MS);
+    world.replace(Seat(1), 2, 3);
+    world.run_for(SECOND);
+    world.crash(1);
+    assert_eq!(world.saved(3).unwrap().signatures[1].0, Seat(1));
+
+    world.flush(new);
+    world.crash(new);
+    world.start(new);
+    world.start(0);
+    world.tell(0, 3);
+    world.submit(3, Urgency::Urgent);
+    world.settle(&[0, new, 3], true);
+}
