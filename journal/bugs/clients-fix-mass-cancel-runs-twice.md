@@ -16,6 +16,6 @@ it ran, and that is its count. Otherwise it is signed again.
 **Test.** `a_forgotten_mass_cancel_runs_again_only_if_history_does_not_show_it`.
 
 **What it cannot tell.** A close does not name its cancel-all. One that closed nothing leaves no trace and runs again, which is the same as if it had come late.
-And if ours was lost while another program's ran within the same 15 s, and closed all of the session's orders, ours counts as run.
+[A later fix](fix-second-mass-cancel-runs-twice.md) tells whose the closes are.
 
 **Considered.** Asking whether any older order is still open would need no history, but an open order does not say when it was escrowed.

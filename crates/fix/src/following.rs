@@ -123,6 +123,6 @@ impl Line {
     }
 }
 
-fn is_pruned(error: &Error) -> bool {
+pub fn is_pruned(error: &Error) -> bool {
     matches!(error, Error::Unserved(Unserved::NoSuchHistory))
 }

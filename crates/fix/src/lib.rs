@@ -27,6 +27,7 @@ mod session;
 mod state;
 mod tags;
 mod terms;
+mod trace;
 mod trading;
 mod turns;
 mod wire;

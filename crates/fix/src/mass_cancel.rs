@@ -10,7 +10,7 @@ use crate::tags::*;
 use crate::terms::{self, Cause, Refusal};
 use crate::trading::{Trading, add_step};
 use crate::wire::Wire;
-use harbourline_types::{Action, GroupId, MarketId, Millis, Request};
+use harbourline_types::{Action, ActionId, GroupId, MarketId, Millis, RecordRef, Request};
 use serde::{Deserialize, Serialize};
 
 /// How far a stamp, or a cancel that has waited its delay, may be from the group's time.
@@ -95,29 +95,38 @@ impl Trading {
         }
     }
 
-    /// A cancel-all closed an order at `time`, in `market` if that is known. The record does not say
-    /// which, so it counts for the session's first that covers it and could have run by then.
+    /// A cancel-all has closed `order`, or has begun to, in the record `at`. That does not say which, so
+    /// its place is kept for each of the session's that could have run by `time`. A close counts for
+    /// the first of those that may cover its market.
     pub fn note_swept(
         &self,
         wire: &mut Wire,
-        (group, market): (GroupId, Option<MarketId>),
-        time: Millis,
+        (order, is_closed): (ActionId, bool),
+        (at, time): (RecordRef, Millis),
     ) {
-        let delay = self.genesis.longest_cancel_delay(group) + TIME_SLACK_MS;
-        let calls = wire.state.calls.values().filter(|call| call.request.request.group == group);
-        let step = calls.into_iter().find_map(|Call { request, steps, .. }| {
+        let delay = self.genesis.longest_cancel_delay(at.group) + TIME_SLACK_MS;
+        let calls = wire.state.calls.values().filter(|it| it.request.request.group == at.group);
+        let stops = calls.filter_map(|Call { request, steps, .. }| {
             let Request { actions, stamp, admit_by, .. } = &request.request;
             let step = steps.last().filter(|step| wire.state.steps.contains_key(step))?;
-            let has_begun = wire.state.swept.contains_key(step);
+            let has_begun = wire.state.streaks.contains_key(step);
             let could_begin = (*stamp)?.time <= time + TIME_SLACK_MS && time <= admit_by + delay;
-            let Action::CancelAll { market: scope } = actions.last()?.1 else { return None };
-            let covers = scope.zip(market).is_none_or(|(scope, market)| scope == market);
-            (covers && (has_begun || could_begin)).then_some(*step)
+            let Action::CancelAll { market } = actions.last()?.1 else { return None };
+            let goes_on = wire.state.swept.contains_key(step);
+            (has_begun || could_begin).then_some((*step, market, goes_on || could_begin))
         });
-        step.into_iter().for_each(|step| wire.change(Change::Swept(step)));
+        let market = wire.state.holding(order).map(|it| it.terms.limit.market);
+        let mut is_counted = !is_closed;
+        for (step, scope, may_count) in Vec::from_iter(stops) {
+            wire.change(Change::MayHaveSwept(step, at));
+            let covers = scope.zip(market).is_none_or(|(scope, market)| scope == market);
+            if covers && may_count && !std::mem::replace(&mut is_counted, true) {
+                wire.change(Change::Swept(step));
+            }
+        }
     }
 
-    /// How many orders a forgotten mass cancel closed, if history shows that it ran. One that closed
+    /// How many orders a forgotten mass cancel closed, if the closes alone show that it ran. One that closed
     /// none leaves no trace, and running it late is the same as if it had come late.
     pub fn swept_by(&self, state: &State, number: u64) -> Option<u32> {
         let Step { group, task: Task::CancelAll { name, .. }, .. } = state.steps.get(&number)?

@@ -13,7 +13,7 @@ use crate::trading::Trading;
 use crate::wire::Wire;
 use harbourline_client::{AccountCommit, OwnTrade};
 use harbourline_console::remark;
-use harbourline_types::{ActionId, CloseCause, Escrowed, Millis, Reason, Record};
+use harbourline_types::{ActionId, CloseCause, Escrowed, Millis, Reason, Record, RecordRef};
 
 /// The ExecRestatementReason for an order that has less size than was asked for.
 const PARTIAL_DECLINE: u8 = 5;
@@ -23,7 +23,7 @@ impl Trading {
         let time = commit.proven.header().time;
         let mut trades = commit.trades(&self.genesis).into_iter().peekable();
         for (at, record) in commit.records() {
-            self.take_record(wire, record, time);
+            self.take_record(wire, record, (*at, time));
             while let Some((_, trade)) = trades.next_if(|(of, _)| of == at) {
                 let OwnTrade { id, order, price, lots, is_taker, .. } = trade;
                 let fill = Execution::Fill { id: id.to_string(), price, lots, is_taker, time };
@@ -32,13 +32,17 @@ impl Trading {
         }
     }
 
-    pub fn take_record(&mut self, wire: &mut Wire, record: &Record, time: Millis) {
+    pub fn take_record(
+        &mut self,
+        wire: &mut Wire,
+        record: &Record,
+        (at, time): (RecordRef, Millis),
+    ) {
         let unfilled = match record {
             Record::Escrowed(receipt) => return self.take_receipt(wire, receipt, time),
             Record::Closed(closed) => {
                 if closed.cause == CloseCause::CancelAll {
-                    let market = wire.state.holding(closed.order).map(|it| it.terms.limit.market);
-                    self.note_swept(wire, (closed.order.group, market), time);
+                    self.note_swept(wire, (closed.order, true), (at, time));
                 }
                 let end =
                     if closed.cause == CloseCause::Expired { End::Expired } else { End::Canceled };
@@ -53,6 +57,9 @@ impl Trading {
                     return wire.change(Change::Order(order.into()));
                 }
                 return self.take_execution(wire, closed.order, close);
+            }
+            Record::Closing { order, cause: CloseCause::CancelAll, .. } => {
+                return self.note_swept(wire, (*order, false), (at, time));
             }
             Record::Completed(completed) => completed.id,
             Record::Released { order, .. } => *order,

@@ -4,8 +4,10 @@ use crate::drop_copy::Labels;
 use crate::mass_cancel::MassCancel;
 use crate::message::Message;
 use crate::orders::Order;
+use crate::trace::{self, Streak};
 use harbourline_types::{
-    Account, Action, ActionId, Digest, Genesis, GroupId, MarketId, Millis, Request, SignedRequest,
+    Account, Action, ActionId, Digest, Genesis, GroupId, MarketId, Millis, RecordRef, Request,
+    SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -49,6 +51,8 @@ pub struct State {
     pub copies_since: Option<Millis>,
     /// For the step of each mass cancel that is signed, the orders that history shows it to have closed.
     pub swept: BTreeMap<u64, u32>,
+    /// And where history has closes that may be its.
+    pub streaks: BTreeMap<u64, Vec<Streak>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -128,6 +132,7 @@ pub enum Change {
     /// The oldest report that was held is sent at this time.
     Passed(Millis),
     Swept(u64),
+    MayHaveSwept(u64, RecordRef),
 }
 
 impl Call {
@@ -162,6 +167,7 @@ impl State {
             serial: 0,
             copies_since: None,
             swept: BTreeMap::new(),
+            streaks: BTreeMap::new(),
         }
     }
 
@@ -203,6 +209,9 @@ impl State {
                 self.use_number(report.map(|report| (time, report)));
             }
             Change::Swept(step) => *self.swept.entry(step).or_default() += 1,
+            Change::MayHaveSwept(step, at) => {
+                trace::add_close(self.streaks.entry(step).or_default(), at)
+            }
             Change::Reset => {
                 (self.next_in, self.next_out, self.dropped) = (1, 1, 0);
                 self.kept.clear();
@@ -246,6 +255,7 @@ impl State {
 
     fn set_step(&mut self, number: u64, step: Option<Step>) {
         self.swept.remove(&number);
+        self.streaks.remove(&number);
         let old = match step {
             Some(step) => self.steps.insert(number, step),
             None => self.steps.remove(&number),

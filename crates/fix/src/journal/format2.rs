@@ -12,9 +12,9 @@ pub const MAGIC: &[u8] = b"harbourline fix 2\n";
 const SECTOR: usize = 512;
 
 pub fn read(bytes: &[u8]) -> Result<State> {
-    // Its state ended before `copies_since`.
-    let (state, whole) =
-        read_marked(bytes, &codec::encode(&(None::<Millis>, BTreeMap::<u64, u32>::new())))?;
+    // Its state ended before `copies_since`, `swept` and `streaks`.
+    let empty = BTreeMap::<u64, u32>::new();
+    let (state, whole) = read_marked(bytes, &codec::encode(&(None::<Millis>, &empty, &empty)))?;
     ensure!(is_torn(&bytes[whole..], whole), DAMAGED);
     Ok(state)
 }

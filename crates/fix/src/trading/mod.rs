@@ -8,6 +8,7 @@ use crate::message::wall_clock;
 use crate::orders::Order;
 use crate::state::{Call, Change, State, Step, Task};
 use crate::terms::{Cause, Refusal};
+use crate::trace::{Streak, Trace};
 use crate::turns::{self, Funds};
 use crate::wire::Wire;
 use anyhow::Result;
@@ -41,6 +42,8 @@ pub enum News {
     Outcome(u64, ActionId, Outcome),
     /// The group no longer knows a step's action. The account's history up to this change does.
     Forgotten(u64, ActionId, u64),
+    /// What history says of a forgotten mass cancel's step.
+    Traced(u64, ActionId, Trace),
     Commit(GroupId, AccountCommit),
 }
 
@@ -64,6 +67,8 @@ pub struct Trading {
     unsent: Vec<Call>,
     /// Forgotten orders, each with its step and the change up to which history must first be read.
     forgotten: Vec<(u64, ActionId, u64)>,
+    /// Forgotten mass cancels, each with its step, that have yet to be looked for in history.
+    untraced: Vec<((u64, ActionId), Vec<Streak>)>,
     pub haste: Haste,
 }
 
@@ -73,7 +78,7 @@ impl Trading {
         (role, account, key): (Role, Account, Option<SecretKey>),
         events: mpsc::Sender<Event>,
     ) -> Trading {
-        let (funds, to_announce, line, preparing, fresh, unsent, forgotten, haste) =
+        let (funds, to_announce, line, preparing, fresh, unsent, forgotten, untraced, haste) =
             Default::default();
         Trading {
             genesis,
@@ -89,6 +94,7 @@ impl Trading {
             fresh,
             unsent,
             forgotten,
+            untraced,
             haste,
         }
     }
@@ -208,6 +214,14 @@ impl Trading {
                 self.forgotten.push((step, id, last_change));
                 self.settle_forgotten(wire);
             }
+            News::Traced(step, id, trace) => {
+                let closed = match trace {
+                    Trace::Ran(closed) => Some(closed),
+                    Trace::Others => None,
+                    Trace::Unknown => self.swept_by(&wire.state, step),
+                };
+                self.take_forgotten(wire, (step, id), closed);
+            }
             News::Commit(asset, commit) => {
                 self.funds.free.insert(asset, commit.change.free);
                 match &self.role {
@@ -232,12 +246,18 @@ impl Trading {
             let Some(step) = wire.state.steps.get(&number) else { continue };
             let has_run = matches!(step.task, Task::Place { .. })
                 && !turns::awaits_receipt(&wire.state, step);
-            let text = "it was refused, or never ran".into();
-            let closed = self.swept_by(&wire.state, number).or(has_run.then_some(0));
-            let outcome = closed.map(|closed| Effect::Acknowledged { closed });
-            let outcome = outcome.ok_or(Failure { kind: FailureKind::Lost, text });
-            self.take_outcome(wire, (number, id), outcome);
+            match wire.state.streaks.get(&number) {
+                Some(streaks) => self.untraced.push(((number, id), streaks.clone())),
+                None => self.take_forgotten(wire, (number, id), has_run.then_some(0)),
+            }
         }
+    }
+
+    /// `closed` is set if the action ran.
+    fn take_forgotten(&mut self, wire: &mut Wire, step: (u64, ActionId), closed: Option<u32>) {
+        let text = "it was refused, or never ran".into();
+        let outcome = closed.map(|closed| Effect::Acknowledged { closed });
+        self.take_outcome(wire, step, outcome.ok_or(Failure { kind: FailureKind::Lost, text }));
     }
 
     /// Puts the group's ready steps in one request. It goes out once the journal has it.
@@ -280,6 +300,9 @@ impl Trading {
     pub fn dispatch(&mut self) -> Result<()> {
         for call in std::mem::take(&mut self.unsent) {
             tokio::spawn(self.line()?.call(call));
+        }
+        for (step, streaks) in std::mem::take(&mut self.untraced) {
+            tokio::spawn(self.line()?.trace(step, streaks));
         }
         Ok(())
     }

@@ -5,7 +5,10 @@ use crate::calls::Failure;
 use crate::message::time_text;
 use crate::orders::Execution;
 use crate::session::tests::{assert_sent, connected, frame_of};
-use harbourline_types::{CloseCause, Closed, Escrowed, Lots, Reason, Record, Side, Ticks, fixture};
+use harbourline_types::{
+    CloseCause, Closed, Escrowed, Lots, Reason, Record, RecordRef, Side, Ticks, fixture,
+};
+use std::future::ready;
 
 /// Sells in A0/A1 pay this group, and buys the next.
 const BASE: GroupId = GroupId(0);
@@ -15,6 +18,8 @@ struct Rig {
     trading: Trading,
     wire: Wire,
     sequence: u64,
+    /// The records so far, as one commit.
+    history: Vec<Record>,
 }
 
 /// A signed action, with its step.
@@ -50,7 +55,7 @@ impl Rig {
         wire.unsent.clear();
         let trader = (Role::Trader, wire.state.account, Some(key));
         let trading = Trading::new((genesis, Config::default()), trader, mpsc::channel(1).0);
-        Rig { trading, wire, sequence: 0 }
+        Rig { trading, wire, sequence: 0, history: Vec::new() }
     }
 
     /// A rig with the sell order `a`, for 1 at 60, resting.
@@ -113,7 +118,36 @@ impl Rig {
     }
 
     fn record(&mut self, record: Record) -> &mut Rig {
-        self.trading.take_record(&mut self.wire, &record, 0);
+        let at = RecordRef { group: BASE, height: 1, index: self.history.len() as u32 };
+        self.trading.take_record(&mut self.wire, &record, (at, 0));
+        self.history.push(record);
+        self
+    }
+
+    /// Has the group forget an action, and serves what is then looked for in history.
+    fn forget(&mut self, sent: &Sent) -> &mut Rig {
+        self.trading.take(&mut self.wire, News::Forgotten(sent.0, sent.1, 0)).unwrap();
+        for ((step, id), streaks) in std::mem::take(&mut self.trading.untraced) {
+            let read = |at: RecordRef| ready(self.history.get(at.index as usize).cloned());
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let trace = runtime.block_on(crate::trace::trace(id, &streaks, read));
+            self.trading.take(&mut self.wire, News::Traced(step, id, trace)).unwrap();
+        }
+        self
+    }
+
+    /// Has a cancel-all close `count` orders that the session never had.
+    fn stop_others(&mut self, id: ActionId, count: u32, is_answered: bool) -> &mut Rig {
+        let owner = self.wire.state.account;
+        self.record(Record::Stopped { owner, market: None, by: Some(id) });
+        for _ in 0..count {
+            let order = ActionId::new(BASE, 1, &owner, self.history.len() as u64);
+            let cause = CloseCause::CancelAll;
+            self.record(Record::Closed(Closed { order, owner, cause, filled: 0, released: 0 }));
+        }
+        if is_answered {
+            self.record(Record::Acknowledged { id, owner, closed: count });
+        }
         self
     }
 
@@ -217,11 +251,22 @@ fn an_order_that_waits_in_the_ledger_is_not_overtaken() {
 
 #[test]
 fn an_order_that_waits_is_not_overtaken_once_its_request_is_known_to_be_admitted() {
-    let mut rig = Rig::new();
-    let [a] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
-    rig.trading.take(&mut rig.wire, News::Admitted(a.1)).unwrap();
-    let [] = rig.ask(&order("b", 2, "1", 60)).sign(BASE);
-    let [_] = rig.receipt(&a, 10).sign(BASE);
+    for is_by_fate in [false, true] {
+        let (mut rig, live) = Rig::resting();
+        rig.ask(&order("b", 2, "1", 60)).ask(&order("x", 2, "1", 60)).ask(&cancel("c", "a"));
+        let ([b, x], [c]) = (rig.sign(BASE), rig.sign(BASE));
+        rig.close(&live, CloseCause::Cancel(c.1)).answer(&c, 0);
+        match is_by_fate {
+            true => rig.trading.take(&mut rig.wire, News::Admitted(b.1)).unwrap(),
+            false => _ = rig.receipt(&x, 10),
+        }
+        assert!(rig.wire.state.calls.values().all(|call| call.is_admitted));
+        let [] = rig.ask(&order("d", 2, "1", 60)).sign(BASE);
+        if is_by_fate {
+            let [] = rig.receipt(&x, 10).sign(BASE);
+        }
+        let [_] = rig.receipt(&b, 10).sign(BASE);
+    }
 }
 
 fn replaces(sent: &Sent) -> bool {
@@ -620,7 +665,7 @@ fn a_forgotten_mass_cancel_runs_again_only_if_history_does_not_show_it() {
         if has_run {
             rig.close(&live, CloseCause::CancelAll).expect(&["150=4"]);
         }
-        rig.trading.take(&mut rig.wire, News::Forgotten(all.0, all.1, 0)).unwrap();
+        rig.forget(&all);
         match has_run {
             true => _ = rig.expect(&["35=r|533=1"]).sign::<0>(BASE),
             false => _ = rig.expect(&[]).sign::<1>(BASE),
@@ -635,22 +680,33 @@ fn a_close_counts_for_the_mass_cancel_of_its_own_market() {
     let [own] = rig.ask("35=q|11=own|530=1|55=A0/A1|54=2").sign(BASE);
     rig.close(&live, CloseCause::CancelAll).expect(&["150=4"]);
     assert!(!rig.wire.state.swept.contains_key(&other.0));
-    rig.trading.take(&mut rig.wire, News::Forgotten(own.0, own.1, 0)).unwrap();
+    rig.forget(&own);
     rig.expect(&["35=r|11=own|533=1"]).sign::<0>(BASE);
 }
 
-#[test]
-#[should_panic(expected = "it is signed again")]
-fn known_issue_a_second_mass_cancel_that_closed_only_other_programs_orders_runs_again() {
+/// Mass cancels for two symbols of one asset, both signed.
+fn two_mass_cancels() -> (Rig, Sent, Sent) {
     let mut rig = Rig::new();
     let [first] = rig.ask("35=q|11=first|530=1|55=A0/A2|54=2").sign(BASE);
     let [second] = rig.ask("35=q|11=second|530=1|55=A0/A1|54=2").sign(BASE);
-    // The second closed an order that the session never had.
-    let other = ActionId::new(BASE, 1, &rig.wire.state.account, 99);
-    rig.close(&Sent(0, other, first.2), CloseCause::CancelAll);
-    rig.trading.take(&mut rig.wire, News::Forgotten(second.0, second.1, 0)).unwrap();
-    assert!(
-        rig.wire.state.steps.get(&second.0).is_none_or(|it| it.sent.is_some()),
-        "it is signed again"
-    );
+    (rig, first, second)
+}
+
+#[test]
+fn mass_cancels_that_closed_only_other_programs_orders_run_once_and_get_their_own_counts() {
+    for is_answered in [true, false] {
+        let (mut rig, first, second) = two_mass_cancels();
+        rig.stop_others(first.1, 2, is_answered).stop_others(second.1, 3, is_answered);
+        rig.forget(&first).expect(&["35=r|11=first|533=2"]);
+        rig.forget(&second).expect(&["35=r|11=second|533=3"]).sign::<0>(BASE);
+    }
+}
+
+#[test]
+fn a_lost_mass_cancel_is_not_taken_to_have_run_for_the_closes_of_another() {
+    let (mut rig, first, second) = two_mass_cancels();
+    rig.stop_others(second.1, 3, true);
+    rig.forget(&second).expect(&["35=r|11=second|533=3"]);
+    let [again] = rig.forget(&first).expect(&[]).sign(BASE);
+    assert_eq!(again.2, first.2);
 }
