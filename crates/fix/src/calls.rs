@@ -57,6 +57,12 @@ pub enum FailureKind {
     Invalid,
 }
 
+impl FailureKind {
+    pub fn reason(self) -> Option<Reason> {
+        if let FailureKind::Refused(reason) = self { Some(reason) } else { None }
+    }
+}
+
 impl Line {
     pub async fn tell(&self, news: News) {
         _ = self.events.send(Event::Network(Box::new(news))).await;

@@ -1,7 +1,7 @@
 //! Turns the account's certified history into reports. An action's answer only ever adds a refusal,
 //! so each receipt, fill and close has one source, and is reported once.
 
-use crate::calls::{Failure, FailureKind};
+use crate::calls::Failure;
 use crate::message::{Message, wall_clock};
 use crate::orders::{
     End, Execution, Order, PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE, Replacement,
@@ -204,7 +204,7 @@ impl Trading {
         self.funds.promised.remove(&id);
         let Some(mut order) = wire.state.holding(id) else { return };
         let Failure { kind, text: error } = failure;
-        let reason = if let FailureKind::Refused(reason) = kind { Some(reason) } else { None };
+        let reason = kind.reason();
         let refusal = match reason {
             Some(Reason::InsufficientFunds | Reason::TooManyOpen) => Cause::Funds.because(error),
             Some(Reason::NothingToReplace | Reason::AlreadyFilled) => Cause::TooLate.because(error),

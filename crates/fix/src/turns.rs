@@ -15,7 +15,8 @@
 use crate::state::{Call, State, Step, Task};
 use crate::terms::Terms;
 use harbourline_types::{
-    ActionId, Atoms, Genesis, GroupId, Limit, MarketId, Millis, Side, Ticks, TimeInForce, limits,
+    ActionId, Atoms, Genesis, GroupId, Limit, MarketId, Millis, Reason, Side, Ticks, TimeInForce,
+    limits,
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -28,6 +29,9 @@ pub struct Funds {
     pub free: HashMap<GroupId, Atoms>,
     /// The [costs](cost) of the orders that are signed, and that `free` has yet to show.
     pub promised: HashMap<ActionId, Atoms>,
+    /// The groups that have refused an order for want of funds since anything could have brought some.
+    /// Elsewhere an order that looks short may not be, since answers come before history.
+    pub lacking: HashSet<GroupId>,
 }
 
 /// The most aggressive price in each half of a book, among some orders.
@@ -62,6 +66,22 @@ impl Reach {
     fn crosses(&self, limit: &Limit) -> bool {
         let opposite = self.0.get(&(limit.market, limit.side != Side::Buy));
         opposite.is_some_and(|price| limit.side.accepts(limit.price, *price))
+    }
+}
+
+impl Funds {
+    /// Takes the outcome of a step, with its reason if it was `refused`.
+    pub fn note(&mut self, genesis: &Genesis, state: &State, step: &Step, refused: Option<Reason>) {
+        if refused == Some(Reason::InsufficientFunds) {
+            self.lacking.insert(step.group);
+            return;
+        }
+        self.lacking.remove(&step.group);
+        if let Task::Place { order, .. } = step.task
+            && let Some(order) = state.orders.get(&order)
+        {
+            self.lacking.remove(&other_group(genesis, &order.terms.limit));
+        }
     }
 }
 
@@ -116,11 +136,11 @@ impl Earlier {
                     .filter(|_| replaces)
                     .into_iter()
                     .for_each(|it| self.replaced.add(it));
-                if *tif != TimeInForce::PostOnly && is_funded {
+                if *tif != TimeInForce::PostOnly {
                     self.proceeds.insert(other_group(genesis, limit));
                     // What does not fill comes back, and so does what a better price saves a buyer.
                     let gives_back = terms.is_immediate() || limit.side == Side::Buy;
-                    self.proceeds.extend(gives_back.then_some(group));
+                    self.proceeds.extend((gives_back && is_funded).then_some(group));
                 }
                 if !is_admitted {
                     self.unadmitted.insert(order);
@@ -269,8 +289,10 @@ pub fn ready(
                         false => mix.turn(group, terms, replaces, after.flatten().is_some()),
                     }
                 });
-                // One that goes now though it is short will be refused, and change nothing.
-                is_short = after == Some(None) && matches!(turn, Turn::Now);
+                // One that goes now though it is short will be refused, and give nothing back.
+                is_short = after == Some(None)
+                    && matches!(turn, Turn::Now)
+                    && funds.lacking.contains(&group);
                 match turn {
                     Turn::Now => orders.add(number, step),
                     Turn::IsPassed => {}

@@ -223,7 +223,9 @@ impl Trading {
                 self.take_forgotten(wire, (step, id), closed);
             }
             News::Commit(asset, commit) => {
-                self.funds.free.insert(asset, commit.change.free);
+                if self.funds.free.insert(asset, commit.change.free) < Some(commit.change.free) {
+                    self.funds.lacking.remove(&asset);
+                }
                 match &self.role {
                     Role::Trader => self.take_commit(wire, &commit),
                     Role::DropCopy(labels) => {
@@ -322,6 +324,8 @@ impl Trading {
         if let None | Some(FailureKind::Refused(_)) = kind {
             self.note_run(wire, id);
         }
+        let refused = kind.and_then(FailureKind::reason);
+        self.funds.note(&self.genesis, &wire.state, &step, refused);
         let is_lost = kind == Some(FailureKind::Lost) && !matches!(step.task, Task::Place { .. });
         let call = step.sent.and_then(|(key, _)| wire.state.calls.get(&key));
         if is_lost && call.is_some_and(|call| !call.is_admitted) {

@@ -556,10 +556,30 @@ fn a_replacement_has_only_the_escrow_of_what_has_not_filled() {
 }
 
 #[test]
-fn bids_that_are_all_short_share_a_request() {
+fn bids_that_are_all_short_share_a_request_once_one_has_been_refused() {
     let mut rig = Rig::new();
     rig.trading.funds.free.insert(QUOTE, 0);
-    let [_, _] = rig.ask(&order("a", 1, "1", 60)).ask(&order("b", 1, "1", 59)).sign(QUOTE);
+    rig.ask(&order("a", 1, "1", 60)).ask(&order("b", 1, "1", 59)).ask(&order("c", 1, "1", 58));
+    let [a] = rig.sign(QUOTE);
+    let [_, _] = rig.fail(&a, FailureKind::Refused(Reason::InsufficientFunds)).sign(QUOTE);
+}
+
+/// A sale's answer comes before the history that shows its proceeds.
+#[test]
+fn a_bid_that_only_looks_short_is_overtaken_by_nothing_that_it_may_fund() {
+    for (side, group) in [(2, BASE), (1, QUOTE)] {
+        let (mut rig, ioc) =
+            (Rig::new(), |name, side, price| order(name, side, "1", price) + "|59=3");
+        let cost = rig.trading.genesis.markets[0].cost(Side::Sell, 600, 10).unwrap();
+        rig.trading.funds.free.extend([(BASE, cost), (QUOTE, 0)]);
+        let [refused] = rig.ask(&ioc("early", 1, 50)).sign(QUOTE);
+        rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds));
+        let [a] =
+            rig.ask(&ioc("a", 2, 60)).ask(&ioc("b", 1, 50)).ask(&ioc("c", side, 70)).sign(BASE);
+        rig.receipt(&a, 10).trading.funds.free.insert(BASE, 0);
+        let ([], [b]) = (rig.sign(BASE), rig.sign(QUOTE));
+        let [_] = rig.receipt(&b, 10).sign(group);
+    }
 }
 
 #[test]
