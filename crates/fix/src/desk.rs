@@ -14,8 +14,10 @@ use harbourline_console::remark;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-/// Events that share one write to the journal.
+/// Events that share one write to the journal, and one look at the steps that wait.
 const BATCH: usize = 1024;
+/// A batch grows with the steps, or answers would wait for many looks behind the client's requests.
+const LONGEST_BATCH: usize = 8192;
 const TICK: Duration = Duration::from_millis(250);
 
 pub enum Event {
@@ -59,8 +61,9 @@ impl Desk {
         self.trading.resume(&self.session.wire.state)?;
         self.client_left();
         loop {
+            let most = self.session.wire.state.steps.len().clamp(BATCH, LONGEST_BATCH);
             let is_tick = tokio::select! {
-                _ = events.recv_many(&mut batch, BATCH) => false,
+                _ = events.recv_many(&mut batch, most) => false,
                 _ = ticks.tick() => true,
             };
             for event in batch.drain(..) {

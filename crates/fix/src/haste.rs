@@ -1,5 +1,8 @@
 //! A cancel that has waited a second for the orders that it cancels waits no longer. Those that are
 //! still here end here, and the ledger bars those that it overtakes (O5, O8).
+//!
+//! A session that cancels and places faster than each can wait for the last would stay that second
+//! behind, and place only stale orders. So once it is behind, it sends no order that it has cancelled.
 
 use crate::orders::End;
 use crate::state::{Change, Named, Step, Task};
@@ -7,7 +10,7 @@ use crate::terms::Cause;
 use crate::trading::{PENDING_AFTER_MS, Trading, add_step};
 use crate::turns::terms_of;
 use crate::wire::Wire;
-use harbourline_types::Millis;
+use harbourline_types::{GroupId, Millis};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
@@ -17,6 +20,8 @@ pub struct Haste {
     pub below: u64,
     /// Recent ticks, each with the number that the next step would have got.
     ticks: VecDeque<(Millis, u64)>,
+    /// The groups in which a cancel has ended an unsent order within that time, and when.
+    behind: HashMap<GroupId, Millis>,
 }
 
 impl Haste {
@@ -62,6 +67,9 @@ impl Trading {
                     .then_some((number, order, replaces, stop))
             });
         for (number, order, replaces, stop) in Vec::from_iter(cancelled) {
+            if !replaces {
+                self.haste.behind.extend(orders.get(&order).map(|group| (*group, now)));
+            }
             wire.change(Change::Step(number, None));
             self.withdraw(wire, order, replaces, stop, now);
         }
@@ -70,6 +78,35 @@ impl Trading {
             if replacement.is_some_and(|it| it.escrowed.is_none()) {
                 add_step(wire, group, Task::CancelReplaced { order });
             }
+        }
+    }
+
+    /// Ends the unsent orders whose cancels have come, in the groups where the session is behind.
+    pub fn skip_cancelled(&mut self, wire: &mut Wire, now: Millis) {
+        let behind = &mut self.haste.behind;
+        behind.retain(|_, at| now < *at + PENDING_AFTER_MS);
+        if behind.is_empty() {
+            return;
+        }
+        let is_moot = |order| {
+            let order = wire.state.open_order(order);
+            order.is_none_or(|order| order.id.is_none() && order.cancel.is_some())
+        };
+        let unsent = wire.state.steps.iter().filter(|(_, step)| step.sent.is_none());
+        let moot = unsent.filter_map(|(&number, step)| match step.task {
+            Task::Place { order, .. } | Task::Cancel { order }
+                if behind.contains_key(&step.group) =>
+            {
+                is_moot(order).then_some((number, order, step.group))
+            }
+            _ => None,
+        });
+        for (number, order, group) in Vec::from_iter(moot) {
+            if wire.state.open_order(order).is_some() {
+                self.haste.behind.insert(group, now);
+            }
+            wire.change(Change::Step(number, None));
+            self.withdraw(wire, order, false, None, now);
         }
     }
 

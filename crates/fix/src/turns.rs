@@ -257,6 +257,18 @@ fn lanes(state: &State, now: Millis) -> (Lane, Lane) {
     (orders, cancels)
 }
 
+/// The last unsent steps: of cancels, and of each group's orders.
+fn last_unsent(genesis: &Genesis, state: &State) -> (Option<u64>, Vec<(GroupId, u64)>) {
+    let (mut cancel, mut orders) = (None, vec![None; genesis.assets.len()]);
+    for (&number, step) in state.steps.iter().filter(|(_, step)| step.sent.is_none()) {
+        match step.task {
+            Task::Place { .. } => orders[step.group.index()] = Some((step.group, number)),
+            _ => cancel = Some(number),
+        }
+    }
+    (cancel, orders.into_iter().flatten().collect())
+}
+
 /// For each group that may have a request now, the steps to put in it. Cancels are in haste if their
 /// numbers are below `hasty`.
 pub fn ready(
@@ -271,7 +283,14 @@ pub fn ready(
     }
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
     let mut mix = Mix::default();
+    let (last_cancel, mut last_orders) = last_unsent(genesis, state);
     for (&number, step) in &state.steps {
+        // Weighing the rest of a long backlog would take the time that is needed to clear it.
+        let is_over = |(group, last): &mut _| number > *last || orders.closed.contains(group);
+        while last_orders.pop_if(is_over).is_some() {}
+        if last_orders.is_empty() && last_cancel < Some(number) {
+            break;
+        }
         let (group, mut is_short) = (step.group, false);
         match step.task {
             _ if step.sent.is_some() => {}

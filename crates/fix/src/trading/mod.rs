@@ -17,7 +17,7 @@ use harbourline_types::{
     self as types, Account, Action, ActionId, Genesis, GroupId, Limit, Millis, Request, SecretKey,
     Seen, Stamp,
 };
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -26,6 +26,8 @@ mod tests;
 
 /// A request with no answer by then is reported as pending.
 pub const PENDING_AFTER_MS: Millis = 1_000;
+/// A group that got orders this lately is not what holds up the next.
+const MOVING_WITHIN_MS: Millis = 2_000;
 
 pub enum Role {
     Trader,
@@ -69,6 +71,8 @@ pub struct Trading {
     forgotten: Vec<(u64, ActionId, u64)>,
     /// Forgotten mass cancels, each with its step, that have yet to be looked for in history.
     untraced: Vec<((u64, ActionId), Vec<Streak>)>,
+    /// When each group last got orders.
+    signed_at: HashMap<GroupId, Millis>,
     pub haste: Haste,
 }
 
@@ -78,8 +82,18 @@ impl Trading {
         (role, account, key): (Role, Account, Option<SecretKey>),
         events: mpsc::Sender<Event>,
     ) -> Trading {
-        let (funds, to_announce, line, preparing, fresh, unsent, forgotten, untraced, haste) =
-            Default::default();
+        let (
+            funds,
+            to_announce,
+            line,
+            preparing,
+            fresh,
+            unsent,
+            forgotten,
+            untraced,
+            signed_at,
+            haste,
+        ) = Default::default();
         Trading {
             genesis,
             role,
@@ -95,6 +109,7 @@ impl Trading {
             unsent,
             forgotten,
             untraced,
+            signed_at,
             haste,
         }
     }
@@ -151,18 +166,24 @@ impl Trading {
     fn tick_at(&mut self, wire: &mut Wire, now: Millis) {
         self.reject_overdue(wire, now);
         self.hasten_cancels(wire, now);
+        self.skip_cancelled(wire, now);
         while let Some((_, name)) = self.to_announce.pop_front_if(|(due, _)| *due <= now) {
             self.announce(wire, &name);
         }
     }
 
     fn reject_overdue(&self, wire: &mut Wire, now: Millis) {
-        self.reject_waiting(wire, |group, by| {
+        let refusal = |group: GroupId| {
             let asset = &self.genesis.assets[group.index()].symbol;
-            let why = "is out of reach, or an earlier request is held up";
-            (by < now)
-                .then(|| Cause::Stale.because(format!("it was not sent in time: {asset} {why}")))
-        });
+            let why = match self.signed_at.get(&group) {
+                Some(at) if now < at + MOVING_WITHIN_MS => {
+                    "has too many of the session's orders before it"
+                }
+                _ => "is out of reach, or an earlier request is held up",
+            };
+            Cause::Stale.because(format!("it was not sent in time: {asset} {why}"))
+        };
+        self.reject_waiting(wire, |group, by| (by < now).then(|| refusal(group)));
     }
 
     /// Rejects each unsigned order for which `judge`, given its group and deadline, has a reason.
@@ -264,7 +285,9 @@ impl Trading {
 
     /// Puts the group's ready steps in one request. It goes out once the journal has it.
     fn sign(&mut self, wire: &mut Wire, group: GroupId, (stamp, seen): (Stamp, Seen)) {
-        self.reject_overdue(wire, wall_clock());
+        let now = wall_clock();
+        self.reject_overdue(wire, now);
+        self.skip_cancelled(wire, now);
         let Some(key) = &self.key else { return };
         let ready = self.ready(&wire.state).remove(&group);
         let admit_by =
@@ -283,6 +306,7 @@ impl Trading {
             };
             if let Action::Place(_) = &action {
                 self.funds.promised.insert(id, cost);
+                self.signed_at.insert(group, now);
             }
             request.actions.push((number, action));
             steps.push(step);

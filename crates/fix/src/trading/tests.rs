@@ -730,3 +730,47 @@ fn a_lost_mass_cancel_is_not_taken_to_have_run_for_the_closes_of_another() {
     let [again] = rig.forget(&first).expect(&[]).sign(BASE);
     assert_eq!(again.2, first.2);
 }
+
+#[test]
+fn a_session_that_is_a_second_behind_its_cancels_places_its_newest_order_next() {
+    let (mut rig, _) = Rig::resting();
+    let [first] = rig.ask(&cancel("c", "a")).sign(BASE);
+    rig.ask(&order("old", 2, "1", 61)).ask(&cancel("c-old", "old")).wait(0);
+    rig.ask(&order("stale", 2, "1", 62)).ask(&cancel("c-stale", "stale"));
+    rig.ask(&order("new", 2, "1", 63)).expect(&[]).wait(2).wire.unsent.clear();
+    let [Sent(.., Action::Place(placed))] = rig.answer(&first, 0).sign(BASE) else { panic!() };
+    assert_eq!(placed.limit.price, 630);
+    assert_eq!(["old", "stale"].map(|name| rig.wire.state.named(name).unwrap().status()), ['4'; 2]);
+}
+
+#[test]
+fn an_order_that_is_too_late_blames_its_group_only_if_that_has_stopped_taking_orders() {
+    for (is_moving, why) in [
+        (true, "has too many of the session's orders before it"),
+        (false, "is out of reach, or an earlier request is held up"),
+    ] {
+        let mut rig = Rig::new();
+        let [_] = rig.ask(&order("a", 2, "1", 60)).sign(BASE);
+        rig.trading.signed_at.values_mut().for_each(|at| *at += u64::from(is_moving) * 16_000);
+        rig.ask(&order("b", 2, "1", 60)).wait(16);
+        rig.expect(&[&format!("150=8|11=b|58=it was not sent in time: A0 {why}"), "150=A|11=a"]);
+    }
+}
+
+/// Each event asks whose turn it is, so that must not cost what weighing each waiting order does.
+#[test]
+fn a_long_backlog_is_weighed_only_as_far_as_a_request_can_take() {
+    let mut rig = Rig::new();
+    (0..10_000).for_each(|n| _ = rig.ask(&order(&n.to_string(), 2, "1", 60)));
+    let quickest = |rig: &Rig| {
+        let once = |_| {
+            let began = std::time::Instant::now();
+            assert_eq!(rig.trading.ready(&rig.wire.state)[&BASE].len(), types::limits::MAX_ACTIONS);
+            began.elapsed()
+        };
+        (0..30).map(once).min().unwrap()
+    };
+    let alone = quickest(&rig);
+    let with_a_bid_behind = quickest(rig.ask(&order("bid", 1, "1", 10)));
+    assert!(2 * alone < with_a_bid_behind, "{alone:?} against {with_a_bid_behind:?}");
+}
