@@ -20,7 +20,7 @@ A share's certificate is the same trades in the settlement of both groups. The m
 
 A share decodes as a `Filled` with fewer trades, and keeps their ids. So statements, proofs, the FIX gateway, the page and users' programs read it as they read a whole. On the wire it is a fourth stage, which a released
 client cannot decode. Its count of the account's records then falls short, and Python's raises an error. The released command line took that for pruned history: it printed an empty list with a warning, and exited 0.
-So a broker refuses such a fetch from a session of wire 3.
+So a broker [refuses such a fetch](shares-old-fix-gateway-goes-silent.md) from a session of wire 3.
 
 ## Cost
 

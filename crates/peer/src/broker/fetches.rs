@@ -1,6 +1,7 @@
 //! A broker's side of a client's request for history: it asks one member after another.
 
 use super::held::Held;
+use super::older::Withheld;
 use super::private::REFUSALS;
 use crate::admission::passes::cost_of_checks;
 use crate::admission::quota::Traffic;
@@ -13,8 +14,8 @@ use crate::wire::PeerMessage;
 use harbourline_flow::FairQueue;
 use harbourline_types::io::SessionId;
 use harbourline_types::{
-    BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, Record, SEATS,
-    Scope, Seat, Select, Verifier, codec,
+    BrokerMessage, Credentials, Extract, Fetch, GroupId, Micros, PeerId, Reason, SEATS, Scope,
+    Seat, Select, Verifier, codec,
 };
 use harbourline_verify::{Proven, reply_to};
 use std::collections::BTreeMap;
@@ -36,21 +37,6 @@ fn answers(verifier: &mut Verifier, fetch: &Fetch, extracts: &[Extract]) -> bool
     let verdicts = verifier.verify_each(first.into_iter().cloned().collect()).into_iter();
     let proven: Option<Vec<_>> = verdicts.map(|it| Some(Proven::new(it.ok()?, &network))).collect();
     proven.is_some_and(|proven| reply_to(fetch, &proven).is_some()) && verifier.all_valid(rest)
-}
-
-/// Whether a client that cannot read shares would take `found` for a pruned or shorter history (A8).
-/// It checks an account's chain from the first commit on, and an order's trades against their sum.
-fn needs_shares(fetch: &Fetch, found: &[Extract]) -> bool {
-    let mut records = found.iter().flat_map(Extract::decoded);
-    match fetch.select {
-        Select::Account { .. } | Select::Records(_) => {
-            let mut first =
-                records.filter(|(at, _)| (at.group, at.height) == (fetch.group, fetch.height));
-            first.any(|(_, record)| record.share().is_some())
-        }
-        Select::Mentions { .. } => records.any(|(_, it)| matches!(it, Record::SharedStep(_))),
-        _ => false,
-    }
 }
 
 /// About the memory that a fetch takes while it is under way. An empty record is two bytes encoded.
@@ -240,12 +226,14 @@ impl Fetches {
 
     fn end_fetch(&mut self, cx: &mut Context, asked: Asked, found: Option<Vec<Extract>>) {
         self.leave_line(cx, &asked, found.as_deref().map_or(0, bytes_of));
-        let is_older = cx.outbox.sessions.is_older(asked.session);
-        if is_older && found.as_deref().is_some_and(|found| needs_shares(&asked.fetch, found)) {
+        let Asked { session, client_token: token, fetch, .. } = asked;
+        let older = cx.outbox.sessions.older(session).zip(found.as_deref());
+        match older.and_then(|(it, found)| it.judge(cx.now.monotonic, (&fetch, token), found)) {
             // Of the reasons that it knows, this one tells its user to upgrade.
-            return Self::deny(cx, asked.session, asked.client_token, Reason::Unstamped);
+            Some(Withheld::ForUpgrade) => Self::deny(cx, session, token, Reason::Unstamped),
+            Some(Withheld::AsNotKept) => Self::answer(cx, session, token, Some(Vec::new())),
+            None => Self::answer(cx, session, token, found),
         }
-        Self::answer(cx, asked.session, asked.client_token, found);
     }
 
     fn refuse(&mut self, cx: &mut Context, asked: Asked, reason: Reason) {
