@@ -130,6 +130,21 @@ def test_one_wrong_group_of_two_does_not_date_a_pass(dev: Dev, wrong_by: int) ->
     assert abs(until - now.wall - 1_200_000) < 60_000
 
 
+async def test_two_brokers_that_call_a_group_unreachable_keep_no_cancel_from_the_others(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    async def deny(_: web.Request) -> web.Response:
+        answer = {"status": "unknown", "error": {"code": "group_unreachable"}}
+        return web.json_response({"answers": [answer], "evidence": []})
+
+    twin = liar.url.replace("http://", "HTTP://")
+    client = await trader([liar.url, twin, dev.urls[0]])
+    order = await client.create_order(MARKET, "limit", "sell", 1, 9000)
+    client._brokers.urls.sort(key=lambda url: url == dev.urls[0])
+    liar.instead["/requests"] = deny
+    assert (await client.cancel_order(order.id)).released_lots > 0
+
+
 async def test_the_rest_of_a_batch_ends_once_its_group_is_out_of_reach(
     dev: Dev, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -103,6 +103,21 @@ fn overload_is_reported_promptly_and_the_order_is_followed_without_more_copies()
 }
 
 #[test]
+fn two_brokers_of_different_groups_that_call_all_orders_overloaded_are_left() {
+    for at_once in [1, 20] {
+        let mut world = World::new(&[0, 4], 10 * MS);
+        world.run(100);
+        [0, 4].into_iter().for_each(|liar| world.set(liar, Manner::Reject(Reason::Overloaded)));
+        for round in 0..4 {
+            let orders = Vec::from_iter((0..at_once).map(|_| world.place(Gtc)));
+            world.run(1100);
+            let ran = orders.iter().filter(|order| world.outcomes.contains_key(order)).count();
+            assert!(ran >= if round == 0 { 1 } else { at_once }, "{ran} in round {round}");
+        }
+    }
+}
+
+#[test]
 fn an_order_that_fills_after_word_of_an_overload_gets_its_certificate() {
     for first in [Manner::Delay(5000 * MS), Manner::Swallow] {
         let mut world = World::new(&[0], 10 * MS);

@@ -1,13 +1,14 @@
 """Brokers' word on why a request has no outcome yet. It is only ever a reason for "unknown"."""
 
 import asyncio
+import time
 from contextlib import suppress
 from typing import Any
 
 from .brokers import EXPLAIN_AFTER, FIRST_PAUSE
 from .transport import BrokerError
 
-# A broker says these only once it has waited, so two that agree end the wait at once.
+# An honest broker says these only once it has waited.
 _PARTITIONS = {
     "in_doubt": "its group has admitted it, but is cut off from the others in its fill",
     "group_unreachable": "brokers cannot reach a group that it needs",
@@ -28,6 +29,7 @@ _ANSWERED, _SLOW = "answered", "timeout"
 
 class Causes:
     def __init__(self, brokers: int) -> None:
+        self._brokers, self._began = brokers, time.monotonic()
         self._enough, self._last, self._ever = min(2, brokers), dict[str, str](), set[str]()
         self._refusers = set[str]()
 
@@ -55,8 +57,11 @@ class Causes:
     def partition_at(self, url: str) -> str | None:
         return _PARTITIONS.get(self._last[url])
 
-    def is_agreed(self) -> bool:
-        return sum(code in _PARTITIONS for code in self._last.values()) >= self._enough
+    def is_agreed(self, wait: float) -> bool:
+        """Each group may have a liar, so two are enough only once the rest have had that `wait`."""
+        said = sum(code in _PARTITIONS for code in self._last.values())
+        has_waited = time.monotonic() - self._began >= wait
+        return said >= (self._enough if has_waited else self._brokers)
 
     async def until_cut_off(self) -> None:
         """Returns once the trader is owed the cause, unless the request is only slow or refused."""

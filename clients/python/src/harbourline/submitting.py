@@ -115,7 +115,7 @@ class Submission:
         for id, retry in unanswered_retries(evidence, self._open()).items():
             self._unanswered[id] = retry, evidence
         if self._open() and (cause := self._causes.partition_at(url)):
-            if self._causes.is_agreed():
+            if self._causes.is_agreed(wait_ms / 1000):
                 return
             raise BrokerError(cause)
         for id in self._open():

@@ -154,6 +154,8 @@ pub struct Job {
     pub preferred: Option<PeerId>,
     /// The broker that its next copy must go to, and wait for, unless that cannot be reached.
     pub insists_on: Option<PeerId>,
+    /// Whether it went to a mate of a broker that called it overloaded.
+    pub tests_overload: bool,
     /// Oldest first.
     pub attempts: SmallVec<[Attempt; 2]>,
     pub sends: u32,
@@ -204,6 +206,8 @@ pub struct Jobs {
     pub debtors: HashMap<u64, (PeerId, Subject)>,
     /// When brokers last agreed that the network is overloaded.
     pub overloaded_at: Option<Micros>,
+    /// From when a request may next test such a word.
+    pub next_overload_test: Micros,
     pub resent: u64,
 }
 
@@ -236,6 +240,7 @@ impl Jobs {
             work,
             preferred,
             insists_on,
+            tests_overload: false,
             attempts,
             sends,
             first_sent,

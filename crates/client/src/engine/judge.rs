@@ -45,7 +45,12 @@ impl Core {
                 Work::Read(..) => self.jobs.patience.observe(false, age, now),
                 Work::Match(..) | Work::Fetch(..) => {}
             }
-            job.attempts[..winner].iter().for_each(|loser| self.outdone(loser, subject, patience));
+            let is_disproved = job.tests_overload && job.turned_away.is_none();
+            let is_general =
+                !is_disproved && self.jobs.overloaded_at.is_some_and(|at| now < at + LONGEST_GAP);
+            for loser in &job.attempts[..winner] {
+                self.outdone(loser, subject, patience, is_general);
+            }
         }
         Some(job)
     }
@@ -64,9 +69,8 @@ impl Core {
 
     /// A broker that was asked later has answered first. If all are slow they answer together, so
     /// the loser is blamed only if its own answer does not follow soon.
-    fn outdone(&mut self, loser: &Attempt, subject: Subject, patience: Micros) {
+    fn outdone(&mut self, loser: &Attempt, subject: Subject, patience: Micros, is_general: bool) {
         let now = self.now.monotonic;
-        let is_general = self.jobs.overloaded_at.is_some_and(|at| now < at + LONGEST_GAP);
         match loser.excuse {
             Some(excuse) if excuse.is_overload() && is_general => {}
             Some(_) => self.pool.strike(loser.peer, loser.at, now),

@@ -331,12 +331,28 @@ impl Core {
         if self.jobs.table[&number].turned_away.is_some() {
             return;
         }
-        if has_other {
+        if self.tests_overload(number, excuse) || has_other {
             self.resend(number);
         } else {
             self.pool.want_another();
             self.jobs.spurned.insert(number);
         }
+    }
+
+    /// Whether a request that one broker has called overloaded goes to a mate of that one, and not to the
+    /// spare. Those two may both lie, and would never be found out. Few go, since each may need a dial.
+    fn tests_overload(&mut self, number: u64, excuse: Excuse) -> bool {
+        let (job, now) = (&self.jobs.table[&number], self.now.monotonic);
+        let is_due = excuse.is_overload()
+            && matches!(job.work, Work::Request { .. })
+            && now >= self.jobs.next_overload_test;
+        let Some(mate) = is_due.then(|| self.further_witness(job, excuse)).flatten() else {
+            return false;
+        };
+        self.jobs.next_overload_test = now + LONGEST_GAP;
+        let test = |job: &mut Job| (job.insists_on, job.tests_overload) = (Some(mate), true);
+        self.jobs.table.entry(number).and_modify(test);
+        true
     }
 
     /// Who else must be asked before `excuse` is believed. Each group may have a liar, so only two
