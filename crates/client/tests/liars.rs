@@ -133,3 +133,21 @@ async fn a_last_claim_that_one_broker_leaves_out_is_in_the_proof() {
     assert!(matches!(&finding.detail, Detail::Claims(claims) if claims.len() == 1));
     assert!(finding.may_lack_claims());
 }
+
+#[test]
+fn searches_through_more_members_than_are_kept_dial_each_once() {
+    let mut world = World::new(&[0], 30 * MS);
+    world.place(Gtc);
+    world.run(200);
+    for peer in (4..16).map(PeerId) {
+        let fetch = Fetch { group: PAYER, height: 1, select: Select::Commits(1) };
+        let options = Options { broker: Some(peer), ..Options::default() };
+        world.core.fetch(world.now(), fetch, options).unwrap();
+    }
+    world.is_stirred = true;
+    world.run(100);
+    let served = world.others.iter().filter(|it| matches!(it, Event::Reply { result: Ok(_), .. }));
+    assert_eq!(served.count(), 12);
+    world.run(5000);
+    assert!(world.connected.len() <= 7, "{:?}", world.connected);
+}

@@ -12,6 +12,8 @@ use std::cmp::Reverse;
 const WANTED: usize = 2;
 /// Brokers kept beyond those that the caller named.
 const MOST_EXTRA: usize = 6;
+/// For this long after a call has named a broker, it is kept even beyond that.
+const VISIT_LASTS: Micros = 2_000 * MS;
 const ADD_GAP: Micros = 50 * MS;
 const SWAP_GAP: Micros = 500 * MS;
 const TIMING_GAP: Micros = 1_000 * MS;
@@ -21,6 +23,8 @@ pub struct Pool {
     members: Vec<Member>,
     by_peer: Vec<Option<Box<Broker>>>,
     order: Vec<PeerId>,
+    /// When the last visit to each peer ends.
+    visited_until: Vec<Micros>,
     /// The broker for calls that prefer none. It changes only when it fails.
     current: Option<PeerId>,
     roam: bool,
@@ -42,6 +46,7 @@ impl Pool {
         let members: Vec<_> = genesis.assets.iter().flat_map(|a| a.members.clone()).collect();
         let mut pool = Pool {
             by_peer: members.iter().map(|_| None).collect(),
+            visited_until: vec![0; members.len()],
             members,
             order: Vec::new(),
             current: None,
@@ -227,8 +232,11 @@ impl Pool {
     /// Connects to `peer`, if the client may go beyond the brokers that the caller named.
     pub fn visit(&mut self, peer: PeerId, now: Micros) {
         if self.roam && self.get(peer).is_none() {
-            self.make_room(now);
+            self.keep_extras(MOST_EXTRA - 1, now);
             self.add(peer, false);
+        }
+        if let Some(until) = self.visited_until.get_mut(peer.index()) {
+            *until = now + VISIT_LASTS;
         }
     }
 
@@ -243,22 +251,27 @@ impl Pool {
         self.get(peer).map_or(self.roam, answers) || self.is_coming(peer, now)
     }
 
-    /// Drops the least useful broker if there are too many, and says whether there were.
-    fn make_room(&mut self, now: Micros) -> bool {
-        let extras = || self.iter().filter(|(_, broker)| !broker.chosen);
-        let is_full = extras().count() >= MOST_EXTRA;
-        let spare = extras().filter(|(peer, _)| is_full && Some(*peer) != self.current);
-        if let Some((peer, _)) = spare.min_by_key(|(_, broker)| broker.is_sound()) {
+    /// Drops the least useful brokers if there are over `most`, and says whether there were. Calls that
+    /// visit many at once would otherwise hang up on each other's dials.
+    fn keep_extras(&mut self, most: usize, now: Micros) -> bool {
+        let excess = self.iter().filter(|(_, broker)| !broker.chosen).count().saturating_sub(most);
+        for _ in 0..excess {
+            let spare = self.iter().filter(|(peer, broker)| {
+                !broker.chosen
+                    && Some(*peer) != self.current
+                    && self.visited_until[peer.index()] <= now
+            });
+            let Some((peer, _)) = spare.min_by_key(|(_, broker)| broker.is_sound()) else { break };
             self.hang_up(peer, now);
             self.by_peer[peer.index()] = None;
             self.order.retain(|other| *other != peer);
         }
-        is_full
+        excess > 0
     }
 
     /// Adds a broker from the network at large.
     fn roam(&mut self, now: Micros) {
-        let (is_full, groups) = (self.make_room(now), self.members.len() / SEATS);
+        let (is_full, groups) = (self.keep_extras(MOST_EXTRA - 1, now), self.members.len() / SEATS);
         let peer = loop {
             self.cursor += 1;
             let group = self.cursor % groups;
@@ -284,6 +297,7 @@ impl Pool {
         while now >= self.add_at && self.wants_more(now, patience) {
             self.roam(now);
         }
+        self.keep_extras(MOST_EXTRA, now);
         out.extend(self.closing.drain(..).map(Output::Close));
         self.has_undialled = false;
         let any_heard = self.any_heard();
