@@ -195,6 +195,11 @@ impl State {
         })
     }
 
+    /// The open orders that the ledger may have. One that is being replaced may come twice.
+    pub fn signed_orders(&self) -> impl Iterator<Item = &Order> {
+        self.by_action.values().filter_map(|number| self.orders.get(number))
+    }
+
     pub fn open_order(&self, number: u64) -> Option<&Order> {
         self.orders.get(&number).filter(|order| order.end.is_none())
     }

@@ -18,6 +18,7 @@ use harbourline_types::{
     ActionId, Atoms, Genesis, GroupId, Limit, MarketId, Millis, Reason, Side, Ticks, TimeInForce,
     limits,
 };
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// Requests of cancels that may be on their way to one group. Later cancels share the next.
@@ -45,6 +46,11 @@ struct Earlier {
     withdrawn: Reach,
     /// The old prices of replacements, which fail if their offers are cancelled as self-trades.
     replaced: Reach,
+    /// The orders that can take, and those of them that never rest.
+    taking: Reach,
+    immediate: Reach,
+    /// All the session's signed orders. It is worked out only if it is needed, since they may be many.
+    open: OnceCell<Reach>,
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
     /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
@@ -61,6 +67,11 @@ impl Reach {
         if limit.side.accepts(limit.price, *best) {
             *best = limit.price;
         }
+    }
+
+    /// The best price on the side of `limit`.
+    fn beside(&self, limit: &Limit) -> Option<Ticks> {
+        self.0.get(&(limit.market, limit.side == Side::Buy)).copied()
     }
 
     fn crosses(&self, limit: &Limit) -> bool {
@@ -137,6 +148,10 @@ impl Earlier {
                     .into_iter()
                     .for_each(|it| self.replaced.add(it));
                 if *tif != TimeInForce::PostOnly {
+                    self.taking.add(limit);
+                    if terms.is_immediate() {
+                        self.immediate.add(limit);
+                    }
                     self.proceeds.insert(other_group(genesis, limit));
                     // What does not fill comes back, and so does what a better price saves a buyer.
                     let gives_back = terms.is_immediate() || limit.side == Side::Buy;
@@ -161,14 +176,26 @@ impl Earlier {
     }
 
     /// An offer of one's own that is being cancelled stands only in a post-only order's way (O6).
-    fn meet(&self, genesis: &Genesis, Terms { limit, tif, .. }: &Terms) -> bool {
+    fn meet(&self, genesis: &Genesis, state: &State, Terms { limit, tif, .. }: &Terms) -> bool {
         let is_cleared =
             |market| self.mass_cancels.contains(&(other_group(genesis, limit), market));
         let clears_the_way =
             || self.withdrawn.crosses(limit) || is_cleared(None) || is_cleared(Some(limit.market));
         self.placed.crosses(limit)
             || self.replaced.crosses(limit)
-            || (*tif == TimeInForce::PostOnly && clears_the_way())
+            || (*tif == TimeInForce::PostOnly && (clears_the_way() || self.may_clear(state, limit)))
+    }
+
+    /// Whether a taker may cancel an offer of one's own that `limit` crosses, which takes the market's
+    /// delay (O6). Another program's are not known here, so it also waits for an ioc that it goes as far as.
+    fn may_clear(&self, state: &State, limit: &Limit) -> bool {
+        let open = || {
+            let mut open = Reach::default();
+            state.signed_orders().for_each(|order| open.add(&order.terms.limit));
+            open
+        };
+        self.immediate.beside(limit).is_some_and(|price| limit.side.accepts(limit.price, price))
+            || self.taking.beside(limit).is_some() && self.open.get_or_init(open).crosses(limit)
     }
 
     /// Whether a cancel would overtake something that it cancels.
@@ -301,7 +328,7 @@ pub fn ready(
                 let may_get_funds = earlier.proceeds.contains(&group);
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
                     let must_wait = earlier.unrun.contains(&group)
-                        || earlier.meet(genesis, terms)
+                        || earlier.meet(genesis, state, terms)
                         || (after == Some(None) && may_get_funds);
                     match must_wait {
                         true => Turn::Later,

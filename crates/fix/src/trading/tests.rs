@@ -346,6 +346,26 @@ fn an_order_waits_for_another_group_only_if_that_could_change_what_it_does() {
 }
 
 #[test]
+fn a_post_only_order_waits_for_a_taker_that_may_cancel_an_own_offer_in_its_way() {
+    // The session's own offer is at 60.
+    for (taker, price, waits) in [
+        (order("x", 1, "1", 61), 60, true),
+        (order("x", 1, "1", 61), 59, false),
+        (order("x", 1, "1", 50) + "|59=3", 50, true),
+        (order("x", 1, "1", 50) + "|59=3", 49, false),
+    ] {
+        let (mut rig, _) = Rig::resting();
+        rig.ask(&taker).ask(&(order("y", 1, "1", price) + "|18=6"));
+        if waits {
+            let [x] = rig.sign(QUOTE);
+            let [_] = rig.receipt(&x, 10).sign(QUOTE);
+        } else {
+            let [_, _] = rig.sign(QUOTE);
+        }
+    }
+}
+
+#[test]
 fn a_term_is_honoured_or_named() {
     let mut rig = Rig::new();
     let unsupported = "168=20270101-00:00:00 15=EUR 210=1 388=0 389=1 64=20270101 63=0 12=1 13=3 \
