@@ -55,6 +55,14 @@ async def test_history_has_ended_only_if_most_brokers_say_so(
     assert isinstance(raised.value, hl.NotKept) == ((deniers, silent) == (3, 1))
 
 
+async def test_a_silent_broker_does_not_hold_up_word_that_a_record_is_private(dev: Dev) -> None:
+    brokers = Scripted(dev, ["private"] * 7 + ["silent"], 600, 0.01)
+    with pytest.raises(hl.Private):
+        await asyncio.wait_for(brokers.race(brokers.attempt), 30)
+    few = Scripted(dev, ["private"] * 2 + ["late"] * 2, 600, 0.01)
+    assert await few.race(few.attempt)
+
+
 @pytest.mark.parametrize(("deniers", "other"), [(2, "down"), (7, "down"), (7, "silent")])
 async def test_one_broker_that_is_away_does_not_hold_up_the_end_of_history(
     dev: Dev, deniers: int, other: str

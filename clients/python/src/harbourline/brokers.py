@@ -197,7 +197,7 @@ class Brokers:
                     fault = self.demote(url, error)
                     faults.note(url, error)
                 waiting = {each.url for each in running.values()}
-                if faults.mean_history_ends() and faults.leave_only(waiting):
+                if faults.most_refuse() and faults.leave_only(waiting):
                     deadline = min(deadline, time.monotonic() + self._last_word_within)
                 all_tried = faults.count + len(running) >= len(self.urls)
                 if done and all_tried and faults.earn_a_pause() and not faults.are_final():
@@ -220,7 +220,7 @@ class Brokers:
 
     @property
     def _last_word_within(self) -> float:
-        """How long the other brokers have to give history that most have denied."""
+        """How long the other brokers have to give what most have denied."""
         return min(3 * self.patience, self.timeout / 3)
 
     def _start_next(

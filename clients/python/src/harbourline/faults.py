@@ -59,6 +59,11 @@ class Faults:
     def mean_private(self) -> bool:
         return len(self._barring) >= min(_AGREE_ON_PRIVATE, len(self._urls))
 
+    def most_refuse(self) -> bool:
+        """Whether the rest need not be waited for as long as usual."""
+        is_barred = self.mean_private() and 2 * len(self._barring) > len(self._urls)
+        return is_barred or self.mean_history_ends()
+
     def mean_history_ends(self) -> bool:
         """For good, or while a member is away."""
         return self._suffice([url for url in self._urls if self._denials[url]])
