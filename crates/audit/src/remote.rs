@@ -26,6 +26,8 @@ const TRIES: u32 = 7;
 
 /// How long the broker may read for an auditor.
 const PASS_MS: Millis = LONGEST_PASS_MS / 2;
+const NOT_NAMED: &str =
+    "that takes a --key which three custodians of the asset have named as an auditor";
 
 pub struct Broker {
     agent: ureq::Agent,
@@ -113,7 +115,11 @@ impl Broker {
     pub fn opening(&self, symbol: &str) -> Result<Vec<u8>> {
         let old = "on a network that was founded before format 3, opening balances come only whole, \
             so every asset's custodians must have named the auditor";
-        self.get("/v1/opening", &[("asset", symbol)]).map_err(|why| anyhow!("{why:#}; {old}"))
+        let advise = |why: anyhow::Error| match why.root_cause().to_string() == NOT_NAMED {
+            true => anyhow!("{why:#}; {old}"),
+            false => why,
+        };
+        self.get("/v1/opening", &[("asset", symbol)]).map_err(advise)
     }
 
     fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<u8>> {
@@ -127,11 +133,7 @@ impl Broker {
                 .fold(request, |it, pass| it.header("Authorization", format!("Harbourline {pass}")))
         };
         let attempt = || match request().call() {
-            Err(ureq::Error::StatusCode(403)) => {
-                bail!(
-                    "that takes a --key which three custodians of the asset have named as an auditor"
-                )
-            }
+            Err(ureq::Error::StatusCode(403)) => bail!(NOT_NAMED),
             Err(ureq::Error::StatusCode(429 | 503 | 504)) => Ok(None),
             Ok(answer) if answer.status() != 200 => bail!("HTTP status {}", answer.status()),
             answer => Ok(Some(answer?.body_mut().with_config().limit(largest).read_to_vec()?)),
