@@ -48,4 +48,22 @@ fn fix_sessions_read_a_private_account_with_their_keys() {
     stranger.until("35=r|531=0");
     network.ok("buy BTC/EUR 0.01 60000 --tif fok --key buyer");
     assert_eq!(bot.until("150=F|39=2").get(17), risk.until("35=AE|11=a").get(17));
+
+    // In a fill with another maker, the session is shown only its share, with the taker's trade ids.
+    let rival = network.json("key new --key rival --json")["account"].as_str().unwrap().to_owned();
+    network.ok(&format!("transfer BTC 0.1 {rival} --key seller"));
+    network.ok("sell BTC/EUR 0.02 59990 --key rival");
+    for name in ["b", "c"] {
+        bot.send(&sell.replace("11=a", &format!("11={name}")));
+        bot.until(&format!("150=0|11={name}"));
+    }
+    network.ok("buy BTC/EUR 0.035 60000 --tif fok --key buyer");
+    let bought = network.json("trades --key buyer --json");
+    let ids = Vec::from_iter(bought["trades"].as_array().unwrap().iter().map(|it| &it["id"]));
+    for (id, name, fields) in [(ids[2], "b", "32=0.010|39=2"), (ids[3], "c", "32=0.005|39=1")] {
+        assert_eq!(id, bot.until(&format!("150=F|11={name}|{fields}")).get(17));
+        assert_eq!(id, risk.until(&format!("35=AE|11={name}")).get(17));
+    }
+    bot.send("35=F|41=c|11=d|55=BTC/EUR|54=2|60=20270101-00:00:00");
+    bot.until("150=4|11=d|14=0.005");
 }

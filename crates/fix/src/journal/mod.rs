@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use harbourline_types::codec;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -72,12 +72,33 @@ impl Journal {
         if self.length > self.rewrite_at {
             return Journal::create(&self.path, state).map(|new| *self = new);
         }
-        self.file.write_all(&frame)?;
-        self.file.sync_data()?;
-        // The mark lies within one sector, so it is never torn.
-        self.file.write_all_at(&mark(self.length), MAGIC.len() as u64)?;
-        Ok(self.file.sync_data()?)
+        Ok(add_batch(&mut self.file, &frame, self.length)?)
     }
+}
+
+/// A file, whose writes may each be lost until it is synced.
+trait Disk {
+    fn put(&mut self, bytes: &[u8], at: usize) -> io::Result<()>;
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+impl Disk for File {
+    fn put(&mut self, bytes: &[u8], at: usize) -> io::Result<()> {
+        self.write_all_at(bytes, at as u64)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+/// Adds `frame`, with which the file has `length` bytes.
+fn add_batch(disk: &mut impl Disk, frame: &[u8], length: usize) -> io::Result<()> {
+    disk.put(frame, length - frame.len())?;
+    disk.sync()?;
+    // The mark lies within one sector, so it is never torn.
+    disk.put(&mark(length), MAGIC.len())?;
+    disk.sync()
 }
 
 /// The state in a file with a mark, and how many of its bytes are whole. Its snapshot lacks `ending`.
@@ -157,6 +178,46 @@ mod tests {
             assert_eq!(next_in(&path, &[&first, &batch[..cut], &zeros].concat()), Some(2));
         }
         assert_eq!(next_in(&path, &[&first, batch].concat()), Some(4));
+    }
+
+    /// What is synced, and each file that a power cut could have left on the way.
+    struct Cached {
+        synced: Vec<u8>,
+        unsynced: Vec<(Vec<u8>, usize)>,
+        cuts: Vec<Vec<u8>>,
+    }
+
+    fn with(mut file: Vec<u8>, (bytes, at): &(Vec<u8>, usize)) -> Vec<u8> {
+        file.resize(file.len().max(at + bytes.len()), 0);
+        file[*at..][..bytes.len()].copy_from_slice(bytes);
+        file
+    }
+
+    impl Disk for Cached {
+        fn put(&mut self, bytes: &[u8], at: usize) -> io::Result<()> {
+            let write = (bytes.to_vec(), at);
+            self.cuts.push(with(self.synced.clone(), &write));
+            self.unsynced.push(write);
+            Ok(())
+        }
+
+        fn sync(&mut self) -> io::Result<()> {
+            let writes = std::mem::take(&mut self.unsynced);
+            self.synced = writes.iter().fold(self.synced.clone(), with);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn no_power_cut_looks_like_damage_and_no_loss_of_a_batch_that_was_acted_on_like_a_cut() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a.journal");
+        let [first, second] = written(&path);
+        let mut disk = Cached { synced: first.clone(), unsynced: Vec::new(), cuts: Vec::new() };
+        add_batch(&mut disk, &second[first.len()..], second.len()).unwrap();
+        assert!(disk.cuts.iter().all(|cut| next_in(&path, cut).is_some()));
+        assert_eq!(next_in(&path, &disk.synced), Some(4));
+        assert_eq!(next_in(&path, &disk.synced[..second.len() - 1]), None);
     }
 
     #[test]
