@@ -15,6 +15,8 @@ pub struct Batch {
     pub payload: Vec<u8>,
     pub since: Micros,
     urgent: bool,
+    /// The positions of the inputs that may pass a backlog, ascending.
+    foremost: Vec<usize>,
     seals: usize,
 }
 
@@ -97,6 +99,7 @@ impl InputQueue {
             None => self.batches.push_back_mut(Batch { since, ..Batch::default() }),
         };
         batch.seals += input.seal_slots();
+        batch.foremost.extend((urgency == Urgency::Foremost).then_some(batch.inputs.len()));
         batch.inputs.push(input);
         batch.payload.extend_from_slice(&self.scratch);
         batch.urgent |= urgency != Urgency::Lazy;
@@ -112,9 +115,10 @@ impl InputQueue {
             return;
         }
         (self.inputs, self.bytes) = (0, 0);
-        for Batch { inputs, since, urgent, .. } in std::mem::take(&mut self.batches) {
-            let urgency = if urgent { Urgency::Urgent } else { Urgency::Lazy };
-            for input in inputs {
+        for Batch { inputs, since, urgent, foremost, .. } in std::mem::take(&mut self.batches) {
+            let usual = if urgent { Urgency::Urgent } else { Urgency::Lazy };
+            for (at, input) in inputs.into_iter().enumerate() {
+                let urgency = foremost.binary_search(&at).map_or(usual, |_| Urgency::Foremost);
                 // Each has been in a block's payload, so it is not too large.
                 _ = self.place(input, urgency, settings, since);
             }
@@ -132,6 +136,7 @@ impl InputQueue {
                 payload: payload.to_vec(),
                 since: now,
                 urgent: true,
+                foremost: Vec::new(),
             });
         }
     }
@@ -206,6 +211,19 @@ mod tests {
         let rest = std::iter::from_fn(|| queue.pop()).flat_map(|batch| batch.inputs);
         assert!(rest.eq((8..100).map(input)));
         assert_eq!(queue.backlog(0), Backlog::default());
+    }
+
+    #[test]
+    fn a_foremost_input_stays_in_the_next_block_when_its_share_is_cut() {
+        let block_bytes = 64 * codec::encode(&input(0)).len();
+        let (mut queue, settings) =
+            (InputQueue::default(), Settings { block_bytes, ..Default::default() });
+        for input in (0..100).map(input) {
+            queue.push(input, Urgency::Urgent, &settings, 0).unwrap();
+        }
+        queue.push(input(100), Urgency::Foremost, &settings, 0).unwrap();
+        queue.judge(Fared { made: 0, now: 3_000_000, is_ordered: false, distance: 0 }, &settings);
+        assert!(queue.pop().unwrap().inputs.into_iter().eq((0..8).chain([100]).map(input)));
     }
 
     #[test]
