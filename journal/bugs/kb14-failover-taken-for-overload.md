@@ -12,31 +12,31 @@ Known as KB14. An independent test of load traced it on real peers (`stress-kb14
 
 A failover there stops a group for 500 to 700 ms. Members refused orders once their queue was 300 to 450 ms old, or 100 to 150 ms if it had stood for a while. Their throttle then cut the rate by a third, and went on refusing for a second after the queue had drained.
 
+A claim may also wait for its rivals, for 1 s in a queue (C4) and 1.5 s in a shelter (C7). That came out of its fill's 2 s. Two passes between sites took most of the rest, and a failover more,
+so up to 21 of 97,000 takers ended as `fill_aborted`. At 120 ms apart it needed no fault, and each late grant was a failed tie that kept the market sheltered.
+
 ## Fix
 
-A queue is no pressure while it is under 2 s old and shorter than what the group ordered in a recent calm second. A surge passes that length at once, and a standing queue outlasts the calm.
+- A queue is no pressure while it is under 2 s old and shorter than what the group ordered in a recent calm second. A surge passes that length at once, and a standing queue outlasts the calm.
+- `Rule::TimeToWait` (C10). A claim's two waits take 1.5 s at most together, and are added to its fill's deadline. The maker group tells the home by an empty note, so no format changes.
 
 ## Cost
 
-An overload that creeps up is refused up to 4 s later, and orders may wait 2 s meanwhile.
+- An overload that creeps up is refused up to 4 s later, and orders may wait 2 s meanwhile.
+- If a partition meets a claim that is waiting, the home gives up after 3.5 s in place of 2, and appeals a second later than it did.
+- A claim that waits costs one more message. A fok that has used its 1.5 s in a shelter is tried again in place of queueing.
 
 ## Test
 
-`a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload` in `crates/sim/src/drill.rs`, and the test in `carried.rs`.
+In `crates/sim/src/drill.rs`: `a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload` and `failovers_on_long_links_abort_no_fill_that_waits_for_rivals`. Beside them,
+`a_failover_on_long_links_is_not_taken_for_overload` pauses one member; it passes without the fix too, since a simulated failover is quick.
+Also `a_wait_behind_a_tie_does_not_use_up_a_fills_time` in `market`, and the test in `carried.rs`.
 
 ## Tried, and left
 
 - A higher limit for all bursts also ended the refusals, but made [a real overload](kb13-overload.md) much worse.
 - Going by a member's own inputs left 14 refusals. One that has just been paused has few, and then gets a share of the next one's.
-
-**A few takers still end as `fill_aborted`,** so the script mostly fails: 0 to 21 of 97,000 in a run. Those that were traced were ioc and fok orders in a few markets, sent up to 2.6 s before a pause.
-That fits claims that wait for rivals, for 1 s (C4) or 1.5 s (C7) of a fill's 2 s. Two passes between sites take most of the rest, and a failover more. Nothing is lost, and it is safe to sign anew.
-`failovers_on_long_links_abort_no_fill_that_waits_for_rivals` shows it, and is expected to fail. At 120 ms apart it needs no fault. Each way to end it changes the ledger's rules, and none was built:
-
-| Way | Why not |
-|---|---|
-| Try the order again, or give a waiting claim a later deadline | It holds escrow longer, most of all in an overload or a partition. |
-| Wait less for rivals on long links | A shelter must outlast the ties that it waits for, and the maker's group would have to trust the home's clock. |
+- Trying a claim again that had waited and run out of time. Each new attempt waited as long, so the simulator had over 1,300 aborted fills, and 28 takers still failed after 7 to 9 s.
 
 The script's `--one-room` mode shows capacity that has been lost since `bc3b83e`, and not this fault. At four fifths of what that release holds, `dd38be1` failed 13,845 of 99,120 takers. It was not run again.
 

@@ -52,6 +52,7 @@ pub enum Section {
     Hasty,
     Tidings,
     Clocks,
+    Waiters,
 }
 
 /// The chunks of a section that holds one value.
@@ -158,6 +159,10 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
     Box::new(
         whole(Section::Head, Some(head))
             .chain(whole(Section::Tidings, ledger.members.tidings.clone()))
+            .chain(table(
+                Section::Waiters,
+                ledger.cx.engine.state().waiters().into_iter().map(Some),
+            ))
             .chain(account_tables)
             .chain(offer_tables)
             .chain(action_tables)
@@ -186,11 +191,13 @@ impl Parts {
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
         let (mut parts, mut head) = (Parts::new(origin), Vec::new());
         let (mut haste, mut tidings) = (Haste::default(), None);
+        let mut waiters = Vec::new();
         for chunk in chunks {
             let (section, bytes) = postcard::take_from_bytes(chunk)?;
             match section {
                 Section::Head => head.extend_from_slice(bytes),
                 Section::Tidings => tidings = Some(codec::decode(bytes)?),
+                Section::Waiters => read_rows(bytes, |fill| waiters.push(fill))?,
                 _ => {}
             }
             parts.accounts.load(section, bytes)?;
@@ -202,6 +209,7 @@ impl Parts {
         parts.head = codec::decode(&head)?;
         parts.head.purges.haste.restore(haste);
         parts.head.members.tidings = tidings;
+        parts.head.engine.restore_waiters(waiters);
         let is_sound = parts.offers.can_be_indexed(&origin.genesis, &parts.head.offers);
         is_sound.then_some(parts).ok_or(postcard::Error::DeserializeBadEncoding.into())
     }

@@ -149,6 +149,13 @@ fn a_faulty_member_in_every_group_costs_a_moment_on_long_links() {
     assert_quick_failover(40 * MILLISECOND, 4_000, 230);
 }
 
+#[test]
+fn a_failover_on_long_links_is_not_taken_for_overload() {
+    let paused = vec![Fault::Pause(vec![PeerId::new(GroupId(0), Seat(1))])];
+    let takers = trade(40 * MILLISECOND, paused, 2 * SECOND, 0, MILLISECOND / 3);
+    assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
+}
+
 /// A simulated failover is quicker than a real one, so two members stop for as long as that takes.
 #[test]
 fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
@@ -157,10 +164,8 @@ fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
     assert_eq!(takers.iter().filter(|taker| taker.overloaded).count(), 0);
 }
 
-/// A claim may wait for its rivals for 1.5 s of the 2 s that its fill has
-/// (journal/bugs/kb14-failover-taken-for-overload.md).
+/// A claim may wait for its rivals for 1.5 s of the 2 s that its fill has (C10).
 #[test]
-#[should_panic(expected = "fills that waited for rivals ran out of time")]
 fn failovers_on_long_links_abort_no_fill_that_waits_for_rivals() {
     let (latency, checkpoint_bytes) = (60 * MILLISECOND, 16 << 20);
     let conditions = Conditions { latency, jitter: 2_000, sync_time: 1_000, checkpoint_bytes };

@@ -99,6 +99,14 @@ impl Timings {
     }
 }
 
+impl Timings {
+    /// How long a claim may wait for its rivals in all. A tie lasts for one claim's wait and a few
+    /// hops at most (C7, C10).
+    pub fn longest_wait_ms(&self) -> Millis {
+        (self.claim_wait_ms / 2).saturating_mul(3)
+    }
+}
+
 impl Default for Timings {
     fn default() -> Timings {
         Timings {

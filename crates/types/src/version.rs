@@ -126,6 +126,8 @@ pub enum Rule {
     CountedStops,
     /// Sweeps that lose to an older one leave it time to win (C5, C7, C8).
     RivalsYield,
+    /// A claim's wait for its rivals is added to its fill's time (C10).
+    TimeToWait,
     /// Only an owner's own delayed actions wait, and they have room of their own (J7).
     OwnDelays,
     /// A claim that would cancel its owner's offer waits out the market's delay (J7).
@@ -162,6 +164,7 @@ impl Rule {
             | Rule::SteadyMatching
             | Rule::CountedStops
             | Rule::RivalsYield
+            | Rule::TimeToWait
             | Rule::OwnDelays
             | Rule::DelayedSelfTrades
             | Rule::MarketPurges

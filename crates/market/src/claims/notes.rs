@@ -19,6 +19,14 @@ impl Desk<'_> {
         }
     }
 
+    /// Gives more time to a claim that waits for rivals. One that several groups grant would keep
+    /// its other offers tied for that long, so it is tried again instead (C5, C10).
+    pub(super) fn allow_for_wait(&mut self, fill: FillId, out: &mut Output) {
+        if self.cx.has(Rule::TimeToWait) && !self.cx.is_spanning(&self.claims.holds[&fill].open) {
+            self.cx.engine.allow_for_wait(fill, out);
+        }
+    }
+
     /// Tells a sweep's home that no older rival is in its way here, so that it is the one to try again (C5).
     pub(super) fn tell_rank(&mut self, fill: FillId, out: &mut Output) {
         if self.cx.has(Rule::RivalsYield) && self.cx.is_spanning(&self.claims.holds[&fill].open) {

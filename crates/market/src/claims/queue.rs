@@ -5,7 +5,7 @@ use crate::bounds::{MAX_PLACES, MAX_QUEUE};
 use crate::claims::Desk;
 use crate::claims::plan::{Decision, Plan};
 use crate::waits::Timer;
-use harbourline_types::{ClaimResult, FillId, Output, Reason};
+use harbourline_types::{ClaimResult, FillId, Millis, Output, Reason, Rule};
 
 impl Desk<'_> {
     /// Puts a claim in the queue of every offer in its plan, unless it must die.
@@ -13,7 +13,9 @@ impl Desk<'_> {
         let has_room =
             |(slot, _): &(Slot, _)| self.offers[*slot].activity().queue.len() < MAX_QUEUE;
         let fits = plan.offers.len() <= MAX_PLACES && plan.offers.iter().all(has_room);
-        let Some(is_obstacle) = self.may_wait(fill, plan).filter(|_| fits) else {
+        let until = self.end_of_queueing(fill);
+        let Some(is_obstacle) = self.may_wait(fill, plan).filter(|_| fits && until > self.cx.now)
+        else {
             return self.turn_down(fill, Reason::Contended, out);
         };
         self.note_tie(fill, Decision::Queue, plan);
@@ -27,14 +29,25 @@ impl Desk<'_> {
             });
         }
         places.sort_unstable();
-        let until = self.cx.now.saturating_add(self.cx.genesis.timings.claim_wait_ms);
         self.cx.waits.set_timer(until, Timer::WaitOver(fill));
         let hold = self.claims.hold_mut(fill);
         (hold.places, hold.wait_until) = (places, Some(until));
         self.tell_rank(fill, out);
+        self.allow_for_wait(fill, out);
         if let [(slot, _)] = plan.offers[..] {
             self.tell_if_spoken_for(fill, slot, out);
         }
+    }
+
+    /// A wait in a shelter and one in a queue must together fit the time that is allowed for them (C10).
+    fn end_of_queueing(&self, fill: FillId) -> Millis {
+        let until = self.cx.now.saturating_add(self.cx.genesis.timings.claim_wait_ms);
+        let is_bound =
+            self.cx.has(Rule::TimeToWait) && !self.cx.is_spanning(&self.claims.holds[&fill].open);
+        let since = self.cx.engine.undecided_since(fill).filter(|_| is_bound);
+        since.map_or(until, |since| {
+            until.min(since.saturating_add(self.cx.genesis.timings.longest_wait_ms()))
+        })
     }
 
     /// C5: `None` if the claim must die. Otherwise, whether it becomes an obstacle itself.

@@ -41,6 +41,7 @@ impl Desk<'_> {
         self.survey_waiters(&plan);
         self.note_harm(fill, decision, &plan);
         if !is_queued && may_wait && self.wait_for_ties(fill, decision, &plan) {
+            self.allow_for_wait(fill, out);
             return None;
         } else if !is_queued && self.crowds_waiters(fill, decision, &plan) {
             if decision == Decision::Queue && self.may_wait(fill, &plan).is_some() {

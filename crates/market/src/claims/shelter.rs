@@ -111,8 +111,7 @@ impl Desk<'_> {
         let tied = (is_short() && !self.cx.is_spanning(&hold.open))
             .then(|| self.cx.made_here(&hold.open).find(is_tied));
         let Some(market) = tied.flatten().map(|leg| leg.limit.market) else { return false };
-        // A tie lasts for one claim's wait and a few hops at most.
-        let until = self.cx.now.saturating_add(self.cx.genesis.timings.claim_wait_ms / 2 * 3);
+        let until = self.cx.now.saturating_add(self.cx.genesis.timings.longest_wait_ms());
         self.cx.waits.set_timer(until, Timer::Market(market));
         let turn = self.claims.shelter_mut(market).next_turn();
         self.cx.waits.push(ForTies(market), Sheltered { turn, fill, until });

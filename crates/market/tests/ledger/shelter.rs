@@ -184,6 +184,30 @@ fn a_sweep_may_queue_for_an_offer_that_no_waiter_could_take() {
     s.finish();
 }
 
+/// C10. The tie and the two passes take 2.2 s.
+#[test]
+fn a_wait_behind_a_tie_does_not_use_up_a_fills_time() {
+    for tif in [Some(Ioc), Some(Fok), None] {
+        let [before, now] = before_and_now(|rules| {
+            let conditions =
+                Conditions { rules, delay_ms: (550, 550), restores: 0.2, ..Conditions::CALM };
+            let mut s = Script::with(4, 3, conditions, 1);
+            let offer = s.rest(0, on(2, sell(100, 1)));
+            for wait in [2_500, 0] {
+                s.sweep(1, &[(on(2, buy(100, 1)), &[offer]), (on(4, buy(1, 1)), &[])]);
+                s.run_for(wait);
+            }
+            let waiter = match tif {
+                Some(tif) => s.place(2, on(2, buy(100, 1)), tif),
+                None => s.take(2, on(2, buy(100, 1)), offer),
+            };
+            s.finish();
+            s.outcome(waiter)
+        });
+        assert_eq!([before, now], [Err(Reason::FillAborted), Ok(1)], "{tif:?}");
+    }
+}
+
 /// Two sweeps with different homes want the same two offers, one of them in a market under siege,
 /// where `waiters` iocs a step wait for other offers. Gives the winners.
 fn contest_beside_waiters(waiters: usize) -> usize {
