@@ -1123,6 +1123,7 @@ components:
         | filled | as in Fill | |
         | share | as in Fill | In `/v1/commits` only: one party's copy of trades that a `filled` before it has. Elsewhere a share is that party's `filled`. |
         | shared_step | share_of, fill, step (open or granted) | One claimant's part of a match's message. |
+        | salt | | Stands before each record of a whole commit, where accounts are private. |
         | aborted | fill, held_ms | |
         | pair_aborted | fill, with (asset) | |
         | released | order, owner, amount | Escrow is free again because a claim failed, or a bond has come back. |

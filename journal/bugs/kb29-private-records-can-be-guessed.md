@@ -1,29 +1,46 @@
-# Private records can be confirmed by guessing
+# Private records could be confirmed by guessing
 
-**Open.**
+**Fixed for proofs. Open for a fill's `Ready`, and for passes.**
 
 ## Found
 
 When private accounts were built (KB29).
 
-## How it shows
+## How it showed
 
-The proof of a public record holds the plain hashes of its neighbours. Someone who can guess a private record whole, with its account, can confirm the guess. A pass from the command line cannot be withdrawn.
+The proof of any record held the plain hashes of its neighbours. An order's id and limit are public once it has traded, so a stranger could try known accounts against such a hash, and learn its owner.
 
 ## Cause
 
-Leaves are not salted. A pass is checked by its signature and end alone, with no word from the ledger.
+Leaves were not salted.
 
-## Ways that were weighed
+## Fix
 
-None was built. A salt must be the same at all four members and unknown outside, so it needs a secret of the group in the ledger, and a new form of extract in every client. Withdrawing a pass needs a new action; a pass
-that a viewing key has signed ends with that key's revocation today.
+Rule [A9](../../docs/privacy.md#rules), which comes with `Rule::Shares`. A salt is a record of its own, and the sibling of the one that it hides. So a reader gets the salt's hash as the first of its proof,
+and released clients verify that as they are. A salt inside each leaf would have needed a new form of extract in all of them.
 
-[Shares](api-maker-sees-other-makers.md) do not help: they change what is served, and not what is hashed. A fill's Ready and an order's id would need salts too.
+The four members need one secret that nobody else has. They take a running hash of the signatures that they order, so nothing is dealt, and a replay gives the same.
 
-Real peers can lie only in a test network, which has no private accounts. The simulator runs its liars on private networks with `--private`, and in `members_that_lie_break_no_promise_where_accounts_are_private`.
-`crates/peer/tests/peers/privacy.rs` and `relayed_seals.rs` play the peers and strangers that pry.
+## Cost
+
+Only where accounts are private. A commit has twice the records to hash. Each record that is served brings one more hash of 33 bytes, and each that is stored about 21 bytes, of which 17 repeat.
+Commits from before the upgrade stay as they were signed.
+
+## What is left
+
+**A fill's `Ready` is public, and holds the hash of its terms.** The tape shows all of those but the accounts. So a guess at all parties at once can still be confirmed. Both ways to end that break every released client:
+
+| Way | Why not |
+|---|---|
+| A salt in the terms | Each client works out that hash itself to check a certificate, and the terms have no field that is not public or checked. |
+| Serving a `Ready` only to the parties | Released clients show no credentials for it (`Evidence::citing`), and in a sweep its commit has nothing that names a party. They could not complete a certificate. |
+
+**A pass that an owner's key has signed cannot be withdrawn** in the day at most that it lasts. One that a viewing key has signed can. A pass has no time of issue, and the Python client reads with
+the same kind, so "withdraw all" would shut its owner out. Withdrawing one needs a new action, a table in the ledger, and a wait for the ledger in every owner's read. That was not built.
+
+Real peers can lie only in a test network, which has no private accounts. The simulator runs its liars on private networks with `--private`.
 
 ## Test
 
-`a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof` in `crates/peer/tests/peers/privacy.rs`, which is expected to fail. So is `known_issue_a_pass_that_an_owner_has_signed_cannot_be_withdrawn`.
+In `crates/peer/tests/peers/privacy.rs`: `a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof`. It replaces a test of that name whose commit was made by hand, and not by a ledger. Also the test in `crates/market/src/salts.rs`.
+`known_issue_a_guess_at_all_parties_of_a_fill_can_be_checked_against_its_ready` and `known_issue_a_pass_that_an_owner_has_signed_cannot_be_withdrawn` are expected to fail.

@@ -143,6 +143,7 @@ formats! {
         Pooled { owner: Key, transfers: u64, amount: u64 },
         Tape(Vec<TapeEntry>),
         SharedStep { whole: u32, owner: Key },
+        Salt,
     }
     #[derive(Copy)] pub struct TapeEntry {
         pub order: Id, pub limit: Limit, pub rests: bool, pub filled: u64, pub trade: Option<TapeTrade>,

@@ -265,6 +265,7 @@ fn records() -> Vec<Record> {
             fill,
             step: Step::Granted(terms().trades.into()),
         })),
+        Record::Salt { secret: Tag([7; 16]), index: 6 },
     ]
 }
 

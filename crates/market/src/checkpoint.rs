@@ -14,6 +14,7 @@ use crate::feeds::tops::Tops;
 use crate::haste::Haste;
 use crate::members::Members;
 use crate::purges::Purges;
+use crate::salts::Salts;
 use crate::tables::{Expiring, Keyed, Paged};
 use crate::takers::Takers;
 use crate::waits::{SavedWaits, Waits};
@@ -53,6 +54,7 @@ pub enum Section {
     Tidings,
     Clocks,
     Waiters,
+    Salts,
 }
 
 /// The chunks of a section that holds one value.
@@ -163,6 +165,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
                 Section::Waiters,
                 ledger.cx.engine.state().waiters().into_iter().map(Some),
             ))
+            .chain(whole(Section::Salts, ledger.salts.0))
             .chain(account_tables)
             .chain(offer_tables)
             .chain(action_tables)
@@ -178,14 +181,15 @@ pub(crate) struct Parts {
     actions: Actions,
     offers: Stored,
     clocks: Clocks,
+    salts: Salts,
 }
 
 impl Parts {
     /// The state at genesis.
     pub fn new(origin: &Origin) -> Parts {
         let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
-        let (head, actions, offers, clocks) = Default::default();
-        Parts { head, accounts, actions, offers, clocks }
+        let (head, actions, offers, clocks, salts) = Default::default();
+        Parts { head, accounts, actions, offers, clocks, salts }
     }
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
@@ -198,6 +202,7 @@ impl Parts {
                 Section::Head => head.extend_from_slice(bytes),
                 Section::Tidings => tidings = Some(codec::decode(bytes)?),
                 Section::Waiters => read_rows(bytes, |fill| waiters.push(fill))?,
+                Section::Salts => parts.salts = Salts(Some(codec::decode(bytes)?)),
                 _ => {}
             }
             parts.accounts.load(section, bytes)?;
@@ -215,8 +220,10 @@ impl Parts {
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
-        let (Parts { head, accounts, actions, offers, clocks }, Origin { genesis, group, .. }) =
-            (self, origin);
+        let (
+            Parts { head, accounts, actions, offers, clocks, salts },
+            Origin { genesis, group, .. },
+        ) = (self, origin);
         let cx = Context {
             genesis: genesis.clone(),
             group: *group,
@@ -238,6 +245,7 @@ impl Parts {
             feeds: head.feeds,
             members: head.members,
             sealing: head.sealing,
+            salts,
             exposures: None,
             cx,
         }

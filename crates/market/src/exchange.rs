@@ -11,6 +11,7 @@ use crate::feeds::Feeds;
 use crate::feeds::tops::Tops;
 use crate::members::Members;
 use crate::purges::Purges;
+use crate::salts::Salts;
 use crate::settlement::Settlement;
 use crate::takers::Takers;
 use crate::waiting::exposure::Exposures;
@@ -40,6 +41,7 @@ pub struct Exchange {
     pub(crate) feeds: Feeds,
     pub(crate) members: Members,
     pub(crate) sealing: Sealing,
+    pub(crate) salts: Salts,
     /// As of when this commit first wanted them.
     pub(crate) exposures: Option<Exposures>,
 }

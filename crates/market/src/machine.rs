@@ -94,14 +94,14 @@ impl Exchange {
     }
 
     /// Phase 1.
-    fn begin(&mut self, out: &mut Output) {
+    fn begin(&mut self, inputs: &[(Seat, &Input)], out: &mut Output) {
         self.cx.now = out.time();
-        self.adopt_rules(out);
         let is_private =
             self.cx.genesis.guards_accounts() && !self.members.disclosures().is_public();
         if is_private && out.rules().has(Rule::Shares) {
-            out.keep_private();
+            out.keep_private(self.salts.next(inputs.iter().map(|(_, input)| *input), out.height()));
         }
+        self.adopt_rules(out);
         self.cx.clocks.begin_commit(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
@@ -164,8 +164,8 @@ impl Machine for Exchange {
     }
 
     fn apply<'a>(&mut self, inputs: impl Iterator<Item = (Seat, &'a Input)>, out: &mut Output) {
-        self.begin(out);
         let inputs: Vec<_> = inputs.collect();
+        self.begin(&inputs, out);
         let released = self.release_held(last_look::lagging(&inputs));
         let sequenced = self.sequence(inputs);
         let mut fresh: Vec<_> = sequenced.iter().map(|(seat, input)| (*seat, &**input)).collect();

@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef, Rules,
-    Seat, codec::DecodeError,
+    Seat, Tag, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -13,9 +13,11 @@ pub struct Output {
     height: Height,
     time: Millis,
     rules: Rules,
+    /// Without their salts.
     records: Vec<Record>,
     passing: Passing,
-    is_private: bool,
+    /// Set where accounts are private.
+    secret: Option<Tag>,
 }
 
 impl Output {
@@ -23,7 +25,7 @@ impl Output {
     /// leaves the height to the next.
     pub fn new(group: GroupId, height: Height, time: Millis) -> Output {
         let (records, passing) = Default::default();
-        Output { group, height, time, rules: Rules::NEWEST, records, passing, is_private: false }
+        Output { group, height, time, rules: Rules::NEWEST, records, passing, secret: None }
     }
 
     /// The same for a commit under other rules than the newest.
@@ -52,26 +54,42 @@ impl Output {
 
     /// Adds a record, and says where it will stand.
     pub fn push(&mut self, record: Record) -> RecordRef {
-        let index = self.records.len() as u32;
+        let index = self.next_index();
         self.records.push(record);
         RecordRef { group: self.group, height: self.height, index }
     }
 
-    /// From here on, shares follow the records that name strangers to each other (A8).
-    pub fn keep_private(&mut self) {
-        self.is_private = true;
+    /// The index that the next record will have.
+    pub fn next_index(&self) -> u32 {
+        self.index_of(self.records.len())
+    }
+
+    /// The index of the record at this `position` among [`Output::records`].
+    pub fn index_of(&self, position: usize) -> u32 {
+        self.start_of(position + 1) - 1
+    }
+
+    /// The same, or that of its salt if it has one.
+    fn start_of(&self, position: usize) -> u32 {
+        position as u32 * if self.secret.is_some() { 2 } else { 1 }
+    }
+
+    /// Has shares follow the records that name strangers to each other (A8), and a salt of `secret`
+    /// go before every record (A9). It must come before the first.
+    pub fn keep_private(&mut self, secret: Tag) {
+        assert!(self.records.is_empty(), "no record has been given its index");
+        self.secret = Some(secret);
     }
 
     /// Adds a message with any shares of it, and says where it will stand.
     pub fn push_sent(&mut self, envelope: Envelope) -> RecordRef {
-        let shares = self.is_private.then(|| envelope.shares(self.records.len() as u32));
+        let shares = self.secret.map(|_| envelope.shares(self.next_index()));
         self.push_shared(Record::Sent(envelope), shares)
     }
 
     /// Adds the record of a fill with any shares of it.
     pub fn push_filled(&mut self, filled: Filled, sole_claimant: Option<Account>) {
-        let whole = self.records.len() as u32;
-        let shares = self.is_private.then(|| filled.shares(whole, sole_claimant));
+        let shares = self.secret.map(|_| filled.shares(self.next_index(), sole_claimant));
         self.push_shared(Record::Filled(filled), shares);
     }
 
@@ -83,13 +101,15 @@ impl Output {
 
     /// Adds the answer to a read or to a repeat, which history need not keep (K9).
     pub fn push_passing(&mut self, record: Record) {
-        let index = self.push(record).index;
-        self.passing.reads.add(index, 1);
+        let start = self.start_of(self.records.len());
+        let end = self.push(record).index + 1;
+        self.passing.reads.add(start, end - start);
     }
 
-    /// Lets history drop the records from the index `first` on, at the group time `until`.
+    /// Lets history drop the records from the position `first` on, at the group time `until`.
     pub fn pass_from(&mut self, first: usize, until: Millis) {
-        self.passing.requests.add(first as u32, (self.records.len() - first) as u32);
+        let [start, end] = [first, self.records.len()].map(|position| self.start_of(position));
+        self.passing.requests.add(start, end - start);
         self.passing.until = self.passing.until.max(until);
     }
 
@@ -101,12 +121,18 @@ impl Output {
         }
     }
 
+    /// Those that have been added, without their salts.
     pub fn records(&self) -> &[Record] {
         &self.records
     }
 
+    /// All of the commit's records, by index.
     pub fn into_records(self) -> Vec<Record> {
-        self.records
+        let Some(secret) = self.secret else { return self.records };
+        let salted = |(position, record): (usize, Record)| {
+            [Record::Salt { secret, index: 2 * position as u32 }, record]
+        };
+        self.records.into_iter().enumerate().flat_map(salted).collect()
     }
 }
 

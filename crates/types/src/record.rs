@@ -164,6 +164,11 @@ pub enum Record {
     Tape(Vec<crate::TapeEntry>),
     /// One claimant's share of the [`Record::Sent`] that it follows (A8).
     SharedStep(Box<crate::SharedStep>),
+    /// Keeps the hash of the record after it from confirming a guess (A9). `index` is its own.
+    Salt {
+        secret: crate::Tag,
+        index: u32,
+    },
 }
 
 /// What a stopped order still traded in one fill, which was under way at the stop (O8).

@@ -21,6 +21,13 @@ pub struct Share {
     pub owner: Account,
 }
 
+impl Share {
+    /// Where the shares of the record at the index `whole` would stand. Each has a salt before it (A9).
+    pub fn indices_after(whole: u32) -> impl Iterator<Item = u32> {
+        (whole..=u32::MAX).step_by(2).skip(1)
+    }
+}
+
 /// One claimant's legs of a match's Open, or its trades of a match's Granted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharedStep {
@@ -135,11 +142,12 @@ impl Record {
     }
 
     /// The shares of this record, which stands at `index` among a commit's `encoded` ones.
-    pub fn shares_among(&self, index: u32, encoded: &[Bytes]) -> Vec<Record> {
+    pub fn shares_among(&self, index: u32, encoded: &[Bytes]) -> Vec<(u32, Record)> {
         let may_have_any = matches!(self, Record::Filled(_) | Record::Sent(_));
-        let later = encoded.iter().skip(index as usize + 1).take_while(|_| may_have_any);
         let is_its = |record: &Record| record.share().is_some_and(|share| share.whole == index);
-        later.map_while(|bytes| codec::decode(bytes).ok().filter(is_its)).collect()
+        let share =
+            |at: u32| Some((at, codec::decode(encoded.get(at as usize)?).ok().filter(is_its)?));
+        Share::indices_after(index).take_while(|_| may_have_any).map_while(share).collect()
     }
 }
 

@@ -114,10 +114,11 @@ impl Sight {
         }
         let shares = LazyCell::new(|| record.shares_among(at.index, commit));
         let is_owners = |owner: Account| {
-            let has_share = |it: &Record| it.share() == Some(Share { owner, whole: at.index });
+            let has_share =
+                |(_, it): &(u32, Record)| it.share() == Some(Share { owner, whole: at.index });
             record.belongs_to(&owner) && !shares.iter().any(has_share)
         };
-        let is_for_action = |share: &Record| self.shows_action_in(at, share);
+        let is_for_action = |(_, share): &(u32, Record)| self.shows_action_in(at, share);
         self.account.is_some_and(is_owners)
             || self.shows_action_in(at, record) && !shares.iter().any(is_for_action)
             || self.holds_trades_of(record)

@@ -144,7 +144,8 @@ pub enum Rule {
     KnownFeePayees,
     /// A fill that a switch has ended goes to the panel before its other groups would take it there (O8).
     PromptAppeals,
-    /// Where accounts are private, each party has a share of a record that names strangers to it (A8).
+    /// Where accounts are private, each party has a share of a record that names strangers to it (A8),
+    /// and every record has a salt (A9).
     Shares,
 }
 

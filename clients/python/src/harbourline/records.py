@@ -19,6 +19,7 @@ from .wire import (
     Ref,
     Side,
     SignedRequest,
+    Tag,
     struct,
 )
 
@@ -574,6 +575,14 @@ class Stopped:
 
 
 @struct
+class Salt:
+    """Keeps the hash of the record after it from confirming a guess. Only whole commits have it."""
+
+    secret: Tag
+    index: U32
+
+
+@struct
 class Round:
     """Names the blocks that the commit ordered."""
 
@@ -700,6 +709,7 @@ Record = (
     | Pooled
     | Tape
     | SharedStep
+    | Salt
 )
 
 

@@ -174,7 +174,7 @@ impl Replay {
                 Ok(())
             }
             Record::Noted { id, owner, action } => self.noted(id, owner, &action),
-            Record::Round(_) | Record::SharedStep(_) => Ok(()),
+            Record::Round(_) | Record::SharedStep(_) | Record::Salt { .. } => Ok(()),
             Record::Passing(_) => {
                 self.switches.firings += 1;
                 Ok(())

@@ -9,8 +9,9 @@ pub(super) fn check(records: &[Record], index: usize) -> Check {
     let (record, Some(share)) = (&records[index], records[index].share()) else { return Ok(()) };
     let whole = records[..index].get(share.whole as usize).filter(|it| it.share().is_none());
     let whole = whole.ok_or_else(|| fault!(TrueRecords, "the share is of no record"))?;
-    let before = records[index - 1].share();
-    let is_next = share.whole as usize == index - 1
+    let last = records[..index].iter().rposition(|it| !matches!(it, Record::Salt { .. }));
+    let before = last.and_then(|last| records[last].share());
+    let is_next = last == Some(share.whole as usize)
         || before.is_some_and(|it| it.whole == share.whole && it.owner < share.owner);
     require!(is_next, AtMostOnce, "{}'s share is repeated or out of place", share.owner);
     let is_true = is_part(record, whole, share.owner);

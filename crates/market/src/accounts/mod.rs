@@ -267,7 +267,8 @@ impl Accounts {
         // Each is an account's number above a record's index, which sorts faster than a pair.
         let mut mentions = Vec::with_capacity(out.records().len());
         let shares = Shares::among(out.records());
-        for (index, record) in (0..).zip(out.records()) {
+        for (position, record) in out.records().iter().enumerate() {
+            let index = out.index_of(position);
             shares.for_each_account(index, record, |account| {
                 mentions.push(u64::from(self.enter_recent(account).0) << 32 | u64::from(index))
             });

@@ -56,7 +56,7 @@ impl Mark {
 
     /// Where the next record will stand.
     pub fn next(out: &Output) -> Mark {
-        Mark::new(out.height(), out.records().len() as u64)
+        Mark::new(out.height(), out.next_index().into())
     }
 
     pub fn record(self, group: GroupId) -> RecordRef {

@@ -274,7 +274,7 @@ impl Search {
             if shows(index, &record) {
                 shown.insert(index);
             } else if is_among {
-                let shares = (index + 1..).zip(record.shares_among(index, all));
+                let shares = record.shares_among(index, all).into_iter();
                 shown.extend(shares.filter(|(at, share)| shows(*at, share)).map(|(at, _)| at));
             }
         }

@@ -8,7 +8,9 @@ use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::routing::pairing::serves_from_commits;
 use crate::routing::watches::{Askers, of_read};
-use harbourline_types::{Account, Feed, Header, PeerId, Query, Record, Shares, Topic, Trade};
+use harbourline_types::{
+    Account, Feed, Header, PeerId, Query, Record, Share, Shares, Topic, Trade,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -53,7 +55,8 @@ impl Found<'_> {
     fn shares_to_pass_on(&self) -> impl Iterator<Item = u32> {
         let has_taking_offer = matches!(self.record, Record::Filled(filled)
             if filled.terms.trades.iter().any(|trade| trade.offer_is_taker));
-        (self.index + 1..).take(if has_taking_offer { self.shares.count_of(self.index) } else { 0 })
+        let count = if has_taking_offer { self.shares.count_of(self.index) } else { 0 };
+        Share::indices_after(self.index).take(count)
     }
 }
 

@@ -6,8 +6,9 @@ use harbourline_fuzz::Wire;
 use harbourline_peer::wire::{PeerMessage, PrivateRead, decode_frame};
 use harbourline_types::fixture::{peer_key, trader_key};
 use harbourline_types::{
-    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Fate, Feed, Fetch,
-    Input, Mention, Pass, Reason, Request, Select, Stamp, Topic, Which, codec,
+    Account, BrokerMessage, Bytes, ClientMessage, Credentials, Disclosure, Extract, Fate, Feed,
+    Fetch, Input, Mention, Pass, Reason, Record, RecordRef, Request, Select, Stamp, Step, Topic,
+    Which, codec, merkle,
 };
 use std::collections::BTreeMap;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
@@ -100,7 +101,7 @@ fn all_fetches(offer: ActionId) -> Vec<Fetch> {
         Select::Public { claims_on: Some(offer) },
     ];
     let by_index =
-        (0..8).flat_map(|n| [Select::Records(vec![n]), Select::Among((0..=n).collect())]);
+        (0..16).flat_map(|n| [Select::Records(vec![n]), Select::Among((0..=n).collect())]);
     let selects: Vec<_> = selects.into_iter().chain(by_index).collect();
     let commits = [BASE, GroupId(1)].into_iter().flat_map(|group| (1..14).map(move |h| (group, h)));
     let each = |(group, height)| {
@@ -416,18 +417,56 @@ fn a_revoked_key_learns_the_answer_to_its_forgotten_order() {
     assert_eq!(send(&mut net), first);
 }
 
+/// The base group's first commits, whole, after a trade.
+fn commits_of_a_trade(net: &mut Net) -> Vec<Extract> {
+    trade(net);
+    let reader = Some(Reader::Key(Trader::new(peer_key(PeerId(0)))));
+    let whole = Fetch { group: BASE, height: 1, select: Select::Commits(99) };
+    match fetch_as(net, &Access { reader, ..Access::default() }, whole) {
+        Ok(Reply::Commits(all)) => all.iter().map(|it| Extract::clone(it.extract())).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The stranger is given every record but the salts, as if each guess were right.
 #[test]
-#[should_panic(expected = "a public proof confirms a guess")]
 fn a_guess_at_a_private_record_cannot_be_checked_against_a_public_proof() {
-    use harbourline_types::{Digest, Record, fixture};
-    let (genesis, _) = fixture::small_network(2, 2, 1);
-    let proof_beside = |owner| {
-        let private = Record::Acknowledged { id: made_up_id(1), owner: account(owner), closed: 0 };
-        let records = [Record::Gone(Vec::new()), private];
-        fixture::certify(&genesis, (BASE, 1, 0), Digest::ZERO, &records).extract(&[0]).proof
-    };
-    let (public, right, wrong) = (proof_beside(0), proof_beside(0), proof_beside(1));
-    assert_eq!(public == right, public == wrong, "a public proof confirms a guess");
+    let (mut net, mut served) = (guarded(), 0);
+    for commit in commits_of_a_trade(&mut net) {
+        let guess = |(at, record): (RecordRef, Record)| match record {
+            Record::Salt { .. } => {
+                codec::encode(&Record::Salt { secret: Tag([0; 16]), index: at.index })
+            }
+            other => codec::encode(&other),
+        };
+        let tree = merkle::Tree::new(&Vec::from_iter(commit.decoded().map(guess)));
+        for (at, record) in commit.decoded() {
+            let select = Select::Records(vec![at.index]);
+            let fetch = Fetch { group: BASE, height: at.height, select };
+            let Ok(Reply::Records(shown)) = fetch_as(&mut net, &Access::default(), fetch) else {
+                continue;
+            };
+            assert!(record.is_public(), "{record:?}");
+            let mut hashes = shown.extract().proof.iter().zip(tree.prove(&[at.index]));
+            assert!(hashes.all(|(real, guessed)| *real != guessed), "a proof confirms a guess");
+            served += 1;
+        }
+    }
+    assert!(served > 5);
+}
+
+#[test]
+#[should_panic(expected = "a public record confirms a guess")]
+fn known_issue_a_guess_at_all_parties_of_a_fill_can_be_checked_against_its_ready() {
+    let mut net = guarded();
+    let commits = commits_of_a_trade(&mut net);
+    let records = || commits.iter().flat_map(Extract::decoded).map(|(_, record)| record);
+    let guess = records().find_map(|record| match record {
+        Record::Filled(filled) => Some(Step::Ready(filled.terms.digest(net.genesis.id()))),
+        _ => None,
+    });
+    let confirms = |it: Record| it.is_public() && it.step().map(|it| it.1) == guess.as_ref();
+    assert!(guess.is_none() || !records().any(confirms), "a public record confirms a guess");
 }
 
 #[test]
