@@ -349,7 +349,10 @@ fn a_message_may_be_resent_with_its_witnesses_abridged_and_not_otherwise_changed
         members.certify((1, 0), Digest::ZERO, &[sent(0, 1, LATER, Step::GiveUp)]).extract(&[0]);
     let mut abridged = whole.clone();
     abridged.abridge();
-    let [long, short, bare] = [vec![whole], vec![abridged], Vec::new()].map(|pledges| {
+    let mut other =
+        members.certify((2, 0), Digest::ZERO, &[sent(0, 1, LATER, Step::GiveUp)]).extract(&[0]);
+    other.abridge();
+    let [long, short, bare] = [vec![whole], vec![abridged.clone()], Vec::new()].map(|pledges| {
         let decision = Decision { terms: None, proof: Vec::new(), pledges };
         sent(1, 3, LATER, Step::Decided(Box::new(decision)))
     });
@@ -357,6 +360,11 @@ fn a_message_may_be_resent_with_its_witnesses_abridged_and_not_otherwise_changed
     story.groups[0].push(vec![long.clone(), short.clone()]);
     assert_eq!(story.audit(&story.sign()).violations.len(), 0);
     rejects_addition(vec![long.clone(), bare], StreamOrder);
+    for changed in [(Some(Digest::ZERO), abridged), (None, other)] {
+        let decision = Decision { terms: changed.0, proof: Vec::new(), pledges: vec![changed.1] };
+        let changed = sent(1, 3, LATER, Step::Decided(Box::new(decision)));
+        rejects_addition(vec![long.clone(), changed], StreamOrder);
+    }
     rejects_addition(vec![short, long], StreamOrder);
 }
 
