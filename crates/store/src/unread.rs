@@ -42,11 +42,16 @@ fn culprit<T>(result: &Result<T>) -> Option<PathBuf> {
 /// Has `read` read the log and the checkpoints. If one file stays unreadable, it is given copies of
 /// them, and the originals are left for the operator. If more do, the disk is away, and nothing changes.
 pub fn read_or_copy<T>(data: &Path, mut read: impl FnMut() -> Result<T>) -> Result<T> {
-    let result = patiently(&mut read, |result| culprit(result).is_some());
-    let Some(bad) = culprit(&result).filter(|path| path.is_file()) else { return result };
     let draft = data.join(DRAFT);
     let discard = || fs::remove_dir_all(&draft).or_else(files::unless_gone).at(&draft);
+    // An earlier start may have died between moving a part away and putting its copy there.
+    for part in PARTS.iter().filter(|part| draft.join(part).is_dir() && !data.join(part).exists()) {
+        doubt::set(data, true)?;
+        files::rename(&draft.join(part), &data.join(part))?;
+    }
     discard()?;
+    let result = patiently(&mut read, |result| culprit(result).is_some());
+    let Some(bad) = culprit(&result).filter(|path| path.is_file()) else { return result };
     let copied = PARTS.iter().try_for_each(|part| copy(&data.join(part), &draft.join(part), &bad));
     if let Err(error) = copied {
         return discard().and(Err(StoreError::Unread(bad, error.into())));

@@ -74,3 +74,16 @@ fn a_peer_goes_on_in_doubt_without_one_unreadable_file_and_the_originals_can_be_
     mend();
     assert_whole(&open(&directory).1);
 }
+
+#[test]
+fn a_start_finishes_the_swap_of_copies_that_a_crash_cut_short() {
+    for part in ["log", "checkpoints"] {
+        let directory = with_log_and_checkpoint();
+        let (data, draft) = (directory.path(), directory.path().join("readable"));
+        fs::create_dir(&draft).unwrap();
+        fs::rename(data.join(part), draft.join(part)).unwrap();
+        let found = open(&directory).1;
+        assert_whole(&found);
+        assert!(found.damaged && !draft.exists());
+    }
+}
