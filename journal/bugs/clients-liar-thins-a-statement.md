@@ -15,6 +15,7 @@ An account's change counts its records, but not its requests. A search for an or
 ## Fix
 
 A search that names a broker waits for it, for up to a second. A request that is not found is asked for at each member of the order's group. A statement asks two members, of which one is honest, for each commit in which an action lacks its request.
+That includes a cancel's. `statement` and `verify` count under `not shown` the actions that a file has without their requests, so a thinned file does not pass as complete.
 
 ## Cost
 
@@ -26,5 +27,5 @@ A commit with an action that had to wait, such as a replacement, is fetched thre
 
 ## Tried, and left
 
-Whoever makes a statement file can still leave requests out, and `verify` cannot tell. That would take a count in the account's change, which old clients could not read. Nor can `verify` demand every request, since that of an action which waited is in a commit that need not change the account.
+Whoever makes a statement file can still leave requests out, and `verify` cannot tell those from the requests of actions that waited. That would take a count in the account's change, which old clients could not read. Nor can `verify` demand every request, since that of an action which waited is in a commit that need not change the account.
 `a_statement_cannot_leave_out_a_signed_request` in `crates/verify/tests/belonging/known.rs` is expected to fail.

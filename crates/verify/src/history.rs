@@ -2,7 +2,7 @@
 
 use crate::{Proven, Signed, chain::Delta};
 use harbourline_types::{
-    Account, AccountChange, Fetch, Reading, Record, RecordRef, Select, limits,
+    Account, AccountChange, CloseCause, Closed, Fetch, Reading, Record, RecordRef, Select, limits,
 };
 use std::sync::Arc;
 
@@ -55,7 +55,8 @@ impl AccountCommit {
             Record::Transferred { id, from, .. } | Record::Trickled { id, from, .. } => {
                 (from == account).then_some(id)
             }
-            Record::Noted { id, .. } => Some(id),
+            Record::Noted { id, .. }
+            | Record::Closed(Closed { cause: CloseCause::Cancel(id), .. }) => Some(id),
             _ => None,
         };
         self.records().filter_map(own_action).filter(|id| !signed.contains(id)).count()

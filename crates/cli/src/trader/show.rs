@@ -431,7 +431,12 @@ pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
     let columns = ["asset", "changes", "earlier_changes", "starts", "free", "escrowed", "as_of"];
     let fills = statement.assets.iter().flat_map(|part| statement.in_doubt(part)).copied();
     let report = verified(genesis).with("account", account);
-    report.with("assets", Report::table(columns, rows)).with("in_doubt", in_doubt(fills))
+    let unsigned: usize = statement.assets.iter().map(|part| part.unsigned()).sum();
+    let requests = format!("the signed requests of {unsigned} of the account's actions");
+    report
+        .with("assets", Report::table(columns, rows))
+        .with("in_doubt", in_doubt(fills))
+        .with("not_shown", not_shown(Vec::from_iter((unsigned > 0).then_some(&*requests))))
 }
 
 /// The undecided fills that a result leaves out.

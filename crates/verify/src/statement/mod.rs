@@ -33,6 +33,12 @@ pub struct AssetStatement {
 }
 
 impl AssetStatement {
+    /// How many of the account's actions here are without their signed requests. Nothing shows
+    /// whether such a one had to wait, or its request was left out.
+    pub fn unsigned(&self) -> usize {
+        self.commits.iter().map(AccountCommit::unsigned).sum()
+    }
+
     /// How many of the account's changes came before the first one here.
     pub fn omitted(&self) -> u64 {
         self.closing.value.sequence.saturating_sub(self.commits.len() as u64)

@@ -64,6 +64,7 @@ fn a_statement_cannot_leave_out_a_signed_request() {
     let owner = fixture::trader_key(case.trader).public();
     let [whole, thinned] =
         [whole, &thinned].map(|it| AccountCommit::new(CORPUS.proven(it), &owner));
-    assert!(whole.is_some());
+    let unsigned = |commit: &Option<AccountCommit>| commit.as_ref().unwrap().unsigned();
+    assert!(unsigned(&whole) == 0 && unsigned(&thinned) > 0, "it is not counted as not shown");
     assert!(thinned.is_none(), "an account's commit passes without its request");
 }
