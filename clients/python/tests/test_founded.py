@@ -146,6 +146,20 @@ async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, lia
     assert (await client.create_order(MARKET, "limit", "buy", "0.1", 10)).status == "open"
 
 
+async def test_a_broker_that_drops_the_pass_does_not_make_an_owners_proof_public(
+    dev: Founded, trader: NewTrader, liar: Liar
+) -> None:
+    async def anonymously(request: web.Request) -> web.Response:
+        return await liar.relay(request.clone(headers={}))
+
+    owner = await trader([liar.url, dev.urls[1]], patience=30)
+    offer = await owner.create_order(MARKET, "limit", "sell", "0.1", 1000)
+    await (await trader()).create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+    liar.instead[f"/proofs/limit/{offer.id}"] = anonymously
+    assert not (await owner.prove("limit", offer.id)).is_public
+    assert any(answer.get("public") for answer in liar.seen)
+
+
 async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader) -> None:
     owner, taker, granted = await trader(), await trader(seal=True), hl.Key.generate()
     offer = await owner.create_order(MARKET, "limit", "sell", 1, 1000)

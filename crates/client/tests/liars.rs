@@ -151,3 +151,23 @@ fn searches_through_more_members_than_are_kept_dial_each_once() {
     world.run(5000);
     assert!(world.connected.len() <= 7, "{:?}", world.connected);
 }
+
+#[tokio::test]
+async fn one_broker_cannot_make_an_order_pass_for_anothers() {
+    let served = Served::of_kind(Manner::Honest, false).await;
+    let (owner, now) = (trader().account(), served.client.time(PAYER).await.unwrap());
+    let mut request = Request::new(owner, PAYER, now + 9000, Vec::new());
+    request.push(1, order(PostOnly), [Extra::ClientId(7.into())]);
+    let order = request.action_id(1);
+    {
+        let ledger = &mut served.brokers().ledger;
+        ledger.submit(&request);
+        ledger.commit();
+        let cause = CloseCause::Cancel(request.action_id(2));
+        ledger.say(PAYER, Record::Closed(Closed { order, owner, cause, filled: 0, released: 4 }));
+        ledger.commit();
+    }
+    served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Anonymous)));
+    let proof = served.client.prove(Question { kind: Kind::Cancel, order, claimant: None }).await;
+    assert!(proof.unwrap().verify(served.client.genesis()).unwrap().holds);
+}

@@ -1,8 +1,10 @@
 """Proofs for a dispute about one order, checked as `harbourline verify` checks them."""
 
+import asyncio
 import json
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import field
 from typing import Any, Literal
 
@@ -16,7 +18,7 @@ from .reading import Read
 from .results import Trade
 from .steps import Declined, FillId, Granted, Leg, Stage
 from .trades import own_trades
-from .transport import Query
+from .transport import BROKER_FAULTS, Query
 from .wire import Id, Limit, Place, Ref, Sweep, Take, struct
 
 ProofKind = Literal["limit", "claims", "cancel"]
@@ -59,7 +61,25 @@ async def fetch_proof(brokers: Brokers, kind: ProofKind, order: Id, claimant: Id
         file = json.dumps({**question, **public, "records": answer["records"]})
         return (_examine_public if public else examine)(evidence, kind, order, claimant, file)
 
-    return await brokers.race(attempt)
+    proof = await brokers.race(attempt)
+    return (await _whole_proof(brokers, attempt) if proof.is_public else None) or proof
+
+
+async def _whole_proof(
+    brokers: Brokers, attempt: Callable[[str], Awaitable[Proof]]
+) -> Proof | None:
+    """Any broker can drop the reader's pass, so a public proof stands only if none gives more."""
+    tasks = [asyncio.ensure_future(attempt(url)) for url in brokers.urls]
+    try:
+        for answer in asyncio.as_completed(tasks, timeout=brokers.timeout):
+            with suppress(TimeoutError, *BROKER_FAULTS):
+                if not (proof := await answer).is_public:
+                    return proof
+        return None
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 async def fetch_life(brokers: Brokers, order: Id) -> Life:

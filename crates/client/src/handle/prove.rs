@@ -68,6 +68,14 @@ impl Inquiry<'_> {
         }
     }
 
+    /// Whether nobody has shown the order's receipt, though accounts may be private. One broker or
+    /// member can bring that about, by dropping the reader's pass.
+    fn seems_anothers(&self, question: Question) -> bool {
+        let genesis = self.client.genesis();
+        genesis.guards_accounts()
+            && Finding::of(genesis, question, &self.evidence).err() == Some(ProofError::NoOrder)
+    }
+
     async fn pursue(&mut self, question: Question) -> Result<SavedProof, Error> {
         let (genesis, order) = (self.client.genesis(), question.order);
         // Custodians leave out what this reader may not see, so it then gets no receipt.
@@ -99,7 +107,7 @@ impl Inquiry<'_> {
 
 impl Client {
     /// Makes the proof that answers `question`. A member may leave records out, so each is asked in
-    /// turn until the proof is complete. A reader who may not see the order's account gets a public proof.
+    /// turn until the proof is complete. A reader to whom none shows the order's account gets a public proof.
     pub async fn prove(&self, question: Question) -> Result<SavedProof, Error> {
         self.inquire(question, false).await
     }
@@ -129,17 +137,20 @@ impl Client {
         inquiry.evidence.add(fate.proof);
         let mut result = inquiry.pursue(question).await;
         for seat in Seat::ALL {
-            if let Ok(_) | Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel)) =
-                result
-            {
+            let is_conclusive = matches!(
+                result,
+                Ok(_) | Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel))
+            );
+            if is_conclusive && (is_public || !inquiry.seems_anothers(question)) {
                 break;
             }
             inquiry.seat = Some(seat);
-            result = inquiry.pursue(question).await;
+            let later = inquiry.pursue(question).await;
+            if !is_conclusive || later.is_ok() || !inquiry.seems_anothers(question) {
+                result = later;
+            }
         }
-        let is_anothers = self.genesis().guards_accounts()
-            && Finding::of(self.genesis(), question, &inquiry.evidence).err()
-                == Some(ProofError::NoOrder);
+        let is_anothers = inquiry.seems_anothers(question);
         match result {
             Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel)) => result,
             Err(Error::Unproven(_)) if inquiry.has_met_away => Err(Unserved::Away.into()),

@@ -37,6 +37,8 @@ pub enum Manner {
     Thin,
     /// Adds the old readings to a search, and leaves out what came after the first.
     Rewind,
+    /// Serves history as to a stranger, with no receipts.
+    Anonymous,
 }
 
 pub struct Brokers {
@@ -94,6 +96,9 @@ impl Brokers {
                     let group = &mut self.ledger.locksmiths[it.seal.group.index()];
                     ClientMessage::Submit(group.open(&it).into())
                 }
+                ClientMessage::FetchAs { token, fetch, .. } => {
+                    ClientMessage::Fetch { token, fetch }
+                }
                 plain => plain,
             };
             *self.submitted.entry(peer).or_default() +=
@@ -125,6 +130,8 @@ impl Brokers {
                         matches!(self.ledger.record(at), Record::Admitted(_) | Record::Claimed(_))
                     };
                     places.retain(|at| manner != Manner::Thin || !is_left_out(*at));
+                    let is_receipt = |at| matches!(self.ledger.record(at), Record::Escrowed(_));
+                    places.retain(|at| manner != Manner::Anonymous || !is_receipt(*at));
                     if let (Manner::Rewind, Some(first)) = (manner, places.first().copied()) {
                         places.retain(|at| at.height == first.height);
                         let is_reading = |record: &Record| record.reading().is_some();

@@ -189,6 +189,7 @@ impl Ledger {
             Query::Locks => {
                 Reading::Locks(Some(self.locksmiths[id.group.index()].locks.locks.clone().into()))
             }
+            Query::Handovers(_) => Reading::Handovers(Vec::new()),
             Query::Fate(action) => Reading::Fate(self.fate(*action)),
             Query::Balances(accounts) => {
                 let balance = |account: &Account| self.balances.get(&(id.group, *account)).copied();

@@ -17,13 +17,19 @@ type Sessions = Arc<Mutex<HashMap<PeerId, mpsc::UnboundedSender<BrokerMessage>>>
 pub struct Served {
     pub client: Client,
     brokers: Arc<Mutex<Brokers>>,
+    _home: tempfile::TempDir,
 }
 
 impl Served {
     pub async fn start(first_broker: Manner) -> Served {
+        Served::of_kind(first_broker, true).await
+    }
+
+    /// Accounts may be private unless it `is_test_network`.
+    pub async fn of_kind(first_broker: Manner, is_test_network: bool) -> Served {
         let mut listeners = Vec::new();
         let mut file = GenesisFile::clone(&fixture::small_network(2, 2, 1).0);
-        file.assets[0].symbol = "=A0".to_owned();
+        (file.assets[0].symbol, file.test_network) = ("=A0".to_owned(), is_test_network);
         for member in file.assets.iter_mut().flat_map(|asset| &mut asset.members) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             member.address = listener.local_addr().unwrap().to_string();
@@ -63,8 +69,10 @@ impl Served {
                 }
             }
         });
-        let config = Config { brokers: vec![PeerId(0)], ..Config::default() };
-        Served { client: Client::connect(genesis, config).unwrap(), brokers }
+        let home = tempfile::tempdir().unwrap();
+        let roster_file = (!is_test_network).then(|| home.path().join("roster"));
+        let config = Config { brokers: vec![PeerId(0)], roster_file, ..Config::default() };
+        Served { client: Client::connect(genesis, config).unwrap(), brokers, _home: home }
     }
 
     pub fn brokers(&self) -> MutexGuard<'_, Brokers> {
