@@ -239,7 +239,8 @@ pub enum Delay {
     InDoubt,
     /// Certified: it has run. Part of the proof is with a group that is out of reach.
     Unproven,
-    /// Certified: it has been answered. Brokers say that history no longer keeps the answer.
+    /// Certified: it has been answered, or is too old for the ledger to know. Brokers say that history
+    /// no longer keeps the part that would have its answer.
     Pruned,
     /// Only the owner's history has its answer. Brokers say that the key which asks may not read that.
     Private,

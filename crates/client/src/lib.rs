@@ -9,6 +9,7 @@
 
 mod call;
 mod connection;
+mod descent;
 mod driver;
 mod engine;
 mod handle;

@@ -2,7 +2,7 @@
 
 mod mock;
 
-use harbourline_client::{Error, Options, Outcome, Trader};
+use harbourline_client::{Delay, Error, Options, Outcome, Trader};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
 
@@ -71,21 +71,45 @@ fn a_search_that_is_not_served_says_nothing_and_ends_with_its_last_caller() {
     assert_eq!(world.core.resent(), copies);
 }
 
-/// The outcome of an action that never ran, and is as old as the account's whole history.
-fn repeat_one_with_no_answer(kept_from: Height) -> Option<Outcome> {
+#[test]
+fn an_action_that_may_have_its_answer_in_pruned_history_is_told_so_and_holds_up_no_other() {
     let mut world = after_a_forgotten_fill();
-    world.brokers.kept_from = kept_from;
-    let id = world.send(&world.trader.clone(), order(Ioc), fixed(2));
-    world.run(60_000);
-    world.outcomes.remove(&id)
+    let trader = world.trader.clone();
+    world.brokers.kept_from = 30;
+    let id = world.send(&trader, order(Ioc), fixed(2));
+    world.run(9_000);
+    assert_eq!(world.core.delay(world.now(), id), Some(Delay::Pruned));
+    let recent = Options { admit_by: Some(START + 170_000), ..fixed(3) };
+    let recent = world.send(&trader, order(Ioc), recent);
+    world.run(9_000);
+    assert!(matches!(world.outcomes[&recent], Outcome::Forgotten));
+    assert!(!world.outcomes.contains_key(&id));
+    world.brokers.kept_from = 0;
+    world.run(9_000);
+    assert!(matches!(world.outcomes[&id], Outcome::Forgotten));
 }
 
-/// Only the whole walk shows that there is no answer, and it cannot pass pruned history.
 #[test]
-#[should_panic(expected = "stays unresolved")]
-fn known_issue_a_forgotten_action_with_no_answer_gets_no_outcome_once_history_is_pruned() {
-    assert!(matches!(repeat_one_with_no_answer(0), Some(Outcome::Forgotten)));
-    assert!(repeat_one_with_no_answer(30).is_some(), "it stays unresolved");
+fn an_action_is_forgotten_if_a_kept_commit_shows_that_the_pruned_part_is_older() {
+    for (is_away, is_shown) in [(false, true), (true, true), (false, false)] {
+        let mut world = World::new(&[0], 10 * MS);
+        let first = world.place(Gtc);
+        world.run(100);
+        let Outcome::Answered(answer) = &world.outcomes[&first] else { panic!() };
+        let pruned = answer.at.height;
+        // The account is idle while the group goes on.
+        for _ in 0..20 {
+            world.brokers.ledger.say(first.group, Record::Gone(Vec::new()));
+            world.brokers.ledger.commit();
+        }
+        world.run(400_000);
+        world.brokers.kept_from = pruned + if is_shown { 20 } else { 21 };
+        world.brokers.keeper_is_away = is_away;
+        let options = Options { admit_by: Some(START + 200_000), ..fixed(2) };
+        let id = world.send(&world.trader.clone(), order(Ioc), options);
+        world.run(9_000);
+        assert_eq!(matches!(world.outcomes.get(&id), Some(Outcome::Forgotten)), is_shown);
+    }
 }
 
 #[test]

@@ -35,7 +35,9 @@ impl Core {
         };
         match pending.job() {
             None if fetches().chain(searches()).any(is_barred) => Some(Delay::Private),
-            None if fetches().any(|job| self.is_pruned(job)) => Some(Delay::Pruned),
+            None if fetches().chain(searches()).any(|job| self.is_pruned(job)) => {
+                Some(Delay::Pruned)
+            }
             None => fetches().any(is_silent).then_some(Delay::Unproven),
             Some(_) if pending.is_in_doubt => Some(Delay::InDoubt),
             Some(job) => is_out_of_reach(job),

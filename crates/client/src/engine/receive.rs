@@ -149,6 +149,7 @@ impl Core {
         for (peer, token, excuse) in unserved {
             if self.jobs.table.get(&token).is_some_and(|job| matches!(job.work, Work::Fetch(..))) {
                 self.excused(token, peer, excuse);
+                self.search_denied(token);
             }
         }
     }
@@ -284,6 +285,7 @@ impl Core {
             }
             None if delivery.extracts.is_empty() => {
                 self.excused(token, peer, Excuse::NoSuchHistory);
+                self.search_denied(token);
             }
             None => self.excused(token, peer, Excuse::Misfit),
         }

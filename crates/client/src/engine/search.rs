@@ -1,12 +1,13 @@
 //! Looks in an owner's history for the answers to actions that the ledger has forgotten.
 
 use super::Core;
-use super::jobs::{Job, Purpose, Work};
+use super::jobs::{Excuse, Job, Jobs, Purpose, Work};
 use super::resolve::Pending;
+use crate::descent::Descent;
 use crate::{ACCOUNT_PAGE, Access, Outcome, Reader, Reply, Ticket};
 use harbourline_types::{
-    Account, Action, ActionId, Digest, Fetch, GroupId, Height, Mention, Query, Reading, Select,
-    codec,
+    Account, Action, ActionId, Digest, Fetch, GroupId, Height, Mention, Millis, Query, Reading,
+    Select, codec,
 };
 use hashbrown::{HashMap, HashSet};
 
@@ -28,6 +29,16 @@ pub struct Search {
     step: Option<Ticket>,
     /// The waits that have been traced, since the walk is refused or long.
     traced: HashSet<Sought>,
+    /// Once brokers deny the present step: how far its dating has come, and the job for that.
+    cut: Option<(Descent, Option<Ticket>)>,
+}
+
+impl Search {
+    fn end_dating(&mut self, jobs: &mut Jobs) {
+        if let Some((_, Some(ticket))) = self.cut.take() {
+            jobs.remove(ticket.0);
+        }
+    }
 }
 
 /// Whose history is walked, and for whom. A reader that is refused must hold up no other.
@@ -61,6 +72,8 @@ impl Core {
         search.next.push(sought);
         if search.step.is_none() {
             self.start_walk(key);
+        } else {
+            self.pass_stuck_walk(key);
         }
     }
 
@@ -118,6 +131,7 @@ impl Core {
         let Some(search) = self.searches.get_mut(&key) else { return };
         search.sought = std::mem::take(&mut search.next);
         search.traced.clear();
+        search.end_dating(&mut self.jobs);
         search.sought.retain(|sought| still_waits(&self.actions, sought));
         if search.sought.is_empty() {
             self.searches.remove(&key);
@@ -136,9 +150,71 @@ impl Core {
         self.show(ticket, &Access { reader, ..Access::default() });
     }
 
+    /// Looks at a job that a broker has just denied. A walk that is cut goes on asking, but what it
+    /// cannot have may prove too old to hold any of its answers.
+    pub(super) fn search_denied(&mut self, number: u64) {
+        let Some(job) = self.jobs.table.get(&number) else { return };
+        let Work::Fetch(Fetch { height, .. }, Purpose::Search(by)) = job.work else { return };
+        let (key, present) = ((by, job.group), self.height(job.group));
+        let is_away = job.attempts.iter().any(|it| it.excuse == Some(Excuse::Away));
+        let is_agreed = is_away || self.is_pruned(job);
+        let Some(search) = self.searches.get_mut(&key).filter(|_| is_agreed) else { return };
+        match &mut search.cut {
+            None => search.cut = Some((Descent::new(height, present), None)),
+            Some((descent, dating)) if *dating == Some(Ticket(number)) => {
+                descent.found(false);
+                self.jobs.remove(number);
+            }
+            Some(_) => return,
+        }
+        self.date_cut(key);
+    }
+
+    fn date_cut(&mut self, key: (Searcher, GroupId)) {
+        let Some(Search { cut: Some((descent, dating)), .. }) = self.searches.get_mut(&key) else {
+            return;
+        };
+        let work = descent.fetch(key.1).map(|fetch| Work::Fetch(fetch, Purpose::Search(key.0)));
+        *dating = work.map(|work| self.jobs.add(key.1, work, None));
+        self.pass_stuck_walk(key);
+    }
+
+    /// A commit of this `time` is kept above the cut, so no action that is younger has an answer below.
+    fn cut_is_before(&mut self, key: (Searcher, GroupId), time: Millis) {
+        let Some(Search { sought, cut: Some((descent, _)), .. }) = self.searches.get_mut(&key)
+        else {
+            return;
+        };
+        descent.found(true);
+        let window = self.genesis.timings.admit_window_ms;
+        let is_younger = |it: &mut Sought| time < it.0.admit_by.saturating_sub(window);
+        let younger = sought.extract_if(.., is_younger).filter(|it| still_waits(&self.actions, it));
+        for (id, _) in younger.collect::<Vec<_>>() {
+            self.finish(id, Outcome::Forgotten);
+        }
+        self.date_cut(key);
+        self.end_idle_searches();
+    }
+
+    /// A walk that can get no further must not hold up the next, so the two begin again as one.
+    fn pass_stuck_walk(&mut self, key: (Searcher, GroupId)) {
+        let Some(Search { sought, next, step: Some(step), cut: Some((_, None)), .. }) =
+            self.searches.get_mut(&key).filter(|search| !search.next.is_empty())
+        else {
+            return;
+        };
+        next.append(sought);
+        self.jobs.remove(step.0);
+        self.start_walk(key);
+    }
+
     /// Takes a step of a search. The answers in a page have already been seen, like any others.
     pub(super) fn search_on(&mut self, key: (Searcher, GroupId), reply: Reply) {
+        if let Reply::Records(kept) = reply {
+            return self.cut_is_before(key, kept.header().time);
+        }
         let Some(search) = self.searches.get_mut(&key) else { return };
+        search.end_dating(&mut self.jobs);
         search.sought.retain(|sought| still_waits(&self.actions, sought));
         let window = self.genesis.timings.admit_window_ms;
         let earliest = search.sought.iter().map(|(id, _)| id.admit_by.saturating_sub(window)).min();

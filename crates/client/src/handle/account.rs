@@ -4,14 +4,12 @@ use super::past::if_served;
 use super::reads::distinct;
 use super::repair::Schedule;
 use super::{Client, Error};
+use crate::descent::Descent;
 use crate::statement::{AssetStatement, Statement};
 use crate::{ACCOUNT_PAGE, AccountCommit, Bookmark, Core, Options, Reply, SettledTrade, Unserved};
 use harbourline_types::{Account, Fetch, FillId, GroupId, Height, Millis, Seat, Select};
 use std::collections::VecDeque;
 use tokio::time::timeout;
-
-/// A denial takes several brokers, so a search among commits goes only this part of the way down.
-const STEP: Height = 8;
 
 /// The height at which a walk was cut short, and why that commit is not served.
 pub(super) type Cut = (Height, Unserved);
@@ -98,21 +96,20 @@ impl Client {
         cut: Option<Cut>,
         since: Millis,
     ) -> Result<Option<Unserved>, Error> {
-        let Some((mut pruned, why)) = cut.filter(|_| since > 0) else {
+        let Some((height, why)) = cut.filter(|_| since > 0) else {
             return Ok(cut.map(|(_, why)| why));
         };
         let mut has_met_away = false;
-        let mut recent = 1 + self.call(move |hub| hub.driver.core().height(group)).await?;
-        while recent > pruned + 1 {
-            let height = recent - ((recent - pruned) / STEP).max(1);
-            let fetch = Fetch { group, height, select: Select::Public { claims_on: None } };
+        let present = self.call(move |hub| hub.driver.core().height(group)).await?;
+        let mut descent = Descent::new(height, present);
+        while let Some(fetch) = descent.fetch(group) {
             let found = self.fetch_from(fetch, None).await;
             has_met_away |= matches!(found, Err(Error::Unserved(Unserved::Away)));
             match if_served(found)? {
                 Some(Reply::Records(kept)) if kept.header().time < since => return Ok(None),
-                Some(Reply::Records(_)) => recent = height,
+                Some(Reply::Records(_)) => descent.found(true),
                 Some(_) => return Err(Error::Nonsense),
-                None => pruned = height,
+                None => descent.found(false),
             }
         }
         Ok(Some(if has_met_away { Unserved::Away } else { why }))

@@ -24,7 +24,9 @@ pub(super) fn describe(id: ActionId, delay: Delay) -> String {
              locked until it reaches them or a quorum of all groups, so do not sign anew"
         ),
         Delay::Pruned => {
-            format!("{id} has been answered, but history no longer keeps that; ask for its fate")
+            format!(
+                "{id} may have run, but history no longer keeps its answer, if it has one; ask for its fate"
+            )
         }
         Delay::Private => format!(
             "only the owner's history can say what became of {id}, and this key may not read it; \
