@@ -6,11 +6,14 @@
 
 **Cause.** A switch ends a fill at once, where a cancel-all lets it run for 250 ms. That lets a trader keep a book reserved for nothing, so the group rations it. When the ration was spent the group refused every short switch, and every order near its switch's time.
 
-**Fix.** `Rule::SharedHaste`. Nothing is refused. Past the ration a switch allows a fill the same 250 ms. An account that has used the ration in the last 30 s may use only half of it, so one account cannot weaken another's switch.
+**Fix.** `Rule::SharedHaste`. No switch is refused, and one that fires always gives up its fills at once. An account that has used the ration in the last 30 s has only half of it, so one account cannot spend another's share.
+Past its share, an account's claims and its switch are kept 250 ms apart. A shorter setting waits for its last claim to reach that age. An order that would claim meanwhile, or that soon before the switch is due, is refused as `overloaded`.
 
-**Cost.** While 16 or more funded accounts keep the ration spent, a fill that is under way at a switch may still be made in its first 250 ms. Checkpoints have a new section.
+**Cost.** While 16 or more funded accounts keep the ration spent, a trader whose switch is always under 250 ms away can quote but not take, and a setting of under 250 ms can be acknowledged that much later. Checkpoints have two new sections.
 
-**Test.** `market` `switches::a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own`, which replaces a test that asked for the refusal, and `known_issue_a_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration`, which is expected to fail.
+**Test.** `market` `switches::a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own`, which replaces a test that asked for the refusal, `no_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration`, and the two `past_the_ration` tests.
+
+**A first form** let a fill run for its 250 ms once the ration was spent. It could then be made after the switch had fired, which format 3 never allowed.
 
 **Not chosen.** A ration for each account alone. Keys cost nothing, and funds move between them in one commit.
 

@@ -55,6 +55,7 @@ pub enum Section {
     Clocks,
     Waiters,
     Salts,
+    Graces,
 }
 
 /// The chunks of a section that holds one value.

@@ -106,6 +106,7 @@ impl Exchange {
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
         self.claims.begin_commit();
+        self.purges.haste.begin_commit(self.cx.now);
         self.purges.closes_left = CLOSES_PER_COMMIT;
     }
 

@@ -7,17 +7,14 @@ use crate::actions::Verdict;
 use crate::book::offer::Offer;
 use crate::claims::hold::Hold;
 use crate::exchange::Exchange;
+use crate::haste::GRACE_MS;
 use crate::purges::Purge;
 use crate::waits::Timer;
 use harbourline_types::{
     Account, Action, ActionId, CloseCause, FillId, Leg, Millis, Output, Reason, Record, Request,
-    Rule,
+    Rule, TimeInForce,
 };
 use std::iter::repeat;
-
-/// How long a stop lets a fill run from its start. A trader who could end any fill at once could
-/// keep a book reserved for nothing.
-const GRACE_MS: Millis = 250;
 
 impl Exchange {
     /// Bars the owner's earlier orders that have yet to be escrowed.
@@ -42,14 +39,24 @@ impl Exchange {
     }
 
     /// Refuses an order that a stop has ended, or that its owner's switch is about to.
-    pub(super) fn check_stops(&self, owner: &Account, order: &Action, signed: Signing) -> Verdict {
+    pub(super) fn check_stops(
+        &mut self,
+        owner: &Account,
+        order: &Action,
+        signed: Signing,
+    ) -> Verdict {
         self.accounts.check_stops(owner, order, signed)?;
         if self.accounts.find_overdue(&self.cx, owner).is_some() {
             return Err(Reason::Stopped);
         }
         self.check_haste(|| {
             Some(self.accounts.settings_of(owner)?.switch?.saturating_sub(self.cx.now))
-        })
+        })?;
+        let claims = match order {
+            Action::Place(it) if it.tif == TimeInForce::Gtc => self.tops.crosses(&it.limit),
+            _ => order.only_takes(),
+        };
+        if claims { self.purges.haste.admit(&self.cx, &self.accounts, owner) } else { Ok(()) }
     }
 
     /// The purges that are to end an order which claims in this fill with funds of this group, each
@@ -82,15 +89,15 @@ impl Exchange {
             let mut switches =
                 purges.filter(|(_, it)| it.id.is_none()).map(|(owner, _)| owner).peekable();
             let by_switch = switches.peek().is_some();
-            let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, *owner));
+            let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, Some(*owner)));
             Some((*fill, due, by_switch, hasty))
         };
         let fills = self.claims.holds().iter().filter_map(|(fill, hold)| stopped(fill, hold));
         let (fills, now) = (fills.collect::<Vec<_>>(), self.cx.now);
         let young = fills.iter().filter(|(_, due, ..)| now < *due);
         let mut users: Vec<_> = young.filter_map(|(.., hasty)| *hasty).collect();
-        for (fill, due, by_switch, hasty) in fills {
-            if now < due && hasty.is_some() {
+        for (fill, due, by_switch, _) in fills {
+            if now < due && by_switch {
                 // Under rules 3, what follows from this fill's end may be refused for the debt.
                 self.purges.haste.charge(&self.cx, std::mem::take(&mut users));
             } else if now < due {

@@ -65,7 +65,7 @@ impl Exchange {
             request.actions.push_back((party.order, position));
         } else if self.try_action(party, (signed, position), (arrival(out), Ticket::MAX), out) {
             return;
-        } else if !self.has_room_to_wait(&signed.request, is_delayed) {
+        } else if !self.has_room_to_wait(&signed.request, is_delayed || action.is_protective()) {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));

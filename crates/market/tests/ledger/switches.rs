@@ -106,11 +106,52 @@ fn a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own(
 }
 
 #[test]
-#[should_panic(expected = "outlived its switch")]
-fn known_issue_a_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration() {
-    let (refusals, is_open, _) = after_hasty(Rules::NEWEST, std::array::from_fn(|n| 2 + n as u64));
-    assert_eq!(refusals, 0);
-    assert!(!is_open, "the fill outlived its switch");
+fn no_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration() {
+    let strangers = std::array::from_fn(|n| 2 + n as u64);
+    assert_eq!(after_hasty(Rules::NEWEST, strangers), (0, false, Err(Reason::Overloaded)));
+}
+
+/// Accounts 2 to 32 each end a fill with a switch. A maker's group is then 50 ms away.
+fn spent() -> Script {
+    let mut s = Script::new(2, 40);
+    s.rest(0, sell(100, 100));
+    for stranger in 2..33 {
+        s.place(stranger, buy(100, 1), Fok);
+        s.act(stranger, QUOTE, switch(0));
+        s.run_for(7);
+    }
+    s.conditions.delay_ms = (50, 50);
+    s
+}
+
+#[test]
+fn past_the_ration_a_short_switch_waits_for_its_owners_last_claim_and_for_no_later_one() {
+    let mut s = spent();
+    let (sent, first) = (s.now, s.place(1, buy(100, 1), Ioc));
+    let setting = s.act(1, QUOTE, switch(0));
+    let mut later = Vec::new();
+    for tif in [Ioc, Fok, Gtc] {
+        s.run_for(60);
+        later.push(s.place(1, buy(100, 1), tif));
+    }
+    assert_eq!([first, setting].map(|id| s.outcome(id)), [Ok(1), Ok(0)]);
+    assert_eq!(s.answers[&setting].0, sent + 50 + 250);
+    assert!(later.into_iter().all(|id| s.outcome(id) == Err(Reason::Overloaded)));
+    s.finish();
+}
+
+#[test]
+fn past_the_ration_nothing_else_is_held_up() {
+    let mut s = spent();
+    let sent = s.now;
+    let short = s.act(1, QUOTE, switch(100));
+    s.run_for(2);
+    let quote = s.place(1, buy(50, 1), Gtc);
+    let taker = s.place(35, buy(100, 1), Ioc);
+    let long = s.act(35, QUOTE, switch(250));
+    s.finish();
+    assert_eq!([short, quote, long, taker].map(|id| s.outcome(id)), [Ok(0), Ok(0), Ok(0), Ok(1)]);
+    assert!([short, quote, long].iter().all(|id| s.answers[id].0 < sent + 55));
 }
 
 /// Drops what history need not keep, and counts the records of `owner`'s switch that are left.
