@@ -19,4 +19,4 @@
 | It is served, and the own offer closes later | Its answer must list an offer that may still fill, or omit one that it has ended |
 | It is served, and the own offer stays | Programs that rely on O6 are left with a live quote |
 
-**Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`. `known_issue_an_order_that_trades_with_another_ends_its_owners_offer_at_once` is expected to fail.
+**Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`. `known_issue_an_ioc_that_trades_with_another_ends_its_owners_offer_at_once` is expected to fail, as are the same for a fok and a gtc.

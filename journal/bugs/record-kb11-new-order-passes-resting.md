@@ -7,7 +7,15 @@
 **Cause.** Only the home's own orders let a match go first. The other group's best price went out at the end of its commit, behind the claim, and the home looked for a cross only at the end of its own.
 
 **Fix.** `Rule::OlderFirst`. The other group sends a better price ahead of a book claim, and the home opens a match that is due before it serves one.
+A home that could not reach the other group also paused for up to 2 s, so the first claims after a partition passed the offers that had crossed during it. It now looks again before each claim.
 
-**Cost.** An ioc may find the offers held by that match. A new order can still pass while a match is pausing, or if more offers cross than the 64 that an open match holds. Closing that would make every claim in the market wait a round trip.
+**Cost.** An ioc may find the offers held by that match.
 
-**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`. `known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open` is expected to fail.
+**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses` and `no_new_order_passes_offers_that_came_to_cross_during_a_partition`.
+
+**Still open.** A new order can pass just after the older one's claim or match has failed, or if more offers cross than the 64 that an open match holds. `known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open` is expected to fail. Neither way to close that was built:
+
+| Way | Why not |
+|---|---|
+| New claims wait while free offers cross | A cross clears 64 offers a round trip. One trader could make a cross of thousands between two keys, and have every taker in the market aborted meanwhile |
+| A new claim opens matches for all that cross | The home knows the other side's price and not its size, so one lot could have the whole book reserved |

@@ -13,6 +13,8 @@ use harbourline_types::{
 
 /// The least time between a match that failed and one that a hint opens.
 const HINT_GAP_MS: Millis = 100;
+/// How often a crossed market looks whether its other group is back in reach.
+const REACH_GAP_MS: Millis = 500;
 
 impl Desk<'_> {
     /// The rank of the best price that a claim could get now. Behind many dead offers it is unknown
@@ -50,6 +52,12 @@ impl Desk<'_> {
         let Cross { failed_at, pause, .. } = *self.tops.cross_mut(market);
         if failed_at + pause > self.cx.now {
             self.cx.waits.set_timer(failed_at + pause, Timer::Market(market));
+        } else if self.cx.has(Rule::OlderFirst)
+            && self.cx.engine.admits(self.cx.half(market).1, self.cx.now).is_err()
+        {
+            // A pause could outlast the partition, and let the first new claims pass.
+            let again = (self.cx.now + 1).next_multiple_of(REACH_GAP_MS);
+            self.cx.waits.set_timer(again, Timer::Market(market));
         } else {
             self.open_match(market, out);
         }

@@ -210,15 +210,42 @@ fn a_maker_cannot_skip_the_delay_by_trading_with_itself_alone() {
 }
 
 #[test]
-#[should_panic(expected = "was pulled before its delay")]
-fn known_issue_an_order_that_trades_with_another_ends_its_owners_offer_at_once() {
-    let mut s = script_under(Rules::NEWEST);
+fn a_fok_that_finds_only_its_owners_offer_leaves_it() {
+    let mut s = script();
+    let offer = s.rest(0, sell(100, 2));
+    let fok = s.place(0, buy(100, 1), Fok);
+    assert_eq!(s.outcome(fok), Err(Reason::NotEnoughOffered));
+    s.finish();
+    assert_eq!(s.closed(offer), None);
+}
+
+fn pull_by_trading_with_another(tif: TimeInForce) {
+    let mut s = script();
     let offer = s.rest(0, sell(100, 2));
     s.rest(1, sell(101, 1));
-    s.place(0, buy(101, 1), Ioc);
+    let pull = s.place(0, buy(101, 1), tif);
     s.run_for(DELAY / 2);
     let early = s.take(2, buy(100, 1), offer);
+    assert_eq!(s.outcome(pull), Ok(1));
     assert_eq!(s.outcome(early), Ok(1), "the offer was pulled before its delay");
+}
+
+#[test]
+#[should_panic(expected = "was pulled before its delay")]
+fn known_issue_an_ioc_that_trades_with_another_ends_its_owners_offer_at_once() {
+    pull_by_trading_with_another(Ioc);
+}
+
+#[test]
+#[should_panic(expected = "was pulled before its delay")]
+fn known_issue_a_fok_that_trades_with_another_ends_its_owners_offer_at_once() {
+    pull_by_trading_with_another(Fok);
+}
+
+#[test]
+#[should_panic(expected = "was pulled before its delay")]
+fn known_issue_a_gtc_that_trades_with_another_ends_its_owners_offer_at_once() {
+    pull_by_trading_with_another(Gtc);
 }
 
 #[test]

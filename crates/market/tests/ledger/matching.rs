@@ -205,6 +205,28 @@ fn a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses() {
 }
 
 #[test]
+fn no_new_order_passes_offers_that_came_to_cross_during_a_partition() {
+    for after in (0..2_500).step_by(100) {
+        for limit in [buy(100, 1), sell(101, 1)] {
+            let mut s = Script::new(3, 3);
+            s.rest(1, buy(101, 1));
+            s.cut.insert(BASE);
+            // Its price goes unacknowledged, so the next one finds the other group out of reach.
+            s.rest(0, sell(900, 1));
+            s.run_for(2_100);
+            s.rest(0, sell(100, 1));
+            s.run_for(3_000);
+            s.cut.clear();
+            s.run_for(after);
+            let ioc = s.place(2, limit, Ioc);
+            assert_ne!(s.outcome(ioc), Ok(1), "{after} ms after the partition");
+            s.finish();
+            assert_eq!(s.trades, 1);
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "passed the resting bid")]
 fn known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open() {
     let mut s = Script::under(Rules::NEWEST, (2, 3), 0);
