@@ -43,4 +43,4 @@ None, since no code changed.
 ## Tried, and left
 
 Over HTTP, `conflict` has `might_run` false, and on the command line true. The manual's advice is the same for both.
-False is as well proved as `never_ran`: a sound group has answered another action under that id, and an id runs once. The command line derives its ids from a client id, so there the other action may be the same command's first try.
+False is as well proved as `never_ran`: a sound group has answered another action under that id, and an id runs once. The command line draws its numbers at random, so there a misfit is no sign of that.
