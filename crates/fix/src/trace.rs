@@ -12,7 +12,9 @@ use tokio::time::{sleep, timeout};
 /// Streaks that are kept for one mass cancel: the first ones, and the latest.
 const MOST_STREAKS: usize = 64;
 /// Records that are looked at on each side of a streak. Orders that waited can end in between.
-const REACH: u32 = 4;
+const REACH: u32 = 4 * STRIDE;
+/// Where accounts are private, every other record is a salt (A9).
+const STRIDE: u32 = 2;
 /// After this the mass cancel is judged by the closes alone, since later orders wait for it.
 const TIME_ALLOWED: Duration = Duration::from_secs(30);
 
@@ -20,6 +22,7 @@ const TIME_ALLOWED: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Streak {
     first: RecordRef,
+    last_index: u32,
     count: u32,
 }
 
@@ -35,10 +38,12 @@ pub enum Trace {
 
 pub fn add_close(streaks: &mut Vec<Streak>, at: RecordRef) {
     match streaks.last_mut() {
-        Some(last) if last.after().next() == Some(at) => last.count += 1,
+        Some(last) if last.after().take(STRIDE as usize).any(|next| next == at) => {
+            (last.last_index, last.count) = (at.index, last.count + 1)
+        }
         _ => {
             streaks.truncate(MOST_STREAKS - 1);
-            streaks.push(Streak { first: at, count: 1 });
+            streaks.push(Streak { first: at, last_index: at.index, count: 1 });
         }
     }
 }
@@ -50,7 +55,7 @@ impl Streak {
     }
 
     fn after(self) -> impl Iterator<Item = RecordRef> {
-        let end = self.first.index + self.count;
+        let end = self.last_index + 1;
         (end..end + REACH).map(move |index| RecordRef { index, ..self.first })
     }
 }

@@ -18,8 +18,8 @@ struct Rig {
     trading: Trading,
     wire: Wire,
     sequence: u64,
-    /// The records so far, as one commit.
-    history: Vec<Record>,
+    /// The records so far, as one private commit. Nobody is shown its salts.
+    history: Vec<Option<Record>>,
 }
 
 /// A signed action, with its step.
@@ -118,9 +118,10 @@ impl Rig {
     }
 
     fn record(&mut self, record: Record) -> &mut Rig {
+        self.history.push(None);
         let at = RecordRef { group: BASE, height: 1, index: self.history.len() as u32 };
         self.trading.take_record(&mut self.wire, &record, (at, 0));
-        self.history.push(record);
+        self.history.push(Some(record));
         self
     }
 
@@ -128,7 +129,8 @@ impl Rig {
     fn forget(&mut self, sent: &Sent) -> &mut Rig {
         self.trading.take(&mut self.wire, News::Forgotten(sent.0, sent.1, 0)).unwrap();
         for ((step, id), streaks) in std::mem::take(&mut self.trading.untraced) {
-            let read = |at: RecordRef| ready(self.history.get(at.index as usize).cloned());
+            let read =
+                |at: RecordRef| ready(self.history.get(at.index as usize).cloned().flatten());
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
             let trace = runtime.block_on(crate::trace::trace(id, &streaks, read));
             self.trading.take(&mut self.wire, News::Traced(step, id, trace)).unwrap();
@@ -745,8 +747,8 @@ fn mass_cancels_that_closed_only_other_programs_orders_run_once_and_get_their_ow
 #[test]
 fn a_lost_mass_cancel_is_not_taken_to_have_run_for_the_closes_of_another() {
     let (mut rig, first, second) = two_mass_cancels();
-    rig.stop_others(second.1, 3, true);
-    rig.forget(&second).expect(&["35=r|11=second|533=3"]);
+    rig.stop_others(second.1, 100, true);
+    rig.forget(&second).expect(&["35=r|11=second|533=100"]);
     let [again] = rig.forget(&first).expect(&[]).sign(BASE);
     assert_eq!(again.2, first.2);
 }
