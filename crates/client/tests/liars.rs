@@ -171,3 +171,23 @@ async fn one_broker_cannot_make_an_order_pass_for_anothers() {
     let proof = served.client.prove(Question { kind: Kind::Cancel, order, claimant: None }).await;
     assert!(proof.unwrap().verify(served.client.genesis()).unwrap().holds);
 }
+
+#[tokio::test]
+async fn a_broker_that_gives_another_record_for_a_share_does_not_make_it_private() {
+    let served = Served::start(Manner::Honest).await;
+    let answer = served.client.act(&trader(), order(Ioc), Options::default()).await.unwrap();
+    let terms = answer.fills[0].terms.clone();
+    let at = {
+        let mut brokers = served.brokers();
+        let whole = Filled::new(terms, Vec::new(), FillStage::Settled, 0);
+        let at = brokers.ledger.say(PAYER, Record::Filled(whole.clone()));
+        brokers.ledger.say(PAYER, whole.shares(at.index, None).remove(0));
+        brokers.ledger.commit();
+        brokers.bars = |select| matches!(select, Select::Records(_));
+        brokers.manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
+        at
+    };
+    // It gets as far as the share, which the toy's other group never settles.
+    let found = served.client.fill(at).await;
+    assert!(matches!(found, Err(harbourline_client::Error::HalfShown(_))), "{found:?}");
+}

@@ -59,6 +59,28 @@ fn a_late_repeat_is_answered_though_its_caller_never_waits_for_the_whole_walk() 
 }
 
 #[test]
+fn a_late_repeat_of_a_cancel_is_found_past_the_first_page_of_its_orders_records() {
+    let mut world = World::new(&[0], 10 * MS);
+    let (trader, offer) = (world.trader.clone(), world.place(Gtc));
+    let owner = trader.account();
+    for place in 1..30 {
+        world.run(10);
+        let (fill, result) = (FillId { home: GroupId(0), sequence: 1 }, ClaimResult::Reserved(1));
+        let claimed = Claimed { offer, place, previous: None, fill, result };
+        world.brokers.ledger.say(offer.group, Record::Claimed(claimed));
+    }
+    let id = ActionId::new(offer.group, START + 9000, &owner, 1);
+    let closed =
+        Closed { order: offer, owner, cause: CloseCause::Cancel(id), filled: 0, released: 4 };
+    let at = world.brokers.ledger.say(offer.group, Record::Closed(closed));
+    world.run(200_000);
+    world.brokers.bars = |select| matches!(select, Select::Account { .. });
+    assert_eq!(world.send(&trader, Action::Cancel { order: offer }, fixed(1)), id);
+    world.run(5000);
+    assert!(matches!(world.outcomes.get(&id), Some(Outcome::Answered(it)) if it.at == at));
+}
+
+#[test]
 fn a_search_that_is_not_served_says_nothing_and_ends_with_its_last_caller() {
     let mut world = after_a_forgotten_fill();
     world.brokers.kept_from = Height::MAX;

@@ -26,7 +26,7 @@ pub enum Purpose {
     /// A search of an account's history.
     Search(super::search::Searcher),
     /// The records that name a forgotten order, which its own request opens.
-    Trace,
+    Trace(ActionId),
     /// The handovers that another group has pinned.
     Survey,
     /// The true header at this height.
@@ -234,7 +234,9 @@ impl Jobs {
         let (attempts, wait) = (SmallVec::new(), Wait::Broker);
         let (sends, first_sent, turned_away, access) = (0, 0, None, None);
         // Not every search can be proved complete, so it matters who answers one.
-        let insists_on = preferred.filter(|_| matches!(work.effort(), Effort::Search));
+        let is_open_ended = matches!(work.effort(), Effort::Search)
+            || matches!(work, Work::Fetch(Fetch { select: Select::Among(_), .. }, _));
+        let insists_on = preferred.filter(|_| is_open_ended);
         let job = Job {
             group,
             work,

@@ -311,6 +311,10 @@ impl Core {
             (Purpose::LateFill(late), Reply::Commits(found)) => {
                 self.back_fill(peer, late, found, at_hand)
             }
+            (Purpose::Trace(id), Reply::Commits(page)) => {
+                let next = page.last().and_then(|last| last.header().height.checked_add(1));
+                next.into_iter().for_each(|height| self.trace_from(id, height))
+            }
             (Purpose::Search(by), reply) => self.search_on((by, group), reply),
             (Purpose::Locks, Reply::Reading(reading, _)) => self.take_locks(group, reading),
             (Purpose::Survey, Reply::Reading(reading, _)) => self.take_testimony(group, &reading),
@@ -322,7 +326,7 @@ impl Core {
                 Purpose::Answer(_)
                 | Purpose::LateFill(_)
                 | Purpose::Locks
-                | Purpose::Trace
+                | Purpose::Trace(_)
                 | Purpose::Survey
                 | Purpose::Vouch(_),
                 _,

@@ -430,7 +430,7 @@ impl Core {
                 }
                 match *purpose {
                     Purpose::Caller(tag) => self.reply(number, tag, Err(why)),
-                    Purpose::Trace => {}
+                    Purpose::Trace(_) => {}
                     Purpose::Search(by) if why.is_final() => {
                         self.trace_each((by, job.group));
                         return false;

@@ -112,19 +112,25 @@ impl Core {
         let Some(Search { sought, next, traced, .. }) = self.searches.get_mut(&key) else { return };
         let waiting = sought.iter().chain(&*next).filter(|it| still_waits(&self.actions, it));
         let new: Vec<_> = waiting.filter(|it| traced.insert(**it)).take(most).copied().collect();
-        for (id, _) in new {
-            let access = self.access_for(Purpose::Answer(id));
-            let mut actions = access.request.iter().flat_map(|signed| signed.request.identified());
-            // A cancel's answer is filed under its order.
-            let named = match actions.find(|(other, _)| *other == id) {
-                Some((_, Action::Cancel { order })) => *order,
-                _ => id,
-            };
-            let select = Select::Mentions { mention: Mention::Order(named), seat: None };
-            let fetch = Fetch { group: id.group, height: 1, select };
-            let ticket = self.jobs.add(id.group, Work::Fetch(fetch, Purpose::Trace), None);
-            self.show(ticket, &access);
+        new.into_iter().for_each(|(id, _)| self.trace_from(id, 1));
+    }
+
+    /// Asks for a page of those records, unless the answer has come. A cancel's is its order's last.
+    pub(super) fn trace_from(&mut self, id: ActionId, height: Height) {
+        if self.actions.get(&id).and_then(Pending::search).is_none() {
+            return;
         }
+        let access = self.access_for(Purpose::Answer(id));
+        let mut actions = access.request.iter().flat_map(|signed| signed.request.identified());
+        // A cancel's answer is filed under its order.
+        let named = match actions.find(|(other, _)| *other == id) {
+            Some((_, Action::Cancel { order })) => *order,
+            _ => id,
+        };
+        let select = Select::Mentions { mention: Mention::Order(named), seat: None };
+        let fetch = Fetch { group: id.group, height, select };
+        let ticket = self.jobs.add(id.group, Work::Fetch(fetch, Purpose::Trace(id)), None);
+        self.show(ticket, &access);
     }
 
     fn start_walk(&mut self, key: (Searcher, GroupId)) {

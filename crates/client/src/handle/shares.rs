@@ -19,16 +19,21 @@ impl Client {
             Err(error) if error.is_private() => error,
             whole => return Ok((at, whole?)),
         };
-        let fetch =
-            Fetch { group: at.group, height: at.height, select: Select::Among(vec![at.index]) };
-        let Reply::Records(proven) = self.fetch_from(fetch, None).await? else {
-            return Err(Error::Nonsense);
-        };
         let is_its = |record: &Record| record.share().is_some_and(|share| share.whole == at.index);
-        let &(share, _) = proven.records().iter().find(|(_, it)| is_its(it)).ok_or(refusal)?;
-        let mut evidence = Evidence::default();
-        evidence.add(proven);
-        Ok((share, evidence))
+        // An honest member gives the share or refuses. A liar can give any other record.
+        for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
+            let fetch =
+                Fetch { group: at.group, height: at.height, select: Select::Among(vec![at.index]) };
+            let Reply::Records(proven) = self.fetch_from(fetch, seat).await? else {
+                return Err(Error::Nonsense);
+            };
+            if let Some(&(share, _)) = proven.records().iter().find(|(_, it)| is_its(it)) {
+                let mut evidence = Evidence::default();
+                evidence.add(proven);
+                return Ok((share, evidence));
+            }
+        }
+        Err(refusal)
     }
 
     /// `evidence` has the share, at `at`.

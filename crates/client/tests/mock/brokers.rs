@@ -50,6 +50,8 @@ pub struct Brokers {
     pub kept_from: Height,
     /// Whether a member that is away may keep those.
     pub keeper_is_away: bool,
+    /// What they refuse as private.
+    pub bars: fn(&Select) -> bool,
     /// The inputs that the groups can take in one round.
     pub capacity: usize,
     /// Every copy of a request that each broker was sent.
@@ -68,6 +70,7 @@ impl Brokers {
             outage: false,
             kept_from: 0,
             keeper_is_away: false,
+            bars: |_| false,
             capacity: usize::MAX,
             submitted,
             queue,
@@ -120,12 +123,18 @@ impl Brokers {
                 }
                 (_, ClientMessage::Subscribe(topic)) => self.topics.extend([(peer, topic)]),
                 (_, ClientMessage::Unsubscribe(topic)) => drop(self.topics.remove(&(peer, topic))),
+                (_, ClientMessage::Fetch { token, fetch }) if (self.bars)(&fetch.select) => {
+                    self.out.push((peer, BrokerMessage::Denied { token, reason: Reason::Private }));
+                }
                 (manner, ClientMessage::Fetch { token, fetch }) => {
                     let (group, top) = (fetch.group, fetch.height);
                     let mut places = self
                         .ledger
                         .fetch(fetch.clone())
                         .split_off(usize::from(manner == Manner::Partial));
+                    if matches!(fetch.select, Select::Among(_)) && manner == Manner::Honest {
+                        places.iter_mut().for_each(|at| *at = self.ledger.share_or_whole(*at));
+                    }
                     let is_left_out = |at| {
                         matches!(self.ledger.record(at), Record::Admitted(_) | Record::Claimed(_))
                     };

@@ -5,6 +5,9 @@ use harbourline_types::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+/// Commits in one answer to a search.
+const MENTIONING_PAGE: usize = 8;
+
 pub struct Ledger {
     pub genesis: Arc<Genesis>,
     pub locksmiths: Vec<Locksmith>,
@@ -255,6 +258,11 @@ impl Ledger {
         places.chunk_by(|a, b| (a.group, a.height) == (b.group, b.height)).map(cut).collect()
     }
 
+    pub fn share_or_whole(&self, at: RecordRef) -> RecordRef {
+        let is_its = |record: &Record| record.share().is_some_and(|it| it.whole == at.index);
+        self.select((at.group, at.height), is_its).pop().unwrap_or(at)
+    }
+
     /// The records of one commit that `keep` picks.
     pub fn select(
         &self,
@@ -290,7 +298,10 @@ impl Ledger {
                 found.take(commits.min(3) as usize).flatten().collect()
             }
             Select::Mentions { mention, .. } => (height..=self.history[group.index()].len() as u64)
-                .flat_map(|h| self.select((group, h), |record| record.mentions(group, mention)))
+                .map(|h| self.select((group, h), |record| record.mentions(group, mention)))
+                .filter(|places| !places.is_empty())
+                .take(MENTIONING_PAGE)
+                .flatten()
                 .collect(),
             Select::Public { .. } => Vec::from_iter(self.select((group, height), |_| true).pop()),
             Select::Deltas { commits, .. } => {
