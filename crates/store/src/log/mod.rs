@@ -69,7 +69,7 @@ impl Stored {
         let (mut origin, mut strays) = Origin::of(&directory, claim, from.unwrap_or(0))?;
         let mut survey = Survey::of(&directory, &origin.files, from.unwrap_or(0))?;
         let next = survey.next();
-        unmarked::check_none_goes_on(&directory, &strays.unclaimed, next.sequence)?;
+        unmarked::check_none_goes_on(&directory, &strays.unclaimed, &next, from.unwrap_or(0))?;
         let back =
             unmarked::take_back(&directory, &strays.unclaimed, survey.floor(), &survey.gaps())?;
         if !back.is_empty() {

@@ -32,6 +32,7 @@ impl Origin {
             Mark::all(directory, claim)?.into_iter().partition(|m| m.label.owner == claim.owner);
         let all = FileName::all(directory)?;
         let is_covered = |marks: &[Mark], file| marks.iter().any(|mark| mark.label.covers(file));
+        let was_cut_short = drop_unused_successor(&mut own, &all);
         let mut origin = match take_newest(directory, &mut own, &all)? {
             Some(mark) => Origin {
                 files: all.iter().copied().filter(|file| mark.label.covers(*file)).collect(),
@@ -44,7 +45,7 @@ impl Origin {
                 unmarked::adopt(directory, claim, free.collect(), from)?
             }
         };
-        origin.is_restored |= origin.mark.is_none() && !foreign.is_empty();
+        origin.is_restored |= was_cut_short || origin.mark.is_none() && !foreign.is_empty();
         let (claimed, unclaimed): (Vec<_>, Vec<_>) = (all.into_iter())
             .filter(|file| !origin.files.contains(file))
             .partition(|file| is_covered(&foreign, *file) || is_covered(&own, *file));
@@ -69,6 +70,20 @@ impl Strays {
         let unclaimed = self.unclaimed.iter().map(|file| file.path(directory));
         unclaimed.chain(self.claimed).try_for_each(|path| files::set_aside(&path))
     }
+}
+
+/// A start that finds the log shorter than its mark writes a new mark that claims less. If it died
+/// before it had deleted the old, the new log has no file yet, so the old mark is judged again.
+fn drop_unused_successor(own: &mut Vec<Mark>, all: &[FileName]) -> bool {
+    let is_unused = |mark: &Mark| all.iter().all(|file| file.name.1 != Some(mark.label.log));
+    let falls_short = |mark: &Mark| {
+        let parted_at = |old: &Mark| mark.label.earlier.get(&old.label.log);
+        own.iter().any(|old| parted_at(old).is_some_and(|batches| *batches < old.name.0))
+    };
+    let unused: Vec<_> =
+        own.iter().filter(|it| is_unused(it) && falls_short(it)).map(|it| it.name).collect();
+    own.retain(|mark| !unused.contains(&mark.name));
+    !unused.is_empty()
 }
 
 /// Of a peer's own marks, takes the one whose log holds all that the others' did. Which of them is

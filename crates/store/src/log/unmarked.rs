@@ -4,7 +4,7 @@
 //! fingerprint in each file's name, and version 1 nothing. A fingerprint that still holds proves a
 //! file to be this peer's. One that does not proves nothing, since a backup or `chmod` changes it.
 
-use super::batch::Found;
+use super::batch::{Batch, Found};
 use super::mark::{self, Label};
 use super::origin::Origin;
 use super::pool::FileName;
@@ -91,13 +91,23 @@ pub fn tidy(directory: &Path) -> Result<()> {
     fs::remove_file(&path).or_else(files::unless_gone).at(&path)
 }
 
-/// Refuses if a log among `unclaimed` starts just where this one ends, as after a copy that left out
-/// its mark. Any later file of a log may start there by chance.
-pub fn check_none_goes_on(directory: &Path, unclaimed: &[FileName], next: u64) -> Result<()> {
+/// Refuses if a log among `unclaimed` goes on from this one, as after a copy that left out its mark.
+/// Then it starts just where this one ends, as any later file of a log may by chance. Or it has pruned
+/// that start, and has the segment `from` which the checkpoint needs, and which this one lacks.
+pub fn check_none_goes_on(
+    directory: &Path,
+    unclaimed: &[FileName],
+    &Batch { sequence: next, segment, .. }: &Batch,
+    from: u64,
+) -> Result<()> {
     let mut starts = Vec::new();
     for file in unclaimed.iter().filter(|_| next > 0) {
-        let first = batches_in(&file.path(directory), *file)?.first().map(|it| it.batch.sequence);
-        starts.extend(first.map(|first| (*file, first)));
+        let found = batches_in(&file.path(directory), *file)?;
+        let is_needed = |it: &Found| it.batch.sequence >= next && it.batch.segment >= from;
+        if segment < from && found.iter().any(is_needed) {
+            return Err(StoreError::Unplaced(file.path(directory)));
+        }
+        starts.extend(found.first().map(|first| (*file, first.batch.sequence)));
     }
     let has_earlier = |log: Option<u64>| {
         log.is_some() && starts.iter().any(|(file, first)| file.name.1 == log && *first < next)

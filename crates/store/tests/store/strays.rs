@@ -317,3 +317,56 @@ fn an_upgrade_that_is_cut_short_between_its_two_marks_casts_no_doubt() {
     assert!(!run(&data, 3..4) && !run(&data, 4..5));
     assert_eq!(entries(&data), 5);
 }
+
+#[test]
+fn a_start_that_is_cut_short_between_its_two_marks_after_a_restore_bars_no_later_one() {
+    for is_copied in [false, true] {
+        let root = tempdir().unwrap();
+        let data = root.path().join("data");
+        let mut disk = try_open(&data, 0).unwrap().0;
+        disk.write(item(0, 100));
+        shell(root.path(), "cp -a data backup");
+        (1..4).for_each(|name| disk.write(item(name, 100)));
+        disk.store.close();
+        shell(
+            root.path(),
+            "cp -a backup/log/*.log backup/log/*.tail data/log; cp -al data/log before",
+        );
+        assert!(run(&data, 0..0));
+        // That start's mark joins the files from before it.
+        shell(root.path(), "mv data/log/*.mark before; rm -r data/log; mv before data/log");
+        if is_copied {
+            shell(root.path(), "cp -a data copy; rm -r data; mv copy data");
+        }
+        assert_eq!(with_extension(&data.join("log"), "mark").len(), 2);
+        assert!(run(&data, 10..11) && !run(&data, 11..12));
+        assert_eq!(entries(&data), 3);
+    }
+}
+
+#[test]
+fn a_copy_back_without_its_mark_is_refused_also_once_it_has_pruned_where_the_two_parted() {
+    let root = tempdir().unwrap();
+    let (data, standby) = (root.path().join("data"), root.path().join("standby"));
+    run(&data, 0..3);
+    shell(root.path(), "cp -a data standby");
+    for segment in 1..=4 {
+        let mut disk = try_open(&standby, 0).unwrap().0;
+        disk.store.submit(DiskOp::StartSegment(segment));
+        disk.write(item(10 + segment, 100));
+        let (id, manifest, chunks) = (segment, item(segment, 9), Vec::new());
+        disk.ask(DiskOp::SaveCheckpoint(SavedCheckpoint {
+            id,
+            manifest,
+            chunks,
+            log_from: segment,
+        }));
+        disk.store.submit(DiskOp::Prune(segment));
+        disk.write(item(20 + segment, 100));
+        disk.store.close();
+    }
+    shell(root.path(), "rm standby/log/*.mark; cp -a standby/. data");
+    let before = contents(&data.join("log"));
+    assert!(matches!(try_open(&data, 0), Err(StoreError::Unplaced(_))));
+    assert!(contents(&data.join("log")) == before);
+}
