@@ -25,7 +25,8 @@ Python's offline `RetiredSigners` is still a kind of `Forged`, since programs ca
 A file that has not changed carries no path to anything later. So to tell it from a forgery, the members must hold some bits for every commit that there ever was, and no bound on their disks allows that.
 
 Digests kept at pruning would be 32 bytes a commit. A stranger's free reads make commits, so at 100 a second that is 280 MB a day, for ever, on just those peers whose operators asked for a bound. A full disk stops trading, which is worse.
-Bare digests do not chain either, so newcomers could not check them.
+Bare digests do not chain either, so newcomers could not check them. Whole headers do, and could have a share of the retention. That was not built: it would only put the day off,
+and every peer with a retention would pay for it with history.
 
 The lasting fix for files that are renewed once is in entry 180: a handover signs a root over its epoch's headers. Until then, let one member keep all history, or renew a file with `verify --save` before its history is pruned.
 

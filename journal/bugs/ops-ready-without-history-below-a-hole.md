@@ -9,7 +9,7 @@
 **Fix.** The newcomer is not ready while one member alone offers such commits. `status` names that member and says what to do. Its operator can still approve a replacement.
 Where a second member did send the same, the first was not asked again in that pass, though it might keep more. It is now.
 
-**Cost.** A liar that has old commits can keep a member from being `ready`, if that wants history which all others lack. The member trades and serves clients all the same.
+**Cost.** A liar that has old commits can keep a member from being `ready`, if that wants history which all others lack. The member trades and serves clients all the same, but its `/ready` fails.
 
 **Left.** The commits must be copied by hand. Taking them on one member's word would let a liar and two retired keys plant history, for which the newcomer would then be the second voucher.
 
