@@ -144,6 +144,10 @@ pub enum Rule {
     KnownFeePayees,
     /// A fill that a switch has ended goes to the panel before its other groups would take it there (O8).
     PromptAppeals,
+    /// A revocation takes no bond, and is never refused for want of one (O13).
+    FreeRevocations,
+    /// A fok or sweep is too large only by the offers that it needs, not by those that others hold (C4).
+    NeededOffers,
     /// Where accounts are private, each party has a share of a record that names strangers to it (A8),
     /// and every record has a salt (A9).
     Shares,
@@ -174,6 +178,8 @@ impl Rule {
             | Rule::AwaitedBonds
             | Rule::KnownFeePayees
             | Rule::PromptAppeals
+            | Rule::FreeRevocations
+            | Rule::NeededOffers
             | Rule::Shares => Rules(4),
             Rule::CitedHeights | Rule::LastingIds | Rule::OneAdmission => Rules(3),
             Rule::Revised

@@ -65,7 +65,10 @@ impl Accounts {
         let is_remembered = !known.has_stale_changes(cx.now, cx.longest_validity());
         if trades && !may_trade {
             return Err(Reason::KeyMayTrade);
-        } else if is_new && is_remembered && known.bars_grant(key, signed) {
+        } else if is_new
+            && (is_remembered && known.bars_grant(key, signed)
+                || self.stops.bars_grant(owner, signed))
+        {
             return Err(Reason::Superseded);
         } else if is_new && of_its_kind.len() >= MAX_KEYS {
             return Err(Reason::TooManyOpen);

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// The sessions whose stops of one market are kept. An older one's height is below all of theirs.
 const SESSIONS: usize = 4;
 
+/// No network has this market. Its stops stand for revocations by owners that have no settings.
+pub const KEYS: MarketId = MarketId(u16::MAX);
+
 /// A request's place among its session's. Every offer has one, so it is packed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(Rust, packed(4))]
@@ -99,6 +102,12 @@ impl Stops {
         let replaced = stops.iter().position(is_own).or(oldest).map(|at| stops.remove(at).by);
         stops.push(Stop { market, by: by.or_later(replaced.unwrap_or(by)), height });
         self.0.put(now, Stopped { owner, stops });
+    }
+
+    /// Whether a grant may have been signed before a revocation that is remembered here.
+    pub fn bars_grant(&self, owner: &Account, grant: Signing) -> bool {
+        let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
+        stops.any(|stop| stop.market == Some(KEYS) && !grant.follows(stop.by, stop.height))
     }
 
     /// Whether an order in the markets that `is_in` picks may have been signed before a stop.

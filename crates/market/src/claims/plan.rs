@@ -6,7 +6,7 @@ use crate::claims::hold::Hold;
 use crate::claims::own_offers::MAX_ASIDE;
 use crate::tables::Lookup;
 use harbourline_types::{
-    CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
+    CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Rule, Trade,
 };
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
@@ -54,6 +54,8 @@ pub(super) struct Planner<'a> {
     /// Each offer's position in the plan, where several legs could want it; none once evicted.
     seen: Lookup<Slot, Option<usize>>,
     dead: usize,
+    /// Whether a leg has walked on only because other fills hold what would be enough for it.
+    has_spares: bool,
     pub reach: Reach,
 }
 
@@ -143,7 +145,7 @@ impl<'a> Planner<'a> {
         leg: &Leg,
         offers: impl Iterator<Item = Slot>,
     ) -> Result<Found, Decision> {
-        let mut found = Found::default();
+        let (mut found, mut passed) = (Found::default(), 0 as Lots);
         for slot in offers {
             let offer = &self.desk.offers[slot];
             if found.now == leg.limit.lots || !leg.limit.side.accepts(leg.limit.price, offer.price)
@@ -153,14 +155,16 @@ impl<'a> Planner<'a> {
             if self.gives_way(leg, slot, offer)? {
                 continue;
             }
+            self.has_spares |= passed >= leg.limit.lots;
             if self.plan.offers.len().max(self.plan.trades.len()) >= self.reach.offers {
                 self.plan.is_cut = true;
-                return Err(self.reach.past_it);
+                return Err(self.out_of_reach());
             }
             let entry = self.entry(slot);
             let planned = self.plan.offers[entry].1;
             let (now, at_best) = self.available(slot, offer);
             let lots = (now - planned).min(leg.limit.lots - found.now);
+            passed = passed.saturating_add(offer.remaining() - planned);
             found.now += lots;
             found.at_best += at_best - planned;
             if lots > 0 {
@@ -169,6 +173,17 @@ impl<'a> Planner<'a> {
             }
         }
         Ok(found)
+    }
+
+    /// A claim that rivals have kept short is not too large. It dies, and is retried (C5).
+    fn out_of_reach(&self) -> Decision {
+        let is_contended = self.has_spares && self.desk.cx.has(Rule::NeededOffers);
+        match self.reach.past_it {
+            Decision::Refuse(_) if is_contended && self.hold.is_all_or_none() => {
+                Decision::Refuse(Reason::Contended)
+            }
+            other => other,
+        }
     }
 
     /// A take of an offer that is all reserved may have its refusal already (C9), so it must change nothing.
@@ -264,7 +279,7 @@ impl Desk<'_> {
         let reach = self.reach(hold);
         let planner = || {
             let (plan, seen) = Default::default();
-            Planner { desk: self, fill, hold, plan, seen, dead: 0, reach }
+            Planner { desk: self, fill, hold, plan, seen, dead: 0, has_spares: false, reach }
         };
         let attempt = |with_held| {
             let mut planner = planner();

@@ -4,11 +4,11 @@
 //! show that it was signed after that was set (O5).
 
 use crate::accounts::AccountNo;
-use crate::accounts::stops::Signing;
+use crate::accounts::stops::{KEYS, Signing};
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request,
+    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request, Rule,
 };
 
 impl Exchange {
@@ -54,8 +54,17 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         self.accounts.check_trading_key(party, key)?;
-        let account = self.enter_for_setting(party, false, out)?;
-        let was_granted = self.accounts.remove_key(&self.cx, account, key, signed, out)?;
+        let lacks_room =
+            self.cx.has(Rule::FreeRevocations) && !self.has_room_for_setting(&party.owner, false);
+        let was_granted = if lacks_room {
+            // With no settings it has no key, so only a grant that is on its way must be barred.
+            let at = (self.cx.now, out.height());
+            self.accounts.note_stop(at, party.owner, Some(KEYS), signed.serial);
+            false
+        } else {
+            let account = self.enter_for_setting(party, false, out)?;
+            self.accounts.remove_key(&self.cx, account, key, signed, out)?
+        };
         self.acknowledge(party, was_granted.into(), out);
         self.accounts.note(party, Action::RevokeKey { key: *key }, was_granted, out);
         Ok(())

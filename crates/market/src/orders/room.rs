@@ -100,16 +100,20 @@ impl Exchange {
         owner: &Account,
         adds_key: bool,
     ) -> Result<Atoms, Reason> {
+        if self.has_room_for_setting(owner, adds_key) {
+            Ok(0)
+        } else {
+            self.afford_bond(owner, self.accounts.bond(&self.cx), 0)
+        }
+    }
+
+    pub(super) fn has_room_for_setting(&self, owner: &Account, adds_key: bool) -> bool {
         let free = if self.accounts.is_backed(&self.cx, owner) {
             self.cx.room.free_settings
         } else {
             self.cx.room.unbacked_settings
         };
         let grows = adds_key || self.accounts.settings_of(owner).is_none();
-        if grows && self.accounts.settings_kept() >= free {
-            self.afford_bond(owner, self.accounts.bond(&self.cx), 0)
-        } else {
-            Ok(0)
-        }
+        !grows || self.accounts.settings_kept() < free
     }
 }

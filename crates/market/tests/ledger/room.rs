@@ -93,9 +93,10 @@ fn keys_with_no_funds_get_little_room_for_settings_and_leave_nothing_past_it() {
     assert_eq!([40, 41].map(|owner| run(&mut s, owner, grant(99))), [Ok(0); 2]);
     let accounts = s.groups[1].exchange.counts().accounts;
     let revoke = Action::RevokeKey { key: account(99) };
-    for action in [grant(99), revoke.clone(), Action::CancelAllAfter { after_ms: Some(1 << 40) }] {
+    for action in [grant(99), Action::CancelAllAfter { after_ms: Some(1 << 40) }] {
         assert_eq!(run(&mut s, 42, action), Err(Reason::BondNeeded));
     }
+    assert_eq!(run(&mut s, 42, revoke.clone()), Ok(0));
     assert_eq!(run(&mut s, 40, grant(98)), Err(Reason::BondNeeded));
     assert_eq!(s.groups[1].exchange.counts().accounts, accounts);
 
@@ -297,5 +298,37 @@ fn a_fok_that_ends_as_its_client_ids_bond_falls_due_audits() {
         let is_bond = |it: &Record| matches!(it, Record::Bonded { until, .. } if *until == due);
         assert!(s.records(QUOTE).any(is_bond));
         s.finish();
+    }
+}
+
+#[test]
+fn a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room() {
+    for is_same_session in [true, false] {
+        let outcomes = before_and_now(|rules| {
+            let mut s = Script::under(rules, (2, 2), 0);
+            s.set_room(ROOM);
+            for stranger in 20..22 {
+                assert_eq!(run(&mut s, stranger, Action::GrantKey { key: account(1) }), Ok(0));
+            }
+            let grant = Action::GrantKey { key: account(1) };
+            let held = s.request(STRANGER, QUOTE, vec![grant.clone()]);
+            s.session = Some(if is_same_session { 1 } else { 2 });
+            let revoked = run(&mut s, STRANGER, Action::RevokeKey { key: account(1) });
+            s.session = Some(3);
+            let gift = Action::Transfer { to: account(STRANGER), amount: 10 * BOND };
+            assert_eq!(run(&mut s, 0, gift), Ok(0));
+            let held = s.submit(STRANGER, &held);
+            let held = s.outcome(held);
+            // It bars no order, and no grant that was signed after it.
+            let order = Request {
+                seen: Seen::default(),
+                ..s.request(STRANGER, QUOTE, vec![Action::Place(Order::new(buy(1, 1), Gtc))])
+            };
+            let order = s.submit(STRANGER, &order);
+            assert_eq!([s.outcome(order), run(&mut s, STRANGER, grant)], [Ok(0); 2]);
+            s.finish();
+            (revoked, held)
+        });
+        assert_eq!(outcomes, [(Err(Reason::BondNeeded), Ok(0)), (Ok(0), Err(Reason::Superseded))]);
     }
 }

@@ -234,6 +234,23 @@ fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
 }
 
 #[test]
+#[should_panic(expected = "never cancel out")]
+fn known_issue_a_sweep_that_is_settling_at_the_upgrade_from_rules_2_spoils_its_makers_tallies() {
+    for after in 0..60 {
+        let mut s = Script::under(Rules(2), (4, 3), 0);
+        let legs = [[0, 1], [2, 3]].map(|ends| on(market_of(&s, ends), buy(100, 1)));
+        legs.iter().for_each(|leg| _ = s.rest(SELLER, Limit { side: Side::Sell, ..*leg }));
+        s.sweep(BUYER, &legs.map(|leg| (leg, &[][..])));
+        s.run_for(after);
+        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+        s.genesis.clone().groups().for_each(|group| _ = s.read(group, Query::Health));
+        s.finish();
+        let tallies = s.groups.iter().map(|it| it.exchange.holding(&account(SELLER)).tally);
+        assert_eq!(tallies.fold(0, u64::wrapping_add), 0, "the tallies never cancel out");
+    }
+}
+
+#[test]
 fn a_later_action_does_not_take_the_proceeds_that_an_earlier_one_waits_for() {
     let mut s = Script::with(2, 3, Conditions::CALM, 1);
     empty(&mut s, BUYER, BASE);
