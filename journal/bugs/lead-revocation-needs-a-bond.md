@@ -10,4 +10,4 @@
 
 **Cost.** That memory does not name the key, so the owner's other grants from before it are `superseded` too, and must be signed anew.
 
-**Test.** `market` `room::a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room`. `keys_with_no_funds_get_little_room_for_settings_and_leave_nothing_past_it` asked for the refusal. It now asks for an acknowledgement that adds no account.
+**Test.** `market` `room::a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room`. `keys_with_no_funds_get_little_room_for_settings_and_leave_nothing_past_it` and `cli` `room` asked for the refusal. They now ask for an acknowledgement that takes no room.

@@ -111,7 +111,8 @@ async fn keys_with_no_funds(client: &Client) {
     for owner in 100..120 {
         refusals = flood(client, owner, changes.clone()).await;
     }
-    assert_eq!(refusals, [Reason::BondNeeded; 80]);
+    // Every grant is refused, and no revocation.
+    assert_eq!(refusals, [Reason::BondNeeded; 16]);
 }
 
 /// Bids of a cent fill the free orders and ids, and transfers of a cent the free accounts.
