@@ -55,6 +55,25 @@ async def test_history_whose_keeper_is_away_ends_a_list_but_is_never_called_prun
         await maker.fetch_orders(MARKET, old.timestamp)
 
 
+async def test_a_fee_whose_keeper_is_away_is_not_passed_as_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def lack_the_quote(request: web.Request) -> web.Response:
+        if request.query["asset"] == "EUR":
+            return web.json_response({"error": {"code": "history_away"}})
+        return await liar.relay(request)
+
+    maker, buyer = await trader(), await trader([liar.url], timeout=600)
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await buyer.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    liar.instead["/history"] = lack_the_quote
+    for limit in (1, 9):
+        latest = await buyer.fetch_my_trades(MARKET, limit=limit)
+        assert ([trade.fee for trade in latest], latest.history_away) == ([None], True)
+    with pytest.raises(hl.HistoryAway):
+        await buyer.fetch_my_trades(MARKET, 0)
+
+
 async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(
     trader: NewTrader, liar: Liar
 ) -> None:

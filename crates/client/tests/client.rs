@@ -337,6 +337,9 @@ async fn history_whose_keeper_is_away_ends_a_list_but_is_never_skipped_by_a_foll
         let failed = client.trades(account, &assets, start, 9).await.err();
         assert!(matches!(failed, Some(Error::Unserved(harbourline_client::Unserved::Away))));
     }
+    for (time, is_before) in [(old.time + 5, true), (old.time, false)] {
+        assert_eq!(client.is_before(assets[0], old.at.height, time).await.unwrap(), is_before);
+    }
     let part = client.statement(account, &assets, 0).await.unwrap().assets.remove(0);
     assert!(part.is_away && (part.commits.len(), part.omitted()) == (1, 1));
     assert!(client.fate(old.id).await.unwrap().answer.is_none());

@@ -78,7 +78,7 @@ impl Line {
 
     /// Finds where a drop copy starts that first ran at `since`, as soon as the asset can be read.
     pub async fn begin_copy(self, asset: GroupId, since: Millis) {
-        let mut was_denied = false;
+        let (mut was_denied, mut was_away) = (false, false);
         loop {
             match self.last_change_before(asset, since).await {
                 Ok(after) => {
@@ -88,6 +88,11 @@ impl Line {
                 }
                 Err(error) if error.is_private() && !std::mem::replace(&mut was_denied, true) => {
                     remark!("A drop copy waits: {}", self.denial(asset));
+                }
+                Err(Error::Unserved(why @ Unserved::Away))
+                    if !std::mem::replace(&mut was_away, true) =>
+                {
+                    remark!("A drop copy of {} waits: {why}", self.symbol(asset));
                 }
                 Err(_) => {}
             }
@@ -110,6 +115,11 @@ impl Line {
                     remark!(
                         "A drop copy of {symbol} starts after change {sequence}, which is no longer kept"
                     );
+                    break;
+                }
+                Err(Error::Unserved(Unserved::Away))
+                    if self.client.is_before(asset, height, since).await? =>
+                {
                     break;
                 }
                 page => page?,

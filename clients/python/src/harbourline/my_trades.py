@@ -7,6 +7,7 @@ from dataclasses import replace
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link
 from .clock import Instant
+from .errors import HistoryAway
 from .network import Market
 from .paging import Cursor
 from .results import Trade
@@ -23,15 +24,21 @@ class MyTrades:
         """The change's trades in this market. A purchase has no fee yet."""
         return [trade for trade in link.value.change.trades if trade.symbol == self._market.symbol]
 
-    async def with_fees(self, trades: Sequence[Trade]) -> list[Trade]:
+    async def with_fees(self, trades: Sequence[Trade], is_latest: bool = False) -> list[Trade]:
+        """A follower must not pass a fee that is only away, but a list of the latest says so."""
         self._quote.expected, known = len(trades), Instant.now()
-        return [await self._with_fee(trade, known) for trade in reversed(trades)][::-1]
+        return [await self._with_fee(trade, known, is_latest) for trade in reversed(trades)][::-1]
 
-    async def _with_fee(self, trade: Trade, known: Instant) -> Trade:
+    async def _with_fee(self, trade: Trade, known: Instant, is_latest: bool) -> Trade:
         """A purchase keeps no fee if the quote asset's history of it has been pruned."""
         if trade.fee is not None:
             return trade
-        paid = await self._quote.of(trade, trade.timestamp or 0, known)
+        try:
+            paid = await self._quote.of(trade, trade.timestamp or 0, known)
+        except HistoryAway:
+            if not is_latest:
+                raise
+            paid, self.chain.history_away = None, True
         return replace(trade, fee=paid.fee) if paid else trade
 
     async def watch(self, after: int | str | None) -> AsyncGenerator[Trade, None]:
@@ -41,4 +48,4 @@ class MyTrades:
             async for link in links:
                 known = known if link.sequence <= past else Instant.now()
                 for trade in filter(cursor.precedes, self.of(link)):
-                    yield await self._with_fee(trade, known)
+                    yield await self._with_fee(trade, known, is_latest=False)

@@ -63,7 +63,8 @@ async def window(
                 break
             found.extendleft(reversed([t for t in trades_of(link) if cursor.precedes(t)]))
             if since is None and after is None and len(found) >= limit:
-                return Listed(await finish(list(found)[-limit:]), chain.in_doubt)
+                latest = await finish(list(found)[-limit:])
+                return Listed(latest, chain.in_doubt, chain.history_away)
             if len(found) > 2 * held:
                 found = deque(_enough(list(found), limit))
                 held = len(found)

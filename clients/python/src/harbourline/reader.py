@@ -17,7 +17,7 @@ from .brokers import FIRST_PAUSE, Brokers
 from .certificates import confirm_certificate, fetch_certificate, paged_trades
 from .chains import AccountChain
 from .clock import Instant
-from .errors import BadRequest, Forged, HistoryEnds, OrderNotFound, Unavailable
+from .errors import BadRequest, Forged, HistoryAway, HistoryEnds, OrderNotFound, Unavailable
 from .kept import back_to
 from .keys import Key, parse_key
 from .last_trade import LastTrade
@@ -211,14 +211,14 @@ class Reader:
             lambda read: read.reading(action.group, r.FateQuery(action), r.FateReading).fate,
         )
 
-    async def fetch_claims(self, offer: str) -> list[r.Claimed]:
+    async def fetch_claims(self, offer: str) -> Listed[r.Claimed]:
         """Every result of a claim on an offer that is still kept, oldest first (C1)."""
         id = self._action_id(offer)
         fate, claims = await self.fetch_fate(offer), list[r.Claimed]()
         if isinstance(fate, r.NotYet | r.Never | r.Pending):
-            return []
+            return Listed([], ())
         if not (isinstance(fate, r.Answered) and fate.open):
-            return list((await self.prove("claims", offer)).claims)
+            return Listed((await self.prove("claims", offer)).claims, ())
         at = fate.open.last_claim
 
         def use(first: Ref, read: Read) -> list[r.Claimed]:
@@ -239,12 +239,12 @@ class Reader:
             path = f"/v1/offers/{id}/claims"
             try:
                 claims += await self._brokers.read(path, query, partial(use, at))
-            except HistoryEnds:
+            except HistoryEnds as end:
                 if not claims:
                     raise
-                break
+                return Listed(claims[::-1], (), isinstance(end, HistoryAway))
             at = claims[-1].previous
-        return claims[::-1]
+        return Listed(claims[::-1], ())
 
     async def match(self, symbol: str, buy: str, sell: str) -> bool:
         """Hints that two resting offers cross (M1), and says whether that opened a fill."""
@@ -313,7 +313,8 @@ class Reader:
     ) -> Listed[Trade]:
         """The account's last `limit` trades, or its first from `since` or `after`, oldest first."""
         mine = MyTrades(self._brokers, self.network.market(symbol), self._owner, certificates)
-        return await window(mine.chain, mine.of, mine.with_fees, since, after, limit)
+        with_fees = partial(mine.with_fees, is_latest=since is None and after is None)
+        return await window(mine.chain, mine.of, with_fees, since, after, limit)
 
     async def fetch_trades(
         self,

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 from .brokers import FIRST_PAUSE, LONGEST_PAUSE
 from .chains import AccountChain, Commit, Link
 from .clock import Instant
-from .errors import HistoryEnds, Unavailable
+from .errors import HistoryAway, HistoryEnds, Unavailable
 from .results import Trade
 from .wire import Side
 
@@ -24,19 +24,24 @@ class OtherLeg:
         self._chain, self._seen = chain, dict[tuple[str, Side], Trade]()
         self._walk: AsyncIterator[list[Link[Commit]]] | None = None
         self._walked_to = self.expected = 0
-        self._walk_began, self._is_pruned = Instant.now(), False
+        self._walk_began = Instant.now()
+        # Why the last walk could go no further.
+        self._end: HistoryEnds | None = None
 
     async def of(self, trade: Trade, since: int, known: Instant) -> Trade | None:
         """The same trade as this history has it, or `None` if that part is no longer kept.
 
         It is looked for from now back to `since`. The other asset had shown it by `known`.
+        It raises `HistoryAway` if only a member that is away may keep that part.
         """
         deadline, key = time.monotonic() + self._chain.brokers.timeout, (trade.id, trade.side)
         reach, pause = _FIRST_REACH_MS, 0.0
         while not await self._search(key, since - reach):
             # A later read waits for a leg that has yet to settle, or names its fill (S2).
             is_later = self._walk_began.monotonic >= known.monotonic
-            if self._is_pruned and is_later and trade.fill not in self._chain.in_doubt:
+            if self._end and is_later and trade.fill not in self._chain.in_doubt:
+                if isinstance(self._end, HistoryAway):
+                    raise self._end
                 return None
             if time.monotonic() > deadline:
                 raise Unavailable(f"the other asset's history does not show the trade {trade.id}")
@@ -44,7 +49,7 @@ class OtherLeg:
                 await asyncio.sleep(pause)
                 reach, pause = 4 * reach, min(2 * pause + FIRST_PAUSE / 5, LONGEST_PAUSE)
             self._walk = self._chain.pages(size=self.expected + _SPARE_CHANGES)
-            self._walked_to, self._walk_began, self._is_pruned = 2**64, Instant.now(), False
+            self._walked_to, self._walk_began, self._end = 2**64, Instant.now(), None
         return self._seen.pop(key)
 
     async def _search(self, key: tuple[str, Side], earliest: int) -> bool:
@@ -52,8 +57,8 @@ class OtherLeg:
         while key not in self._seen and self._walk and self._walked_to >= earliest:
             try:
                 page = await anext(self._walk, None)
-            except HistoryEnds:
-                page, self._is_pruned = None, True
+            except HistoryEnds as end:
+                page, self._end = None, end
             if page is None:
                 return False
             if len(self._seen) > _MOST_HELD:

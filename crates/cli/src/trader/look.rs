@@ -210,13 +210,13 @@ impl Claims {
         let (client, genesis) = self.online.connect()?;
         let mut names = show::Names::new(&genesis);
         // An open offer's claims are read from the newest back, which its first need not outlast.
-        let mut is_cut = false;
+        let mut cut_at = None;
         let (market, claims) = match client.open_order(self.offer).await? {
             Some(open) => {
                 let found = client.claims(self.offer, open.last_claim, self.limit).await?;
                 let before =
                     found.last().map_or(open.last_claim, |(_, claim)| claim.value.previous);
-                is_cut = found.len() < self.limit && before.is_some();
+                cut_at = before.filter(|_| found.len() < self.limit);
                 let claims = found.iter().rev().map(|(at, claim)| {
                     let value = Claim::from(&claim.value);
                     Dated { at: *at, time: claim.proof.header().time, value }
@@ -234,7 +234,15 @@ impl Claims {
         let latest = &claims[claims.len().saturating_sub(self.limit)..];
         let rows = latest.iter().map(|claim| prove::claim(&mut names, market, claim));
         self.online.print(Report::table(["place", "time", "fill", "result"], rows))?;
-        anyhow::ensure!(!is_cut, "this offer had earlier claims, which are no longer kept");
-        Ok(())
+        let Some(at) = cut_at else { return Ok(()) };
+        anyhow::bail!(match client.record(at).await {
+            Err(harbourline_client::Error::Unserved(
+                harbourline_client::Unserved::NoSuchHistory,
+            )) => {
+                "this offer had earlier claims, which are no longer kept"
+            }
+            _ =>
+                "this offer had earlier claims, which a member that is away may keep; try again later",
+        })
     }
 }

@@ -115,6 +115,17 @@ impl Client {
         Ok(Some(if has_met_away { Unserved::Away } else { why }))
     }
 
+    /// Whether a kept commit proves that the one at `height`, which is not served, is from before
+    /// the group time `time`.
+    pub async fn is_before(
+        &self,
+        group: GroupId,
+        height: Height,
+        time: Millis,
+    ) -> Result<bool, Error> {
+        Ok(self.cut_after(group, Some((height, Unserved::Away)), time).await?.is_none())
+    }
+
     /// Nothing signed counts an account's requests, so a broker can leave them out. Asks two of the
     /// asset's members, one of which is honest, for each of `commits` that may lack some. These are
     /// newest first.
