@@ -6,9 +6,9 @@
 
 **Cause.** A maker group that has granted is Ready, and the panel takes the first stance that it hears. Both groups waited 2.5 s from the Open, and the lower-numbered went first.
 
-**Fix.** `Rule::PromptAppeals`, as far as it can be had. A group that gives a fill up for a switch appeals after 0.5 to 1 s, unless the other has conceded by then.
+**Fix.** `Rule::PromptAppeals`, as far as it can be had. A group that gives a fill up for a switch appeals after 0.5 to 1 s, unless the other has conceded by then. It does so at once if the fill is 2 s old, also if it had given up already.
 
-The rest has no fix. If the switch's group is cut off, the maker's group cannot tell that from a group that is Ready and holds a certificate. It must be able to finish without it, or its escrow stays locked for the whole cut (KB16). The same holds if the fill is about 2 s old when the switch fires. The order has no answer until its fill has ended, and from 2.5 s on reads name that fill as in doubt.
+The rest has no fix. If the switch's group is cut off, the maker's group cannot tell that from a group that is Ready and holds a certificate. It must be able to finish without it, or its escrow stays locked for the whole cut (KB16). Nor can a switch undo an appeal that the other group has begun, 2.5 s or more after the Open. The order has no answer until its fill has ended, and from 2.5 s on reads name that fill as in doubt.
 
 **Cost.** An appeal to every group for each such fill whose other group takes over half a second to concede.
 

@@ -85,10 +85,13 @@ impl Exchange {
         let stopped = |fill: &FillId, hold: &Hold| {
             let mut purges = self.purges_of_fill(*fill, hold).peekable();
             purges.peek()?;
-            let due = self.cx.engine.undecided_since(*fill)? + GRACE_MS;
+            let since = self.cx.engine.undecided_since(*fill);
             let mut switches =
                 purges.filter(|(_, it)| it.id.is_none()).map(|(owner, _)| owner).peekable();
             let by_switch = switches.peek().is_some();
+            // One that is past its deadline has been given up, but may yet be appealed too late.
+            let is_pressed = by_switch && self.cx.has(Rule::PromptAppeals);
+            let due = since.map(|since| since + GRACE_MS).or(is_pressed.then_some(0))?;
             let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, Some(*owner)));
             Some((*fill, due, by_switch, hasty))
         };

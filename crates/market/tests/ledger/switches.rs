@@ -220,11 +220,15 @@ fn history_keeps_the_first_setting_of_an_account_that_had_only_granted_a_key_und
     s.finish();
 }
 
-/// An ioc's grant is lost in a cut, and its owner's switch fires 800 ms later. Gives its outcome.
-fn cut_off_after_the_grant(rules: Rules, cut: fn(&mut Script)) -> Result<Lots, Reason> {
+/// An ioc's grant is lost in a cut, and its owner's switch fires `after_ms` later. Gives its outcome.
+fn cut_off_after_the_grant(
+    rules: Rules,
+    after_ms: Millis,
+    cut: fn(&mut Script),
+) -> Result<Lots, Reason> {
     let mut s = Script::under(rules, (5, 2), 0);
     s.rest(0, sell(100, 1));
-    s.act(1, QUOTE, switch(800));
+    s.act(1, QUOTE, switch(after_ms));
     let ioc = s.place(1, buy(100, 1), Ioc);
     s.run_for(6);
     cut(&mut s);
@@ -235,15 +239,17 @@ fn cut_off_after_the_grant(rules: Rules, cut: fn(&mut Script)) -> Result<Lots, R
 
 #[test]
 fn a_group_whose_switch_has_fired_is_the_first_to_ask_the_panel() {
-    let outcomes = before_and_now(|rules| {
-        cut_off_after_the_grant(rules, |s| _ = s.apart.insert((BASE, QUOTE)))
-    });
-    assert_eq!(outcomes, [Ok(1), Err(Reason::Stopped)]);
+    for after_ms in (800..2_500).step_by(150) {
+        let outcomes = before_and_now(|rules| {
+            cut_off_after_the_grant(rules, after_ms, |s| _ = s.apart.insert((BASE, QUOTE)))
+        });
+        assert_eq!(outcomes, [Ok(1), Err(Reason::Stopped)], "{after_ms} ms");
+    }
 }
 
 #[test]
 #[should_panic(expected = "traded after its switch had fired")]
 fn known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off() {
-    let outcome = cut_off_after_the_grant(Rules::NEWEST, |s| _ = s.cut.insert(QUOTE));
+    let outcome = cut_off_after_the_grant(Rules::NEWEST, 800, |s| _ = s.cut.insert(QUOTE));
     assert_ne!(outcome, Ok(1), "the ioc traded after its switch had fired");
 }
