@@ -292,6 +292,10 @@ impl Gateway {
         Ok(self.fetcher().await?.prove(question).await)
     }
 
+    pub async fn last_claim(&self, offer: ActionId, height: Height) -> Result<Option<RecordRef>> {
+        Ok(self.fetcher().await?.last_claim(offer, height).await?)
+    }
+
     pub async fn follow(&self, topic: Topic, vigilance: Vigilance) -> Result<Feed> {
         let (_connection, client) = (self.connection()?, self.client().await?);
         Ok(Feed { follower: client.follow(topic, vigilance).await?, client, _connection })

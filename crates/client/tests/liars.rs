@@ -153,6 +153,24 @@ fn searches_through_more_members_than_are_kept_dial_each_once() {
 }
 
 #[tokio::test]
+async fn an_offers_last_claim_is_found_with_no_other_record_of_it() {
+    let served = Served::start(Manner::Honest).await;
+    let offer = Request::new(trader().account(), PAYER, START, Vec::new()).action_id(1);
+    let (fill, result) = (FillId { home: GroupId(0), sequence: 1 }, ClaimResult::Queued);
+    let [first, second] = [1, 2].map(|place| {
+        let ledger = &mut served.brokers().ledger;
+        let claim = Claimed { offer, place, previous: None, fill, result };
+        let at = ledger.say(PAYER, Record::Claimed(claim));
+        ledger.commit();
+        at
+    });
+    served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
+    for (height, last) in [(Height::MAX, second), (first.height, first)] {
+        assert_eq!(served.client.last_claim(offer, height).await.unwrap(), Some(last));
+    }
+}
+
+#[tokio::test]
 async fn one_broker_cannot_make_an_order_pass_for_anothers() {
     let served = Served::of_kind(Manner::Honest, false).await;
     let (owner, now) = (trader().account(), served.client.time(PAYER).await.unwrap());

@@ -1,10 +1,9 @@
 //! The claims on one offer, in certified order (C1), and the proofs for a dispute.
 
-use crate::app::App;
 use crate::error::{Code, Error, Result};
 use crate::{bundle::Bundle, call::Call, limits};
 use axum::response::Response;
-use harbourline_client::proof::{Detail, Kind, ProofError, Question};
+use harbourline_client::proof::{Kind, Question};
 use harbourline_client::{Error as Failure, Proven};
 use harbourline_types::{ActionId, Fate, Height, Query, Reading, Record, RecordRef};
 use serde_json::json;
@@ -14,22 +13,6 @@ use tokio::time::Instant;
 fn last_in(commit: &Proven, offer: ActionId) -> Option<RecordRef> {
     let is_claim = |record: &Record| matches!(record, Record::Claimed(it) if it.offer == offer);
     commit.records().iter().rfind(|(_, record)| is_claim(record)).map(|(at, _)| *at)
-}
-
-/// The last claim on `offer` up to `height`, from the members' index.
-async fn last_up_to(app: &App, offer: ActionId, height: Height) -> Result<Option<RecordRef>> {
-    let question = Question { kind: Kind::Claims, order: offer, claimant: None };
-    let finding = match app.gateway.prove(question).await? {
-        Err(Failure::Unproven(
-            ProofError::NoOrder | ProofError::NoOffer | ProofError::NotPublic,
-        )) => return Ok(None),
-        Err(Failure::Unproven(why @ ProofError::PartlyPublic)) => {
-            return Err(Code::Private.because(why));
-        }
-        proof => proof?.verify(&app.genesis).map_err(|_| Error::senseless())?,
-    };
-    let Detail::Claims(claims) = finding.detail else { return Err(Error::senseless()) };
-    Ok(claims.iter().map(|claim| claim.at).rfind(|at| at.height <= height))
 }
 
 pub async fn claims(call: Call) -> Result<Response> {
@@ -57,7 +40,7 @@ pub async fn claims(call: Call) -> Result<Response> {
             commit => commit?,
         };
         known = match known.or_else(|| last_in(&commit, offer)) {
-            None => last_up_to(app, offer, height).await?,
+            None => app.gateway.last_claim(offer, height).await?,
             known => known,
         };
         while let Some(at) = known.filter(|at| at.height == height) {

@@ -338,6 +338,33 @@ impl Client {
         Ok(HistoryPage { commits, next, in_doubt })
     }
 
+    /// The last claim on `offer` up to `height` that its group keeps. Nothing signed names an ended
+    /// offer's last claim, so every member is asked.
+    pub async fn last_claim(
+        &self,
+        offer: ActionId,
+        height: Height,
+    ) -> Result<Option<RecordRef>, Error> {
+        let mut last = None::<RecordRef>;
+        for seat in Seat::ALL.map(Some) {
+            let mut from = last.map_or(1, |at| at.height);
+            while from <= height {
+                let select = Select::Mentions { mention: Mention::Order(offer), seat };
+                let page =
+                    self.fetch_from(Fetch { group: offer.group, height: from, select }, seat);
+                let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { break };
+                let claims =
+                    page.iter().flat_map(|proven| proven.records()).filter(|(at, record)| {
+                        at.height <= height
+                            && matches!(record, Record::Claimed(it) if it.offer == offer)
+                    });
+                last = claims.map(|(at, _)| *at).chain(last).max();
+                from = page.last().map_or(from, |it| it.header().height).saturating_add(1);
+            }
+        }
+        Ok(last)
+    }
+
     /// Up to `most` results of claims on an offer, newest first (C1). They go back from the
     /// record `from`, or else from the last claim if the offer is still open, as far as history
     /// is served. If that cuts them short, the oldest has a `previous`, or there is none for `from`.
