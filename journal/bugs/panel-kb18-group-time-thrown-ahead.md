@@ -16,18 +16,20 @@ With fewer than two answers in 2 s a member believed itself. Without another clo
 
 It keeps waiting, and asks all groups in turn. Members of its own group whose clocks are settled count as witnesses too, so one or two can restart in a quiet group that is cut off. A new group does not wait, since it has no orders to lose. `status` names the wait.
 
+A member sets its own clock aside only on the word of its own group, or of more groups than may be over-faulted, and at least two (`Jury`). Before, one over-faulted group could hold its time back, if no other was in reach.
+
 ## Cost
 
-A whole group that starts over 10 minutes after its last commit does nothing until two members of another group answer. If all others are gone for good, its operators set `trust_clock`. A network of one group, or one whose groups are all wrong alike, has no other clock to ask.
+A whole group that starts over 10 minutes after its last commit does nothing until two members of another group answer. If its own clocks are wrong, it waits for several groups, or until they are mended. If all others are gone for good, its operators set `trust_clock`. A network of one group, or one whose groups are all wrong alike, has no other clock to ask.
 
 ## Test
 
-`a_start_far_ahead_waits_for_two_clocks_of_one_group` in `crates/replica/src/order/wall_clock.rs`, and `g5_a_start_after_a_long_silence_needs_other_clocks` in `crates/replica/src/tests/scenarios.rs`.
+`a_start_far_ahead_waits_for_two_clocks_of_one_group` and `a_clock_yields_only_to_its_own_group_or_to_more_groups_than_may_be_over_faulted` in `crates/replica/src/order/wall_clock.rs`, and `g5_a_start_after_a_long_silence_needs_other_clocks` in `crates/replica/src/tests/scenarios.rs`.
 
 ## Still open
 
-If the only group that a starting member reaches is over-faulted, it can show an old time. After 2 s the member goes by that, against its own right clock, until a sound group answers (G5).
-The expected failure is `known_issue_a_right_clock_yields_to_the_only_group_in_reach_though_that_is_over_faulted` in `wall_clock.rs`.
+In a network of two groups, the other one can show an old time if it is over-faulted. That looks just like wrong clocks at home, and there is nobody else to ask. Such a network has no market with two sound groups.
+The expected failure is `known_issue_a_right_clock_yields_to_the_only_other_group_though_that_is_over_faulted` in `wall_clock.rs`.
 
 ## Tried, and left
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use harbourline_types::{
-    CertifiedCommit, Committee, Digest, Header, Height, Micros, QUORUM, SEATS, Seat, Signature,
+    CertifiedCommit, Committee, Digest, Header, Height, Micros, SEATS, Seat, Signature,
     SignatureBatch, Signatures, SignedHeader, StoredCommit,
 };
 
@@ -19,6 +19,8 @@ use crate::{Certified, Disagreement};
 
 /// Executed commits that may lack a certificate. At this bound the member stops ordering.
 const MAX_OPEN: usize = 1024;
+/// Certificates from one member that may wait for their commits.
+const MAX_OFFERED: usize = 3 * MAX_ENTRIES;
 /// A member whose signatures are this many heights behind is withholding them.
 const WITHHELD_HEIGHTS: Height = 8;
 /// Certificates kept in memory for members that missed them.
@@ -61,8 +63,8 @@ pub struct Certifier {
     /// Each member's signatures that are not yet checked, mostly because they came before the commit.
     /// One that was made before the decision counts only for the blocks that it names (R5).
     unchecked: [BTreeMap<Height, (Signature, Option<Digest>)>; SEATS],
-    /// Certificates and their senders, to be tried once the blocks that came with them are executed.
-    offered: Vec<(usize, Height, Signatures)>,
+    /// The certificates from each member, to be tried once the blocks that came with them are executed.
+    offered: [BTreeMap<Height, Signatures>; SEATS],
     /// This member's signatures that wait for a ride, and since when.
     unsent: (Vec<Endorsement>, Micros),
     recent: VecDeque<(Height, Signatures)>,
@@ -98,7 +100,7 @@ impl Certifier {
     /// The seat has a new holder, who is not to answer for the last one's signatures.
     pub fn forget(&mut self, seat: usize) {
         self.unchecked[seat].clear();
-        self.offered.retain(|(from, ..)| *from != seat);
+        self.offered[seat].clear();
         self.open.iter_mut().for_each(|open| open.dissent = open.dissent.without(seat));
     }
 
@@ -186,10 +188,14 @@ impl Certifier {
         if hold { Vec::new() } else { std::mem::take(&mut self.unsent.0) }
     }
 
-    /// Keeps a certificate that `from` has sent.
+    /// Keeps a certificate that `from` has sent. The highest gives way, since it waits for all the others.
     pub fn offer(&mut self, from: usize, height: Height, signatures: Signatures) {
-        if height > self.certified && self.offered.len() < QUORUM * MAX_ENTRIES {
-            self.offered.push((from, height, signatures));
+        let offered = &mut self.offered[from];
+        if height > self.certified {
+            offered.insert(height, signatures);
+        }
+        if offered.len() > MAX_OFFERED {
+            offered.pop_last();
         }
     }
 
@@ -197,7 +203,12 @@ impl Certifier {
     /// is `more_to_execute`. A member that rests checks them together.
     pub fn try_offered(&mut self, cx: &mut Context, order: &mut Order, more_to_execute: bool) {
         let keep_above = if more_to_execute { order.position().height } else { Height::MAX };
-        let ready: Vec<_> = self.offered.extract_if(.., |(_, at, _)| *at <= keep_above).collect();
+        let mut ready = Vec::new();
+        for (from, offered) in self.offered.iter_mut().enumerate() {
+            let due = offered.extract_if(..=keep_above, |_, _| true);
+            ready.extend(due.map(|(height, signatures)| (from, height, signatures)));
+        }
+        ready.sort_by_key(|(_, height, _)| *height);
         let all = ready.iter().map(|(_, height, signatures)| (*height, signatures));
         let are_valid = order.is_resting(cx) && self.are_valid(all);
         for (from, height, signatures) in ready {

@@ -38,13 +38,17 @@ impl Offers {
     ///
     /// If it has that state already, the outgoing member may as well be the only one with the
     /// certificates that it lacks. So the two get turns, and a liar's offer shuts out neither.
+    /// They also do once a certificate has been `awaited` for a turn, since either may have it.
     pub fn needs_newcomer(
         &self,
         mates: &Mates,
-        (own, certified): (&Position, Height),
+        (own, certified, awaited): (&Position, Height, Option<Micros>),
         now: Micros,
     ) -> bool {
         let is_its_turn = (now / TURN).is_multiple_of(2);
+        if is_its_turn && awaited.is_some_and(|since| since + TURN <= now) {
+            return true;
+        }
         self.0.iter().flatten().any(|(_, offer)| {
             let position = &offer.manifest.position;
             position.epoch() + 1 == mates.present().epoch()

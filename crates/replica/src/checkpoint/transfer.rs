@@ -53,6 +53,8 @@ pub struct Transfer {
     members: [Source; SEATS],
     /// Those that may be asked.
     sources: Seats,
+    /// Those that have sent no chunk since they were last given up on.
+    failed: Seats,
 }
 
 impl Transfer {
@@ -71,7 +73,8 @@ impl Transfer {
             .filter(|(_, digest)| !held.contains_key(digest))
             .map(|(i, _)| i)
             .collect();
-        Transfer { offer, committee, held, missing, members: Default::default(), sources }
+        let (members, failed) = (Default::default(), Seats::NONE);
+        Transfer { offer, committee, held, missing, members, sources, failed }
     }
 
     pub fn number(&self) -> u64 {
@@ -88,12 +91,13 @@ impl Transfer {
 
     /// Stops asking `seat`, and gives its open requests to the others.
     pub fn drop_source(&mut self, seat: usize) {
-        self.sources = self.sources.without(seat);
+        (self.sources, self.failed) = (self.sources.without(seat), self.failed.with(seat));
         self.members[seat].asked.clear();
     }
 
+    /// One that has failed counts only once it sends a chunk, since a liar can offer without end.
     pub fn has_sources(&self) -> bool {
-        self.sources != Seats::NONE
+        self.sources.iter().any(|seat| !self.failed.contains(seat))
     }
 
     pub fn receive(&mut self, (from, now): (usize, Micros), index: u32, chunk: Option<Bytes>) {
@@ -113,7 +117,7 @@ impl Transfer {
         self.missing.remove(&index);
         self.held.insert(digest, chunk);
         // It may have been given up on too early.
-        self.sources = self.sources.with(from);
+        (self.sources, self.failed) = (self.sources.with(from), self.failed.without(from));
     }
 
     /// When a chunk was last asked for, if that request is open.
@@ -124,8 +128,11 @@ impl Transfer {
 
     /// The requests to send now, as member and chunk.
     pub fn requests(&mut self, now: Micros) -> Vec<(usize, u32)> {
-        let is_timely = |seat: &usize| self.members[*seat].late_at().is_none_or(|at| now < at);
-        self.sources = self.sources.iter().filter(is_timely).collect();
+        for seat in self.sources.iter() {
+            if self.members[seat].late_at().is_some_and(|at| at <= now) {
+                (self.sources, self.failed) = (self.sources.without(seat), self.failed.with(seat));
+            }
+        }
         let mut requests = Vec::new();
         for seat in self.sources.iter() {
             let (member, missing) = (&self.members[seat], || self.missing.iter().copied());
@@ -162,19 +169,42 @@ impl Transfer {
     }
 }
 
-/// The three members share one link, which carries a chunk in two seconds.
-#[test]
-fn a_slow_link_carries_few_chunks_twice() {
+#[cfg(test)]
+fn chunk(index: u32) -> Bytes {
+    Bytes::from(index.to_le_bytes().to_vec())
+}
+
+/// Thirty chunks, to be had from seats 1 to 3.
+#[cfg(test)]
+fn sample() -> Transfer {
     use harbourline_types::{GroupId, Seat, Signature, fixture};
 
-    let chunk = |index: u32| Bytes::from(index.to_le_bytes().to_vec());
     let chunks = (0..30).map(|index| Digest::of(&chunk(index))).collect();
     let (group, position) = (GroupId(0), crate::order::Position::genesis());
     let manifest = super::manifest::Manifest { group, position, chunks };
     let offer = Offer { manifest, signatures: [(Seat(0), Signature([0; 64])); 2] };
     let committee = fixture::small_network(1, 1, 1).0.committee(group).unwrap().into();
-    let mut transfer = Transfer::new(offer, committee, Seats::ALL.without(0), None);
+    Transfer::new(offer, committee, Seats::ALL.without(0), None)
+}
 
+/// While it has a source, the member takes no newer checkpoint.
+#[test]
+fn a_member_that_only_offers_again_keeps_no_transfer_alive() {
+    let mut transfer = sample();
+    transfer.requests(0);
+    transfer.requests(CHUNK_TIMEOUT);
+    transfer.offered_by(3);
+    let asked = transfer.requests(CHUNK_TIMEOUT);
+    assert!(!transfer.has_sources());
+    let (seat, index) = asked[0];
+    transfer.receive((seat, CHUNK_TIMEOUT), index, Some(chunk(index)));
+    assert!(transfer.has_sources());
+}
+
+/// The three members share one link, which carries a chunk in two seconds.
+#[test]
+fn a_slow_link_carries_few_chunks_twice() {
+    let mut transfer = sample();
     let mut queues: [VecDeque<u32>; SEATS] = Default::default();
     let (mut turns, mut sent) = ((1..SEATS).cycle(), 0);
     for now in (0..).step_by(100_000).take_while(|now| *now < 200_000_000) {

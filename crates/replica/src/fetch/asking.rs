@@ -2,6 +2,7 @@
 
 use harbourline_types::{Digest, Height, Micros, SEATS, codec};
 
+use super::schedule::Asking;
 use crate::block::EpochRound;
 use crate::certify::Certifier;
 use crate::context::Context;
@@ -65,12 +66,22 @@ impl Asker {
         self.answers = Default::default();
     }
 
-    pub fn send_fetches(&self, cx: &mut Context, order: &mut Order, certified: Height) {
+    pub fn send_fetches(&self, cx: &mut Context, order: &mut Order, certifier: &Certifier) {
         for seat in cx.others().iter() {
             order.watch_for_gap(cx, seat);
             if cx.fetcher.due(seat).is_some_and(|at| cx.is_due(at)) {
                 let asking = cx.fetcher.ask(seat, cx.now.monotonic);
-                let fetch = order.fetch(cx, (self.run, asking), certified, cx.fetcher.page(seat));
+                let (certified, page) = (certifier.certified(), cx.fetcher.page(seat));
+                let mut fetch = order.fetch(cx, (self.run, asking), certified, page);
+                // The answer to a page passes over the certificates that execution now waits for.
+                if certifier.is_full()
+                    && fetch.page.until.is_some()
+                    && asking.number.is_multiple_of(2)
+                {
+                    let asking = Asking { purpose: Purpose::Certificates, ..asking };
+                    fetch = order.fetch(cx, (self.run, asking), certified, page);
+                    cx.fetcher.want(seat, cx.now.monotonic);
+                }
                 cx.counters.fetches_sent += 1;
                 cx.send(seat, Body::Fetch(fetch));
                 cx.wake_at(cx.fetcher.due(seat).unwrap_or(0));

@@ -24,6 +24,7 @@ const FIRST_BYTES: usize = 64 << 10;
 const LEAST_BYTES: usize = 16 << 10;
 
 /// What a fetch asks for, beside what the member lacks.
+#[derive(Clone, Copy)]
 pub struct Asking {
     pub purpose: Purpose,
     pub number: u32,

@@ -4,7 +4,7 @@ use harbourline_types::io::Now;
 use harbourline_types::{Micros, Millis};
 
 use super::GroupTime;
-use super::wall_clock::{JUMP, WallClock};
+use super::wall_clock::{JUMP, Jury, WallClock};
 
 #[derive(Debug)]
 pub struct Clock {
@@ -16,9 +16,9 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(now: Now, has_witnesses: bool) -> Clock {
+    pub fn new(now: Now, jury: Option<Jury>) -> Clock {
         let start = (0, now.monotonic);
-        Clock { wall: WallClock::new(now, has_witnesses), anchor: start, floor: start }
+        Clock { wall: WallClock::new(now, jury), anchor: start, floor: start }
     }
 
     /// The wall clock, with its forward steps smoothed. A member that makes no blocks looks at it
@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn a_clock_behind_the_group_reads_on_from_group_time_at_half_speed() {
-        let mut clock = Clock::new(at(0, 0), false);
+        let mut clock = Clock::new(at(0, 0), None);
         assert_eq!(clock.read(at(1, 1_000), 0, &group(0, 60_000), 0), 60_000);
         assert_eq!(clock.read(at(5, 5_000), 60_000, &group(0, 61_000), 0), 62_000);
         assert_eq!(clock.read(at(7, 7_000), 62_000, &group(0, 66_000), 0), 66_000);
@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn a_reading_falls_only_once_the_group_has_found_it_too_high() {
-        let mut clock = Clock::new(at(0, 5_000), false);
+        let mut clock = Clock::new(at(0, 5_000), None);
         assert_eq!(clock.read(at(0, 5_000), 900_000, &group(4_000, 4_000), 0), 900_000);
         assert_eq!(clock.read(at(1, 6_000), 900_000, &group(900_000, 5_000), 0), 6_000);
         assert_eq!(clock.read(at(2, 7_000), 6_000, &group(6_000, 6_000), 0), 7_000);

@@ -159,12 +159,12 @@ impl Order {
     ) -> Order {
         let (last_epoch, accepted, queue, unsynced, vote, members, timing, rest) =
             Default::default();
-        let has_witnesses = cx.verifier.genesis().assets.len() > 1 && !cx.settings.trust_clock;
+        let jury = wall_clock::Jury::of(cx.verifier.genesis(), committee.group());
         Order {
             source: Source::OwnLog,
             epoch: EpochState::at(&position),
             pacer: Pacer::new(cx.settings.pacing),
-            clock: Clock::new(cx.now, has_witnesses),
+            clock: Clock::new(cx.now, jury.filter(|_| !cx.settings.trust_clock)),
             signing: Signing::new(cx.me.index(), position.at(), disk),
             history_height,
             returning: true,
@@ -260,6 +260,9 @@ impl Order {
 
     pub fn hear_time(&mut self, witness: PeerId, wall: Millis, now: Micros) {
         self.clock.wall.hear(witness, wall, now);
+        if !self.signing.has_joined() {
+            self.clock.wall.fall_in(self.committee.group(), now);
+        }
     }
 
     pub fn wall_time(&self, now: Micros) -> Millis {
@@ -268,7 +271,7 @@ impl Order {
 
     /// The time that it tells the other members, once its own clock has been judged.
     pub fn confirmed_time(&self, now: Micros) -> Option<Millis> {
-        self.clock.wall.is_judged().then(|| self.wall_time(now))
+        self.clock.wall.is_judged().then(|| self.clock.wall.smoothed(now))
     }
 
     pub fn awaits_clocks(&self, now: Micros) -> bool {

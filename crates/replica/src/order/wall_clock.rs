@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use harbourline_types::io::Now;
-use harbourline_types::{GroupId, Micros, Millis, PeerId, SEATS};
+use harbourline_types::{Genesis, GroupId, Micros, Millis, Panel, PeerId, SEATS};
 
 /// A step of more than this is doubted ...
 pub const JUMP: Millis = 2_000;
@@ -27,6 +27,23 @@ const ASK_LATER: Micros = 10_000_000;
 /// How many milliseconds a clock is ahead of the monotonic one.
 type Lead = i128;
 
+/// Whose word sets a member's own clock aside at its start.
+#[derive(Clone, Copy, Debug)]
+pub struct Jury {
+    own: GroupId,
+    /// Or so many other groups: more than may be over-faulted, if the network has that many.
+    others: usize,
+}
+
+impl Jury {
+    /// `None` if the network has no other group.
+    pub fn of(genesis: &Genesis, own: GroupId) -> Option<Jury> {
+        let enough = (Panel::full(genesis).may_be_over_faulted() + 1).max(2);
+        let others = enough.min(genesis.assets.len() - 1);
+        (others > 0).then_some(Jury { own, others })
+    }
+}
+
 #[derive(Debug)]
 pub struct WallClock {
     believed: Lead,
@@ -37,8 +54,10 @@ pub struct WallClock {
     reached: (Lead, Micros),
     /// Group time, and its lead when it last moved. It is not behind for standing still in a quiet spell.
     group: (Millis, Lead),
-    /// What other peers' clocks show, by group. `None` if the member goes by its own alone.
-    witnesses: Option<BTreeMap<GroupId, [Option<Lead>; SEATS]>>,
+    /// `None` if the member goes by its own clock alone.
+    jury: Option<Jury>,
+    /// What other peers' clocks show, by group.
+    witnesses: BTreeMap<GroupId, [Option<Lead>; SEATS]>,
     ask_at: Micros,
     times_asked: usize,
     start: Start,
@@ -61,7 +80,7 @@ fn whole_millis(monotonic: Micros) -> Lead {
 }
 
 impl WallClock {
-    pub fn new(now: Now, has_witnesses: bool) -> WallClock {
+    pub fn new(now: Now, jury: Option<Jury>) -> WallClock {
         let lead = lead(now.wall, now.monotonic);
         WallClock {
             believed: lead,
@@ -69,41 +88,45 @@ impl WallClock {
             doubted_since: None,
             reached: (lead, now.monotonic),
             group: (0, Lead::MIN),
-            witnesses: has_witnesses.then(BTreeMap::new),
+            jury,
+            witnesses: BTreeMap::new(),
             ask_at: 0,
             times_asked: 0,
-            start: if has_witnesses { Start::Unjudged } else { Start::Judged },
+            start: if jury.is_some() { Start::Unjudged } else { Start::Judged },
         }
     }
 
     pub fn hear(&mut self, witness: PeerId, wall: Millis, now: Micros) {
-        if let Some(groups) = &mut self.witnesses {
-            let group = groups.entry(witness.group()).or_default();
-            group[witness.seat().index()] = Some(lead(wall, now));
-        }
+        let group = self.witnesses.entry(witness.group()).or_default();
+        group[witness.seat().index()] = Some(lead(wall, now));
     }
 
     /// Each group's clocks, highest first. Only one of a group can be wrong, but one of each may be.
-    fn groups(&self) -> impl Iterator<Item = Vec<Lead>> {
-        self.witnesses.iter().flat_map(BTreeMap::values).map(|group| {
+    fn groups(&self) -> impl Iterator<Item = (GroupId, Vec<Lead>)> {
+        self.witnesses.iter().map(|(id, group)| {
             let mut leads: Vec<_> = group.iter().flatten().copied().collect();
             leads.sort_unstable_by(|a, b| b.cmp(a));
-            leads
+            (*id, leads)
         })
     }
 
     /// The latest time that a group shows: one that two agree on, or that lies between two others.
-    fn witnessed(&self) -> Option<Lead> {
+    /// It takes the whole jury, unless the member's group `is_new` and so has no orders to keep alive.
+    fn witnessed(&self, is_new: bool) -> Option<Lead> {
         let shown = |leads: Vec<Lead>| match leads[..] {
             [first, second] => (first <= second + Lead::from(JUMP)).then_some(second),
             _ => leads.get(1).copied(),
         };
-        self.groups().filter_map(shown).max()
+        let times: BTreeMap<_, _> =
+            self.groups().filter_map(|(group, leads)| Some((group, shown(leads)?))).collect();
+        let Jury { own, others } = self.jury?;
+        let are_enough = is_new || times.contains_key(&own) || times.len() >= others;
+        times.into_values().max().filter(|_| are_enough)
     }
 
     fn is_borne_out(&self, lead: Lead) -> bool {
         let reaches = |leads: Vec<Lead>| leads.get(1).is_some_and(|it| lead <= it + LONGEST_SLEW);
-        self.witnesses.is_none() || self.groups().any(reaches)
+        self.jury.is_none() || self.groups().map(|(_, leads)| leads).any(reaches)
     }
 
     /// A clock that starts far ahead of group time may follow an outage, or be wrong, and only other
@@ -116,7 +139,7 @@ impl WallClock {
             Start::Judged => return,
         };
         let is_near = self.believed <= lead(group_time, now.monotonic) + LONGEST_SLEW;
-        self.start = match self.witnessed() {
+        self.start = match self.witnessed(group_time == 0) {
             _ if is_near || self.is_borne_out(self.believed) => Start::Judged,
             _ if now.monotonic < until => Start::WaitingUntil(until),
             Some(lead) => {
@@ -141,7 +164,7 @@ impl WallClock {
     /// When to ask the witnesses next, if there is cause.
     pub fn ask_at(&self) -> Option<Micros> {
         let has_cause = !self.is_judged() || self.doubted_since.is_some();
-        (has_cause && self.witnesses.is_some()).then_some(self.ask_at)
+        (has_cause && self.jury.is_some()).then_some(self.ask_at)
     }
 
     /// Returns how often it has asked before.
@@ -161,11 +184,32 @@ impl WallClock {
         Millis::try_from((self.believed + whole_millis(now)).max(0)).unwrap_or(Millis::MAX)
     }
 
+    /// The same, less what it has yet to make up of a step.
+    pub fn smoothed(&self, now: Micros) -> Millis {
+        let lead = self.believed.min(self.reach(now));
+        Millis::try_from((lead + whole_millis(now)).max(0)).unwrap_or(Millis::MAX)
+    }
+
+    /// How far it may have come by `now`, at double speed.
+    fn reach(&self, now: Micros) -> Lead {
+        let (reached, since) = self.reached;
+        reached + (whole_millis(now) - whole_millis(since)).max(0)
+    }
+
+    /// Has a member that starts make up a step from where its mates stand, as if it had run on.
+    /// It goes by the second lowest of their times, which a liar cannot pull down.
+    pub fn fall_in(&mut self, own: GroupId, now: Micros) {
+        let mates = self.groups().find(|(group, _)| *group == own);
+        let theirs = mates.and_then(|(_, leads)| leads.into_iter().rev().nth(1));
+        if let Some(lead) = theirs.filter(|lead| lead + Lead::from(JUMP) < self.reached.0) {
+            self.reached = (lead, now);
+        }
+    }
+
     /// The time by this clock, which closes in on the wall clock from `group_time` or its last answer.
     pub fn follow(&mut self, now: Now, group_time: Millis) -> Millis {
         let uptime = whole_millis(now.monotonic);
-        let (reached, since) = self.reached;
-        let reach = reached + (uptime - whole_millis(since)).max(0);
+        let reach = self.reach(now.monotonic);
         let needs_leap = |lead: Lead| lead > reach + LONGEST_SLEW;
 
         let shown = lead(now.wall, now.monotonic);
@@ -194,7 +238,13 @@ mod tests {
     const START: i64 = 1_000_000;
 
     fn alone(now: Now) -> WallClock {
-        WallClock::new(now, false)
+        WallClock::new(now, None)
+    }
+
+    /// A clock in the last of so many groups.
+    fn among(groups: u16, now: Now) -> WallClock {
+        let genesis = harbourline_types::fixture::small_network(groups, 1, 1).0;
+        WallClock::new(now, Jury::of(&genesis, GroupId(groups - 1)))
     }
 
     fn at(second: u64, wall: Millis) -> Now {
@@ -280,7 +330,7 @@ mod tests {
 
     #[test]
     fn a_leap_needs_two_witnesses_however_long_it_lasts() {
-        let mut clock = WallClock::new(at(0, 5_000), true);
+        let mut clock = among(2, at(0, 5_000));
         clock.judge_start(at(0, 5_000), 4_000);
         assert_eq!((clock.is_judged(), clock.ask_at()), (true, None));
         assert_eq!(clock.follow(at(1, YEAR), 0), 6_000);
@@ -297,30 +347,39 @@ mod tests {
         let cases: [&[(u16, Millis)]; 4] =
             [&[], &[(4, YEAR)], &[(4, YEAR), (5, 9_000)], &[(4, YEAR), (8, YEAR), (12, 9_000)]];
         for witnesses in cases {
-            let mut clock = WallClock::new(at(0, YEAR), true);
+            let mut clock = among(2, at(0, YEAR));
             witnesses.iter().for_each(|(peer, wall)| clock.hear(PeerId(*peer), *wall, 0));
             [0, 2, 9_000].into_iter().for_each(|second| clock.judge_start(at(second, 0), 5_000));
             assert!(!clock.is_judged() && clock.is_unconfirmed(2_000_000), "{witnesses:?}");
         }
     }
 
-    /// Its members all show the time at which the starting group stopped, a year ago.
-    #[test]
-    #[should_panic(expected = "holds its time back")]
-    fn known_issue_a_right_clock_yields_to_the_only_group_in_reach_though_that_is_over_faulted() {
-        let mut clock = WallClock::new(at(0, YEAR), true);
-        (4..8).for_each(|peer| clock.hear(PeerId(peer), 5_000, 0));
-        for second in 0..100 {
+    /// Whether a right clock yields when these peers show the time at which its group stopped, a year ago.
+    fn is_held_back(groups: u16, peers: std::ops::Range<u16>) -> bool {
+        let mut clock = among(groups, at(0, YEAR));
+        peers.for_each(|peer| clock.hear(PeerId(peer), 5_000, 0));
+        (0..100).any(|second| {
             let now = at(second, YEAR + 1_000 * second);
             clock.judge_start(now, 5_000);
-            let is_behind = clock.is_judged() && clock.follow(now, 5_000) < YEAR;
-            assert!(!is_behind, "an over-faulted group holds its time back");
-        }
+            clock.is_judged() && clock.follow(now, 5_000) < YEAR
+        })
+    }
+
+    #[test]
+    fn a_clock_yields_only_to_its_own_group_or_to_more_groups_than_may_be_over_faulted() {
+        assert!(!is_held_back(3, 0..4) && is_held_back(3, 0..8) && is_held_back(3, 8..10));
+        assert!(!is_held_back(60, 0..20) && is_held_back(60, 0..24));
+    }
+
+    #[test]
+    #[should_panic(expected = "holds its time back")]
+    fn known_issue_a_right_clock_yields_to_the_only_other_group_though_that_is_over_faulted() {
+        assert!(!is_held_back(2, 0..4), "an over-faulted group holds its time back");
     }
 
     #[test]
     fn one_slow_witness_does_not_set_the_time_of_a_new_group() {
-        let mut clock = WallClock::new(at(0, YEAR), true);
+        let mut clock = among(2, at(0, YEAR));
         hear(&mut clock, 0, &[YEAR, YEAR - 3_600_000]);
         [0, 2].into_iter().for_each(|second| clock.judge_start(at(second, 0), 0));
         assert!(clock.is_judged());
@@ -336,7 +395,7 @@ mod tests {
             (&[YEAR, 9_000, 9_000, 0], 2, 11_000),
         ];
         for (witnesses, judged_at, expected) in cases {
-            let mut clock = WallClock::new(at(0, YEAR), true);
+            let mut clock = among(2, at(0, YEAR));
             hear(&mut clock, 0, witnesses);
             let now = |second| at(second, YEAR + 1_000 * second);
             for second in 0..=judged_at {

@@ -24,7 +24,7 @@ impl<M: Machine> Replica<M> {
         if own.epoch() > cx.mates.present().epoch() && cx.mates.kinship(own) == Kinship::Later {
             cx.mates.set_present(own.clone());
         }
-        let reached = (order.position(), certifier.certified());
+        let reached = (order.position(), certifier.certified(), certifier.waiting_since());
         let needs_newcomer =
             checkpoints.offers.needs_newcomer(&cx.mates, reached, cx.now.monotonic);
         let unfinished = certifier.next_committee().unwrap_or(own);

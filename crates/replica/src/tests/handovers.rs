@@ -204,6 +204,14 @@ fn return_after_a_handover(mut world: World) {
     world.settle(&[0, new, 3], true);
 }
 
+/// Leaves on `p`'s disk only the blocks of its log.
+fn lose_certificates(world: &mut World, p: usize) {
+    let mut segments = std::mem::take(&mut world.processes[p].disk).segments;
+    let is_block = |entry: &Bytes| matches!(Entry::parse(entry), Some((Entry::Block(_), _)));
+    segments.values_mut().for_each(|entries| entries.retain(is_block));
+    world.processes[p].disk.segments = segments;
+}
+
 /// Seat 1's votes on checkpoints reach seat 0 first.
 fn with_a_quick_seat_1() -> World {
     let mut world = with_frequent_checkpoints();
@@ -232,10 +240,7 @@ fn a_member_that_lacks_only_certificates_hears_the_newcomers_offer_too() {
     world.settle(&ALL, true);
     world.flush(3);
     world.crash(3);
-    let mut segments = std::mem::take(&mut world.processes[3].disk).segments;
-    let is_block = |entry: &Bytes| matches!(Entry::parse(entry), Some((Entry::Block(_), _)));
-    segments.values_mut().for_each(|entries| entries.retain(is_block));
-    world.processes[3].disk.segments = segments;
+    lose_certificates(&mut world, 3);
     SOUND.into_iter().for_each(|p| world.flush(p));
     SOUND.into_iter().for_each(|p| world.crash(p));
     SOUND.into_iter().for_each(|p| world.start(p));
@@ -308,4 +313,25 @@ fn a_member_that_gives_blocks_backs_the_checkpoint_that_another_offers() {
     world.tell(0, 3);
     world.submit(3, Urgency::Urgent);
     world.settle(&[0, new, 3], true);
+}
+
+/// A power cut takes the certificates from two members, and only the newcomer is left to give them.
+#[test]
+fn members_that_lack_an_epochs_last_certificate_turn_to_the_newcomer() {
+    let mut world = healthy();
+    world.checks_keys = true;
+    let new = world.replace(Seat(1), 1, 0);
+    world.processes.iter_mut().for_each(|process| process.withholds_checkpoint_votes = true);
+    world.run_for(SECOND);
+    world.start(new);
+    world.tell(new, 0);
+    world.settle(&[0, new, 2, 3], true);
+    ALL.into_iter().for_each(|p| world.flush(p));
+    ALL.into_iter().for_each(|p| world.crash(p));
+    for p in [0, 2] {
+        lose_certificates(&mut world, p);
+        world.start(p);
+    }
+    world.submit(0, Urgency::Urgent);
+    world.settle(&[0, new, 2], true);
 }

@@ -293,6 +293,24 @@ fn g5_a_start_after_a_long_silence_needs_other_clocks() {
 }
 
 #[test]
+fn g5_restarts_in_turn_make_no_leap_of_a_step_of_all_clocks() {
+    for wait in [SECOND, 40 * SECOND] {
+        let mut world = healthy();
+        world.processes.iter_mut().for_each(|process| process.skew = 300_000);
+        world.load(&[0], 5, wait);
+        for p in ALL {
+            let (through, began) = ((p + 1) % 4, world.now);
+            let before = world.replica(through).group_time();
+            world.crash(p);
+            world.start(p);
+            world.load(&[through], 20, 3 * SECOND);
+            let gained = world.replica(through).group_time() - before;
+            assert!(gained <= 2 * (world.now - began) / MS + 3_000, "it gained {gained} ms");
+        }
+    }
+}
+
+#[test]
 fn k1_a_member_alone_neither_signs_nor_answers() {
     let mut world = healthy();
     [1, 2, 3].into_iter().for_each(|p| world.crash(p));
@@ -447,6 +465,20 @@ fn g3_a_member_behind_a_slow_link_is_not_sent_the_log_over_and_over() {
     world.run_for(2 * least);
     assert_eq!(world.replica(1).certified_height(), world.replica(0).certified_height());
     assert!(world.replica(1).is_caught_up());
+}
+
+/// It holds so many blocks that it fetches by pages, whose answers pass over certificates.
+#[test]
+fn g3_a_member_that_catches_up_slowly_under_load_gets_the_certificates_that_it_missed() {
+    let mut world = healthy();
+    world.processes.iter_mut().for_each(|process| process.reads_in_full = true);
+    world.crash(1);
+    world.load(&[0], 80, 60 * SECOND);
+    world.processes[1].line = Some((250_000, 0));
+    world.start(1);
+    world.load(&[0], 80, 30 * SECOND);
+    world.processes[1].line = None;
+    world.settle(&ALL, true);
 }
 
 #[test]
