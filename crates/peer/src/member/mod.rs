@@ -54,6 +54,8 @@ pub struct Member {
     caught_up_at: Option<Micros>,
     /// When it last turned an input away with its queue at the limit.
     overloaded_at: Option<Micros>,
+    /// When it last turned one away for want of a quorum.
+    alone_at: Option<Micros>,
 }
 
 impl Member {
@@ -71,6 +73,7 @@ impl Member {
             carried: Carried::default(),
             caught_up_at: None,
             overloaded_at: None,
+            alone_at: None,
         }
     }
 
@@ -210,11 +213,15 @@ impl Member {
         Ok(())
     }
 
-    /// The members of an overloaded group still hear each other.
-    fn reason_for_queue(&self, cx: &Context) -> Reason {
-        let is_alone =
-            self.waits_alone(cx.now.monotonic, cx.tuning.limits.overload_after_ms * 1000);
-        if is_alone { Reason::GroupUnreachable } else { Reason::Overloaded }
+    /// The members of an overloaded group still hear each other. One that hears them again has as long
+    /// for the queue that the outage left as any input may wait.
+    fn reason_for_queue(&mut self, cx: &Context) -> Reason {
+        let (now, span) = (cx.now.monotonic, cx.tuning.limits.overload_after_ms * 1000);
+        if self.waits_alone(now, span) {
+            self.alone_at = Some(now);
+        }
+        let is_outage = self.alone_at.is_some_and(|at| now <= at + span);
+        if is_outage { Reason::GroupUnreachable } else { Reason::Overloaded }
     }
 
     fn pressure(&mut self, cx: &Context) -> u64 {
