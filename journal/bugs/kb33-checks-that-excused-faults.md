@@ -30,5 +30,5 @@ All 48 planted bugs ran as a set, and [were found](../../docs/simulator.md#plant
 - Muting a member before its crash was not enough to find K2 in 600 seeds. The group decides the round without it, and nobody asks for that block again.
 - Timing every answer at the client gave a false alarm in seed 62000270: a repeat needs the maker group's records, and that group was cut off. Such an answer is timed at its commit.
 - A group counts as disturbed for its whole seed, and not only while the fault lasts.
-- The outside checker still excuses a crossed book while any two groups are parted, and judges "out of reach" only when the whole network is calm. It has not run on this version with power cuts, packet loss or overload.
+- The outside checker excuses a crossed book only while one of its own two groups is cut off or parted, but still judges "out of reach" only when the whole network is calm. It has not run on this version with power cuts, packet loss or overload.
 - The model check has one fill, so it cannot cover the early refusal.

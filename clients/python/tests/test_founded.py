@@ -26,6 +26,7 @@ from harbourline import wire
 from harbourline.lives import PublicLife
 from harbourline.postcard import encode
 from harbourline.records import Claimed, Record, Tape
+from harbourline.steps import SharedTerms
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
 SPEC = 'name = "founded"\n' + "".join(
@@ -242,6 +243,9 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
             hl.verify_certificate(
                 dev.network, replace(certificate, evidence=certificate.evidence[:1])
             )
+        moved = SharedTerms(certificate.terms.fill, certificate.terms.trades, (0,))
+        with pytest.raises(hl.Forged, match="positions"):
+            hl.verify_certificate(dev.network, replace(certificate, terms=moved))
     (tmp_path / "fill.json").write_text(hl.certificate_file(dev.network, certificates[:1]))
     assert own.id in run("verify", "--json", "--genesis", dev.genesis, tmp_path / "fill.json")
 

@@ -25,6 +25,7 @@ from .steps import (
     Open,
     Panel,
     Ready,
+    SharedTerms,
     Stage,
     Step,
     Terms,
@@ -165,6 +166,9 @@ def check_certificate(verifier: Verifier, certificate: FillCertificate) -> None:
     for at, record in evidence.records.items():
         own = record.terms if isinstance(record, Filled) and record.share else None
         if own and (own.fill, own.trades) == (terms.fill, terms.trades):
+            # A certificate that was read from a file states no positions.
+            if isinstance(terms, SharedTerms) and terms != own:
+                raise Forged("a share's trades are not at the positions that its record has")
             _certify_share(evidence, at)
             return
     _Case(verifier.network, terms, evidence.said()).check()

@@ -17,11 +17,17 @@ impl Outages {
         }))
     }
 
-    /// Each time in which any group was cut off or parted from another, as an outage of all.
-    pub fn anywhere(events: &[Event]) -> Self {
+    /// Each time in which one of `groups` was cut off or parted from another, as an outage of all.
+    /// The record names only one of two groups that are parted.
+    pub fn of_any(events: &[Event], groups: [u16; 2]) -> Self {
+        let is_hit = |group: &u16| groups.contains(group);
         let times = events.iter().filter_map(|event| match event {
-            Event::Outage(it) => Some((it.from_ms, it.to_ms)),
-            Event::Fault { peers, from_ms, to_ms, .. } if peers.len() > 1 => {
+            Event::Outage(it) if it.groups.is_empty() || it.groups.iter().any(is_hit) => {
+                Some((it.from_ms, it.to_ms))
+            }
+            Event::Fault { peers, from_ms, to_ms, .. }
+                if peers.iter().filter(|peer| is_hit(&((*peer / 4) as u16))).count() > 1 =>
+            {
                 Some((*from_ms, *to_ms))
             }
             _ => None,

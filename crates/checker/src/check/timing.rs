@@ -123,9 +123,8 @@ fn is_long(from: Moment, to: Moment) -> bool {
     to.dated.saturating_sub(from.dated).max(to.earliest.saturating_sub(from.latest)) > LIMIT_MS
 }
 
-/// No bid and ask rest across each other for 10 s in which no group is cut off or parted from another (M2).
+/// No bid and ask rest across each other for 10 s in which neither of their groups is cut off or parted from another (M2).
 pub fn crosses_clear(view: &View, tally: &mut Tally) {
-    let outages = Outages::anywhere(view.events);
     let mut books = BTreeMap::<u16, [Vec<Stay>; 2]>::new();
     for (&id, act) in &view.acts {
         let (Some(order), Some(receipt)) = (act.resting(), act.receipt()) else { continue };
@@ -146,7 +145,9 @@ pub fn crosses_clear(view: &View, tally: &mut Tally) {
             });
         }
     }
-    for [bids, asks] in books.values_mut() {
+    for (market, [bids, asks]) in &mut books {
+        let groups = [Side::Buy, Side::Sell].map(|side| view.genesis.payer(*market, side));
+        let outages = Outages::of_any(view.events, groups);
         asks.sort_by_key(|ask| ask.price);
         for bid in bids {
             for ask in asks.iter().take_while(|ask| ask.price <= bid.price) {

@@ -170,6 +170,17 @@ fn a_book_that_stays_crossed_by_either_clock_is_caught() {
     assert!(forgery.breaks("crossed books clear"));
 }
 
+#[test]
+fn a_cross_is_excused_only_by_an_outage_of_its_own_groups() {
+    let is_caught = |groups| {
+        let mut forgery = crossed();
+        crawl(&mut forgery);
+        let outage = Outage { from_ms: 0, to_ms: u64::MAX / 2, groups };
+        forgery.with(Event::Outage(outage)).breaks("crossed books clear")
+    };
+    assert_eq!([Vec::from_iter(0..99), vec![99]].map(is_caught), [false, true]);
+}
+
 /// A crossed record in which every group's time leaps, with the time that they leap from.
 fn crossed_over_a_leap() -> (Forgery, u64) {
     let mut forgery = crossed();

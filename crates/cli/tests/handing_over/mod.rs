@@ -35,9 +35,13 @@ impl Network {
     }
 
     fn approve(&self, founder: &str, by: &str) -> Result<String, String> {
+        self.approve_with(founder, by, "")
+    }
+
+    fn approve_with(&self, founder: &str, by: &str, option: &str) -> Result<String, String> {
         let seat = self.seat(founder);
         self.run(&format!(
-            "member approve {founder}-next/member.json --seat {seat} --config {by}/node.toml"
+            "member approve {founder}-next/member.json --seat {seat} --config {by}/node.toml{option}"
         ))
     }
 
@@ -58,8 +62,10 @@ impl Network {
         eventually("the newcomer to start", || {
             self.run(&format!("status --local --config {next}/node.toml")).ok()
         });
-        let answers: Vec<_> =
-            approvers[..3].iter().map(|by| self.approve(founder, by).unwrap()).collect();
+        let staying = approvers.iter().filter(|name| *name != founder).count();
+        let option = if staying < 3 { " --allow-pause" } else { "" };
+        let approve = |by: &String| self.approve_with(founder, by, option).unwrap();
+        let answers: Vec<_> = approvers[..3].iter().map(approve).collect();
         assert!(answers[2].contains("from epoch"), "{answers:?}");
         if !keeps_address {
             self.stop(founder, "TERM");
@@ -271,7 +277,7 @@ fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
     let mut network = Network::found(17469);
     network.start_all();
     network.stop("BTC-3", "KILL");
-    let (next, seat) = (network.successor("BTC-2", 12), network.seat("BTC-2"));
+    let next = network.successor("BTC-2", 12);
     network.start(&next, "true");
     eventually("the newcomer to start", || {
         network.run(&format!("status --local --config {next}/node.toml")).ok()
@@ -281,8 +287,8 @@ fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
     assert!(refusal.contains("would stop until the new member has caught up"), "{refusal}");
     network.trade("unharmed");
 
-    let approve = format!("member approve {next}/member.json --seat {seat} --allow-pause");
-    assert!(network.ok(&format!("{approve} --config BTC-0/node.toml")).contains("from epoch 1"));
+    let answer = network.approve_with("BTC-2", "BTC-0", " --allow-pause").unwrap();
+    assert!(answer.contains("from epoch 1"), "{answer}");
     network.await_ready([3, 4]);
     network.trade("after");
 }
