@@ -1,17 +1,18 @@
 #!/usr/bin/env bash
-# Breaks one rule at a time in a copy of the workspace, and shows which quick model check finds it.
+# Breaks one rule at a time in a copy of the workspace, and shows which model check finds it.
 # Fails if a bug goes unnoticed or can no longer be planted. An argument picks bugs by name.
 set -euo pipefail
 source "$(dirname "$0")/../../scripts/work-in-a-copy"
 only=${1:-}
 missed=0
 
+# Arguments past the fourth pick other checks than the quick ones.
 plant() {
     local name=$1 file=crates/$2 right=$3 wrong=$4 source found
     [[ $name == *"$only"* ]] || return 0
     source=$(<"$file")
     printf '%s\n' "${source/"$right"/"$wrong"}" >"$file"
-    found=$(cargo test -q -p harbourline-commit --lib 2>&1 | grep ' breaks "' | sort || true)
+    found=$(cargo test -q -p harbourline-commit --lib -- "${@:5}" 2>&1 | grep ' breaks "' | sort || true)
     printf '%s\n' "$source" >"$file"
     [[ -n $found ]] || missed=1
     printf '%s\n%s\n\n' "$name" "${found:-NOT FOUND}"
@@ -36,8 +37,11 @@ plant 'F7: relayed pledges are not verified' commit/src/pledges.rs \
     'worth != Worth::Genuine' 'worth == Worth::Unknown'
 plant "F8: the home's word counts for a partner's pledge" commit/src/pledges/star.rs \
     '&& !self.are_neighbours(world.genesis(), relayed.group, me)' ''
-plant 'F9: a group that has proposed to abort joins its partner' commit/src/round.rs \
-    'it.may_abort()' 'it.may_abort() && false'
+plant 'F9: a group yields to a lower proposal' commit/src/proposed.rs \
+    'rival < Some(ballot)' 'rival != Some(ballot)'
+plant 'F9: a proposer forgets its own last proposal' commit/src/proposer.rs \
+    'Phase::Preparing(self.proposed.last())' 'Phase::Preparing(self.proposed.last().filter(|_| false))' \
+    --ignored --exact model::large_two_groups
 plant 'N1: a home gives up whatever its members have signed' commit/src/fill.rs \
     'self.past_deadline && !self.guarded' 'self.past_deadline'
 plant 'P1: quorums share one group' types/src/panel.rs \
@@ -50,8 +54,8 @@ plant 'P2: an acceptor ignores its promise' commit/src/acceptor.rs \
     'promised > Some(ballot)' 'false'
 plant 'P2: a reported proposal is not verified' commit/src/reports.rs \
     'is_of_case.then(|| world.judge(witness))?' 'is_of_case.then_some(Worth::Genuine)?'
-plant "P2: a proposal does not give its author's pledge" commit/src/reports.rs \
-    'is_unsure |= pledges.learn(world, &[witness]);' ''
+plant "P2: a proposal does not give its author's pledge" commit/src/pledges.rs \
+    '(pledge.funded, pledge.granted) = (*funded, granted.clone());' ''
 plant 'P5: the panel forgets before all are told' commit/src/round.rs \
     'let mut decision =' 'for to in &panel {
         crate::proposer::send(world, *to, &proposer.case, PanelStep::Forget);
@@ -60,7 +64,9 @@ plant 'P5: the panel forgets before all are told' commit/src/round.rs \
 plant 'P7: retired signers can pledge' commit/src/pledges.rs \
     'worth != Worth::Genuine' 'worth == Worth::Forged'
 plant 'P7: a proposal that cannot be checked counts as none' commit/src/reports.rs \
-    'is_unsure.then_some(Shown::Unproven(proposal))' 'None'
+    'is_unsure.then_some(Shown::Unproven(proposal, word))' 'None'
 plant 'P7: one panel group vouches for a proposal' commit/src/reports.rs \
     'nth(panel.may_be_over_faulted())' 'next()'
+plant 'P7: one panel group vouches for a pledge' commit/src/reports.rs \
+    'others.count() >= panel.may_be_over_faulted()' 'others.count() < panel.groups.len()'
 exit $missed

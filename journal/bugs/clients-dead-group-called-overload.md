@@ -12,4 +12,4 @@
 
 **Test.** `history_that_does_not_exist_is_denied_with_a_member_silent_but_not_with_two`, which had expected the overload.
 
-**A related lead.** The certificate of a fill that the panel decided cannot be had while its other group is cut off. That holds for any fill of two groups: the certificate needs that group's own record, which only its history has. The call claims nothing, and works once the cut ends.
+**A related lead.** A certificate of Readys cannot be had while the fill's other group is cut off. It needs that group's own record, which only its history has. The call claims nothing, and works once the cut ends. [One by the panel](clients-panel-certificate-needs-cut-off-group.md) needs no such record.

@@ -1,15 +1,17 @@
-# A certificate by the panel needs the group that is cut off
+# A certificate by the panel needed the group that was cut off
 
-**Open.**
+**Found by** an independent test of the clients (`clients-panel-certificate-needs-cut-off-group`). Format 3 has it too.
 
-**Found by** an independent test of the clients (`clients-panel-certificate-needs-cut-off-group`). The script also fails on dd38be1, where it passes if the cut ends first.
+**How it showed.** The panel decided a fill of two groups while its home was cut off, and the other group settled it. Until the cut ended, `/v1/fills/PLACE` and `.../certificate` gave 503 or 504,
+and Python's `fetch_fill` raised `Unavailable`. The fill itself stood.
 
-**How it shows.** The panel decides a fill of two groups while its home is cut off, and the other group settles it. Until the cut ends, `/v1/fills/PLACE` and `.../certificate` give 503 or 504,
-and Python's `fetch_fill` raises `Unavailable`. The fill itself stands. The command line got the certificate in the same runs.
+**Cause.** The `Filled` record only cited the home's `Open`, and no other group's history had that. The HTTP API also fetched each of the panel's votes from its author, though the Decided encloses them.
 
-**Cause.** The `Filled` record only cites the home's `Open`. A fetch goes to the group that wrote the record, and no other group's history has it. The settling group keeps
-its copy in memory for 10 s, for answers, and fetches do not look there.
+**Fix.** Under `EnclosedPledges` a group keeps its partner's signed pledge while the fill is open, as it does in wider fills, and its Decided encloses that. Clients read the settling group's own records first,
+and fetch only what those lack. The HTTP API does so through the client, and Python takes its evidence from there.
 
-**Fix.** None has been tried. The settling group would have to keep and serve the `Open` with its own records.
+**Cost.** Each open fill holds one more extract, and each such Decided is larger by that.
 
-**Test.** `known_issue_a_certificate_by_the_panel_needs_a_record_of_the_group_that_is_cut_off` in `crates/peer/tests/peers/panel.rs`, an expected failure.
+**Test.** `a_certificate_by_the_panel_needs_no_record_from_the_group_that_is_cut_off` in `crates/peer/tests/peers/panel.rs`. The three HTTP calls were tried by hand on real peers, with the home paused.
+
+**What is left.** A fetch needs the group that wrote the record, as it does for any certificate of Readys. So a group that learnt its partner's pledge only from the panel, or before the upgrade, has none to enclose.

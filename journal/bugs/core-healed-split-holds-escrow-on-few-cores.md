@@ -22,6 +22,6 @@ Expected to fail: `known_issue_fills_go_on_with_their_appeals_after_an_even_spli
 
 ## Tried, and left
 
-- F9 lets the two end such a fill without the acceptances, but the proposals have gone by then. The script took 23 s with it and 16 s without, in one run each on a machine with a load of over 40.
+- F9 lets the two end such a fill without the acceptances, but the proposals have gone by then. The script took 23 s with its first form and 16 s without, in one run each on a machine with a load of over 40.
 - Holding a proposal back, in case a GiveUp comes, would delay every appeal in a real partition. Not built.
 - Bundling proposals to commit needs a new form of acceptance in certificates, which released clients refuse. Not built.

@@ -14,20 +14,23 @@ A group that has proposed to commit may never concede, since the panel may have 
 
 ## Fix
 
-Under `SecondReady` a stance can move the other way too (F9). The bound group answers a GiveUp with a second Ready. If its partner has never proposed to abort, no such proposal exists and none ever will.
-The partner then says Ready, which gives the usual certificate. It must wait for that second Ready, or it could cross with a Concede.
+Under `PartnersAgree` the two are each other's judges (F9). They are the only proposers, and each now counts its own last proposal among those that the panel shows it.
+So a group changes its value only for a higher proposal of its partner's. It tells the partner each proposal. If the partner has proposed no other value in a higher ballot, and now stops, that value is all that can ever be decided.
+
+The partner then aborts, or says Ready, which gives the usual certificate. One of the two always has the higher ballot. Neither binds itself to an answer, so a link that fails again leaves both free to use the panel.
 
 ## Cost
 
-One more message in such a fill.
+One more message for each proposal, while the partner is in reach. A fill that was appealed under format 3 kept no ballots, and still needs the panel.
 
 ## Test
 
-`a_group_that_gave_up_joins_a_partner_that_has_proposed_to_commit` in `crates/commit/tests/engine/faults.rs`. The model checks cover the rule, and `plant-bugs.sh` breaks its condition.
-Expected to fail: `known_issue_two_groups_that_have_both_proposed_cannot_end_their_fill_alone` in `impossible.rs`.
+`a_group_that_gave_up_joins_a_partner_that_has_proposed_to_commit` and `two_groups_that_have_both_proposed_end_their_fill_alone` in `crates/commit/tests/engine/faults.rs`.
+The model checks require of every state that "two partners end with no panel", and `plant-bugs.sh` breaks both halves of the rule.
+Expected to fail: `known_issue_three_groups_cannot_end_their_fill_alone_once_one_has_proposed_to_commit` in `impossible.rs`.
 
 ## Tried, and left
 
-- **Both have proposed, or may have.** Either value could then still win a later ballot. Each would have to bind itself to the other's answer, and would be stuck with a whole panel in reach if that answer were lost.
-- **Counting all participants as one more quorum.** That is safe if each proposer always has its own promise. But certificates would need a third form, which released clients refuse. Not built.
-- **Three or more groups.** The old Ready of one that has since conceded, and proposed to abort, would complete a false certificate.
+- **A second Ready**, which a group that had proposed to commit sent on hearing a GiveUp. It served only a partner that had never proposed to abort, and this rule replaces it.
+- **Three or more groups.** A group may yield only if all others have, so a commit needs a new word from each, and a certificate of those. Readys cannot serve, since the old one of a group that has since
+  proposed to abort would complete a false certificate. Any other form is refused by released clients. Not built.

@@ -22,7 +22,10 @@ Three other things had to hold before any fix could go under rules 4:
 
 **Test.** `v1_newer_rules_take_the_word_of_two_authors`, and `the_last_release_is_served_as_a_client_and_refused_as_a_peer_whichever_dials`.
 
-**What has no fix.** A liar that stated 3 or more in a log of format 2 still raises its replay to 3 too early. Such a block looks just like an honest
+**What is left.** A liar that stated 3 or more in a log of format 2 still raises its replay to 3 too early. Such a block looks just like an honest
 one of dd38be1, which did raise the rules. That member halts, and says so. `known_issue_a_liars_block_in_a_log_of_format_2_raises_the_rules_of_its_replay` is expected to fail.
+
+The blocks that vote for such a block would mostly tell the two apart, since sound ones state their own rules. But not in the last rounds before an upgrade, which either program may have executed,
+so a log that dd38be1 certified could then replay otherwise. That would put real logs at risk for one that nobody is known to hold. Not built.
 
 **Tried.** Storing each member's history beside its log made the archive 4.3 MB. The log's own certificates already prove the headers, so it holds logs only.

@@ -19,18 +19,22 @@ Under `PinnedWitnesses` a witness is genuine, forged or *unknown* (P7). Unknown 
 - A group that is told to commit waits for an unknown pledge to come at first hand.
 - A promise that shows an unknown proposal counts only if the proposer would propose the same either way. That is safe: if a value was chosen, some sound group in the quorum shows it at or above that ballot, and that promise counts only for that value.
 - The proposal is believed once a participant shows it, or more groups than may be over-faulted. Without this, two sound groups that both replaced members could each wait for the other for ever.
+- In a fill of two groups, so many also prove the author's pledge, since one of them had it at first hand. A true proposal that states no pledge counts as a refusal.
 
 ## Cost
 
-A fill that is in doubt across two handovers may wait until its participants hear from each other, though each reaches the panel. The model check `known_issue_a_partner_of_retired_signers_needs_more_than_the_panel` shows it, and is expected to fail.
+A sweep that is in doubt across two handovers may wait until its participants hear from each other, though each reaches the panel. The model check `known_issue_a_sweep_with_retired_signers_needs_more_than_the_panel` shows it, and is expected to fail.
 
-An over-faulted participant can now keep its fills in doubt for good, with a witness that cannot be checked and a pledge that never comes. In a sweep that holds the legs between sound groups too.
+A plain trade waits only if too few groups show the proposal to prove it, and the rest are no quorum. Either those few have forged it, or others hide that it was chosen, and nothing tells which.
+An over-faulted partner can make that last, if it shows each group another proposal and then replaces two members. Groups that have missed both handovers count among those that prove a proposal, though retired keys can deceive them (KB2).
+
+An over-faulted participant can keep a sweep in doubt for good, with a witness that cannot be checked and a pledge that never comes. That holds the legs between sound groups too.
 Nothing is lost, and it could already stall wide fills by filling the panel's storage. The forgery that this replaces lost assets.
 
 ## Test
 
-In `crates/commit/tests/engine/handovers.rs`, `retired_keys_cannot_pledge_for_their_group` and `retired_keys_cannot_propose_for_their_group` each run rules 3 and 4. Two more there hold honest fills whole across retirements.
-Five model checks run with retired signers, and `plant-bugs.sh` breaks P7 in three ways.
+In `crates/commit/tests/engine/handovers.rs`, `retired_keys_cannot_pledge_for_their_group` and `retired_keys_cannot_propose_for_their_group` each run rules 3 and 4. Two more there hold honest fills whole across retirements, and one ends a trade whose partner proposes with no pledge.
+Six model checks run with retired signers, and `plant-bugs.sh` breaks P7 in four ways.
 
 Expected to fail: `known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked`, and `known_issue_one_over_faulted_group_of_three_splits_the_others_fill` in `impossible.rs`.
 
@@ -42,3 +46,8 @@ A larger quorum only trades groups that may be away for groups that may lie.
 
 **Holding only the one leg.** The first outcome could take an unknown pledge on the sender's word, and hold just the pair with its author. That needs a second set of pledges in each fill, and lets the ledger certify terms that it does not settle.
 In a small network an over-faulted proposer could still stall the case through one panel group, since a true report there looks like a forged one. Not built.
+
+**Settling a sweep's other legs without the lacking pledge.** They need only their own two pledges. But a silent over-faulted group looks like a sound one that is cut off, so sound sweeps would settle so too.
+The group would then have no `Certified` record before those legs. Makers' certificates, the tallies of S4 and the audit all rest on that record. It would turn a wait into wrong answers, and was not built.
+
+**Asking the pledge's author.** A sound group that never saw the Open could say so. That ends the case in the test, but the attacker need only withhold its own pledge and replace two members. Not built.

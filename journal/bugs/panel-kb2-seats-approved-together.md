@@ -30,4 +30,5 @@ Expected to fail: `known_issue_groups_that_have_missed_two_handovers_vouch_for_r
 
 - **Clearing all consents at a handover.** It left the check in a command that operators need not use, and made them approve again.
 - **What is left has no fix.** Up to half of the other groups may have missed two handovers, and to a client that hears only those, "replaced" and "not replaced" look alike. The same goes for a client that hears nobody and has a roster under a day old.
+  It could refuse to believe anything, but then any client that reaches only one group would get no answer, even to a cancel, to guard against two handovers and two stolen keys in one day.
   Waiting for all groups would let one dead group stop every handover, even of a liar.

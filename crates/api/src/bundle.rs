@@ -116,15 +116,48 @@ impl Bundle {
     }
 
     fn to_fetch(&self) -> Vec<RecordRef> {
-        self.absent(|at, record| if self.alone.contains(at) { &[] } else { record.references() })
+        self.absent(|at, record| self.references(at, record))
+    }
+
+    fn references<'a>(&self, at: &RecordRef, record: &'a Record) -> &'a [RecordRef] {
+        if self.alone.contains(at) { &[] } else { record.references() }
     }
 
     /// Fetches all that the records reference.
     pub async fn complete(&mut self, gateway: &Gateway) -> Result<()> {
         for _ in 0..REFERENCE_DEPTH {
-            self.fetch(gateway, &self.to_fetch()).await?;
+            let plain = self.absent(|at, record| match record {
+                Record::Filled(filled) if filled.is_by_panel() => &[],
+                _ => self.references(at, record),
+            });
+            let fetched = self.fetch(gateway, &plain).await;
+            fetched.and(self.fetch_decisions(gateway).await)?;
         }
         Ok(())
+    }
+
+    /// Adds the proofs of the fills that a panel decided. The client takes most of each from its
+    /// Decided, since the groups that wrote the rest may be cut off. It goes on past a failure.
+    async fn fetch_decisions(&mut self, gateway: &Gateway) -> Result<()> {
+        let is_due = |at: &RecordRef, record: &Record| {
+            matches!(record, Record::Filled(filled) if filled.is_by_panel())
+                && self.references(at, record).iter().any(|it| !self.records.contains_key(it))
+        };
+        let due =
+            self.records.iter().filter(|(at, it)| it.get(**at).is_some_and(|it| is_due(at, it)));
+        let fetch = |(at, proven): (RecordRef, Arc<Proven>)| async move {
+            gateway.evidence(at, &proven).await.map(|evidence| (at, evidence))
+        };
+        let fetches: Vec<_> = due.map(|(at, proven)| fetch((*at, proven.clone()))).collect();
+        let (mut fetches, mut result) =
+            (stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE), Ok(()));
+        while let Some(fetched) = fetches.next().await {
+            result = result.and(fetched.map(|(at, evidence)| {
+                let proof = evidence.get(at).map_or(&[][..], Record::references);
+                proof.iter().for_each(|cited| self.add_from(*cited, &evidence));
+            }));
+        }
+        result
     }
 
     /// Adds the records that make the certificate of `fill`.

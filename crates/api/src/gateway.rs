@@ -277,6 +277,13 @@ impl Gateway {
         Ok(self.fetcher().await?.fill(at).await?)
     }
 
+    /// The record `at`, which `proven` holds, with all that it references.
+    pub async fn evidence(&self, at: RecordRef, proven: &Arc<Proven>) -> Result<Evidence> {
+        let mut evidence = Evidence::default();
+        evidence.add(proven.clone());
+        Ok(self.fetcher().await?.complete(at, evidence).await?)
+    }
+
     /// The certificate of the share at `at`, which `proven` holds.
     pub async fn shared_fill(&self, at: RecordRef, proven: &Arc<Proven>) -> Result<Option<Fill>> {
         let mut evidence = Evidence::default();

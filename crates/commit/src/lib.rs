@@ -17,6 +17,7 @@ mod model;
 mod outbox;
 mod places;
 mod pledges;
+mod proposed;
 mod proposer;
 mod protocol;
 mod reports;

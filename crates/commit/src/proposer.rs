@@ -4,11 +4,12 @@ use crate::{
     acceptor::highest_number,
     places::{Places, Refusals},
     pledges::Pledges,
+    proposed::Proposed,
     reports::{self, Hearsay, Proposal, Shown},
     world::{Origin, World},
 };
 use harbourline_types::{
-    Appeal, Ballot, Bench, Case, Digest, Extract, GroupId, Millis, Panel, PanelStep, RecordRef,
+    Appeal, Ballot, Case, Digest, Extract, GroupId, Millis, Panel, PanelStep, RecordRef, Rule,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -44,16 +45,15 @@ pub(crate) struct Proposer {
     asked: Places,
     agreed: Places,
     outbid: Refusals,
-    /// Once set, the group may not concede (F5).
-    pub proposed_commit: bool,
+    pub proposed: Proposed,
     /// The other groups' certified acceptances of this ballot's proposal to commit.
     pub acceptances: Vec<Extract>,
 }
 
 impl Proposer {
-    pub fn new(world: &impl World, bench: Bench, case: Case) -> Proposer {
+    pub fn new(world: &impl World, pledges: &Pledges, case: Case) -> Proposer {
         Proposer {
-            panel: world.panel(bench, &case.parties),
+            panel: world.panel(pledges.open.bench, &case.parties),
             case,
             ballot: Ballot { number: 1, by: world.me() },
             phase: Phase::Preparing(None),
@@ -61,7 +61,7 @@ impl Proposer {
             asked: Places::default(),
             agreed: Places::default(),
             outbid: Default::default(),
-            proposed_commit: false,
+            proposed: Proposed::new(world.has(Rule::PartnersAgree) && !pledges.is_wide()),
             acceptances: Vec::new(),
         }
     }
@@ -83,7 +83,7 @@ impl Proposer {
         if let Some(rival) = lacking.checked_sub(1).and_then(|last| promised.get(last)) {
             self.ballot.number = self.ballot.number.max(highest_number(world).min(*rival)) + 1;
             self.outbid = Default::default();
-            self.enter(Phase::Preparing(None));
+            self.enter(Phase::Preparing(self.proposed.last()));
         }
         self.ask(world, pledges);
     }
@@ -103,6 +103,20 @@ impl Proposer {
                 let step = step.get_or_insert_with(|| self.request(world, pledges)).clone();
                 send(world, *group, &self.case, step);
             }
+        }
+        if self.partner(world).is_some_and(|partner| world.reaches(partner)) {
+            self.tell_partner(world);
+        }
+    }
+
+    fn partner(&self, world: &impl World) -> Option<GroupId> {
+        self.case.parties.iter().copied().find(|group| *group != world.me())
+    }
+
+    /// Tells the partner of a proposal that it has not heard of, by accepting that itself (F9).
+    pub fn tell_partner(&mut self, world: &mut impl World) {
+        if let Some(((ballot, value), to)) = self.proposed.take_news().zip(self.partner(world)) {
+            send(world, to, &self.case, PanelStep::Accepted(ballot, value));
         }
     }
 
@@ -133,8 +147,13 @@ impl Proposer {
             (PanelStep::Promise(ballot, report), Phase::Preparing(_) | Phase::Doubting(..))
                 if ballot == self.ballot =>
             {
-                let read = |it| reports::read(world, pledges, &self.case, origin.sender(), it);
-                let shown = report.and_then(read);
+                let is_echoed = |word| match &self.phase {
+                    Phase::Doubting(_, hearsay) => hearsay.is_echoed(&self.panel, place, word),
+                    _ => Hearsay::default().is_echoed(&self.panel, place, word),
+                };
+                let from = (origin.sender(), is_echoed);
+                let shown =
+                    report.and_then(|it| reports::read(world, pledges, &self.case, from, it));
                 self.note_promise(place, shown);
             }
             (PanelStep::Accepted(ballot, terms), Phase::Proposing(value, proof))
@@ -155,7 +174,7 @@ impl Proposer {
             Phase::Proposing(value, proof) => Some(Progress::Decided(*value, proof.clone())),
             Phase::Preparing(best) | Phase::Doubting(best, _) => {
                 let value = best.map_or(stance, |(_, value)| value);
-                self.proposed_commit |= value.is_some();
+                self.proposed.note((self.ballot, value));
                 self.enter(Phase::Proposing(value, Vec::new()));
                 self.ask(world, pledges);
                 None
@@ -167,7 +186,7 @@ impl Proposer {
     fn note_promise(&mut self, place: usize, shown: Option<Shown>) {
         let (proven, unproven) = match shown {
             Some(Shown::Proven(proposal)) => (Some(proposal), None),
-            Some(Shown::Unproven(proposal)) => (None, Some(proposal)),
+            Some(Shown::Unproven(proposal, word)) => (None, Some((proposal, word))),
             None => (None, None),
         };
         if let (Phase::Preparing(best), Some(_)) = (&self.phase, unproven) {
@@ -189,11 +208,6 @@ impl Proposer {
             *best = (*best).max(hearsay.vouched(&self.panel, value));
         }
         hearsay.harmless(*best, stance)
-    }
-
-    /// Whether it may have proposed to abort. Nothing is kept of its earlier ballots.
-    pub fn may_abort(&self) -> bool {
-        self.ballot.number > 1 || matches!(self.phase, Phase::Proposing(None, _))
     }
 
     /// The panel groups that may be keeping this case for us.

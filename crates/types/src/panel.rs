@@ -157,7 +157,7 @@ pub struct Decision {
     pub terms: Option<Digest>,
     /// The records that certify a commit.
     pub proof: Vec<RecordRef>,
-    /// As in [`Commitment::pledges`], and then the acceptances that the sender gathered.
+    /// The records in which the others pledged, and then the acceptances that the sender gathered.
     pub pledges: Vec<Extract>,
 }
 

@@ -279,6 +279,14 @@ impl Filled {
     pub fn new(terms: Terms, proof: Vec<RecordRef>, stage: FillStage, held_ms: u64) -> Filled {
         Filled { terms, proof, stage, held_ms, share: None }
     }
+
+    /// Whether its proof is a panel's decision. Any other has one Ready of each group.
+    pub fn is_by_panel(&self) -> bool {
+        let is_repeat = |(at, it): (usize, &RecordRef)| {
+            self.proof[..at].iter().any(|earlier| earlier.group == it.group)
+        };
+        self.proof.iter().enumerate().any(is_repeat)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -102,8 +102,10 @@ pub enum Rule {
     WideRefusal,
     /// A handover waits until half of the other groups have pinned the last (T5).
     HeardHandovers,
-    /// A group that gave up joins a partner that is bound to commit, with no panel (F9).
-    SecondReady,
+    /// Two partners that have appealed end their fill by the higher proposal, with no panel (F9).
+    PartnersAgree,
+    /// A decision by the panel on a fill of two groups encloses the partner's pledges (P3).
+    EnclosedPledges,
     /// A switch that is due counts as fired, however many are (O8).
     PromptSwitches,
     /// An order whose cancel came first is refused on admission, and not when its turn comes (O5).
@@ -157,7 +159,10 @@ impl Rule {
     fn since(self) -> Rules {
         match self {
             Rule::PinnedWitnesses | Rule::DrainingStreams => Rules(4),
-            Rule::WideRefusal | Rule::HeardHandovers | Rule::SecondReady => Rules(4),
+            Rule::WideRefusal
+            | Rule::HeardHandovers
+            | Rule::PartnersAgree
+            | Rule::EnclosedPledges => Rules(4),
             Rule::PromptSwitches
             | Rule::EarlyBars
             | Rule::PastTries

@@ -127,11 +127,12 @@ impl Evidence {
     /// The `Filled` records that a panel decided, and whose proofs have records of the commit that
     /// `fetch` names. Custodians serve the pledges in such a proof only to those who show it (A2).
     pub fn citing(&self, fetch: &harbourline_types::Fetch) -> Vec<Extract> {
-        let cites = |Filled { proof, .. }: &Filled| {
-            let groups: BTreeSet<_> = proof.iter().map(|at| at.group).collect();
-            let is_all_readys = groups.len() == proof.len();
-            !is_all_readys
-                && proof.iter().any(|at| (at.group, at.height) == (fetch.group, fetch.height))
+        let cites = |filled: &Filled| {
+            filled.is_by_panel()
+                && filled
+                    .proof
+                    .iter()
+                    .any(|at| (at.group, at.height) == (fetch.group, fetch.height))
         };
         let records = self.0.iter().flat_map(|proven| proven.records());
         let citing =
@@ -194,7 +195,7 @@ impl Evidence {
             };
             match holder.get(at).filter(|_| depth > 0) {
                 Some(Record::Filled(filled)) => {
-                    missing.extend(self.gather_proof(filled, verifier, &at_hand));
+                    missing.extend(self.gather_proof((at.group, filled), verifier, &at_hand));
                 }
                 record => {
                     let last = record.and_then(|record| record.references().last());
@@ -211,19 +212,24 @@ impl Evidence {
         missing
     }
 
-    /// The participants' records come first. A Decided among them encloses the panel's votes, so
-    /// the certificate does not depend on what an over-faulted panel group shows later.
+    /// The records of `filled`'s own `group` come first, and then the other participants'. A Decided
+    /// among them encloses pledges and the panel's votes, so the certificate depends neither on a
+    /// group that is cut off nor on what an over-faulted one shows later.
     fn gather_proof(
         &mut self,
-        filled: &Filled,
+        (group, filled): (GroupId, &Filled),
         verifier: &mut Verifier,
         at_hand: &impl Fn(RecordRef) -> Option<Arc<Proven>>,
     ) -> Vec<RecordRef> {
         let markets = filled.terms.trades.iter().map(|trade| trade.market);
         let parties = participants(verifier.genesis(), markets).unwrap_or_default();
         let mut missing = Vec::new();
-        for of_a_party in [true, false] {
-            for &at in filled.proof.iter().filter(|at| parties.contains(&at.group) == of_a_party) {
+        let is_by_panel = filled.is_by_panel();
+        let rank =
+            |at: &RecordRef| (!parties.contains(&at.group), is_by_panel && at.group != group);
+        for turn @ (is_stranger, _) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            for &at in filled.proof.iter().filter(|at| rank(at) == turn) {
                 if self.get(at).is_none() {
                     self.0.extend(at_hand(at));
                 }
@@ -232,7 +238,7 @@ impl Evidence {
                     Some(Record::Sent(Envelope {
                         message: Message::Fill(_, Step::Decided(decision)),
                         ..
-                    })) if of_a_party => self.prefer(decision.pledges.clone(), verifier),
+                    })) if !is_stranger => self.prefer(decision.pledges.clone(), verifier),
                     Some(_) => {}
                 }
             }

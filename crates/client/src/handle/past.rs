@@ -92,7 +92,15 @@ impl Client {
 
     /// The record `root` and all that it references.
     pub(super) async fn evidence(&self, root: RecordRef) -> Result<Evidence, Error> {
-        let mut evidence = Evidence::default();
+        self.complete(root, Evidence::default()).await
+    }
+
+    /// Adds to `evidence` the record `root` and all that it references.
+    pub async fn complete(
+        &self,
+        root: RecordRef,
+        mut evidence: Evidence,
+    ) -> Result<Evidence, Error> {
         let mut verifier = self.call(|hub| hub.driver.core().fresh_verifier()).await?;
         loop {
             let missing = evidence.gather(root, &mut verifier, |_| None);

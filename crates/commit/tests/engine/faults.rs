@@ -106,7 +106,7 @@ fn two_groups_that_lose_only_each_other_agree_through_the_panel() {
 }
 
 /// The maker proposes to commit while the home is cut off. Then the two reach only each other.
-pub fn meet_without_a_panel(home_proposes: bool) -> Network {
+fn meet_without_a_panel(home_proposes: bool) -> Network {
     let mut network = Network::new(5, 0);
     network.order(0, 1);
     network.tick();
@@ -134,6 +134,13 @@ fn a_group_that_gave_up_joins_a_partner_that_has_proposed_to_commit() {
     assert!(others_are_done(&network, &[]));
     network.heal_and_check();
     assert_eq!(network.tally(0), (1, 0));
+}
+
+#[test]
+fn two_groups_that_have_both_proposed_end_their_fill_alone() {
+    let mut network = meet_without_a_panel(true);
+    assert!(others_are_done(&network, &[]));
+    network.heal_and_check();
 }
 
 #[test]

@@ -7,8 +7,8 @@ use harbourline_commit::{
     samples,
 };
 use harbourline_types::{
-    Appeal, Ballot, Case, Decision, Digest, Envelope, Extract, Gathered, GroupId, MarketId,
-    Message, Output, PanelStep, Record, Report, Rules, Step, Terms, codec, fixture,
+    Appeal, Ballot, Case, Commitment, Decision, Digest, Envelope, Extract, Gathered, GroupId,
+    MarketId, Message, Output, PanelStep, Record, Report, Rules, Step, Terms, codec, fixture,
     limits::MAX_EPOCHS,
 };
 use std::sync::Arc;
@@ -117,14 +117,13 @@ fn return_after_handovers(legs: &[(u16, u16)], handovers: u16) -> Network {
 }
 
 #[test]
-fn a_proposal_whose_signers_have_retired_leaves_a_fill_in_doubt_and_does_not_abort_it() {
-    for (handovers, in_doubt) in [(1, 0), (2, 1)] {
+fn a_proposal_whose_signers_have_retired_gives_its_pledge_once_enough_groups_show_it() {
+    for handovers in [1, 2] {
         let mut network = return_after_handovers(&[(0, 1)], handovers);
         network.cut_off(1);
         network.run(10_000);
-        assert_eq!(network.ledgers[0].engine.in_doubt().len(), in_doubt);
-        network.heal_and_check();
         assert_eq!(network.tally(0), (1, 0));
+        network.heal_and_check();
     }
 }
 
@@ -204,6 +203,25 @@ fn known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_
 {
     let network = forge_a_grant(Rules::NEWEST);
     assert_eq!(network.ledgers[0].engine.in_doubt(), [], "the sweep stays in doubt");
+}
+
+#[test]
+fn an_over_faulted_partner_cannot_keep_a_trade_in_doubt_with_a_proposal_that_states_no_pledge() {
+    let mut network = Network::new(5, 0);
+    network.cut_off(1);
+    network.order(0, 1);
+    let mut left_out = by_founders(&network, 1, Message::Ack);
+    left_out.records.clear();
+    let (terms, open, pledges) = (Digest::ZERO, Digest::ZERO, vec![left_out]);
+    let commitment = Commitment { terms, open, funded: None, granted: None, pledges };
+    let step = PanelStep::Propose(Ballot { number: 1, by: GroupId(1) }, Some(commitment.into()));
+    let case = Case { fill: fill(0, 1), parties: vec![GroupId(0), GroupId(1)] };
+    let message = Message::Panel(Box::new(Appeal { case, step }));
+    for to in (2..5).map(GroupId) {
+        network.inject(GroupId(1), Envelope { to, sequence: 1, ack: 0, message: message.clone() });
+    }
+    network.run(10_000);
+    assert_eq!(network.tally(0), (0, 1));
 }
 
 /// Shows every proposer a later proposal to abort, signed by group 1's founders.

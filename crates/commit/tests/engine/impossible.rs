@@ -1,6 +1,6 @@
 //! What the protocol does not give. The journal's `bugs` has each argument.
 
-use crate::network::Network;
+use crate::network::{Network, TICK};
 use harbourline_types::{Envelope, Genesis, GroupId, Message, PanelStep, Record};
 use rand_chacha::ChaCha8Rng;
 
@@ -53,12 +53,19 @@ fn known_issue_one_over_faulted_group_of_three_splits_the_others_fill() {
     network.heal_and_check();
 }
 
-/// Neither may take the other's proposal while its own could still win at the panel.
+/// F9 would make a false certificate of the Ready of a group that has since conceded.
 #[test]
 #[should_panic(expected = "only the panel")]
-fn known_issue_two_groups_that_have_both_proposed_cannot_end_their_fill_alone() {
-    let network = crate::faults::meet_without_a_panel(true);
-    assert_eq!(network.ledgers[0].engine.open_fills(), 0, "only the panel can end it");
+fn known_issue_three_groups_cannot_end_their_fill_alone_once_one_has_proposed_to_commit() {
+    let mut network = Network::new(7, 0);
+    network.sweep(&[(0, 1), (0, 2)]);
+    network.run(2 * TICK);
+    network.cut_off(1);
+    network.run_until_it_proposes(0);
+    network.cuts.clear();
+    network.split(|group| group < 3);
+    network.run(10_000);
+    assert_eq!(network.ledgers[1].engine.open_fills(), 0, "only the panel can end it");
 }
 
 /// On a starved core that work takes over 10 s (journal/bugs/core-healed-split-*).
