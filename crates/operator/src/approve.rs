@@ -197,6 +197,12 @@ impl OwnPeer {
         if let Some(other) = genesis.peers().find(holds) {
             bail!("that key already holds {}", seat_name(genesis, other));
         }
+        let founded =
+            |other: &PeerId| genesis.member(*other).is_some_and(|it| it.key == member.key);
+        if let Some(other) = genesis.peers().filter(|other| *other != seat).find(founded) {
+            let name = seat_name(genesis, other);
+            bail!("that key founded {name}, and its peer starts in no other seat; use a new key");
+        }
         let epoch = self.network.roster.epoch(group) as usize;
         ensure!(epoch < limits::MAX_EPOCHS, "the group has used all its epochs");
         let mut after = Seat::ALL.map(|each| self.network.member(PeerId::new(group, each)).clone());

@@ -291,6 +291,13 @@ fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
     assert!(answer.contains("from epoch 1"), "{answer}");
     network.await_ready([3, 4]);
     network.trade("after");
+    a_retired_founder_is_refused_another_seat(&network);
+}
+
+fn a_retired_founder_is_refused_another_seat(network: &Network) {
+    let approve = format!("member approve BTC-2/member.json --seat {}", network.seat("BTC-3"));
+    let refusal = network.run(&format!("{approve} --config BTC-0/node.toml")).unwrap_err();
+    assert!(refusal.contains("starts in no other seat"), "{refusal}");
 }
 
 #[test]
