@@ -13,7 +13,10 @@ import harbourline as hl
 from harbourline import wire
 from harbourline.answers import Answer, forgotten
 from harbourline.clock import Instant
+from harbourline.paging import Cursor
 from harbourline.submitting import Submission
+from harbourline.times import Tape
+from harbourline.views import public_trades
 
 MARKET = "BTC/EUR"
 
@@ -171,3 +174,31 @@ async def test_a_forgotten_action_is_found_though_what_came_before_it_is_pruned(
 
 def test_a_forgotten_cancel_all_is_not_said_to_have_done_nothing() -> None:
     assert "may have run" in str(forgotten(wire.Id(1, 0, bytes(16)), wire.CancelAll(None)))
+
+
+async def test_a_public_trade_whose_time_is_away_is_not_skipped(
+    trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def away(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": "history_away"}})
+
+    maker, taker, reader = await trader(), await trader(), await trader([liar.url], timeout=600)
+    since = (await maker.create_order(MARKET, "limit", "sell", 1, 1000)).timestamp
+    await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    (trade,) = await reader.fetch_trades(MARKET, since)
+    # As when the trade is published by a later commit than its own, which depends on timing.
+    monkeypatch.setattr(
+        Tape, "of", lambda tape, link: public_trades(tape._market, link.value, link.timestamp)
+    )
+    liar.instead["/times"] = away
+    before = Cursor.parse(trade.cursor).sequence - 1
+    for call in (
+        lambda: reader.fetch_trades(MARKET, after=before),
+        lambda: reader.fetch_trades(MARKET, since),
+        lambda: reader.fetch_last_trade(MARKET),
+        lambda: anext(reader.watch_trades(MARKET, before)),
+    ):
+        with pytest.raises(hl.HistoryAway):
+            await call()
+    latest = await reader.fetch_trades(MARKET, limit=1)
+    assert (latest, latest.history_away) == ([], True)

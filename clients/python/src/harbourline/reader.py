@@ -326,7 +326,13 @@ class Reader:
     ) -> Listed[PublicTrade]:
         """The market's last `limit` trades, or its first from `since` or `after`, oldest first."""
         tape = Tape(self._brokers, self.network.market(symbol))
-        return await window(tape.chain, tape.of, tape.dated, since, after, limit)
+        trades = await window(tape.chain, tape.of, tape.served, since, after, limit)
+        if not tape.away:
+            return trades
+        if since is None and after is None:
+            return Listed(trades, tape.chain.in_doubt, True)
+        tape.away.kept = trades
+        raise tape.away
 
     async def fetch_last_trade(self, symbol: str) -> PublicTrade | None:
         """`None` if there is none in the history that is kept."""
@@ -351,7 +357,7 @@ class Reader:
                     break
                 trades.setdefault(start, []).append((trade.price, trade.amount))
         candles = (views.candle(start, trades[start][::-1]) for start in sorted(trades)[:limit])
-        return Listed(candles, tape.chain.in_doubt, tape.chain.history_away)
+        return Listed(candles, tape.chain.in_doubt, tape.chain.history_away or bool(tape.away))
 
     def watch_order_book(self, symbol: str, limit: int = 100) -> AsyncGenerator[OrderBook, None]:
         """The book now, and after it changes. A slow reader gets the newest state."""

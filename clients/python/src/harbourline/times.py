@@ -15,7 +15,7 @@ from . import views
 from .brokers import Brokers
 from .chains import AccountChain, DepthChain, Link
 from .clock import Instant
-from .errors import Forged, HistoryEnds
+from .errors import Forged, HistoryAway, HistoryEnds
 from .facts import Answer
 from .kept import back_to
 from .network import Market
@@ -35,6 +35,7 @@ class Tape:
     def __init__(self, brokers: Brokers, market: Market) -> None:
         self.chain, self._market = DepthChain(brokers, market, Side.SELL), market
         self._times: dict[int, int] = {}
+        self.away: HistoryAway | None = None
 
     def of(self, link: Link[r.Depth]) -> list[PublicTrade]:
         """Until they are `dated`, the trades have their delta's time, which is no earlier."""
@@ -43,7 +44,15 @@ class Tape:
         return views.public_trades(self._market, link.value, link.timestamp)
 
     async def dated(self, trades: Sequence[PublicTrade]) -> list[PublicTrade]:
-        """Leaves out any that are older than the history that is kept."""
+        """Leaves out any whose time is pruned. Raises `HistoryAway` if one's is only away."""
+        self.away = None
+        dated = await self.served(trades)
+        if self.away:
+            raise self.away
+        return dated
+
+    async def served(self, trades: Sequence[PublicTrade]) -> list[PublicTrade]:
+        """Dates those whose time can be had, and sets `away` if another's may come back."""
         heights = [Ref.parse(trade.place).height for trade in trades]
         times, self._times = self._times, {}
         wanted = sorted(set(heights) - times.keys())
@@ -61,7 +70,8 @@ class Tape:
         newer, start = list[PublicTrade](), 0
 
         async def exactly() -> list[tuple[int, PublicTrade]]:
-            dated = [(t.timestamp - t.timestamp % length, t) for t in await self.dated(newer)]
+            timed = await (self.served if since is None else self.dated)(newer)
+            dated = [(t.timestamp - t.timestamp % length, t) for t in timed]
             return [each for each in reversed(dated) if each[0] >= (since or 0)]
 
         async for link in back_to(self.chain, since):
@@ -86,8 +96,10 @@ class Tape:
 
         while heights:
             query = {"asset": self._market.base.symbol, "heights": ",".join(map(str, heights))}
-            with suppress(HistoryEnds):
+            try:
                 return await self.chain.brokers.read("/v1/times", query, partial(use, heights))
+            except HistoryEnds as end:
+                self.away = end if isinstance(end, HistoryAway) else self.away
             heights = heights[1:]
         return {}
 
