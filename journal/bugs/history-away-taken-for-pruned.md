@@ -12,4 +12,4 @@ and a call that follows trades raises `HistoryAway`. `claims` gives the true rea
 **Cost.** A follower of old purchases waits for that member.
 
 **Test.** Python's `test_a_fee_whose_keeper_is_away_is_not_passed_as_pruned`. `client` `history_whose_keeper_is_away_ends_a_list_but_is_never_skipped_by_a_follower` covers the dating that the drop copy uses.
-Only the scripts cover the drop copy itself and the claims.
+`fix` `a_drop_copy_waits_for_history_that_is_away_only_if_that_may_be_from_its_time` covers its start, and `cli` `claims_whose_keeper_is_away_are_not_called_pruned` the command.

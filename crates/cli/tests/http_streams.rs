@@ -202,6 +202,24 @@ fn rest_bids(api: &Api, count: usize) {
     }
 }
 
+/// Lengthens EUR's history until `peers` have pruned the file that holds `answer`.
+fn prune_past(api: &Api, peers: std::ops::Range<usize>, answer: &Value) {
+    // Peers keep the last 2 s of records in memory, whatever they have pruned.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    // A file is named for its first height, and each start begins a new one.
+    let height = answer["record"]["at"].as_str().unwrap().split('-').nth(1).unwrap();
+    let height: u64 = height.parse().unwrap();
+    let keeps_orders = |peer| {
+        let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{peer}/history")));
+        let first = |file: std::fs::DirEntry| file.file_name().to_str()?.get(..20)?.parse().ok();
+        files.unwrap().flatten().filter_map(first).any(|first: u64| first <= height)
+    };
+    once(|| {
+        rest_bids(api, 2500);
+        (!peers.clone().any(keeps_orders)).then_some(())
+    });
+}
+
 fn bids(id: &str) -> Value {
     subscription(id, json!({ "channel": "book", "market": "BTC/EUR", "side": "buy" }))
 }
@@ -301,20 +319,7 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
     let taken = api.act(2, order("buy", "1", "50010", json!({})));
     let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
     sell();
-    // Peers keep the last 2 s of records in memory, whatever they have pruned.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    // A file is named for its first height, and each start begins a new one.
-    let height = taken["record"]["at"].as_str().unwrap().split('-').nth(1).unwrap();
-    let height: u64 = height.parse().unwrap();
-    let keeps_orders = |peer| {
-        let files = std::fs::read_dir(api.dir.path().join(format!("net/peers/{peer}/history")));
-        let first = |file: std::fs::DirEntry| file.file_name().to_str()?.get(..20)?.parse().ok();
-        files.unwrap().flatten().filter_map(first).any(|first: u64| first <= height)
-    };
-    once(|| {
-        rest_bids(&api, 2500);
-        (!(4..8).any(keeps_orders)).then_some(())
-    });
+    prune_past(&api, 4..8, &taken);
     // Each command takes part of its action from what is now pruned.
     let again = bob(&api, &expiring);
     assert_eq!([&again["first"], &again["repeat"]], [&first["id"], &json!(true)], "{again}");
@@ -354,4 +359,23 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
         assert_eq!(news(&mut socket)["type"], "resumed");
         assert_eq!(news(&mut socket)["error"]["code"], "resume_too_old");
     }
+}
+
+#[test]
+fn claims_whose_keeper_is_away_are_not_called_pruned() {
+    let mut api = Api::start();
+    (4..7).for_each(|peer| api.restart(peer, |config| config.history_retention_mb = Some(1)));
+    let offer = api.act(2, order("buy", "1", "50010", json!({})));
+    let sell = || api.act(0, order("sell", "0.1", "50010", json!({ "tif": "ioc" })));
+    sell();
+    prune_past(&api, 4..7, &offer);
+    sell();
+    let claims =
+        || api.command(&["claims", offer["id"].as_str().unwrap(), "--genesis", "net/genesis.json"]);
+    let whole = claims();
+    assert!(whole.status.success(), "{whole:?}");
+    api.signal(7, Signal::KILL);
+    let cut = claims();
+    let said = String::from_utf8(cut.stderr).unwrap();
+    assert!(!cut.status.success() && said.contains("a member that is away may keep"), "{said}");
 }

@@ -136,3 +136,33 @@ impl Line {
 pub fn is_pruned(error: &Error) -> bool {
     matches!(error, Error::Unserved(Unserved::NoSuchHistory))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mock::{LIMIT, Manner, Served};
+    use harbourline_client::Trader;
+    use harbourline_types::{Order, TimeInForce, fixture};
+
+    #[tokio::test]
+    async fn a_drop_copy_waits_for_history_that_is_away_only_if_that_may_be_from_its_time() {
+        let served = Served::start(Manner::Honest).await;
+        let (client, trader) = (served.client.clone(), Trader::new(fixture::trader_key(0)));
+        let (asset, account) = (GroupId(1), trader.account());
+        let old = client.place(&trader, Order::new(LIMIT, TimeInForce::Ioc)).await.unwrap();
+        served.brokers().kept_from = old.at.height + 1;
+        served.brokers().keeper_is_away = true;
+        for _ in 0..20 {
+            served.brokers().ledger.time += 1;
+            client.balance(asset, account).await.unwrap();
+        }
+        let last = client.balance(asset, account).await.unwrap().value.sequence;
+        assert!(last > 0);
+
+        let line = Line { client, account, events: tokio::sync::mpsc::channel(1).0 };
+        // A start that is not yet past counts as the time of the read, however slow this machine is.
+        assert_eq!(line.last_change_before(asset, Millis::MAX).await.unwrap(), last);
+        let earlier = line.last_change_before(asset, wall_clock() - 60_000).await;
+        assert!(matches!(earlier, Err(Error::Unserved(Unserved::Away))), "{earlier:?}");
+    }
+}

@@ -49,3 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     harbourline_console::println!("The FIX gateway listens on {}", gateway.address()?);
     gateway.serve().inspect_err(|_| harbourline_console::queue::drain())
 }
+
+#[cfg(test)]
+#[path = "../../client/tests/mock/mod.rs"]
+mod mock;
