@@ -5,7 +5,7 @@ use crate::{Config, space};
 use anyhow::Result;
 use harbourline_store::{Archive, IsGenuine, Options, Store};
 use harbourline_types::io::{DiskReply, Event, Recovered};
-use harbourline_types::{Genesis, GroupId, PeerId, StoredCommit, Verifier, codec};
+use harbourline_types::{Genesis, GroupId, PeerId, PublicKey, StoredCommit, Verifier, codec};
 use std::sync::Arc;
 
 /// Whatever the disk has to say goes to `handle`.
@@ -13,11 +13,13 @@ pub fn open(
     config: &Config,
     genesis: &Arc<Genesis>,
     peer: PeerId,
+    key: PublicKey,
     handle: &Handle,
 ) -> Result<(Store, Recovered)> {
     let bytes = |mb: u32| u64::from(mb) << 20;
     let archive = |directory| Archive { directory, local_bytes: bytes(config.history_local_mb) };
     let options = Options {
+        key: Some(key),
         history_retention: config.history_retention_mb.map(bytes),
         history_archive: config.history_archive.clone().map(archive),
         is_genuine: is_genuine(genesis.clone(), peer.group()),

@@ -67,7 +67,8 @@ impl Driver {
         poll.registry().register(&mut signals, SIGNALS, Interest::READABLE)?;
 
         let network_id = *setup.genesis.id();
-        let (store, recovered) = disk::open(config, &setup.genesis, setup.id, &handle)?;
+        let key = setup.key.public();
+        let (store, recovered) = disk::open(config, &setup.genesis, setup.id, key, &handle)?;
         let settings = net::Settings {
             genesis: setup.genesis.clone(),
             id: setup.id,

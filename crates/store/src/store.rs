@@ -10,7 +10,7 @@ use crate::priority::Background;
 use crate::worker::{Notify, QUEUE, Worker};
 use crate::{History, Index, StoreError, directory, doubt, evidence, lock, unread};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
-use harbourline_types::{Height, NetworkId, PeerId};
+use harbourline_types::{Height, NetworkId, PeerId, PublicKey};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -32,6 +32,8 @@ pub struct Options {
     pub directory: PathBuf,
     pub network: NetworkId,
     pub peer: PeerId,
+    /// Tells the holders of one seat apart, where they share an archive.
+    pub key: Option<PublicKey>,
     /// Bytes of history to keep; `None` keeps all.
     pub history_retention: Option<u64>,
     pub history_archive: Option<Archive>,
@@ -42,9 +44,9 @@ pub struct Options {
 impl Options {
     /// Keeps all history in the data directory, and takes any commit to be genuine.
     pub fn new(directory: PathBuf, network: NetworkId, peer: PeerId) -> Options {
-        let (history_retention, history_archive) = (None, None);
+        let (key, history_retention, history_archive) = (None, None, None);
         let is_genuine = Arc::new(|_, _: &[u8]| true);
-        Options { directory, network, peer, history_retention, history_archive, is_genuine }
+        Options { directory, network, peer, key, history_retention, history_archive, is_genuine }
     }
 }
 
@@ -198,7 +200,7 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
         checkpoints.remove_others()?;
     }
     let owner = format!("{}-{}", options.network, options.peer);
-    Archive::link(options.history_archive.as_ref(), data, &owner)?;
+    Archive::link(options.history_archive.as_ref(), data, &owner, options.key)?;
     // On a full disk, the retention makes room for the log's new files.
     let history = History::open(data, options.history_retention)?;
     let (log, segments) = log.open(claim)?;

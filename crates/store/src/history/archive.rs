@@ -3,9 +3,13 @@
 use super::{ARCHIVE, DIRECTORY, EXTENSION, FILE_BYTES};
 use crate::error::{At, Result, StoreError};
 use crate::files;
+use harbourline_types::PublicKey;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+/// An empty file in a part, named by this and a key, says whose the part is.
+const HELD_BY: &str = "held-by-";
 
 /// Other storage, for older history.
 #[derive(Clone)]
@@ -27,10 +31,15 @@ impl Archive {
     }
 
     /// Points the data directory's link at the part of `archive` that is `owner`'s, or removes it.
-    pub(crate) fn link(archive: Option<&Archive>, data: &Path, owner: &str) -> Result<()> {
+    pub(crate) fn link(
+        archive: Option<&Archive>,
+        data: &Path,
+        owner: &str,
+        key: Option<PublicKey>,
+    ) -> Result<()> {
         let link = data.join(DIRECTORY).join(ARCHIVE);
         files::make_directory(&data.join(DIRECTORY))?;
-        let own = archive.map(|archive| archive.part(data, &link, owner)).transpose()?;
+        let own = archive.map(|archive| archive.part(data, &link, owner, key)).transpose()?;
         if link.is_dir() && !link.is_symlink() {
             take_in(&link, &data.join(DIRECTORY))?;
         }
@@ -43,17 +52,42 @@ impl Archive {
     }
 
     /// Makes `owner`'s part only on storage that is plainly other, and where it has never been.
-    fn part(&self, data: &Path, link: &Path, owner: &str) -> Result<PathBuf> {
+    /// The first key in a seat has the seat's part, and any other has one beside it.
+    fn part(
+        &self,
+        data: &Path,
+        link: &Path,
+        owner: &str,
+        key: Option<PublicKey>,
+    ) -> Result<PathBuf> {
         let directory = self.directory.canonicalize().at(&self.directory)?;
-        let own = directory.join(owner);
+        let was_at = |part: &Path| fs::read_link(link).is_ok_and(|target| target == part);
+        let seats = directory.join(owner);
+        let is_taken = key.is_some_and(|key| is_held_by_another(&seats, key));
+        let beside = key.map(|key| directory.join(format!("{owner}-{key}")));
+        let own = beside.filter(|it| is_taken || it.is_dir() || was_at(it)).unwrap_or(seats);
         let device = |path: &Path| fs::metadata(path).map(|found| found.dev()).at(path);
         let is_other = ![device(data)?, device(Path::new("/"))?].contains(&device(&directory)?);
-        let was_there = fs::read_link(link).is_ok_and(|target| target == own);
-        if !own.is_dir() && (was_there || !is_other) {
+        if !own.is_dir() && (was_at(&own) || !(is_other || is_taken)) {
             return Err(StoreError::NoArchive(own));
         }
-        files::make_directory(&own).map(|()| own)
+        files::make_directory(&own)?;
+        // A full archive must not keep the peer down.
+        if let Some(sign) = key.map(|key| own.join(format!("{HELD_BY}{key}")))
+            && !sign.exists()
+            && let Err(error) =
+                fs::write(&sign, []).at(&sign).and_then(|()| files::sync_directory(&own))
+        {
+            tracing::warn!(%error, "could not say in the archive whose part this is");
+        }
+        Ok(own)
     }
+}
+
+fn is_held_by_another(part: &Path, key: PublicKey) -> bool {
+    let mut entries = fs::read_dir(part).into_iter().flatten().map_while(|entry| entry.ok());
+    let own = format!("{HELD_BY}{key}");
+    entries.any(|it| it.file_name().to_str().is_some_and(|it| it.starts_with(HELD_BY) && it != own))
 }
 
 /// A tool that follows links has left a `copy` of the archive in the link's place. It may be the only

@@ -443,3 +443,39 @@ fn a_hole_below_what_the_retention_wants_is_listed_apart() {
     assert_eq!((held.first, held.unwanted), (Some(1), vec![11..20, 30..306]));
     assert!(matches!(held.gaps[..], [Range { start: 400, end: 402 }]));
 }
+
+#[test]
+fn a_seats_new_key_leaves_the_old_keys_archive_alone() {
+    let [old, new, elsewhere] = [(); 3].map(|()| tempdir().unwrap());
+    let key = |number| Some(harbourline_types::fixture::trader_key(number).public());
+    write_files(old.path(), &[1..4, 4..7, 7..10]);
+    let (first, part) = archived(old.path(), elsewhere.path());
+    let first = Options { key: key(0), ..first };
+    let disk = open_with(&first).unwrap().0;
+    eventually("its files move", || with_extension(&part, "history").len() == 3);
+    disk.store.close();
+
+    let second = Options {
+        key: key(1),
+        history_retention: Some(4 * SIZE as u64),
+        history_archive: first.history_archive.clone(),
+        ..options(new.path())
+    };
+    let part_of = |options: &Options| {
+        open_with(options).unwrap().0.store.close();
+        fs::read_link(options.directory.join("history/archive")).unwrap()
+    };
+    let other = part_of(&second);
+    assert_ne!(other, part, "its retention would delete the other's files");
+    assert!(streamed(old.path()).into_iter().eq((1..10).map(Some)));
+
+    // Each finds its own from an empty disk too, and a part that is gone is not made again.
+    for (options, own) in [(&first, &part), (&second, &other)] {
+        fs::remove_dir_all(&options.directory).unwrap();
+        assert_eq!(part_of(options), *own);
+    }
+    fs::remove_dir_all(&part).unwrap();
+    assert_eq!(part_of(&second), other);
+    fs::remove_dir_all(&other).unwrap();
+    assert!(matches!(open_with(&second), Err(StoreError::NoArchive(own)) if own == other));
+}
