@@ -1,8 +1,9 @@
 //! The log's mark: a small file that says which files are this log's, and whose name says how far
 //! the log has reached (K2).
 //!
-//! A copy of the directory has another inode for it. A copy over the old files cannot take back
-//! its newer name. Reading a file, or changing its owner, mode or times, does neither.
+//! A copy of the directory has another inode for it, or, if it is made of hard links, a younger
+//! directory. A copy over the old files cannot take back its newer name. Reading a file, linking to
+//! it, or changing its owner, mode or times, does none of these.
 
 use super::pool::FileName;
 use crate::directory::{Claim, Owner};
@@ -83,8 +84,13 @@ impl Mark {
             let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
             if let Some(label) = whole.and_then(|(_, body)| Label::decode(body)) {
                 // An upgrade that was cut short may have made it, under the new `identity`.
-                let is_copy = name.1 != Some(own_fingerprint(&path, claim.first_labelled_at)?)
-                    && name.1 != Some(own_fingerprint(&path, claim.labelled_at)?);
+                let mut is_copy = true;
+                for labelled_at in [claim.first_labelled_at, claim.labelled_at] {
+                    // Disk version 3 left out the directory's birth.
+                    for home in [birth(directory)?, None] {
+                        is_copy &= name.1 != Some(own_fingerprint(&path, home, labelled_at)?);
+                    }
+                }
                 marks.push(Mark { label, name, is_copy });
             }
         }
@@ -103,7 +109,8 @@ impl Mark {
         fs::remove_file(&path).or_else(files::unless_gone).at(&path)?;
         let (mut draft, body) = (Draft::create(path.clone(), 0)?, codec::encode(label));
         draft.append(&[&Digest::of(&body).0, &body[..]].concat())?;
-        let name = Name(reached, Some(own_fingerprint(&path, claim.labelled_at)?));
+        let name =
+            Name(reached, Some(own_fingerprint(&path, birth(directory)?, claim.labelled_at)?));
         draft.publish(&name.path(directory, EXTENSION))?;
         for other in others.into_iter().filter(|other| *other != name) {
             let path = other.path(directory, EXTENSION);
@@ -115,15 +122,21 @@ impl Mark {
 
 /// An inode's number may be used again. So where a file system keeps no birth times, the status
 /// time of `identity` stands in, though `chown` and the like change it too.
-fn own_fingerprint(path: &Path, labelled_at: (i64, i64)) -> Result<u64> {
+/// `home` is the birth of the file's directory, whose inode number an overlay does not keep.
+fn own_fingerprint(path: &Path, home: Option<Duration>, labelled_at: (i64, i64)) -> Result<u64> {
     let has_birth = fs::metadata(path).at(path)?.created().is_ok();
-    fingerprint(path, if has_birth { (0, 0) } else { labelled_at })
+    let home = home.map_or((0, 0), |born| (born.as_secs() as i64, born.subsec_nanos().into()));
+    fingerprint(path, if has_birth { home } else { labelled_at })
+}
+
+fn birth(path: &Path) -> Result<Option<Duration>> {
+    let born = fs::metadata(path).at(path)?.created().ok();
+    Ok(born.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok()))
 }
 
 /// A hash of what no copying tool can carry over, and of a time. Renaming keeps it.
 pub fn fingerprint(path: &Path, (seconds, nanos): (i64, i64)) -> Result<u64> {
-    let file = fs::metadata(path).at(path)?;
-    let born = file.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+    let (file, born) = (fs::metadata(path).at(path)?, birth(path)?);
     let digest = Digest::of(&codec::encode(&(file.ino(), born, seconds, nanos)));
     Ok(u64::from_be_bytes(*digest.0.first_chunk().expect("a hash has 8 bytes")))
 }

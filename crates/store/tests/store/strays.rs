@@ -370,3 +370,41 @@ fn a_copy_back_without_its_mark_is_refused_also_once_it_has_pruned_where_the_two
     assert!(matches!(try_open(&data, 0), Err(StoreError::Unplaced(_))));
     assert!(contents(&data.join("log")) == before);
 }
+
+#[test]
+fn a_backup_of_hard_links_casts_doubt_only_once_it_is_restored() {
+    let root = tempdir().unwrap();
+    let data = root.path().join("data");
+    let is_doubted = || {
+        let (disk, found) = try_open(&data, 0).unwrap();
+        disk.store.close();
+        found.damaged
+    };
+    fill(&data, 0, 0, 3);
+    // Birth times are as coarse as the kernel's tick.
+    std::thread::sleep(Duration::from_millis(20));
+    shell(root.path(), "cp -al data backup; chmod -R go= data; touch -d 2001-01-01 data/log");
+    shell(root.path(), "mv data moved; mkdir data; mv moved/* data");
+    assert!(!is_doubted());
+    shell(root.path(), "rm -r data; cp -al backup data");
+    assert!(is_doubted());
+    fs::remove_file(data.join("doubt")).unwrap();
+    assert!(!is_doubted(), "the copy is now its own");
+}
+
+#[test]
+#[should_panic(expected = "the copy is not doubted")]
+fn a_restored_backup_of_disk_version_1_casts_doubt() {
+    let root = tempdir().unwrap();
+    let backup = root.path().join("backup");
+    fill(&backup, 0, 0, 3);
+    make_version_2(&backup, 0);
+    for path in with_extension(&backup.join("log"), "log") {
+        let tag = path.file_name().unwrap().to_str().unwrap().split('-').next().unwrap();
+        fs::rename(&path, path.with_file_name(format!("{tag}.log"))).unwrap();
+    }
+    shell(root.path(), "cp -a backup data");
+    let found = try_open(&root.path().join("data"), 0).unwrap().1;
+    assert_eq!(found.log, [(2, 1), (3, 1)]);
+    assert!(found.damaged, "the copy is not doubted");
+}

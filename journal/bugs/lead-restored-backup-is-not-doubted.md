@@ -1,0 +1,26 @@
+# Some restored backups were not taken to be old
+
+REC3. **It is still open for backups of format 1, and for hard links that were made under format 3.**
+
+**Found by** an independent test of leads from reading the code (`lead-restored-backup-is-not-doubted`).
+
+**How it showed.** A directory was backed up and restored by `cp -al`, or format 1's by `cp -a`. Its peer was in doubt only once a mate had told it, as after [a snapshot](kb6-snapshot-signs-twice.md).
+
+**Cause.** The mark's fingerprint was of its inode and birth, which links keep. Format 1 stored no fingerprint.
+
+**Fix.** A directory cannot be linked, so the fingerprint also covers the birth of `log/`. Making a backup, renaming, and changing owners, modes or times leave that as it is.
+A fingerprint of format 3 still holds, and the upgrade writes a new one.
+
+**Cost.** Moving the files of `log/` one by one into a new directory counts as a copy. Where a file system keeps no birth times nothing changes: a link changes the status time of `identity`, which already counts.
+
+**What stays.** Those older backups hold nothing that tells them from the peer's own disk at its upgrade. These ways were considered, and not run:
+
+| Way | Why not |
+|---|---|
+| Doubt every disk of format 1 | No group could upgrade with a member away. |
+| A file that was born after its last write, or before its directory, is a copy | A clock that was set back, or a changed file time, would make a sound disk look like one. |
+| The count of links, or the status time | Making a backup changes them, which [once cost peers their logs](ops-upgrade-discards-own-log.md). |
+
+An operator closes the case by creating the file `doubt`.
+
+**Tests.** In `store`: `a_backup_of_hard_links_casts_doubt_only_once_it_is_restored`, and `a_restored_backup_of_disk_version_1_casts_doubt`, which is expected to fail.
