@@ -111,7 +111,10 @@ fn damaged_history_is_noticed_and_repaired_and_an_archive_serves_it() {
                 && peer["ready"] == true
         });
     }
-    let archived = || fs::read_dir(network.path("BTC-3/data/history/archive")).unwrap().count();
+    let archived = || {
+        let files = fs::read_dir(network.path("BTC-3/data/history/archive")).unwrap().flatten();
+        files.filter(|file| !file.file_name().to_string_lossy().starts_with("held-by-")).count()
+    };
     eventually("history to be archived", || (archived() == 1).then_some(()));
 
     // Now only the archive has the old commits.
