@@ -85,9 +85,13 @@ impl Archive {
 }
 
 fn is_held_by_another(part: &Path, key: PublicKey) -> bool {
-    let mut entries = fs::read_dir(part).into_iter().flatten().map_while(|entry| entry.ok());
-    let own = format!("{HELD_BY}{key}");
-    entries.any(|it| it.file_name().to_str().is_some_and(|it| it.starts_with(HELD_BY) && it != own))
+    signs(part).any(|name| name != format!("{HELD_BY}{key}"))
+}
+
+/// The names of the files that say whose `part` is.
+fn signs(part: &Path) -> impl Iterator<Item = String> {
+    let entries = fs::read_dir(part).into_iter().flatten().map_while(|entry| entry.ok());
+    entries.filter_map(|it| it.file_name().into_string().ok()).filter(|it| it.starts_with(HELD_BY))
 }
 
 /// A tool that follows links has left a `copy` of the archive in the link's place. It may be the only
@@ -99,6 +103,7 @@ fn take_in(copy: &Path, history: &Path) -> Result<()> {
             files::rename(&name.path(copy, EXTENSION), &local)?;
         }
     }
+    signs(copy).try_for_each(|name| fs::remove_file(copy.join(name))).at(copy)?;
     fs::remove_dir(copy).or_else(|_| files::set_aside(copy))
 }
 

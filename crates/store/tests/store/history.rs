@@ -287,12 +287,14 @@ fn a_copy_of_the_archive_in_the_place_of_its_link_is_taken_in() {
     write_files(data, &[1..4, 4..7]);
     let oldest = sorted_files(data).remove(0);
     fs::create_dir(&copy).unwrap();
+    fs::write(copy.join("held-by-00"), []).unwrap();
     fs::rename(&oldest, copy.join(oldest.file_name().unwrap())).unwrap();
     fs::create_dir(elsewhere.path().join(format!("{}-{}", Digest::ZERO, PeerId(0)))).unwrap();
     let archive = Archive { directory: elsewhere.path().into(), local_bytes: u64::MAX };
     let mut disk =
         open_with(&Options { history_archive: Some(archive), ..options(data) }).unwrap().0;
     assert!(disk.read(1) == commits(1..7) && copy.is_symlink());
+    assert!(with_extension(&data.join("history"), "foreign").is_empty());
 }
 
 #[test]
