@@ -60,6 +60,11 @@ What did not help:
 The network does little useful work during such a surge: 93% of takers fail, since cancels alone exceed what the core holds. In the simulator it does 41% of its best and 3% of its fills.
 `at_three_times_its_best_a_network_goes_on_working_and_is_soon_back_to_normal` asks for 80% and 70%, as it did in entry 215, and is expected to fail.
 
+A second attempt on that test failed too. Its "best" of 1,000 actions a second is now an overload itself, of which the peers do 660. At three times that, clients' frames alone take 26 to 39% of
+all processor time, against 8%. That leaves about 80% of the best if nothing else is wasted. Lowering the floors of the member's queue and throttle, the brokers' margin and their free copies gave
+46 to 51% of its actions and 11 to 16% of its fills, against 46% and 11%, and none was kept. At 600 and 1,800 a second it does 71% and 34%.
+
+Each refused order needs one ordered read to prove that it never ran. A proof for many at once would be a new kind of read, and was not built.
 A fate that is asked 20 s late needs a search of history. After the largest surges, up to a quarter of the actions still awaited their outcome 70 s later.
 
 ## Test

@@ -40,17 +40,19 @@ Also `a_wait_behind_a_tie_does_not_use_up_a_fills_time` in `market`, and the tes
 
 The script's `--one-room` mode shows capacity that has been lost since `bc3b83e`, and not this fault. At four fifths of what that release holds, `dd38be1` failed 13,845 of 99,120 takers. It was not run again.
 
-## On 240 peers
+## On real peers
 
-One run each on nine cores, in a `quick` build. Every action was answered, and every audit passed.
+With both fixes the script passed four times of four, with none of 97,000 takers failed. The longest wait was 5.2 to 5.7 s.
+
+[`brief-cases.sh`](../trials/brief-cases.sh) runs the brief's cases on 240 peers. These are one run each on 32 quiet cores, in a `quick` build. Every action was answered, and every audit passed.
 
 | Case | Actions a second | Longest lock, s | Takers that the network failed |
 |---|---|---|---|
-| Five peers paused for 30 s, one in the busiest group | 3,000 | 0.7 | 0 of 21,515 |
-| 300 takers for one offer each second, five sweeps a second over 8 groups, and stale claims | 500 | 0.6 | None |
-| 60 peers killed for 12 s | 300 | 2.5 | 10 of 1,847, in the 3 s after the kill |
-| The same | 1,000 | 3.5 | 213 of 5,636, in the 4 s after the kill and the 8 s after the restart |
-| 27 groups cut off for 20 s | 1,000 | 4.5 | 2,028 of 7,266, until 7 s after healing, and then 12 more at 15 to 17 s |
+| Five peers paused for 30 s, one in the busiest group | 3,000 | 0.2 | 0 of 28,102 |
+| 60 peers killed for 12 s | 1,000; 2,000; 3,000 | 0.7; 1.1; 1.8 | None |
+| 300 takers for one offer each second, five sweeps a second over 8 groups, and ten stale claims for each order | 1,000, and the claims | 0.2 | None |
+| The same | 3,000, and the claims | 2.4 | 97 of 8,968 as `overloaded`, in the first seconds |
+| 27 groups cut off for 20 s | 1,000 | 3.6 | 1,628 of 8,127, of which 100 came after healing, within 3 s |
+| The same, twice | 2,000 | 3.6; 6.8 | 3,576 of 15,336, until 5 s after healing; 5,193 of 15,442, until 12 s after |
 
-Even at 300 a second, the kill and the restart each fill the nine cores for about 2 s. At 3,000 the last three cases overload the machine until their load ends, with locks of 6.4 to 9.9 s,
-and 2,452 actions had no outcome 30 s after the cut's run. The kill at that rate was as bad before this fix.
+The host held back the machine's processors for 72 s in all in the last run, and for 13 s in the one before. The refusals after healing were counted by reason and second, and not traced one by one.
