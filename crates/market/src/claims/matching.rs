@@ -52,15 +52,19 @@ impl Desk<'_> {
         let Cross { failed_at, pause, .. } = *self.tops.cross_mut(market);
         if failed_at + pause > self.cx.now {
             self.cx.waits.set_timer(failed_at + pause, Timer::Market(market));
-        } else if self.cx.has(Rule::OlderFirst)
-            && self.cx.engine.admits(self.cx.half(market).1, self.cx.now).is_err()
-        {
-            // A pause could outlast the partition, and let the first new claims pass.
+        } else if self.is_held_off(market) {
             let again = (self.cx.now + 1).next_multiple_of(REACH_GAP_MS);
             self.cx.waits.set_timer(again, Timer::Market(market));
         } else {
             self.open_match(market, out);
         }
+    }
+
+    /// Whether a match would fail at once. Its pause could outlast a partition, and let the first
+    /// new claims pass.
+    fn is_held_off(&self, market: MarketId) -> bool {
+        self.cx.has(Rule::OlderFirst)
+            && self.cx.engine.admits(self.cx.half(market).1, self.cx.now).is_err()
     }
 
     /// M3: resting offers that cross are older than an order which is about to claim, so they go
@@ -107,6 +111,7 @@ impl Desk<'_> {
             && self.tops.cross(hint.market).is_some_and(is_due)
             && self.crossing(hint.market).next().is_some()
             && self.names_a_cross(hint)
+            && !self.is_held_off(hint.market)
     }
 
     /// Whether this group's offer in `hint` is one that would claim. It cannot see the other's.

@@ -30,6 +30,19 @@ fn is_order(action: &Action) -> bool {
     action.limits().next().is_some()
 }
 
+/// Whether both set the switch, or both change one key.
+fn set_the_same(one: &Action, other: &Action) -> bool {
+    use Action::{CancelAllAfter, GrantKey, GrantViewingKey, RevokeKey};
+    match (one, other) {
+        (CancelAllAfter { .. }, CancelAllAfter { .. }) => true,
+        (
+            GrantKey { key } | GrantViewingKey { key } | RevokeKey { key },
+            GrantKey { key: other } | GrantViewingKey { key: other } | RevokeKey { key: other },
+        ) => key == other,
+        _ => false,
+    }
+}
+
 impl Exchange {
     /// The number of an account that has `amount` free. The error is [`Reason::InDoubt`] if
     /// undecided fills could make up what it lacks.
@@ -60,8 +73,12 @@ impl Exchange {
         }
         let is_delayed = self.delay_of(&party.owner, action, false) > 0;
         let keeps_turn = spends(action) || is_delayed;
-        let latest = self.cx.waits.last_mut(ForOwner(party.owner));
-        if let Some(request) = latest.filter(|it| keeps_turn && it.signed == *signed) {
+        let line = ForOwner(party.owner);
+        let ahead = match self.waiting_setting(line, signed, action) {
+            Some(ticket) => self.cx.waits.get_mut(line, ticket),
+            None => self.cx.waits.last_mut(line).filter(|it| keeps_turn && it.signed == *signed),
+        };
+        if let Some(request) = ahead {
             request.actions.push_back((party.order, position));
         } else if self.try_action(party, (signed, position), (arrival(out), Ticket::MAX), out) {
             return;
@@ -69,12 +86,26 @@ impl Exchange {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
-            self.cx.waits.push(
-                ForOwner(party.owner),
-                WaitingRequest { signed, arrival: arrival(out), actions },
-            );
+            self.cx.waits.push(line, WaitingRequest { signed, arrival: arrival(out), actions });
         }
         self.actions.go_on(&party.order, Stage::Waiting);
+    }
+
+    /// Where an earlier action of this request waits to set what `action` sets. Stamps order only
+    /// whole requests (O5), so that one would undo it.
+    fn waiting_setting(
+        &self,
+        line: ForOwner,
+        signed: &Arc<SignedRequest>,
+        action: &Action,
+    ) -> Option<Ticket> {
+        let is_setting = set_the_same(action, action);
+        if !is_setting || !self.cx.has(Rule::OwnDelays) {
+            return None;
+        }
+        let is_rival = |at: usize| set_the_same(&signed.request.actions[at].1, action);
+        let mut own = self.cx.waits.line(line).filter(|(_, it)| it.signed == *signed);
+        own.find(|(_, it)| it.actions.iter().any(|(_, at)| is_rival(*at))).map(|(ticket, _)| ticket)
     }
 
     /// A delay is short and certain to end, so what waits for one is bounded only for each account.

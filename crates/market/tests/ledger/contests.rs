@@ -113,3 +113,20 @@ fn known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "waited for a pause")]
+fn known_issue_a_cancel_all_waits_for_a_beaten_sweep_that_is_in_no_fill() {
+    for after in (1_500..3_500).step_by(250) {
+        let mut s = network(1, 3, 450..=450);
+        let [a, b] = [0, 5].map(|it| (on(it, buy(200, 1)), [s.rest(0, on(it, sell(200, 1)))]));
+        s.run_for(2_000);
+        s.sweep(1, &[(a.0, &a.1), (b.0, &b.1)]);
+        s.run_for(30);
+        let beaten = s.sweep(2, &[(b.0, &b.1), (a.0, &a.1)]);
+        s.run_for(after);
+        let (began, stop) = (s.now, s.act(2, beaten.group, Action::CancelAll { market: None }));
+        s.answer(stop);
+        assert!(s.now - began < 2_000, "the cancel-all waited for a pause");
+    }
+}

@@ -371,3 +371,19 @@ fn an_ioc_that_waits_out_the_longest_delay_past_its_deadline_lists_the_offer_tha
         assert!(s.closed(own).is_some() && s.records(QUOTE).any(lists_it), "{link_ms} ms");
     }
 }
+
+#[test]
+fn a_setting_of_the_switch_that_waits_does_not_undo_a_later_one_of_its_request() {
+    for (first, last) in [(0, 60_000), (20, 60_000), (20, 1_500)] {
+        let mut s = script();
+        let offer = s.rest(0, sell(100, 2));
+        let settings = [first, last].map(|ms| Action::CancelAllAfter { after_ms: Some(ms) });
+        let request = s.request(0, BASE, settings.into());
+        s.submit(0, &request);
+        s.run_for(2 * DELAY);
+        assert!(first == 0 || s.closed(offer).is_none(), "it fired at the first setting");
+        let quote = s.rest(0, sell(101, 2));
+        s.run_for(2_000);
+        assert_eq!(s.closed(quote).is_some(), last < 2_000, "the last setting was lost");
+    }
+}

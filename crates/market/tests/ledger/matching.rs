@@ -206,16 +206,23 @@ fn a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses() {
 
 #[test]
 fn no_new_order_passes_offers_that_came_to_cross_during_a_partition() {
-    for after in (0..2_500).step_by(100) {
+    for (after, hints) in (0..2_500).step_by(100).flat_map(|after| [(after, 0), (after, 10)]) {
         for limit in [buy(100, 1), sell(101, 1)] {
             let mut s = Script::new(3, 3);
-            s.rest(1, buy(101, 1));
+            let bid = s.rest(1, buy(101, 1));
             s.cut.insert(BASE);
             // Its price goes unacknowledged, so the next one finds the other group out of reach.
             s.rest(0, sell(900, 1));
             s.run_for(2_100);
-            s.rest(0, sell(100, 1));
-            s.run_for(3_000);
+            let ask = s.rest(0, sell(100, 1));
+            for n in 0..15 {
+                if n >= 15 - hints {
+                    let id = ActionId::new(BASE, 0, &account(0), 900 + n);
+                    let hint = Match { id, market: MarketId(0), buy: bid, sell: ask };
+                    s.send(BASE, Input::Match(hint));
+                }
+                s.run_for(200);
+            }
             s.cut.clear();
             s.run_for(after);
             let ioc = s.place(2, limit, Ioc);
@@ -236,4 +243,21 @@ fn known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open() {
     s.place(1, buy(101, count as Lots), Gtc);
     let ioc = s.place(2, buy(100, 1), Ioc);
     assert_eq!(s.outcome(ioc), Ok(0), "the ioc passed the resting bid");
+}
+
+#[test]
+#[should_panic(expected = "passed the resting ask")]
+fn known_issue_a_new_order_takes_a_bid_whose_claim_a_partition_held_up() {
+    for after in (0..500).step_by(10) {
+        let mut s = Script::new(3, 3);
+        s.rest(0, sell(100, 1));
+        s.run_for(700);
+        s.cut.insert(BASE);
+        s.place(1, buy(101, 1), Gtc);
+        s.run_for(3_000);
+        s.cut.clear();
+        s.run_for(after);
+        let ioc = s.place(2, sell(101, 1), Ioc);
+        assert_ne!(s.outcome(ioc), Ok(1), "the ioc passed the resting ask");
+    }
 }

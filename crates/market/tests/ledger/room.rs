@@ -332,3 +332,32 @@ fn a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room() {
         assert_eq!(outcomes, [(Err(Reason::BondNeeded), Ok(0)), (Ok(0), Err(Reason::Superseded))]);
     }
 }
+
+#[test]
+fn a_grant_that_waits_for_its_bond_does_not_undo_a_later_revocation_of_its_request() {
+    let mut granted = 0;
+    for after in (0..400).step_by(20) {
+        let mut s = Script::new(2, 2);
+        s.set_room(ROOM);
+        for stranger in 20..22 {
+            assert_eq!(run(&mut s, stranger, Action::GrantKey { key: account(1) }), Ok(0));
+        }
+        let gift = s.act(0, BASE, Action::Transfer { to: account(STRANGER), amount: FUNDS / 2 });
+        assert_eq!(s.outcome(gift), Ok(0));
+        s.rest(1, buy(100, 10));
+        s.conditions.delay_ms = (100, 100);
+        s.run_for(500);
+        s.place(STRANGER, sell(100, 10), Ioc);
+        s.run_for(after);
+        let key = account(99);
+        let changes = vec![Action::GrantKey { key }, Action::RevokeKey { key }];
+        let changes = s.request(STRANGER, QUOTE, changes);
+        let grant = s.submit(STRANGER, &changes);
+        granted += usize::from(s.outcome(grant).is_ok());
+        s.run_for(1_000);
+        let order = s.request(STRANGER, QUOTE, vec![Action::Place(Order::new(buy(1, 1), Gtc))]);
+        let order = s.submit(99, &Request { signer: Some(key), ..order });
+        assert_eq!(s.outcome(order), Err(Reason::NotAuthorised), "{after} ms into the fill");
+    }
+    assert!(granted > 0);
+}
