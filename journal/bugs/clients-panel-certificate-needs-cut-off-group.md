@@ -11,6 +11,7 @@ and Python's `fetch_fill` raised `Unavailable`. The fill itself stood.
 and fetch only what those lack. The HTTP API does so through the client, and Python takes its evidence from there.
 
 **Cost.** Each open fill holds one more extract, and each such Decided is larger by that.
+The simulator's count of allocations for an action is now 6% above its last recorded figure on a quiet network and 11% on a busy one, so that figure in `crates/sim/tests/costs.rs` was raised. This fix's share of it was not measured alone.
 
 **Test.** `a_certificate_by_the_panel_needs_no_record_from_the_group_that_is_cut_off` in `crates/peer/tests/peers/panel.rs`. The three HTTP calls were tried by hand on real peers, with the home paused.
 

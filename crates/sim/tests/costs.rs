@@ -10,7 +10,7 @@ static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 const LOADS: [(u64, u64); 2] = [(200, 600), (20_000, 10_000)];
 /// For one action under each load, over all 16 peers.
 const KNOWN: [(&str, [f64; 2]); 10] = [
-    ("allocations", [1354.42, 149.82]),
+    ("allocations", [1435.95, 166.40]),
     ("bytes allocated", [428831.28, 73633.99]),
     ("bytes logged", [14106.34, 3052.54]),
     ("bytes of history", [3616.22, 1574.88]),
