@@ -101,8 +101,14 @@ impl Trading {
             }
             _ => None,
         });
-        for (number, order, group) in Vec::from_iter(moot) {
-            if wire.state.open_order(order).is_some() {
+        let moot = Vec::from_iter(moot);
+        if moot.is_empty() {
+            return;
+        }
+        // A group with a step that could go now is holding nothing up.
+        let ready = self.ready(&wire.state);
+        for (number, order, group) in moot {
+            if wire.state.open_order(order).is_some() && !ready.contains_key(&group) {
                 self.haste.behind.insert(group, now);
             }
             wire.change(Change::Step(number, None));

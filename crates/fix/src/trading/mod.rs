@@ -142,7 +142,7 @@ impl Trading {
         Ok(())
     }
 
-    fn ready(&self, state: &State) -> BTreeMap<GroupId, Vec<u64>> {
+    pub(crate) fn ready(&self, state: &State) -> BTreeMap<GroupId, Vec<u64>> {
         turns::ready(&self.genesis, state, &self.funds, (self.haste.below, wall_clock()))
     }
 

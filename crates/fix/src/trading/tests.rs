@@ -796,3 +796,28 @@ fn a_long_backlog_is_weighed_only_as_far_as_a_request_can_take() {
     let with_a_bid_behind = quickest(rig.ask(&order("bid", 1, "1", 10)));
     assert!(2 * alone < with_a_bid_behind, "{alone:?} against {with_a_bid_behind:?}");
 }
+
+#[test]
+fn a_session_catches_up_once_its_cancelled_orders_wait_for_nothing() {
+    let (mut rig, _) = Rig::resting();
+    let [first] = rig.ask(&cancel("c", "a")).sign(BASE);
+    rig.ask(&order("old", 2, "1", 61)).ask(&cancel("c-old", "old")).wait(0).wait(2);
+    rig.answer(&first, 0).wire.unsent.clear();
+    let began = wall_clock() + 2_000;
+    for n in 1..=4 {
+        let name = n.to_string();
+        rig.ask(&order(&name, 2, "1", 62)).ask(&cancel(&format!("c{n}"), &name));
+        rig.trading.tick_at(&mut rig.wire, began + 400 * n);
+    }
+    assert_ne!(rig.wire.state.named("4").unwrap().status(), '4', "it was cancelled unsent");
+}
+
+#[test]
+#[should_panic(expected = "cancelled the order")]
+fn known_issue_the_name_of_a_rejected_replacement_still_names_its_order() {
+    let (mut rig, _) = Rig::resting();
+    let [refused] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
+    rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds)).expect(&["35=9|11=b"]);
+    rig.ask(&cancel("c", "b"));
+    assert!(rig.wire.state.steps.is_empty(), "a rejected ClOrdID cancelled the order");
+}

@@ -387,3 +387,19 @@ fn a_setting_of_the_switch_that_waits_does_not_undo_a_later_one_of_its_request()
         assert_eq!(s.closed(quote).is_some(), last < 2_000, "the last setting was lost");
     }
 }
+
+#[test]
+#[should_panic(expected = "passed the taker that clears its way")]
+fn known_issue_a_post_only_order_does_not_wait_for_its_requests_self_trade() {
+    let outcomes = before_and_now(|rules| {
+        let mut s = script_under(rules);
+        s.rest(0, sell(100, 1));
+        s.run_for(500);
+        let orders = [Order::new(buy(100, 1), Ioc), Order::new(buy(100, 1), PostOnly)];
+        let request = s.request(0, QUOTE, orders.map(Action::Place).into());
+        s.submit(0, &request);
+        s.outcome(request.action_id(request.actions[1].0))
+    });
+    assert_eq!(outcomes[0], Ok(0));
+    assert_eq!(outcomes[1], Ok(0), "it passed the taker that clears its way");
+}
