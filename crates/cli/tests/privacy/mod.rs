@@ -267,3 +267,22 @@ fn three_custodians_open_their_asset_to_an_auditor_or_to_all() {
     assert!(network.run(&format!("{audit} --key auditor")).unwrap_err().contains("--opening"));
     assert!(network.run(&whole_audit.replace("auditor", "stranger")).is_err());
 }
+
+/// See journal/bugs/lead-viewer-is-refused-a-fill-it-lists.md.
+#[test]
+#[should_panic(expected = "the viewer is refused a fill that it lists")]
+fn known_issue_a_viewer_whose_pass_names_no_account_is_refused_a_fill_that_it_lists() {
+    let (network, _) = traded(17486, |_, _| String::new());
+    let [buyer, viewer] = ["buyer", "stranger"].map(|key| network.public_key(key));
+    network.ok(&format!("key grant {viewer} --view-only --key buyer"));
+    let caller = network.caller("EUR-0", Some("stranger"));
+    let listed = caller.json(&format!("accounts/{buyer}/fills?asset=EUR"));
+    let path = format!("fills/{}", listed["fills"][0]["at"].as_str().unwrap());
+    network.caller("EUR-0", Some(&format!("stranger --account {buyer}"))).json(&path);
+
+    let (status, body) = caller.get(&path);
+    let body = String::from_utf8(body).unwrap();
+    let is_refused = status == 403 && body.contains("private");
+    assert!(!is_refused, "the viewer is refused a fill that it lists: {body}");
+    assert_eq!(status, 200, "{body}");
+}
