@@ -286,3 +286,45 @@ fn known_issue_a_viewer_whose_pass_names_no_account_is_refused_a_fill_that_it_li
     assert!(!is_refused, "the viewer is refused a fill that it lists: {body}");
     assert_eq!(status, 200, "{body}");
 }
+
+/// See journal/bugs/lead-retry-with-bad-pass-is-timeout.md.
+#[test]
+#[should_panic(expected = "a bad pass is reported as a timeout")]
+fn known_issue_a_retry_with_a_pass_for_another_broker_is_told_timeout() {
+    let (network, _) = traded(17488, |_, _| String::new());
+    let key = harbourline_link::keyfile::load(&network.path("buyer")).unwrap();
+    let address = network.http_address("EUR-0");
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent = ureq::Agent::from(config.build());
+    let post = |path: &str, body: &Value, pass: Option<&str>| -> Value {
+        eventually("the broker to have time", || {
+            let mut request = agent.post(format!("http://{address}/v1/{path}"));
+            if let Some(pass) = pass {
+                request = request.header("Authorization", format!("Harbourline {pass}"));
+            }
+            let mut answer = request.send(body.to_string()).unwrap();
+            let body = answer.body_mut().read_to_vec().unwrap();
+            (answer.status() != 429).then(|| serde_json::from_slice(&body).unwrap())
+        })
+    };
+    let ioc = json!({
+        "type": "place", "market": "BTC/EUR", "side": "buy", "size": "0.01", "price": "60000",
+        "tif": "ioc", "client_id": "x",
+    });
+    let draft = json!({ "owner": network.public_key("buyer"), "actions": [ioc] });
+    // Each try is signed anew.
+    let send = |pass: Option<&str>| {
+        let prepared = post("prepare", &draft, None);
+        let message = BASE64_STANDARD.decode(prepared["message"].as_str().unwrap()).unwrap();
+        let signed = json!({ "request": prepared["request"], "signature": key.sign(&message) });
+        let reply = post("requests?evidence=false", &signed, pass);
+        reply.get("answers").map_or(&reply, |answers| &answers[0]).clone()
+    };
+    let first = send(None);
+    assert_eq!(first["fills"].as_array().map(Vec::len), Some(1), "{first}");
+    assert_eq!(send(None)["id"], first["id"], "a retry with no pass gets the first answer");
+
+    let said = send(network.caller("EUR-1", Some("buyer")).pass.as_deref());
+    assert_ne!(said["error"]["code"], "timeout", "a bad pass is reported as a timeout: {said}");
+    assert!(said["status"] == "answered" || said["error"]["code"] == "bad_pass", "{said}");
+}
