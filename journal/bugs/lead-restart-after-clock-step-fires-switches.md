@@ -1,6 +1,6 @@
 # Restarts in turn made a leap of a step of all clocks
 
-**Found by** an independent test of earlier testers' leads (`lead-restart-after-clock-step-fires-switches`).
+**Found by** an independent test of older reports' leads (`lead-restart-after-clock-step-fires-switches`).
 
 **How it showed.** All clocks stepped 5 minutes ahead, and a group's members were restarted one at a time. Group time leapt, a switch of 60 s that was renewed each second fired, and fills aborted.
 

@@ -24,3 +24,5 @@ A fingerprint of format 3 still holds, and the upgrade writes a new one.
 An operator closes the case by creating the file `doubt`.
 
 **Tests.** In `store`: `a_backup_of_hard_links_casts_doubt_only_once_it_is_restored`, and `a_restored_backup_of_disk_version_1_casts_doubt`, which is expected to fail.
+
+`sickness::a_backup_a_stray_log_and_a_snapshot_each_get_their_due` stood in for a snapshot with links in a new directory, which is now seen as a copy. It now puts the links back into the old directories, as a snapshot would, and asserts the same.

@@ -1,6 +1,6 @@
 # A retired founder was given a seat that its peer could not take
 
-**Found by** an independent test of earlier testers' leads (`lead-retired-founder-gets-a-seat-it-cannot-take`).
+**Found by** an independent test of older reports' leads (`lead-retired-founder-gets-a-seat-it-cannot-take`).
 
 **How it showed.** The founder of BTC/3 was replaced, and later approved for BTC/2. The handover was made, but its peer refused to start, which left the group three members.
 

@@ -173,8 +173,8 @@ fn a_backup_a_stray_log_and_a_snapshot_each_get_their_due() {
     network.start("BTC-1", "true");
     network.await_ready([4, 4]);
 
-    // A snapshot keeps the inodes, which links do here, and all their contents. The member signs
-    // what follows, since the group has no spare.
+    // A snapshot keeps the directories, the inodes, which links do here, and all their contents. The
+    // member signs what follows, since the group has no spare.
     restart(
         &mut network,
         "rm BTC-0/data/admin.sock; cp -al BTC-0/data inodes; cp -a BTC-0/data contents",
@@ -182,7 +182,11 @@ fn a_backup_a_stray_log_and_a_snapshot_each_get_their_due() {
     network.stop("BTC-1", "TERM");
     network.await_ready([3, 4]);
     network.trade("third");
-    restart(&mut network, "rm -r BTC-0/data; mv inodes BTC-0/data; cp -a contents/. BTC-0/data");
+    restart(
+        &mut network,
+        "find BTC-0/data ! -type d -delete; cp -al inodes/. BTC-0/data; rm -r inodes
+        cp -a contents/. BTC-0/data",
+    );
     eventually("the group to show the loss", || {
         log(&network).contains("lacks something that this peer signed").then_some(())
     });
