@@ -1,13 +1,20 @@
-# A CCXT order trades after its retry was refused
+# An order traded after its retry was refused
 
-**It is open.**
+**It is fixed within one Python or CCXT client, and open for a program that has restarted.**
 
 **Found by** an independent test of the clients (`lead-ccxt-rejected-retry-then-trades`).
 
-**How it shows.** A broker holds up a post-only bid, which raises `RequestTimeout`. The retry under the same `clientOrderId` would take, so it gets a final error. The ask then goes, and the first try arrives, rests and is filled.
+**How it showed.** A broker held up a post-only bid, which raised `RequestTimeout`. The retry under the same `clientOrderId` would take, so it got a final error. The ask then went, and the first try arrived, rested and was filled.
+The plain Python client did the same. It also called a retry safe to sign anew if that never ran or could not be signed, whatever had become of the first try.
 
-**Cause.** A refusal keeps no client id, and CCXT's class does not remember that a try under that id is still unknown.
+**Cause.** A refusal keeps no client id, and the client did not remember that a try under that id was still unknown.
 
-**A way to fix it.** Keep each unknown request by its client id. When a retry is refused, settle that request first, and raise `RequestTimeout` while it may still run. That would not cover a restarted program. Not tried yet.
+**Fix.** `tries.py` keeps each named action from when it is sent until it has an outcome, also if its task is cancelled. Before a retry is reported as refused or never run, the earlier requests are sent again.
+If one runs, the retry gets its answer, or `DuplicateId` if the terms differ. While one stays unknown, so does the retry. A retry that cannot be signed is `CutOff`.
 
-**Test.** `clients/python/tests/test_ccxt_refused_retry.py` `test_an_order_whose_retry_was_refused_never_trades`, which is expected to fail.
+**Cost.** A failed retry takes a second round trip, and up to a second `timeout`. Sending a request again can run the other unknown actions of its batch. A try is kept for a day, or for five minutes past 65,536 client ids.
+
+**What is left.** A new process knows of no earlier try, and `first_tried` does not tell a retry from a first try. The Rust client keeps no such list. Only the ledger could cover them all, by keeping a refused action's
+client id against actions with no later admit-by time. That is a new rule with new state, and was not tried.
+
+**Test.** `clients/python/tests/test_refused_retry.py`. Its `test_an_order_whose_retry_was_refused_never_trades[True]`, with a new client, is expected to fail.

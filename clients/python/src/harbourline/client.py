@@ -1,8 +1,8 @@
 """Signs actions on this machine, and runs each at most once."""
 
 import asyncio
-from collections.abc import Awaitable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from decimal import Decimal
 from typing import Literal, TypeVar, Unpack
@@ -43,7 +43,6 @@ from .results import (
 )
 from .sending import Item, Sender
 from .stops import Stop
-from .submitting import Submission
 from .tasks import running
 from .times import placed_at
 from .trades import MOST_FEE_PPM
@@ -139,7 +138,8 @@ class Client(Reader):
         """
         _check_type(type)
         order, market = self._action_id(id), self.network.market(symbol)
-        old = await self._to_edit(order, changes.get("client_id"), market.symbol)
+        with self._preparing(order.group, changes.get("client_id")):
+            old = await self._to_edit(order, changes.get("client_id"), market.symbol)
         if (old.symbol, old.side) != (market.symbol, side):
             raise BadRequest(f"{id} is a {old.side} in {old.symbol}, and an edit keeps that")
         size = old.amount if amount is None else amount
@@ -154,6 +154,17 @@ class Client(Reader):
         if is_guess and isinstance(result, DuplicateId) and not isinstance(result, AlreadyRan):
             raise MayHaveRun(result.first)
         return _raising(result)
+
+    @contextmanager
+    def _preparing(self, group: int, client_id: str | None) -> Iterator[None]:
+        """Around a read that an action needs, whose failure says nothing of an earlier try."""
+        try:
+            yield
+        except Unavailable as error:
+            meant = self._sender.unsent(group, client_id, error) if client_id else error
+            if meant is error:
+                raise
+            raise meant from error
 
     async def _to_edit(self, order: wire.Id, client_id: str | None, symbol: str) -> Order:
         """A repeat signs what its first try did, though that has closed the order (O9)."""
@@ -362,7 +373,7 @@ class Client(Reader):
 
         It is safe to call again with the same request, also after a restart (O1).
         """
-        return await Submission(self._brokers, signed, self._sender.sealers).run()
+        return await self._sender.submit(signed)
 
     async def _one(self, group: int, action: Action, client_id: str | None) -> Answer:
         return _raising((await self.batch([(group, action, *_extras(client_id))]))[0])

@@ -21,6 +21,7 @@ from .old_transfers import dated
 from .postcard import encode
 from .sealing import Sealers
 from .submitting import Submission
+from .tries import Name, Tries
 from .wire import Action, Extra, SignedRequest
 
 _ADMIT_WITHIN_MS = 15_000
@@ -56,6 +57,7 @@ class Sender:
         self._brokers, self._key, self._owner = brokers, key, owner
         self.signer = None if key.public == owner.hex() else bytes.fromhex(key.public)
         self._sequences = itertools.count(1)
+        self._tries = Tries(lambda signed: Submission(brokers, signed, self.sealers).run())
 
     @cached_property
     def _session(self) -> int:
@@ -91,7 +93,22 @@ class Sender:
         lines = [self._parts(items, own) for own in by_group.values()]
         parts = ((part, itertools.islice(line, n)) for line in lines for n, part in enumerate(line))
         await asyncio.gather(*(run(*each, next(self._sequences)) for each in parts))
-        return [results[position] for position in range(len(items))]
+        return [self._if_retried(item, results[position]) for position, item in enumerate(items)]
+
+    def _if_retried(self, item: Item, outcome: Outcome) -> Outcome:
+        if isinstance(outcome, Unavailable):
+            for name in (extra for extra in item[2:] if isinstance(extra, wire.ClientId)):
+                return self.unsent(item[0], name.text, outcome)
+        return outcome
+
+    def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
+        """It is not safe to sign anew while an earlier try under `client_id` may have run."""
+        return self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)
+
+    async def submit(self, signed: SignedRequest, at: Instant | None = None) -> list[Outcome]:
+        """`at` is when it was signed, if that was just now."""
+        sending = Submission(self._brokers, signed, self.sealers, at)
+        return await self._tries.run(signed, sending.run())
 
     def _parts(self, items: Sequence[Item], positions: list[int]) -> list[_Part]:
         """A request that takes an offer back waits once it has been opened (J7, J9). A member could
@@ -122,7 +139,7 @@ class Sender:
         except HarbourlineError as unsent:
             return [unsent] * len(items)
         signed_at = Instant.now()
-        outcomes = await Submission(self._brokers, signed, self.sealers, signed_at).run()
+        outcomes = await self.submit(signed, signed_at)
         if any(isinstance(it, Refused) and it.reason == "stopped" for it in outcomes):
             # The refusal shows the home's height, but the stop may be in another payer.
             for payer in self._other_payers(signed.request.group, items[0][1]):

@@ -50,6 +50,10 @@ def _check_entry(number: int, order: object) -> None:
         raise ccxt.BadRequest(f"order {number} has {', '.join(unknown)}; options go in its params")
 
 
+def _payer(market: Market, side: Any) -> int:
+    return (market.quote if side == "buy" else market.base).group
+
+
 class Calls(Connection):
     def __init__(self, exchange: Any, settings: Settings) -> None:
         super().__init__(exchange, settings)
@@ -260,7 +264,8 @@ class Calls(Connection):
         market, given = self._market(symbol), accept(params, *ORDER_PARAMS, "slippage")
         options = order_options({"timeInForce": "IOC" if type == "market" else "GTC"} | given)
         if type == "market" and options["time_in_force"] in ("IOC", "FOK"):
-            price = await self._bound(market, side, price, given.get("slippage"))
+            with self._signer._preparing(_payer(market, side), options.get("client_id")):
+                price = await self._bound(market, side, price, given.get("slippage"))
             if price is None:
                 # Its own first try may have emptied the book. Only the group knows, so it gets an
                 # order that has expired: that cannot run, and does not use up the client id.

@@ -1,0 +1,147 @@
+"""Keeps a retry from being called failed while an earlier try under its client id may run.
+
+A refused action keeps no client id (O9), so the ledger runs a try that arrives after it. And a
+retry that is never admitted learns nothing of the first.
+"""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from . import wire
+from .answers import Answer, Outcome, action_id
+from .errors import CutOff, DuplicateId, Forgotten, NeverRan, OutcomeUnknown, Refused, Unavailable
+from .wire import SignedRequest
+
+# As long as an order's client id holds.
+_KEPT_SECONDS = 86_400
+# Past this many client ids, the oldest is forgotten once its tries are too old to be admitted.
+_MOST_NAMES, _ADMITTED_WITHIN_SECONDS = 65_536, 300
+_FAILED = Refused | NeverRan | Forgotten
+
+
+class Name(NamedTuple):
+    """A client id, with what it is unique within."""
+
+    owner: bytes
+    signer: bytes | None
+    group: int
+    text: str
+
+
+@dataclass(eq=False)
+class _Try:
+    name: Name
+    signed: SignedRequest
+    position: int
+    sent: float = field(default_factory=time.monotonic)
+    outcome: Outcome | None = None
+
+    @property
+    def id(self) -> wire.Id:
+        request = self.signed.request
+        return action_id(request, request.actions[self.position][0])
+
+    @property
+    def action(self) -> wire.Action:
+        return self.signed.request.actions[self.position][1]
+
+    @property
+    def is_unknown(self) -> bool:
+        return self.outcome is None or isinstance(self.outcome, OutcomeUnknown)
+
+    def is_stale_for(self, retry: "_Try") -> bool:
+        """Whether it came so long before a refusal that the ledger knew all there is to know."""
+        stamp, until = retry.signed.request.stamp, self.signed.request.admit_by
+        is_old = stamp is not None and stamp.time > until + 1000 * _ADMITTED_WITHIN_SECONDS
+        return is_old and isinstance(retry.outcome, Refused)
+
+
+class Tries:
+    """The named actions that have been sent and have no outcome. `send` runs one request."""
+
+    def __init__(self, send: Callable[[SignedRequest], Awaitable[list[Outcome]]]) -> None:
+        self._send, self._unknown = send, OrderedDict[Name, list[_Try]]()
+
+    async def run(self, signed: SignedRequest, sending: Awaitable[list[Outcome]]) -> list[Outcome]:
+        """The outcomes of `sending`, but for a failure that another try may undo or has undone."""
+        tries = [self._enter(name, signed, position) for position, name in _names(signed.request)]
+        others = {it: [o for o in self._unknown[it.name] if o.signed != signed] for it in tries}
+        self._forget_old()
+        outcomes = await sending
+        self._note(tries, outcomes)
+        rivals = {
+            it: [other for other in others[it] if not other.is_stale_for(it)]
+            for it in tries
+            if isinstance(outcomes[it.position], _FAILED)
+        }
+        await self._settle([other for each in rivals.values() for other in each])
+        for it, each in rivals.items():
+            outcomes[it.position] = _in_view_of(each, it) or outcomes[it.position]
+        return outcomes
+
+    def unsent(self, name: Name, error: Unavailable) -> Unavailable | CutOff:
+        """What it means that a try under `name` could not be signed."""
+        for first in self._unknown.get(name, ()):
+            return CutOff(str(first.id), first.signed, f"its retry was not sent: {error}")
+        return error
+
+    def _enter(self, name: Name, signed: SignedRequest, position: int) -> _Try:
+        line = self._unknown.setdefault(name, [])
+        for known in line:
+            if (known.position, known.signed) == (position, signed):
+                return known
+        self._unknown.move_to_end(name)
+        line.append(new := _Try(name, signed, position))
+        return new
+
+    def _forget_old(self) -> None:
+        while line := next(iter(self._unknown.values()), None):
+            kept = _KEPT_SECONDS if len(self._unknown) <= _MOST_NAMES else _ADMITTED_WITHIN_SECONDS
+            if time.monotonic() - line[-1].sent < kept:
+                return
+            self._unknown.popitem(last=False)
+
+    def _note(self, tries: Sequence[_Try], outcomes: Sequence[Outcome]) -> None:
+        for it in tries:
+            if it.is_unknown:
+                it.outcome = outcomes[it.position]
+            line = self._unknown.get(it.name, [])
+            # While an action holds the client id, the ledger itself stops every other try.
+            is_held = isinstance(it.outcome, Answer | DuplicateId)
+            line[:] = [other for other in line if other.is_unknown and not is_held]
+            if not line:
+                self._unknown.pop(it.name, None)
+
+    async def _settle(self, tries: Sequence[_Try]) -> None:
+        """Sends each one's bytes again, which ends in its outcome or in proof that it never ran."""
+        by_request: dict[bytes, list[_Try]] = {}
+        for it in (it for it in tries if it.is_unknown):
+            by_request.setdefault(it.signed.signature, []).append(it)
+
+        async def settle(shared: list[_Try]) -> None:
+            self._note(shared, await self._send(shared[0].signed))
+
+        await asyncio.gather(*map(settle, by_request.values()))
+
+
+def _names(request: wire.Request) -> Iterator[tuple[int, Name]]:
+    for position, extra in request.extras:
+        if isinstance(extra, wire.ClientId) and position < len(request.actions):
+            yield position, Name(request.owner, request.signer, request.group, extra.text)
+
+
+def _in_view_of(others: Sequence[_Try], retry: _Try) -> Outcome | None:
+    """What the ledger would have answered, had `retry` come last. `None` if all have failed."""
+    for other in sorted(others, key=lambda other: other.is_unknown):
+        outcome, is_same = other.outcome, other.action == retry.action
+        if isinstance(outcome, Answer) and not is_same:
+            return DuplicateId(str(outcome.id))
+        if isinstance(outcome, DuplicateId) and not is_same:
+            return DuplicateId(outcome.first)
+        if not isinstance(outcome, _FAILED):
+            return outcome
+    return None

@@ -1,0 +1,171 @@
+"""A retry is not called failed while the first try may still run."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any
+
+import ccxt
+import pytest
+from aiohttp import web
+from conftest import Dev, NewTrader, ccxt_config
+from liar import Json, Liar
+
+import harbourline as hl
+import harbourline.ccxt.pro
+
+MARKET = "BTC/EUR"
+
+
+def hold_requests(liar: Liar) -> list[Json]:
+    async def hold(request: web.Request) -> web.Response:
+        held.append(await request.json())
+        return web.json_response(None)
+
+    held = list[Json]()
+    liar.instead["/requests"] = hold
+    return held
+
+
+async def deliver(liar: Liar, body: Json) -> None:
+    async with liar.session.post(liar.honest + "/v1/requests", json=body) as late:
+        await late.read()
+
+
+async def trades_late(liar: Liar, body: Json, seller: hl.Client) -> bool:
+    """Whether a bid that was held up trades, once the ask in its way has gone."""
+    await seller.cancel_all_orders()
+    await deliver(liar, body)
+    sold = await seller.create_order(MARKET, "limit", "sell", 1, 1000, time_in_force="IOC")
+    return bool(sold.filled)
+
+
+def bid(client: hl.Client, price: int = 1000) -> Awaitable[hl.Order]:
+    return client.create_order(MARKET, "limit", "buy", 1, price, time_in_force="PO", client_id="b")
+
+
+async def give_up(call: Awaitable[object], held: list[Json]) -> None:
+    """Cancels a call's task once its request has been sent."""
+    task = asyncio.ensure_future(call)
+    async with asyncio.timeout(30):
+        while not held:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+    task.cancel()
+    await asyncio.wait([task])
+
+
+async def test_a_ccxt_order_whose_retry_was_refused_never_trades(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    seller, params = await trader(), {"postOnly": True, "clientOrderId": "bid"}
+    await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 4000}
+    async with harbourline.ccxt.pro.harbourline(settings) as bot:
+        place = partial(bot.create_order, MARKET, "limit", "buy", 1, 1000, params)
+        await bot.fetch_balance()
+        held = hold_requests(liar)
+        with pytest.raises(ccxt.RequestTimeout):
+            await place()
+        liar.instead.clear()
+        bot.timeout = 30_000
+        with pytest.raises(ccxt.OrderImmediatelyFillable):
+            await place()
+    assert not await trades_late(liar, held[0], seller)
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=pytest.RaisesExc(AssertionError, match="traded after its retry was refused"),
+                strict=True,
+                reason="a refusal keeps no client id, and a new client knows of no earlier try",
+            ),
+        ),
+    ],
+)
+async def test_an_order_whose_retry_was_refused_never_trades(
+    dev: Dev, trader: NewTrader, liar: Liar, is_restarted: bool
+) -> None:
+    seller, buyer = await trader(), await trader([liar.url])
+    await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await give_up(bid(buyer), held := hold_requests(liar))
+    liar.instead.clear()
+    async with hl.Client(dev.network, dev.urls, buyer._sender._key) as restarted:
+        with pytest.raises(hl.Refused, match="would_take"):
+            await bid(restarted if is_restarted else buyer)
+    assert not await trades_late(liar, held[0], seller), "it traded after its retry was refused"
+
+
+def after_the_next_request(liar: Liar, then: Callable[[], Awaitable[Any]]) -> None:
+    async def relay(request: web.Request) -> web.Response:
+        answer = await liar.relay(request)
+        liar.instead.clear()
+        await then()
+        return answer
+
+    liar.instead["/requests"] = relay
+
+
+@pytest.mark.parametrize("price", [1000, 1010])
+async def test_a_first_try_that_runs_after_its_retry_was_refused_is_the_answer(
+    trader: NewTrader, liar: Liar, price: int
+) -> None:
+    seller, buyer = await trader(), await trader([liar.url], patience=30)
+    await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await give_up(bid(buyer), hold_requests(liar))
+    after_the_next_request(liar, seller.cancel_all_orders)
+    (result,) = await asyncio.gather(bid(buyer, price), return_exceptions=True)
+    (resting,) = await buyer.fetch_open_orders(MARKET)
+    if price == resting.price:
+        assert isinstance(result, hl.Order)
+        assert result.id == resting.id
+    else:
+        assert isinstance(result, hl.DuplicateId)
+        assert result.first == resting.id
+
+
+async def test_a_refused_retry_is_unknown_for_as_long_as_its_first_try_is(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def hold_again() -> None:
+        buyer._brokers.timeout = 1
+        hold_requests(liar)
+
+    seller, buyer = await trader(), await trader([liar.url], patience=30)
+    await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    await give_up(bid(buyer), hold_requests(liar))
+    after_the_next_request(liar, hold_again)
+    with pytest.raises(hl.OutcomeUnknown) as unknown:
+        await bid(buyer)
+    liar.instead.clear()
+    buyer._brokers.timeout = 30
+    (outcome,) = await buyer.submit(unknown.value.request)
+    assert isinstance(outcome, hl.Refused)
+    assert not buyer._sender._tries._unknown
+
+
+@pytest.mark.parametrize("kind", ["limit", "market", "edit"])
+async def test_a_retry_that_cannot_be_sent_does_not_say_that_nothing_was(
+    dev: Dev, trader: NewTrader, liar: Liar, kind: str
+) -> None:
+    def attempt(name: str) -> Awaitable[Any]:
+        if kind == "edit":
+            return bot.edit_order(own["id"], MARKET, "limit", "buy", 1, 10, {"clientOrderId": name})
+        price = 1000 if kind == "limit" else None
+        return bot.create_order(MARKET, kind, "buy", 1, price, {"clientOrderId": name})
+
+    await (await trader()).create_order(MARKET, "limit", "sell", 1, 1000)
+    settings = ccxt_config(dev, await trader(), brokers=[liar.url])
+    async with harbourline.ccxt.pro.harbourline(settings) as bot:
+        own = await bot.create_order(MARKET, "limit", "buy", 1, 20)
+        await give_up(attempt("sent"), hold_requests(liar))
+        liar.lie, bot.timeout = lambda _: None, 500
+        bot._calls._client._brokers.clocks.forget(dev.network.asset("EUR").group)
+        with pytest.raises(ccxt.RequestTimeout):
+            await attempt("sent")
+        with pytest.raises(ccxt.ExchangeNotAvailable):
+            await attempt("new")
