@@ -1,13 +1,14 @@
-# A cancel-all waits out a beaten sweep's pause
+# A cancel-all waited out a beaten sweep's pause
 
-**It is open.** It came with the fix for [KB19](panel-kb19-rival-sweeps-all-lose.md), which stays, since sweeps that all lose are worse.
+**Found by** an independent test of the ledger's fixes (`ledger-stop-waits-out-sweeps-pause`). It came with the fix for [KB19](panel-kb19-rival-sweeps-all-lose.md), so no release had it.
 
-**Found by** an independent test of the ledger's fixes (`ledger-stop-waits-out-sweeps-pause`).
+**How it showed.** On links of 450 ms, a cancel-all took 3 s while its owner's sweep paused after losing to a rival. Format 3 takes 0.35 s. The sweep never traded.
 
-**How it shows.** On links of 450 ms, a cancel-all took 3 s while its owner's sweep paused after losing to a rival. Format 3 takes 0.35 s. The sweep never trades.
+**Cause.** An order that is in no fill noticed a stop or a cancel only when it next tried, unless it was a sweep in line. A beaten sweep stays away until 4.5 s after its escrow.
+For the same reason, a cancel of an ioc that waited for its turn (B2) waited for all the fills of its trader's earlier ones. Format 3 has that too.
 
-**Cause.** A beaten sweep stays away until 4.5 s after its escrow, and notices a stop only when that timer fires.
+**Fix.** Part of `Rule::RivalsYield`. The commit that stops or cancels an order which is in no fill ends it, whatever it waits for. That replaces the waking of sweeps in line.
 
-**A way to fix it.** End a pausing sweep when the stop runs. Its `Timer::Retry` must be cleared with it, since `attempt` takes the order to exist, and the taker does not hold that timer's time. Not tried yet.
+**Cost.** None known.
 
-**Test.** `market` `contests::known_issue_a_cancel_all_waits_for_a_beaten_sweep_that_is_in_no_fill`, which is expected to fail.
+**Test.** `market` `contests::no_cancel_waits_out_the_pause_of_a_beaten_sweep` and `a_cancel_of_an_ioc_does_not_wait_for_its_traders_earlier_one`.

@@ -85,6 +85,7 @@ impl Exchange {
             match timer {
                 Timer::Market(market) => self.offers.touch(market),
                 Timer::WaitOver(fill) => self.desk().turn_down(fill, Reason::Contended, out),
+                Timer::Retry(order) if self.takers.get(&order).is_none() => {}
                 Timer::Retry(order) => self.attempt(order, out),
                 Timer::Serve(fill) => self.serve(fill, out),
                 Timer::Stop => self.give_up_expired_claims(out),
@@ -125,7 +126,7 @@ impl Exchange {
     fn pass_deadlines(&mut self, out: &mut Output) {
         self.cx.engine.on_time(out);
         self.follow_through(out);
-        self.desk().wake_ended_sweeps();
+        self.end_idle_takers(out);
         self.fire_timers(out);
         self.fire_switches(out);
         self.continue_purges(out);

@@ -364,7 +364,8 @@ pub enum Timer {
     Market(MarketId),
     /// A claim has queued for as long as it may (C3).
     WaitOver(FillId),
-    /// An order that died tries again (C5), or one that waits may have its turn (B2, C8).
+    /// An order that died tries again (C5), or one that waits may have its turn (B2, C8). It may have
+    /// been cancelled since.
     Retry(ActionId),
     /// A stopped order's fill has had its grace (O8).
     Stop,

@@ -74,7 +74,7 @@ impl Desk<'_> {
         true
     }
 
-    /// A stop or a cancel ends a sweep in line at once.
+    /// Under rules 3, a stop or a cancel ends at once only a sweep that is in line.
     pub fn wake_ended_sweeps(&mut self) {
         if self.purges.is_empty() && !self.cx.waits.has_any::<ForEnd>() {
             return;

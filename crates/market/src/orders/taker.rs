@@ -10,8 +10,9 @@ use crate::takers::Taker;
 use crate::waiting::exposure::note_stake;
 use crate::waits::{ForEnd, ForOwnTurn, Timer};
 use harbourline_types::{
-    ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record,
+    ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record, Rule,
 };
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 impl Exchange {
@@ -82,6 +83,26 @@ impl Exchange {
         }
     }
 
+    /// Ends the takers that have been stopped or cancelled and are in no fill, whatever they wait for.
+    pub(crate) fn end_idle_takers(&mut self, out: &mut Output) {
+        if !self.cx.has(Rule::RivalsYield) {
+            return self.desk().wake_ended_sweeps();
+        }
+        let stopped = self.purges.owners().into_iter().flat_map(|it| self.takers.of_owner(it));
+        let stopped = stopped.filter(|it| self.purges.of_taker(Some(it)).next().is_some());
+        let cancelled = self.cx.waits.causes().filter_map(|ForEnd(order)| self.takers.get(&order));
+        let idle = stopped.chain(cancelled).filter(|taker| taker.fill.is_none());
+        for order in idle.map(|taker| taker.party().order).collect::<BTreeSet<_>>() {
+            let line = self.line_of(&order);
+            let place = self.cx.waits.line(line).skip(1).find(|(_, it)| **it == order);
+            if let Some((ticket, _)) = place {
+                self.cx.waits.remove(line, ticket);
+            }
+            self.attempt(order, out);
+            self.follow_through(out);
+        }
+    }
+
     /// Goes on with a taker of this group whose fill has ended.
     pub(crate) fn after_attempt(
         &mut self,
@@ -116,7 +137,10 @@ impl Exchange {
         let is_partial = taker.open.kind == FillKind::Partial;
         let is_ioc = is_partial && taker.open.legs[0].offers.is_empty();
         let found_nothing = is_ioc && failure == Some(Reason::NotEnoughOffered);
-        let changed_nothing = taker.fills.is_empty() && !self.takers.has_effects(order);
+        let may_have_replaced =
+            is_ioc && self.cx.has(Rule::OwnOffersAside) && self.takers.has_unknown_effects(order);
+        let changed_nothing =
+            taker.fills.is_empty() && !self.takers.has_effects(order) && !may_have_replaced;
         let refusal = failure.filter(|_| changed_nothing && !found_nothing);
         if refusal.is_none() && !taker.answered {
             self.feeds.tape.taker_ended(taker);

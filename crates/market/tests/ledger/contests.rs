@@ -115,9 +115,8 @@ fn known_issue_rivals_can_all_lose_on_slow_links_beside_waiters_that_could_take_
 }
 
 #[test]
-#[should_panic(expected = "waited for a pause")]
-fn known_issue_a_cancel_all_waits_for_a_beaten_sweep_that_is_in_no_fill() {
-    for after in (1_500..3_500).step_by(250) {
+fn no_cancel_waits_out_the_pause_of_a_beaten_sweep() {
+    for (after, way) in (1_500..3_500).step_by(250).flat_map(|it| [(it, 0), (it, 1)]) {
         let mut s = network(1, 3, 450..=450);
         let [a, b] = [0, 5].map(|it| (on(it, buy(200, 1)), [s.rest(0, on(it, sell(200, 1)))]));
         s.run_for(2_000);
@@ -125,8 +124,25 @@ fn known_issue_a_cancel_all_waits_for_a_beaten_sweep_that_is_in_no_fill() {
         s.run_for(30);
         let beaten = s.sweep(2, &[(b.0, &b.1), (a.0, &a.1)]);
         s.run_for(after);
-        let (began, stop) = (s.now, s.act(2, beaten.group, Action::CancelAll { market: None }));
+        let ways = [Action::CancelAll { market: None }, Action::Cancel { order: beaten }];
+        let (began, stop) = (s.now, s.act(2, beaten.group, ways[way].clone()));
         s.answer(stop);
-        assert!(s.now - began < 2_000, "the cancel-all waited for a pause");
+        assert!(s.now - began < 2_000, "the cancel waited for a pause");
+        assert_eq!(s.outcome(beaten), Err([Reason::Stopped, Reason::Contended][way]));
+        s.finish();
     }
+}
+
+#[test]
+fn a_cancel_of_an_ioc_does_not_wait_for_its_traders_earlier_one() {
+    let mut s = Script::new(2, 2);
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
+    s.flood(0, Order::new(sell(100, 1), Gtc), 12_000);
+    let [first, second, third] = [8_000, 2_000, 2_000].map(|it| s.place(1, buy(100, it), Ioc));
+    s.run_for(20);
+    let cancel = s.cancel(1, second);
+    assert!(matches!(s.answer(cancel), Record::NothingToCancel { .. }));
+    assert!(!s.answers.contains_key(&first), "the cancel waited for another order");
+    assert_eq!([first, third].map(|it| s.outcome(it)), [Ok(8_000), Ok(2_000)]);
+    s.finish();
 }
