@@ -6,10 +6,11 @@
 
 **Cause.** Under rules 1 such an order could be refused, and the ledger kept no note of the replacement. The audit judged it by the rules at its refusal.
 
-**Fix.** The audit judges it by the rules under which it was escrowed.
+**Fix.** The audit judges it by the rules under which it was escrowed. Under `Rule::OwnOffersAside` an ioc from rules 1 is not refused at all, since a refusal says that nothing changed and the ledger does not know that. It completes with what it filled.
 
-**Cost.** The order is still answered as refused with its old offer gone, as format 1 would have answered it. Only orders that are in flight at that one upgrade are affected.
+**Cost.** Such an ioc does not say that its fill was aborted, even if it replaced nothing. Only orders that are in flight at that one upgrade are affected.
 
-**Test.** `market` `audited::an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade`. `known_issue_a_replacement_from_the_first_rules_is_refused_with_its_old_offer_gone` is expected to fail.
+**Test.** `market` `audited::an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade` and `an_ioc_from_the_first_rules_is_not_refused_with_its_old_offer_gone`.
 
-**Not chosen.** Completing such an order instead. A checkpoint of format 1 does not say which takers replaced something, and members that replay from different checkpoints must agree. Completing every converted taker would report each aborted ioc as unfilled, which is KB3.
+**Still open, with no fix.** A fok is still refused with its old offer gone, as format 1 would have answered it. It did not fill, and every client rejects a fok that completes with less than its size, so a refusal is its only answer.
+The old offer cannot come back either: its `Closed` record is certified, and nothing fills after one. `known_issue_a_fok_from_the_first_rules_is_refused_with_its_old_offer_gone` is expected to fail.

@@ -1,13 +1,13 @@
-# An ioc in flight at the upgrade is refused, though it cancelled an own offer
-
-**It is open.**
+# An ioc in flight at the upgrade was refused, though it had cancelled an own offer
 
 **Found by** an independent test of the fixes to the ledger (`ledger-refused-ioc-cancelled-own-offer-at-upgrade`).
 
-**How it shows.** Under format 3 an ioc passes its owner's ask, which closes at once. The peers are stopped before the home has the grant, and the fill aborts after the upgrade. The ioc is refused as `fill_aborted`, and only history shows the ask's end.
+**How it showed.** Under format 3 an ioc passed its owner's ask, which closed at once. The peers were stopped before the home had the grant, and the fill aborted after the upgrade. The ioc was refused as `fill_aborted`, and only history showed the ask's end.
 
-**Cause.** Under rules 4 such an offer is [only set aside](record-kb3-aborted-ioc-unfilled.md), and the home reads the maker group's note by its own rules.
+**Cause.** Under rules 4 such an offer is [only set aside](record-kb3-aborted-ioc-unfilled.md). The maker group's note was the same under both rules, and the home read it by its own.
 
-**Why it stays.** The note is the same under both rules, and an Open from before the upgrade may be granted after it. To believe such notes would name offers as cancelled that are still open. Only orders in flight at this one upgrade are affected. A fix is possible, and was not tried: rules 4 could mark their notes, and the home keep that mark with the fill.
+**Fix.** Part of `Rule::OwnOffersAside`. A note of offers that are only set aside says that it counts on the fill to settle, by the field that already meant that. The home goes by the note, and no longer guesses from its own rules and the number of offers.
 
-**Test.** `market` `audited::known_issue_an_ioc_from_rules_3_is_refused_with_its_owners_offer_gone`, which is expected to fail.
+**Cost.** None known.
+
+**Test.** `market` `audited::an_ioc_that_is_aborted_across_the_upgrade_names_its_owners_offer_just_if_that_is_gone`, with either group upgraded first.

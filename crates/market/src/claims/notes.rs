@@ -1,11 +1,9 @@
 //! What a maker group tells a claim's home besides its trades (O10, C8).
 
 use crate::claims::hold::Hold;
-use crate::claims::own_offers::MAX_ASIDE;
 use crate::claims::{Claims, Desk};
-use crate::context::Context;
 use crate::takers::{Takers, list_own_offers};
-use harbourline_types::{FillId, FillKind, GroupId, Note, Output, Reason, Rule};
+use harbourline_types::{FillId, FillKind, GroupId, Note, Output, Rule};
 
 impl Desk<'_> {
     /// Tells a claim's home what its trades will not show.
@@ -42,6 +40,9 @@ impl Desk<'_> {
             self.take_sizes(from, fill, &note, out);
             let noted = &mut self.claims.hold_mut(fill).noted;
             noted.more |= note.more;
+            if !note.own_offers.is_empty() {
+                noted.counting_from = note.counting_from;
+            }
             list_own_offers(
                 &mut noted.own_offers,
                 note.own_offers.into_iter().filter(|id| id.group == from),
@@ -65,19 +66,9 @@ impl Claims {
     }
 
     /// The same for a fill that is over. If it was aborted, own offers that were only set aside stay.
-    pub fn credit_closed_offers(
-        &mut self,
-        cx: &Context,
-        takers: &mut Takers,
-        fill: FillId,
-        aborted: Option<Reason>,
-    ) {
-        let were_closed = |hold: &Hold| {
-            let were_aside = cx.has(Rule::OwnOffersAside)
-                && aborted == Some(Reason::FillAborted)
-                && hold.noted.own_offers.len() <= MAX_ASIDE;
-            !hold.is_all_or_none() && !were_aside
-        };
+    pub fn credit_closed_offers(&mut self, takers: &mut Takers, fill: FillId) {
+        let were_closed =
+            |hold: &Hold| !hold.is_all_or_none() && hold.noted.counting_from.is_none();
         if self.holds.get(&fill).is_some_and(|hold| were_closed(hold)) {
             self.credit_own_offers(takers, fill);
         }

@@ -85,7 +85,11 @@ impl Desk<'_> {
                 own_offers.iter().copied(),
             );
         }
-        self.send_note(fill, Note { own_offers, ..Note::default() }, out);
+        let is_partial = self.claims.holds[&fill].open.kind == FillKind::Partial;
+        let counting_from = (eviction == Eviction::Aside && is_partial).then_some(fill.sequence);
+        if !own_offers.is_empty() {
+            self.send_note(fill, Note { own_offers, counting_from, ..Note::default() }, out);
+        }
         let leg = self.claims.holds[&fill].first_leg();
         if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..]) {
             self.feeds.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);

@@ -135,7 +135,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let (taker, arrival) = (self.taker_in(fill), self.arrival_in(fill));
-        self.claims.credit_closed_offers(&self.cx, &mut self.takers, fill, aborted);
+        self.claims.credit_closed_offers(&mut self.takers, fill);
         let Some(hold) = self.claims.end(fill) else { return };
         if aborted.is_some() && hold.locked {
             out.push(Record::Aborted { fill, held_ms });

@@ -67,24 +67,32 @@ fn an_order_that_replaced_another_under_the_first_rules_fails_after_the_upgrade(
 }
 
 #[test]
-#[should_panic(expected = "though its old offer is gone")]
-fn known_issue_a_replacement_from_the_first_rules_is_refused_with_its_old_offer_gone() {
-    assert!(replace_across_the_upgrade(Ioc).is_ok(), "it is refused, though its old offer is gone");
+fn an_ioc_from_the_first_rules_is_not_refused_with_its_old_offer_gone() {
+    assert_eq!(replace_across_the_upgrade(Ioc), Ok(0));
 }
 
 #[test]
-#[should_panic(expected = "though it cancelled an own offer")]
-fn known_issue_an_ioc_from_rules_3_is_refused_with_its_owners_offer_gone() {
-    let mut s = Script::under(Rules(3), (2, 2), 0);
-    let own = s.rest(0, sell(100, 1));
-    s.rest(1, sell(101, 1));
-    let ioc = s.place(0, buy(101, 1), Ioc);
-    s.run_for(6);
-    s.cut.insert(BASE);
-    s.run_for(100);
-    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-    s.run_for(2_100);
-    s.finish();
-    assert!(s.closed(own).is_some());
-    assert!(s.outcome(ioc).is_ok(), "it is refused, though it cancelled an own offer");
+#[should_panic(expected = "though its old offer is gone")]
+fn known_issue_a_fok_from_the_first_rules_is_refused_with_its_old_offer_gone() {
+    assert!(replace_across_the_upgrade(Fok).is_ok(), "it is refused, though its old offer is gone");
+}
+
+#[test]
+fn an_ioc_that_is_aborted_across_the_upgrade_names_its_owners_offer_just_if_that_is_gone() {
+    for [makers, homes] in [[Rules(3); 2], [Rules(3), Rules::NEWEST], [Rules::NEWEST, Rules(3)]] {
+        let mut s = Script::under(Rules(3), (2, 2), 0);
+        (s.groups[BASE.index()].rules, s.groups[QUOTE.index()].rules) = (makers, homes);
+        let own = s.rest(0, sell(100, 1));
+        s.rest(1, sell(101, 1));
+        let ioc = s.place(0, buy(101, 1), Ioc);
+        s.run_for(6);
+        s.cut.insert(BASE);
+        s.run_for(100);
+        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
+        s.run_for(2_100);
+        s.finish();
+        let lists_it = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
+        let told = [s.outcome(ioc).is_ok(), s.records(QUOTE).any(lists_it)];
+        assert_eq!((told, s.closed(own).is_some()), ([makers == Rules(3); 2], makers == Rules(3)));
+    }
 }
