@@ -93,7 +93,17 @@ impl Trading {
         let order = wire.state.named(old).cloned();
         if let Err(refusal) = self.begin_change(wire, name, order.clone(), request) {
             let is_cancel = request.kind == ORDER_CANCEL_REQUEST;
-            wire.report(cancel_reject(order.as_ref(), (name, old), is_cancel, &refusal));
+            // The sender may not have seen `old` rejected yet, and must not take the order for gone.
+            let reject = match wire.state.unchanged_by(old) {
+                Some(order) => {
+                    let own = &order.terms.name;
+                    let why = format!("{old} was rejected, and the order's ClOrdID is {own}");
+                    let why = Cause::Other.at(ORIG_CL_ORD_ID, why);
+                    cancel_reject(Some(order), (name, own), is_cancel, &why)
+                }
+                None => cancel_reject(order.as_ref(), (name, old), is_cancel, &refusal),
+            };
+            wire.report(reject);
             note_refused(wire, name);
         }
         Ok(())

@@ -72,6 +72,8 @@ pub enum Named {
     MassCancel(Box<MassCancel>),
     /// A request that the gateway itself turned down.
     Refused,
+    /// A change to this order that was taken on, and then rejected. The order never had the name.
+    Rejected(u64),
 }
 
 /// One action for the ledger.
@@ -181,6 +183,12 @@ impl State {
         self.orders.get(number)
     }
 
+    /// The order that a rejected change with this ClOrdID was meant for.
+    pub fn unchanged_by(&self, name: &str) -> Option<&Order> {
+        let Named::Rejected(number) = self.use_of(name)? else { return None };
+        self.orders.get(number)
+    }
+
     /// The order that a ledger's order is a part of, unless that part has ended.
     pub fn holding(&self, action: ActionId) -> Option<Order> {
         self.orders.get(self.by_action.get(&action)?).cloned()
@@ -239,7 +247,7 @@ impl State {
                 let is_over = match &of {
                     Named::Order(_) => false,
                     Named::MassCancel(all) => all.groups_left == 0,
-                    Named::Refused => true,
+                    Named::Refused | Named::Rejected(_) => true,
                 };
                 let serial = self.serial;
                 self.names.insert(name.clone(), Name { of, came_at, serial, placed: None });
@@ -280,6 +288,10 @@ impl State {
             old.actions().for_each(|action| _ = self.by_action.remove(&action));
             let is_over = |name: &&String| order.live_names().all(|live| live != *name);
             over.extend(old.live_names().filter(is_over).cloned());
+            for text in over.iter().filter(|it| ![&old.terms.name, &order.terms.name].contains(it))
+            {
+                self.names.entry(text.clone()).and_modify(|it| it.of = Named::Rejected(old.number));
+            }
         }
         self.by_action.extend(order.actions().map(|action| (action, order.number)));
         let own = order.parts.last().map(|newest| (newest.0, &order.terms.name));

@@ -813,11 +813,28 @@ fn a_session_catches_up_once_its_cancelled_orders_wait_for_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled the order")]
-fn known_issue_the_name_of_a_rejected_replacement_still_names_its_order() {
-    let (mut rig, _) = Rig::resting();
+fn the_name_of_a_rejected_replacement_names_no_order() {
+    let (mut rig, first) = Rig::resting();
     let [refused] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
     rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds)).expect(&["35=9|11=b"]);
+    let still_open = format!("41=a|39=0|37={}", first.1);
+    rig.ask(&cancel("c", "b")).expect(&[&format!("35=9|11=c|102=99|{still_open}")]);
+    rig.ask(&replace("d", "b", "1", 62)).expect(&[&format!("35=9|11=d|102=99|{still_open}")]);
+    rig.ask("35=H|11=b|55=A0/A1|54=2").expect(&["150=I|11=b|39=8|37=NONE"]);
+    for again in [replace("b", "a", "2", 61), with_header(&replace("b", "a", "2", 61), "97=Y")] {
+        rig.ask(&again).expect(&[&format!("35=9|11=b|102=6|{still_open}")]);
+    }
+    assert!(rig.wire.state.steps.is_empty(), "a rejected ClOrdID changed the order");
+}
+
+#[test]
+fn a_cancel_behind_a_replacement_that_is_then_rejected_ends_the_order() {
+    let (mut rig, first) = Rig::resting();
+    let [refused] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
     rig.ask(&cancel("c", "b"));
-    assert!(rig.wire.state.steps.is_empty(), "a rejected ClOrdID cancelled the order");
+    rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds)).expect(&["35=9|11=b"]);
+    let [sent] = rig.sign(BASE);
+    assert_eq!(sent.2, Action::Cancel { order: first.1 });
+    rig.close(&first, CloseCause::Cancel(sent.1)).expect(&["150=4|11=c|41=a"]);
+    rig.ask("35=H|11=a|55=A0/A1|54=2").expect(&["150=I|11=c|41=a|39=4"]);
 }
