@@ -239,8 +239,15 @@ impl Feed {
     }
 }
 
+/// A level's QuoteCondition. It is not firm (I) while the book leaves out a fill that is in doubt (S2).
+fn condition(book: &Book, kind: &str, level: &Level) -> Option<String> {
+    let doubt = (kind != TRADE && !book.in_doubt.is_empty()).then_some("I");
+    let marks = Vec::from_iter(meeting(book, kind, level).into_iter().chain(doubt));
+    (!marks.is_empty()).then(|| marks.join(" "))
+}
+
 /// Each side is as of its own group's moment, so the two can seem locked (E) or crossed (F).
-fn condition(book: &Book, kind: &str, level: &Level) -> Option<char> {
+fn meeting(book: &Book, kind: &str, level: &Level) -> Option<&'static str> {
     let (bid, offer) = match kind {
         BID => (level, book.asks.first()?),
         OFFER => (book.bids.first()?, level),
@@ -248,23 +255,36 @@ fn condition(book: &Book, kind: &str, level: &Level) -> Option<char> {
     };
     match bid.price.cmp(&offer.price) {
         Ordering::Less => None,
-        Ordering::Equal => Some('E'),
-        Ordering::Greater => Some('F'),
+        Ordering::Equal => Some("E"),
+        Ordering::Greater => Some("F"),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use harbourline_types::{FillId, GroupId};
+
+    #[track_caller]
+    fn assert_marks(in_doubt: Vec<FillId>, expected: [Option<&str>; 3]) {
+        let levels = |prices: [u64; 3]| prices.map(|price| Level { price, lots: 1 }).to_vec();
+        let (bids, asks) = (levels([11, 10, 9]), levels([10, 11, 12]));
+        let book = Book { bids, asks, in_doubt, ..Book::default() };
+        for (kind, side) in [(BID, &book.bids), (OFFER, &book.asks)] {
+            let marks: Vec<_> = side.iter().map(|level| condition(&book, kind, level)).collect();
+            assert_eq!(marks, expected.map(|mark| mark.map(String::from)));
+        }
+        assert_eq!(condition(&book, TRADE, &book.bids[0]), None);
+    }
 
     #[test]
     fn levels_that_meet_the_other_side_are_marked() {
-        let levels = |prices: [u64; 3]| prices.map(|price| Level { price, lots: 1 }).to_vec();
-        let book =
-            Book { bids: levels([11, 10, 9]), asks: levels([10, 11, 12]), ..Book::default() };
-        for (kind, side) in [(BID, &book.bids), (OFFER, &book.asks)] {
-            let marks: Vec<_> = side.iter().map(|level| condition(&book, kind, level)).collect();
-            assert_eq!(marks, [Some('F'), Some('E'), None]);
-        }
+        assert_marks(Vec::new(), [Some("F"), Some("E"), None]);
+    }
+
+    #[test]
+    fn a_book_that_leaves_out_a_fill_in_doubt_is_not_firm() {
+        let fill = FillId { home: GroupId(0), sequence: 1 };
+        assert_marks(vec![fill], [Some("F I"), Some("E I"), Some("I")]);
     }
 }
