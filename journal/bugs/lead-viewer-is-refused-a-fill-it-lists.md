@@ -1,13 +1,15 @@
-# A viewer is refused a fill that it lists
-
-**It is open.** A viewing key should read all of an account's history.
+# A viewer was refused a fill that it listed
 
 **Found by** an independent test of the HTTP API (`lead-viewer-is-refused-a-fill-it-lists`).
 
-**How it shows.** With a pass made without `--account`, a viewing key lists the account's fills, but gets 403 `private` for one of them at `/v1/fills/PLACE`. With a pass that names the account, it gets the fill.
+**How it showed.** With a pass made without `--account`, a viewing key listed the account's fills, but got 403 `private` for one of them at `/v1/fills/PLACE`.
 
-**Cause.** Not traced. Most likely that call has no account from which to find the grant: neither its path nor the pass names one.
+**Cause.** A fetch of single records names no account. If the pass named none either, custodians took its key for the account.
 
-**A way to fix it.** Where the pass names no account, have the custodians look for its key among the grants of the record's own parties. Not tried yet.
+**Fix.** When such a fetch is denied, the custodian looks for the key among the grants of the record's own owners. It serves the fetch again as the first of them that has granted it, so a maker's viewer gets only that maker's share.
 
-**Test.** `cli` `operating` `privacy::known_issue_a_viewer_whose_pass_names_no_account_is_refused_a_fill_that_it_lists`, which is expected to fail.
+**Cost.** Such a fetch is read twice, and waits for the ledger like any granted key's. So does its refusal.
+
+**Tried, and left.** An index from each key to its grantors would spare the second read. But anyone could lengthen a key's list by granting it.
+
+**Test.** `cli` `operating` `privacy::a_viewer_whose_pass_names_no_account_is_served_a_fill_that_it_lists`.

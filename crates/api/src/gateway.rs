@@ -258,8 +258,18 @@ impl Gateway {
         answer: &Answer,
         retry: &Duplicate,
     ) -> Option<std::result::Result<Answer, Failure>> {
-        let client = self.client().await.ok()?.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
-        Some(client.answer_to_retry(answer, retry).await)
+        let ask = async |gateway: &Gateway| {
+            let client = gateway.client().await.ok()?;
+            let client = client.with_timeout(Duration::from_millis(LONGEST_WAIT_MS));
+            Some(client.answer_to_retry(answer, retry).await)
+        };
+        match ask(self).await? {
+            // The `Duplicate` opens that answer (A2), so a pass that does not hold must not bar it.
+            Err(Failure::Unresolved(_)) if self.pass.is_some() => {
+                ask(&Gateway { pass: None, ..self.clone() }).await
+            }
+            first => Some(first),
+        }
     }
 
     /// Has `answer` tell what its request asked, if that can be found.

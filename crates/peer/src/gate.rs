@@ -3,6 +3,7 @@
 //! Orders never come this way. An owner's read is judged by its pass alone. That of a granted key
 //! needs the ledger, and waits for a moment at which the ledger is not at work.
 
+use crate::history::search::Foreign;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::peer::Peer;
@@ -23,12 +24,33 @@ enum Question {
     Fetch { token: u64, fetch: Fetch, sight: Sight },
 }
 
-/// A question that stands if `key` may read all of `accounts`.
+/// Whose grants a question needs.
+enum Grantors {
+    All(Vec<Account>),
+    /// It is served as the first of these that has granted the key.
+    Any(Vec<Account>),
+}
+
+/// A question that stands if `grantors` have granted `key`.
 struct Waiting {
     from: PeerId,
     key: Account,
-    accounts: Vec<Account>,
+    grantors: Grantors,
     question: Question,
+}
+
+impl Waiting {
+    fn is_granted(&mut self, may_read: impl Fn(&Account, &Account) -> bool) -> bool {
+        let has_granted = |account: &Account| may_read(account, &self.key);
+        match (&self.grantors, &mut self.question) {
+            (Grantors::All(accounts), _) => accounts.iter().all(has_granted),
+            (Grantors::Any(owners), Question::Fetch { sight, .. }) => {
+                sight.account = owners.iter().copied().find(has_granted);
+                sight.account.is_some()
+            }
+            (Grantors::Any(_), Question::Read(_)) => false,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -110,7 +132,8 @@ impl Peer {
             }
             (_, Some(pass)) => pass.leave.account.unwrap_or(pass.leave.key),
         };
-        let question = question(Sight { account: Some(account), ..sight });
+        let key = pass.filter(|pass| pass.leave.account.is_none()).map(|pass| pass.leave.key);
+        let question = question(Sight { account: Some(account), key, ..sight });
         self.judge(from, credentials.pass, vec![account], question);
     }
 
@@ -152,34 +175,47 @@ impl Peer {
         let Some(key) = pass.filter(reaches).map(|pass| pass.leave.key) else {
             return self.not_granted(from, question);
         };
-        let gate = &mut self.shared.gate;
         if accounts.iter().all(|account| *account == key) {
             self.let_in(from, question);
-        } else if gate.waiting.len() >= MAX_WAITING {
-            self.keep_out(from, question, Reason::Overloaded);
         } else {
-            if gate.waiting.is_empty() {
-                gate.waiting_since = self.cx.now.monotonic;
-            }
-            gate.waiting.push(Waiting { from, key, accounts, question });
+            self.await_ledger(Waiting { from, key, grantors: Grantors::All(accounts), question });
         }
+    }
+
+    fn await_ledger(&mut self, waiting: Waiting) {
+        let gate = &mut self.shared.gate;
+        if gate.waiting.len() >= MAX_WAITING {
+            return self.keep_out(waiting.from, waiting.question, Reason::Overloaded);
+        } else if gate.waiting.is_empty() {
+            gate.waiting_since = self.cx.now.monotonic;
+        }
+        gate.waiting.push(waiting);
     }
 
     /// Judges the questions of granted keys. The end of a commit always brings a turn.
     pub(crate) fn tend_gate(&mut self) {
+        for foreign in std::mem::take(&mut self.member.searches.foreign) {
+            let Foreign { asker: from, token, fetch, sight, key, owners } = foreign;
+            let question = Question::Fetch { token, fetch, sight };
+            self.await_ledger(Waiting { from, key, grantors: Grantors::Any(owners), question });
+        }
         let (gate, replica) = (&mut self.shared.gate, &self.member.replica);
         let can_wait = self.cx.now.monotonic < gate.waiting_since + LONGEST_WAIT;
         if gate.waiting.is_empty() || replica.is_executing() && can_wait {
             return;
         }
-        let (waiting, ledger) = (std::mem::take(&mut gate.waiting), replica.machine());
-        let (granted, others): (Vec<_>, Vec<_>) = waiting.into_iter().partition(|it| {
-            replica.is_caught_up()
-                && it.accounts.iter().all(|account| ledger.may_read(account, &it.key))
-        });
+        let (mut others, ledger) = (std::mem::take(&mut gate.waiting), replica.machine());
+        let granted = Vec::from_iter(others.extract_if(.., |it| {
+            replica.is_caught_up() && it.is_granted(|account, key| ledger.may_read(account, key))
+        }));
         drop(ledger);
         granted.into_iter().for_each(|it| self.let_in(it.from, it.question));
-        others.into_iter().for_each(|it| self.not_granted(it.from, it.question));
+        for Waiting { from, grantors, question, .. } in others {
+            match grantors {
+                Grantors::All(_) => self.not_granted(from, question),
+                Grantors::Any(_) => self.keep_out(from, question, Reason::Private),
+            }
+        }
     }
 
     /// A fetch of single records still gets what its other credentials open.

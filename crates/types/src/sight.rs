@@ -66,28 +66,34 @@ impl Record {
         }
     }
 
-    /// Whether it is in `account`'s history, or tells of something that the account asked for.
-    fn belongs_to(&self, account: &Account) -> bool {
+    /// Visits each account that has it in its history, or that asked for what it tells of.
+    pub fn for_each_owner(&self, mut visit: impl FnMut(&Account)) {
         match self {
             Record::Admitted(signed) | Record::PartlyAdmitted { request: signed, .. } => {
-                signed.request.owner == *account
+                visit(&signed.request.owner)
             }
             Record::Refused { owner, .. }
             | Record::NothingToCancel { owner, .. }
             | Record::Acknowledged { owner, .. }
             | Record::StopDone { owner, .. }
-            | Record::Stopped { owner, .. } => owner == account,
-            Record::SharedStep(shared) => shared.share.owner == *account,
-            Record::Duplicate(duplicate) => duplicate.owner == *account,
-            Record::Effects(effects) => effects.owner == *account,
+            | Record::Stopped { owner, .. } => visit(owner),
+            Record::SharedStep(shared) => visit(&shared.share.owner),
+            Record::Duplicate(duplicate) => visit(&duplicate.owner),
+            Record::Effects(effects) => visit(&effects.owner),
             Record::Sent(Envelope { message: Message::Fill(_, Step::Open(open)), .. }) => {
-                open.legs.iter().any(|leg| leg.claimant.owner == *account)
+                open.legs.iter().for_each(|leg| visit(&leg.claimant.owner))
             }
             Record::Sent(Envelope { message: Message::Fill(_, Step::Granted(trades)), .. }) => {
-                trades.iter().any(|trade| trade.claimant.owner == *account)
+                trades.iter().for_each(|trade| visit(&trade.claimant.owner))
             }
-            other => other.concerns(account),
+            other => other.for_each_account(visit),
         }
+    }
+
+    fn belongs_to(&self, account: &Account) -> bool {
+        let mut found = false;
+        self.for_each_owner(|owner| found |= owner == account);
+        found
     }
 }
 
@@ -96,6 +102,8 @@ impl Record {
 pub struct Sight {
     pub is_whole: bool,
     pub account: Option<Account>,
+    /// The key of a pass that names no account. A record's own owners may have granted it.
+    pub key: Option<PublicKey>,
     pub actions: BTreeSet<ActionId>,
     pub places: BTreeSet<RecordRef>,
     /// Shares of fills that the asker holds. Each opens the same trades in the fill's other groups.

@@ -268,10 +268,8 @@ fn three_custodians_open_their_asset_to_an_auditor_or_to_all() {
     assert!(network.run(&whole_audit.replace("auditor", "stranger")).is_err());
 }
 
-/// See journal/bugs/lead-viewer-is-refused-a-fill-it-lists.md.
 #[test]
-#[should_panic(expected = "the viewer is refused a fill that it lists")]
-fn known_issue_a_viewer_whose_pass_names_no_account_is_refused_a_fill_that_it_lists() {
+fn a_viewer_whose_pass_names_no_account_is_served_a_fill_that_it_lists() {
     let (network, _) = traded(17486, |_, _| String::new());
     let [buyer, viewer] = ["buyer", "stranger"].map(|key| network.public_key(key));
     network.ok(&format!("key grant {viewer} --view-only --key buyer"));
@@ -280,17 +278,14 @@ fn known_issue_a_viewer_whose_pass_names_no_account_is_refused_a_fill_that_it_li
     let path = format!("fills/{}", listed["fills"][0]["at"].as_str().unwrap());
     network.caller("EUR-0", Some(&format!("stranger --account {buyer}"))).json(&path);
 
-    let (status, body) = caller.get(&path);
-    let body = String::from_utf8(body).unwrap();
-    let is_refused = status == 403 && body.contains("private");
-    assert!(!is_refused, "the viewer is refused a fill that it lists: {body}");
-    assert_eq!(status, 200, "{body}");
+    assert!(names(&caller.json(&path), &buyer));
+    assert_eq!(network.caller("EUR-0", Some("auditor")).get(&path).0, 403, "it has no grant");
+    network.ok(&format!("key revoke {viewer} --key buyer"));
+    eventually("every member to revoke it", || (caller.get(&path).0 == 403).then_some(()));
 }
 
-/// See journal/bugs/lead-retry-with-bad-pass-is-timeout.md.
 #[test]
-#[should_panic(expected = "a bad pass is reported as a timeout")]
-fn known_issue_a_retry_with_a_pass_for_another_broker_is_told_timeout() {
+fn a_retry_with_a_pass_for_another_broker_gets_the_first_answer() {
     let (network, _) = traded(17488, |_, _| String::new());
     let key = harbourline_link::keyfile::load(&network.path("buyer")).unwrap();
     let address = network.http_address("EUR-0");
@@ -325,6 +320,5 @@ fn known_issue_a_retry_with_a_pass_for_another_broker_is_told_timeout() {
     assert_eq!(send(None)["id"], first["id"], "a retry with no pass gets the first answer");
 
     let said = send(network.caller("EUR-1", Some("buyer")).pass.as_deref());
-    assert_ne!(said["error"]["code"], "timeout", "a bad pass is reported as a timeout: {said}");
-    assert!(said["status"] == "answered" || said["error"]["code"] == "bad_pass", "{said}");
+    assert_eq!((&said["id"], &said["fills"]), (&first["id"], &first["fills"]), "{said}");
 }

@@ -39,6 +39,8 @@ struct Search {
     sight: Sight,
     /// Whether it names a record that the asker may not see.
     is_denied: bool,
+    /// The owners of the first such record.
+    owners: Vec<Account>,
     deadline: Micros,
     found: Vec<Extract>,
     /// The height to look at next, if any.
@@ -60,8 +62,19 @@ pub struct Fruitless {
     pub is_upward: bool,
 }
 
+/// A fetch of records that are not its key's own. It is served if one of `owners` has granted that key.
+pub struct Foreign {
+    pub asker: PeerId,
+    pub token: u64,
+    pub fetch: Fetch,
+    pub sight: Sight,
+    pub key: Account,
+    pub owners: Vec<Account>,
+}
+
 pub struct Searches {
     pub fruitless: Vec<Fruitless>,
+    pub foreign: Vec<Foreign>,
     queue: FairQueue<PeerId, Search>,
     reading: Map<u64, Search>,
     tokens: u64,
@@ -73,6 +86,7 @@ impl Default for Searches {
     fn default() -> Searches {
         Searches {
             fruitless: Vec::new(),
+            foreign: Vec::new(),
             queue: FairQueue::new(AT_ONCE),
             reading: Map::default(),
             tokens: 0,
@@ -107,6 +121,7 @@ impl Searches {
             select: fetch.select,
             sight,
             is_denied: false,
+            owners: Vec::new(),
             deadline: cx.now.monotonic + TIME_ALLOWED,
             found: Vec::new(),
             next: Some(fetch.height),
@@ -179,10 +194,20 @@ impl Searches {
         self.conclude(cx, search);
     }
 
+    fn deny(&mut self, cx: &mut Context, search: Search) {
+        let Search { asker, token, height, select, mut sight, owners, .. } = search;
+        if let Some(key) = sight.key.take() {
+            let fetch = Fetch { group: cx.group(), height, select };
+            self.foreign.push(Foreign { asker, token, fetch, sight, key, owners });
+        } else {
+            let denial = PeerMessage::Denied { token, reason: Reason::Private };
+            cx.send(asker, Priority::Urgent, &denial);
+        }
+    }
+
     fn conclude(&mut self, cx: &mut Context, search: Search) {
         if search.is_denied {
-            let denial = PeerMessage::Denied { token: search.token, reason: Reason::Private };
-            return cx.send(search.asker, Priority::Urgent, &denial);
+            return self.deny(cx, search);
         }
         let Search { asker, token, height, found: extracts, next, select, .. } = search;
         if !extracts.is_empty() {
@@ -273,7 +298,12 @@ impl Search {
             let Ok(record) = codec::decode::<Record>(bytes) else { continue };
             if shows(index, &record) {
                 shown.insert(index);
-            } else if is_among {
+                continue;
+            }
+            if self.owners.is_empty() {
+                record.for_each_owner(|owner| self.owners.push(*owner));
+            }
+            if is_among {
                 let shares = record.shares_among(index, all).into_iter();
                 shown.extend(shares.filter(|(at, share)| shows(*at, share)).map(|(at, _)| at));
             }
