@@ -134,6 +134,8 @@ pub enum Rule {
     OwnDelays,
     /// A claim that would cancel its owner's offer waits out the market's delay (J7).
     DelayedSelfTrades,
+    /// A post-only order is not refused while such a claim of its owner may be clearing its way (S3).
+    AwaitedSelfTrades,
     /// A stop visits only its market's offers, and holds up only that book (O11).
     MarketPurges,
     /// Dead offers leave the books faster while a claim waits behind them (O11).
@@ -177,6 +179,7 @@ impl Rule {
             | Rule::TimeToWait
             | Rule::OwnDelays
             | Rule::DelayedSelfTrades
+            | Rule::AwaitedSelfTrades
             | Rule::MarketPurges
             | Rule::UrgentWithdrawals
             | Rule::HeardClocks

@@ -8,6 +8,7 @@ use crate::bounds::MAX_WAITING_ACTIONS;
 use crate::exchange::Exchange;
 use crate::tables::Mark;
 use crate::waiting::arrival;
+use crate::waiting::exposure::Subject;
 use crate::waits::{Arrival, ForOwner, Ticket, WaitingRequest};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, MarketId, Output, Party, Reason, Request, Rule, SignedRequest,
@@ -144,7 +145,7 @@ impl Exchange {
                 .rule_on_replacement(action)
                 .unwrap_or_else(|| self.rule_on_funds(&party.owner, arrival)),
             (Reason::WouldTake, Action::Place(order)) => {
-                self.rule_on_cross(order.limit.market, arrival, out)
+                self.rule_on_cross(party, order.limit.market, arrival, out)
             }
             _ => Ruling::Refuse(reason),
         };
@@ -180,12 +181,19 @@ impl Exchange {
     }
 
     /// Only a price that the other group gave after the order arrived may refuse it.
-    fn rule_on_cross(&mut self, market: MarketId, arrival: Arrival, out: &mut Output) -> Ruling {
+    fn rule_on_cross(
+        &mut self,
+        party: Party,
+        market: MarketId,
+        arrival: Arrival,
+        out: &mut Output,
+    ) -> Ruling {
         let (other, now) = (self.cx.half(market).1, self.cx.now);
         let until = arrival.time.saturating_add(self.cx.genesis.timings.fill_deadline_ms);
         let question = self.tops.question(market);
         if question.answered >= arrival.height {
-            return Ruling::Refuse(Reason::WouldTake);
+            let waits = self.follows_own_claim(party, market, arrival);
+            return if waits { Ruling::Wait } else { Ruling::Refuse(Reason::WouldTake) };
         } else if now >= until || self.cx.engine.admits(other, now) == Err(Reason::GroupUnreachable)
         {
             return Ruling::Refuse(Reason::GroupUnreachable);
@@ -195,6 +203,18 @@ impl Exchange {
         }
         self.cx.waits.wake_by(until);
         Ruling::Wait
+    }
+
+    /// Whether a claim of the same owner came before the order, and may yet cancel the offer that is
+    /// in its way. The answer to a claim brings the next price. An order of its own request may have
+    /// waited, and so have claimed only after the request arrived.
+    fn follows_own_claim(&mut self, party: Party, market: MarketId, arrival: Arrival) -> bool {
+        if !self.cx.has(Rule::AwaitedSelfTrades) || self.cx.genesis.cancel_delay(market) == 0 {
+            return false;
+        }
+        let [any, of_request] = [None, Some(party.order.admit_by)]
+            .map(|admit_by| self.exposure([Subject::OwnOffers(party.owner, market, admit_by)]));
+        any.awaited_by(arrival.height + 1).is_some() || of_request.oldest.is_some()
     }
 
     fn resume_requests(&mut self, out: &mut Output) {

@@ -388,18 +388,62 @@ fn a_setting_of_the_switch_that_waits_does_not_undo_a_later_one_of_its_request()
     }
 }
 
-#[test]
-#[should_panic(expected = "passed the taker that clears its way")]
-fn known_issue_a_post_only_order_does_not_wait_for_its_requests_self_trade() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = script_under(rules);
-        s.rest(0, sell(100, 1));
-        s.run_for(500);
-        let orders = [Order::new(buy(100, 1), Ioc), Order::new(buy(100, 1), PostOnly)];
-        let request = s.request(0, QUOTE, orders.map(Action::Place).into());
+/// Trader 0 has an ask at 100, and sends `first` with a post-only bid there behind it.
+fn post_behind(s: &mut Script, first: Vec<Action>, is_one_request: bool) -> ActionId {
+    s.rest(0, sell(100, 1));
+    s.run_for(500);
+    let mut actions = [first, vec![Action::Place(Order::new(buy(100, 1), PostOnly))]].concat();
+    if !is_one_request {
+        let request = s.request(0, QUOTE, Vec::from_iter(actions.drain(..actions.len() - 1)));
         s.submit(0, &request);
-        s.outcome(request.action_id(request.actions[1].0))
-    });
-    assert_eq!(outcomes[0], Ok(0));
-    assert_eq!(outcomes[1], Ok(0), "it passed the taker that clears its way");
+        s.run_for(30);
+    }
+    let request = s.request(0, QUOTE, actions);
+    s.submit(0, &request);
+    request.action_id(request.actions.last().unwrap().0)
+}
+
+#[test]
+fn a_post_only_order_waits_for_the_self_trade_that_clears_its_way() {
+    for (tif, is_one_request, is_held_up) in [Ioc, Gtc]
+        .into_iter()
+        .flat_map(|tif| [(tif, true, false), (tif, false, false), (tif, true, true)])
+    {
+        let outcomes = before_and_now(|rules| {
+            let mut s = script_under(rules);
+            let order = s.rest(0, buy(50, 1));
+            let cancel = is_held_up.then_some(Action::Cancel { order });
+            let taker = Action::Place(Order::new(buy(100, 1), tif));
+            let quote =
+                post_behind(&mut s, cancel.into_iter().chain([taker]).collect(), is_one_request);
+            let outcome = s.outcome(quote);
+            s.finish();
+            outcome
+        });
+        assert_eq!(outcomes, [Ok(0); 2], "{tif:?}, {is_one_request}, {is_held_up}");
+    }
+}
+
+#[test]
+fn a_post_only_order_that_still_crosses_after_its_owners_claim_is_refused() {
+    let mut s = script();
+    s.rest(1, sell(99, 2));
+    let quote = post_behind(&mut s, vec![Action::Place(Order::new(buy(99, 1), Ioc))], true);
+    assert_eq!(s.outcome(quote), Err(Reason::WouldTake));
+    s.finish();
+}
+
+#[test]
+fn later_claims_do_not_keep_a_post_only_order_from_its_refusal() {
+    let mut s = script();
+    s.rest(1, sell(100, 1_000));
+    s.run_for(500);
+    let quote = s.place(0, buy(100, 1), PostOnly);
+    for _ in 0..100 {
+        s.run_for(2);
+        s.place(0, buy(100, 1), Ioc);
+    }
+    let is_refused = |it: &Record| matches!(it, Record::Refused { id, .. } if *id == quote);
+    assert!(s.records(QUOTE).any(is_refused));
+    s.finish();
 }
