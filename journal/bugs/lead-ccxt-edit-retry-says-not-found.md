@@ -1,13 +1,16 @@
-# A repeated CCXT edit by name says that the order is not found
-
-**It is open.**
+# A repeated CCXT edit by name said that the order was not found
 
 **Found by** an independent test of the clients (`lead-ccxt-edit-retry-says-not-found`).
 
-**How it shows.** The answer to `edit_order_with_client_order_id` is lost. The same call again raises `OrderNotFound`, as if the order had filled, while the replacement rests under no client id. A bot that then quotes anew has two orders. An edit by id, with a `clientOrderId` of its own, can be repeated.
+**How it showed.** The answer to `edit_order_with_client_order_id` was lost. The same call again raised `OrderNotFound`, as if the order had filled, while the replacement rested under no client id. A bot that then quoted anew had two orders.
 
-**Cause.** `edit_order` in `ccxt/calls.py` uses the name only to find the old order, so the edit has no id to be recognised by.
+**Cause.** The name only found the old order, so the edit had no id to be recognised by.
 
-**A way to fix it.** Give such an edit a client id derived from the name and the new terms, and look for that id before raising `OrderNotFound`. Not tried yet.
+**Fix.** `ccxt/named_edits.py` gives such an edit the client id `edit of ID`, from the old order's id. If no open order has the name, an order that has already expired asks the ledger which action holds it, and a second asks whether
+that one was edited. If so, the edit is signed again and gets its first answer. That works from a restarted program too. An edit with other terms still gets `OrderNotFound`, which now names the replacement.
 
-**Test.** `clients/python/tests/test_ccxt_edit_retry.py` `test_an_edit_by_name_that_is_repeated_gives_the_replacement`, which is expected to fail.
+An id made from the name and the terms was rejected: a name may be used again after a day, while the first replacement still holds that id.
+
+**Cost.** An edit of a name that is not open takes up to two refused orders and another read. In a crowded group the edit's client id takes a bond, unless it has `firstTried`.
+
+**Test.** `clients/python/tests/test_ccxt_edit_retry.py`.

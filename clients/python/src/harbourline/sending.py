@@ -101,6 +101,10 @@ class Sender:
                 return self.unsent(item[0], name.text, outcome)
         return outcome
 
+    def is_unknown(self, group: int, client_id: str) -> bool:
+        """Whether a try under `client_id` has been sent, and has no outcome."""
+        return Name(self._owner, self.signer, group, client_id) in self._tries
+
     def unsent(self, group: int, client_id: str, error: Unavailable) -> Unavailable | CutOff:
         """It is not safe to sign anew while an earlier try under `client_id` may have run."""
         return self._tries.unsent(Name(self._owner, self.signer, group, client_id), error)

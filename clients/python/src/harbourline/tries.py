@@ -66,6 +66,9 @@ class Tries:
     def __init__(self, send: Callable[[SignedRequest], Awaitable[list[Outcome]]]) -> None:
         self._send, self._unknown = send, OrderedDict[Name, list[_Try]]()
 
+    def __contains__(self, name: Name) -> bool:
+        return name in self._unknown
+
     async def run(self, signed: SignedRequest, sending: Awaitable[list[Outcome]]) -> list[Outcome]:
         """The outcomes of `sending`, but for a failure that another try may undo or has undone."""
         tries = [self._enter(name, signed, position) for position, name in _names(signed.request)]

@@ -28,6 +28,7 @@ from ..wire import Reason
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
 from .errors import translated
+from .named_edits import LONG_AGO, NamedEdits, payer
 from .settings import Settings
 from .structures import Json
 
@@ -37,8 +38,8 @@ _MOST_KNOWN = 50_000
 _LOOK_UP_WITHIN = 1.0
 _LOOK_UPS_AT_ONCE = 32
 _BETWEEN_LOOKS = 0.05
-_LONG_AGO = 1
 _NEEDED = ("symbol", "type", "side", "amount")
+_NEEDS_AN_ID = "harbourline needs an order's id or its clientOrderId"
 
 
 def _check_entry(number: int, order: object) -> None:
@@ -50,15 +51,12 @@ def _check_entry(number: int, order: object) -> None:
         raise ccxt.BadRequest(f"order {number} has {', '.join(unknown)}; options go in its params")
 
 
-def _payer(market: Market, side: Any) -> int:
-    return (market.quote if side == "buy" else market.base).group
-
-
 class Calls(Connection):
     def __init__(self, exchange: Any, settings: Settings) -> None:
         super().__init__(exchange, settings)
         # The open orders that were shown lately, whose terms a cancel's answer lacks.
         self._known: dict[str, Order] = {}
+        self._named_edits = NamedEdits(self._client)
 
     def _orders(self, orders: Iterable[Order], type: str = "limit") -> list[Any]:
         shown = []
@@ -155,7 +153,7 @@ class Calls(Connection):
         if id:
             return id
         if name is None:
-            raise ccxt.ArgumentsRequired("harbourline needs an order's id or its clientOrderId")
+            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
         order = await self._signer.fetch_open_order(str(name), self._symbol(symbol))
         self._orders([order])
         return order.id
@@ -229,7 +227,7 @@ class Calls(Connection):
         for n, (order, request, result) in enumerate(zip(orders, requests, results, strict=True)):
             if order["type"] == "market" and isinstance(result, DuplicateId):
                 results[n] = await self._first_try(request, result)
-            elif request.expires_at == _LONG_AGO and isinstance(result, Refused):
+            elif request.expires_at == LONG_AGO and isinstance(result, Refused):
                 is_new = order["type"] == "market" and result.reason is Reason.EXPIRED
                 results[n] = Refused(result.id, Reason.NOT_ENOUGH_OFFERED) if is_new else result
         dated = iter(await client.fetch_trade_times([o for o in results if isinstance(o, Order)]))
@@ -264,12 +262,12 @@ class Calls(Connection):
         market, given = self._market(symbol), accept(params, *ORDER_PARAMS, "slippage")
         options = order_options({"timeInForce": "IOC" if type == "market" else "GTC"} | given)
         if type == "market" and options["time_in_force"] in ("IOC", "FOK"):
-            with self._signer._preparing(_payer(market, side), options.get("client_id")):
+            with self._signer._preparing(payer(market, side), options.get("client_id")):
                 price = await self._bound(market, side, price, given.get("slippage"))
             if price is None:
                 # Its own first try may have emptied the book. Only the group knows, so it gets an
                 # order that has expired: that cannot run, and does not use up the client id.
-                price, options["expires_at"] = market.price.step, _LONG_AGO
+                price, options["expires_at"] = market.price.step, LONG_AGO
         elif type != "limit":
             raise ccxt.InvalidOrder(
                 "harbourline takes limit orders, and market orders that do not rest"
@@ -299,13 +297,22 @@ class Calls(Connection):
         params: Params = None,
     ) -> Any:
         market, given = self._market(symbol), accept(params, *ORDER_PARAMS)
-        old = id or await self._id(id, symbol, {"clientOrderId": given.pop("clientOrderId", None)})
         size = None if amount is None else rounded(market.size, amount)
         limit = None if price is None else rounded(market.price, price, up=side == "sell")
         changes = order_options(given)
-        changes["fee"] = self.settings.fee
-        edit = self._signer.edit_order(old, market.symbol, type, side, size, limit, **changes)
-        return self._orders(await self._signer.fetch_trade_times([await edit]))[0]
+        client, name, changes["fee"] = self._signer, changes.get("client_id"), self.settings.fee
+
+        async def edit(old: str, client_id: str | None) -> Order:
+            changes["client_id"] = client_id
+            return await client.edit_order(old, market.symbol, type, side, size, limit, **changes)
+
+        if id:
+            new = await edit(id, name)
+        elif name is None:
+            raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
+        else:
+            new = await self._named_edits.run(name, market, side, edit)
+        return self._orders(await client.fetch_trade_times([new]))[0]
 
     async def cancel_order(self, id: str, symbol: str | None = None, params: Params = None) -> Any:
         """The id alone says which order it is. The result has that order's own symbol."""

@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 from ..network import Asset, Market
 from ..results import Balance, Cancellation, Order, OrderBook, PublicTrade, Trade
+from .named_edits import chosen_id
 
 Json = dict[str, Any]
 
@@ -94,7 +95,7 @@ class Structures:
         copied = ("id", "symbol", "side", "price", "amount", "filled", "remaining", "status")
         unified = self._exchange.safe_order(
             {name: info[name] for name in copied}
-            | {"clientOrderId": order.client_id, "timeInForce": order.time_in_force, "type": type}
+            | {"clientOrderId": chosen_id(order), "timeInForce": order.time_in_force, "type": type}
             | {"trades": [self.trade(trade) for trade in order.trades]}
             | {"lastUpdateTimestamp": order.as_of}
             | self._dated(order.timestamp, info)

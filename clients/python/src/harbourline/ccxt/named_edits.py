@@ -1,0 +1,82 @@
+"""Edits that give only their order's client id. They run once, and can be repeated.
+
+The caller has no second id for the edit itself, so that takes one from the order that it replaces.
+"""
+
+import re
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+from ..client import Client
+from ..errors import DuplicateId, OrderNotFound, Refused
+from ..network import Market
+from ..results import Order
+
+# An order that expired then cannot run, and does not use up its client id.
+LONG_AGO = 1
+_OWN_ID = re.compile(r"edit of [0-9]+-[0-9]+-[0-9a-f]{32}")
+
+
+def chosen_id(order: Order) -> str | None:
+    """The order's client id, unless it was made here."""
+    return None if _OWN_ID.fullmatch(order.client_id or "") else order.client_id
+
+
+def payer(market: Market, side: Any) -> int:
+    return (market.quote if side == "buy" else market.base).group
+
+
+def _id_for_edit_of(order: str) -> str:
+    return f"edit of {order}"
+
+
+class NamedEdits:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        # The order that each name stood for, while its edit may have run with no answer.
+        self._unanswered: dict[tuple[int, str], str] = {}
+
+    async def run(
+        self, name: str, market: Market, side: Any, edit: Callable[[str, str], Awaitable[Order]]
+    ) -> Order:
+        """`edit` is given the old order's id, and its own client id."""
+        key = payer(market, side), name
+        earlier = self._unanswered.get(key)
+        with self._client._preparing(key[0], earlier and _id_for_edit_of(earlier)):
+            old = self._unanswered[key] = await self._find(name, market, side)
+        own_id = _id_for_edit_of(old)
+        try:
+            return await edit(old, own_id)
+        except DuplicateId as used:
+            if type(used) is not DuplicateId:
+                raise
+            raise OrderNotFound(f"another edit has replaced {name!r} with {used.first}") from None
+        finally:
+            if not self._client._sender.is_unknown(key[0], own_id):
+                self._unanswered.pop(key, None)
+
+    async def _find(self, name: str, market: Market, side: Any) -> str:
+        """The order with that client id, if it is open or such an edit has replaced it."""
+        with suppress(OrderNotFound):
+            return (await self._client.fetch_open_order(name, market.symbol)).id
+        old = await self._holder(name, market, side)
+        if not old:
+            raise OrderNotFound(f"no open order has the client id {name!r}")
+        if await self._holder(_id_for_edit_of(old), market, side):
+            return old
+        # It may have been on its way until now.
+        return (await self._client.fetch_open_order(name, market.symbol)).id
+
+    async def _holder(self, name: str, market: Market, side: Any) -> str | None:
+        """The action that holds a client id. No read finds one that has ended, but a retry does."""
+        least = market.size.step, market.price.step
+        try:
+            await self._client.create_order(
+                market.symbol, "limit", side, *least, expires_at=LONG_AGO, client_id=name
+            )
+        except DuplicateId as used:
+            return used.first
+        except Refused:
+            pass
+        return None
