@@ -6,8 +6,8 @@
 
 **Cause.** It asks for its share once the whole record has been refused. `Private` came only when every broker had failed, which a silent one never does.
 
-**Fix.** Once most brokers have refused, the rest get three times `patience`, as they do when most deny history.
+**Fix.** A broker that refuses the whole record is asked for the share at once. Only the account's own share is accepted. A shorter wait once most brokers had refused [let liars outvote a slow one](clients-python-two-liars-outvote-slow-honest-broker.md).
 
-**Cost.** None. Such a call still takes about 4 s while a broker is silent.
+**Cost.** None.
 
-**Test.** `test_a_silent_broker_does_not_hold_up_word_that_a_record_is_private`.
+**Test.** `test_a_share_waits_for_no_silent_broker_and_is_never_anothers`.

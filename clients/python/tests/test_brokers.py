@@ -55,12 +55,32 @@ async def test_history_has_ended_only_if_most_brokers_say_so(
     assert isinstance(raised.value, hl.NotKept) == ((deniers, silent) == (3, 1))
 
 
-async def test_a_silent_broker_does_not_hold_up_word_that_a_record_is_private(dev: Dev) -> None:
-    brokers = Scripted(dev, ["private"] * 7 + ["silent"], 600, 0.01)
-    with pytest.raises(hl.Private):
-        await asyncio.wait_for(brokers.race(brokers.attempt), 30)
-    few = Scripted(dev, ["private"] * 2 + ["late"] * 2, 600, 0.01)
-    assert await few.race(few.attempt)
+@pytest.mark.parametrize(
+    ("code", "liars"), [("private", 2), ("private", 7), ("not_found", 3), ("history_away", 3)]
+)
+async def test_liars_do_not_outvote_a_slow_broker(dev: Dev, code: str, liars: int) -> None:
+    brokers = Scripted(dev, [code] * liars + ["late"], 600, 0.01)
+    for _ in range(2):
+        brokers.urls.sort()
+        assert await brokers.race(brokers.attempt) == f"http://{liars}"
+
+
+async def test_liars_do_not_outvote_a_broker_that_fails_at_first(dev: Dev) -> None:
+    brokers = Scripted(dev, ["private", "private", "catching_up"], 600, 0.01)
+    asyncio.get_running_loop().call_later(0.5, brokers.scripts.update, {"http://2": "answers"})
+    assert await brokers.race(brokers.attempt) == "http://2"
+
+
+async def test_a_silent_broker_holds_up_the_end_of_history_once_until_it_answers(dev: Dev) -> None:
+    brokers = Scripted(dev, ["not_found"] * 3 + ["silent"], 4, 0.01)
+    with pytest.raises(hl.NotKept):
+        await brokers.race(brokers.attempt)
+    with pytest.raises(hl.NotKept):
+        await asyncio.wait_for(brokers.apart().race(brokers.attempt), 3)
+    for script in ("answers", "late"):
+        brokers.scripts["http://3"] = script
+        brokers.urls.sort()
+        assert await brokers.race(brokers.attempt) == "http://3"
 
 
 @pytest.mark.parametrize(("deniers", "other"), [(2, "down"), (7, "down"), (7, "silent")])

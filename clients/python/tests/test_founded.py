@@ -18,7 +18,7 @@ import ccxt
 import pytest
 from aiohttp import web
 from conftest import BINARY, Dev, NewTrader, run, until
-from liar import Liar
+from liar import Liar, holding
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -248,6 +248,35 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
             hl.verify_certificate(dev.network, replace(certificate, terms=moved))
     (tmp_path / "fill.json").write_text(hl.certificate_file(dev.network, certificates[:1]))
     assert own.id in run("verify", "--json", "--genesis", dev.genesis, tmp_path / "fill.json")
+
+
+async def test_a_share_waits_for_no_silent_broker_and_is_never_anothers(
+    dev: Founded, trader: NewTrader, liar: Liar
+) -> None:
+    async def stay_silent(_: web.Request) -> web.Response:
+        await is_over.wait()
+        return web.Response()
+
+    async def deny(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": "private"}}, status=403)
+
+    async def give_the_share(_: web.Request) -> web.Response:
+        return web.json_response(holding([*share.evidence]))
+
+    urls, is_over = [liar.url, *dev.urls], asyncio.Event()
+    other, small, taker = await trader(), await trader(urls, timeout=600), await trader(urls)
+    for maker in (other, small):
+        await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    bought = await taker.create_order(MARKET, "limit", "buy", 2, 1000, time_in_force="IOC")
+    place = bought.trades[1].place
+    for client in (small, taker):
+        client._brokers.urls[:] = urls
+    liar.instead[place] = stay_silent
+    share = await asyncio.wait_for(small.fetch_fill(place), 30)
+    is_over.set()
+    assert len(share.terms.trades) == 1
+    liar.instead = {f"/records/{place}": deny, f"/fills/{place}": give_the_share}
+    assert len((await taker.fetch_fill(place)).terms.trades) == 2
 
 
 async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTrader) -> None:

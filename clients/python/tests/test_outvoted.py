@@ -3,20 +3,12 @@
 import asyncio
 from contextlib import AsyncExitStack
 
-import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from conftest import Dev, NewTrader
 from liar import Liar
 
-import harbourline as hl
 
-
-@pytest.mark.xfail(
-    raises=hl.Private,
-    strict=True,
-    reason="most brokers' unproved refusals cut the wait for the rest to three times `patience`",
-)
 async def test_two_liars_do_not_outvote_a_slow_honest_broker(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:

@@ -37,6 +37,9 @@ EXPLAIN_AFTER = 9.0
 _MOST_AT_ONCE = 16
 # A call that is given up sooner than this share of `patience` says nothing about its broker.
 _GIVEN_UP_AFTER = 0.1
+# A broker that has said nothing for this share of `timeout` is not given it all again, until this
+# many more have passed or it answers.
+_WAITED_OUT_AFTER, _WAITED_OUT_FOR = 0.9, 10
 log = logging.getLogger("harbourline")
 
 
@@ -53,6 +56,8 @@ class Brokers:
     ) -> None:
         self.urls: list[str] = []
         self._shared_urls = self.urls
+        # When each broker last left others' denial of history unanswered for a whole call.
+        self._waited_out: dict[str, float] = {}
         self.network, self.patience, self._last_fault = network, patience, "none answered"
         self.configure(urls, timeout)
         self.transport, self.clocks, self.verifier = Transport(), GroupClocks(), Verifier(network)
@@ -79,7 +84,7 @@ class Brokers:
             raise BadRequest("timeout and patience must be above zero")
         if set(given) != set(self.urls):
             self.urls[:] = given
-        self.timeout = timeout
+        self.timeout = self._whole_timeout = timeout
 
     def apart(self, within: float = math.inf) -> Self:
         """The same brokers, with a ranking of its own, and perhaps a shorter timeout."""
@@ -174,8 +179,9 @@ class Brokers:
         Each waits for its turn in the `line`, once there is one.
         """
         running: dict[asyncio.Future[T], _Try] = {}
-        fault, faults = "none answered", Faults(self.urls)
-        deadline, slow_after = time.monotonic() + self.timeout, self.patience * _GIVEN_UP_AFTER
+        fault, faults, is_served = "none answered", Faults(self.urls), False
+        called = time.monotonic()
+        deadline, slow_after = called + self.timeout, self.patience * _GIVEN_UP_AFTER
         self.transport.check_home()
         if set(self.urls) != set(self._shared_urls):
             self.urls[:] = self._shared_urls
@@ -191,13 +197,16 @@ class Brokers:
                 for task in done:
                     url, error = running.pop(task).url, task.exception()
                     if not isinstance(error, BROKER_FAULTS):
-                        result, slow_after = task.result(), self.patience
+                        result, slow_after, is_served = task.result(), self.patience, True
                         self.urls.sort(key=lambda other: other != url)
+                        self._waited_out.pop(url, None)
                         return result
                     fault = self.demote(url, error)
                     faults.note(url, error)
+                    if faults.has_denied(url):
+                        self._waited_out.pop(url, None)
                 waiting = {each.url for each in running.values()}
-                if faults.most_refuse() and faults.leave_only(waiting):
+                if faults.leave_only(waiting) and self._may_end_history(faults):
                     deadline = min(deadline, time.monotonic() + self._last_word_within)
                 all_tried = faults.count + len(running) >= len(self.urls)
                 if done and all_tried and faults.earn_a_pause() and not faults.are_final():
@@ -212,11 +221,22 @@ class Brokers:
                 raise HistoryAway(f"only a member that is away may keep that history ({fault})")
             raise Unavailable(f"no verified answer in {self.timeout:g} s ({fault})")
         finally:
+            has_run_out = time.monotonic() - called >= _WAITED_OUT_AFTER * self._whole_timeout
+            if has_run_out and faults.mean_history_ends() and not is_served:
+                self._waited_out |= dict.fromkeys(faults.unheard(), time.monotonic())
             for task, (url, began) in running.items():
                 if not task.cancel():
                     _ = task.cancelled() or task.exception()
                 elif time.monotonic() - began >= slow_after:
                     self._pass_over(url)
+
+    def _may_end_history(self, faults: Faults) -> bool:
+        """Whether those yet to deny it need less than `timeout`, which a slow honest one gets."""
+        if not faults.mean_history_ends():
+            return False
+        lately = time.monotonic() - _WAITED_OUT_FOR * self._whole_timeout
+        were_waited_for = (self._waited_out.get(url, lately) > lately for url in faults.unheard())
+        return faults.outnumber_liars(len(self.network.assets)) or all(were_waited_for)
 
     @property
     def _last_word_within(self) -> float:

@@ -6,13 +6,14 @@ from functools import partial
 from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
-from .errors import BadRequest, Forged, Private, Unavailable
+from .errors import BadRequest, Forged, Unavailable
 from .fills import certify, check_certificate
 from .proofs import fetch_life
 from .reading import Read
 from .results import Order, Trade
 from .steps import FillCertificate, Stage
 from .trades import own_trades
+from .transport import BrokerError
 from .wire import COUNTERSIGNED, Id, Ref
 
 # A pair of a sweep settles after its group has the certificate, unless it had to appeal.
@@ -22,12 +23,7 @@ _LONGEST_GAP_MS = 600_000
 async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) -> FillCertificate:
     if at.height >= COUNTERSIGNED:
         raise BadRequest("that place is in no history; the order's own answer has the certificate")
-    try:
-        found = await brokers.read(f"/v1/records/{at}", {}, partial(_certificate_or_pair, at))
-    except Private:
-        found = None
-    if found is None:
-        return await brokers.read(f"/v1/fills/{at}", {}, partial(_certificate_of_share, at))
+    found = await brokers.race(partial(_record_or_share, brokers, at, account))
     if isinstance(found, FillCertificate):
         return found
     whole = await _find_whole(brokers, at, *found, account)
@@ -49,6 +45,21 @@ async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) ->
             raise Forged("the countersigned fill is not in the group's history")
 
 
+async def _record_or_share(
+    brokers: Brokers, at: Ref, account: bytes | None, url: str
+) -> FillCertificate | tuple[r.Filled, int]:
+    """A broker that refuses the whole record is asked for the share, so none waits for another."""
+    try:
+        found = _certificate_or_pair(at, await brokers.ask(f"{url}/v1/records/{at}", {}))
+    except BrokerError as error:
+        if error.code != "private":
+            raise
+        found = None
+    if found is not None:
+        return found
+    return _certificate_of_share(at, account, await brokers.ask(f"{url}/v1/fills/{at}", {}))
+
+
 def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int] | None:
     """`None` for a share, whose certificate the broker must search for."""
     record = read.evidence.records.get(at)
@@ -61,14 +72,11 @@ def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Fille
     return certify(read.evidence, at)
 
 
-def _certificate_of_share(at: Ref, read: Read) -> FillCertificate:
-    """The share is at `at`, or stands for the whole that is."""
+def _certificate_of_share(at: Ref, account: bytes | None, read: Read) -> FillCertificate:
+    """The share is at `at`, or is the account's own part of the whole that is."""
     for place, filled in read.evidence.of(at.group, r.Filled):
-        if (
-            place.height == at.height
-            and filled.share
-            and at.index in (place.index, filled.share.whole)
-        ):
+        share = filled.share if place.height == at.height else None
+        if share and (place == at or (share.whole, share.owner) == (at.index, account)):
             return certify(read.evidence, place)
     raise Forged(f"the evidence has no share of the fill at {at}")
 

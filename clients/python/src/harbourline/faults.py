@@ -23,12 +23,13 @@ class Faults:
     def note(self, url: str, fault: BaseException) -> None:
         code = fault.code if isinstance(fault, BrokerError) else None
         self._failures[url] += 1
-        self._was_denial = code in _NOT_KEPT or code == _AWAY
+        is_denial = code in _NOT_KEPT or code == _AWAY
+        self._was_denial = is_denial or code == "private"
         if code in _NOT_KEPT:
             self._sure.add(url)
         elif code == _AWAY:
             self._sure.discard(url)
-        self._denials[url] += self._was_denial
+        self._denials[url] += is_denial
         is_absent = isinstance(fault, aiohttp.ClientConnectorError | ConnectionRefusedError)
         self._absences[url] = self._absences[url] + 1 if is_absent else 0
         if code == "private":
@@ -45,7 +46,7 @@ class Faults:
     def are_final(self) -> bool:
         """Whether every broker has had its say, so that the call need not wait out its time."""
         if self.mean_private():
-            return all(self._failures[url] for url in self._urls)
+            return all(url in self._barring or self._is_down(url) for url in self._urls)
         is_heard = (self._denials[url] > 1 or self._is_down(url) for url in self._urls)
         return all(is_heard) and self.mean_history_ends()
 
@@ -59,10 +60,16 @@ class Faults:
     def mean_private(self) -> bool:
         return len(self._barring) >= min(_AGREE_ON_PRIVATE, len(self._urls))
 
-    def most_refuse(self) -> bool:
-        """Whether the rest need not be waited for as long as usual."""
-        is_barred = self.mean_private() and 2 * len(self._barring) > len(self._urls)
-        return is_barred or self.mean_history_ends()
+    def unheard(self) -> list[str]:
+        """The brokers that may yet serve the history that others have denied."""
+        return [url for url in self._urls if not (self._denials[url] or self._is_down(url))]
+
+    def has_denied(self, url: str) -> bool:
+        return bool(self._denials[url])
+
+    def outnumber_liars(self, groups: int) -> bool:
+        """Whether an honest broker has denied the history, since each group may have one liar."""
+        return len(+self._denials) > groups
 
     def mean_history_ends(self) -> bool:
         """For good, or while a member is away."""
