@@ -41,7 +41,7 @@ pub struct Args {
     descriptor: PathBuf,
     #[command(flatten)]
     target: ForSeat,
-    /// Go on though a member that stays is down. The group then stops until the new member has caught up
+    /// Go on though a member that stays is down and the ledger is large. The group then stops until the new member has caught up
     #[arg(long)]
     allow_pause: bool,
 }
@@ -57,8 +57,9 @@ pub fn approve(Args { descriptor, target, allow_pause }: Args) -> Result<String>
     if !is_seated(&own) {
         own.check_candidate(seat, &member)?;
         let absence = own.probe(seat, &member).err();
-        // A new key can fetch the state only once it has the seat, which may take any time.
-        let may_count = allow_pause || own.network.member(seat).key == member.key;
+        // A new key can fetch the state only once it has the seat, and a large one may take any time.
+        let may_count =
+            allow_pause || own.state_is_small || own.network.member(seat).key == member.key;
         own.consent(seat.seat(), Some(&member), absence.is_none() && may_count)?;
         let approvals = |own: &OwnPeer| own.candidate(seat.seat()).map(|c| c.approved_by.len());
         own.wait_until(|own| is_seated(own) || approvals(own) < Some(QUORUM))?;
@@ -136,6 +137,7 @@ struct OwnPeer {
     address: String,
     candidates: Candidates,
     is_unheard: bool,
+    state_is_small: bool,
 }
 
 impl OwnPeer {
@@ -148,7 +150,8 @@ impl OwnPeer {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
         let (address, candidates) = (address.to_string(), Candidates::default());
-        let mut own = OwnPeer { network, id, key, address, candidates, is_unheard: false };
+        let (is_unheard, state_is_small) = (false, false);
+        let mut own = OwnPeer { network, id, key, address, candidates, is_unheard, state_is_small };
         let is_ready = own.ask(Vec::new())?;
         ensure!(is_ready || !own.is_seated(), "your peer is catching up; try again later");
         Ok(own)
@@ -161,6 +164,7 @@ impl OwnPeer {
         ensure!(report.key == Some(self.key.public()), "another peer is at {}", self.address);
         self.network.learn(&report);
         self.network.remember();
+        self.state_is_small = report.status.state_is_small;
         // The peer's ledger may be a step ahead of the handovers that it shows, or behind.
         if report.status.epoch == self.network.roster.epoch(self.id.group()) {
             self.candidates = report.status.candidates;

@@ -1,7 +1,10 @@
 //! Members, keys and addresses change, and retired keys come back.
 
 use super::{Network, eventually, founders};
+use harbourline_client::{Client, Options, Trader};
+use harbourline_link::keyfile;
 use harbourline_node::Config;
+use harbourline_types::{Action, fixture::trader_key};
 use serde_json::Value;
 use std::fs;
 use std::process::Command;
@@ -62,9 +65,7 @@ impl Network {
         eventually("the newcomer to start", || {
             self.run(&format!("status --local --config {next}/node.toml")).ok()
         });
-        let staying = approvers.iter().filter(|name| *name != founder).count();
-        let option = if staying < 3 { " --allow-pause" } else { "" };
-        let approve = |by: &String| self.approve_with(founder, by, option).unwrap();
+        let approve = |by: &String| self.approve(founder, by).unwrap();
         let answers: Vec<_> = approvers[..3].iter().map(approve).collect();
         assert!(answers[2].contains("from epoch"), "{answers:?}");
         if !keeps_address {
@@ -276,6 +277,7 @@ fn a_handover_that_would_stop_the_group_waits_and_can_be_withdrawn() {
 fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
     let mut network = Network::found(17469);
     network.start_all();
+    enlarge_btc(&network);
     network.stop("BTC-3", "KILL");
     let next = network.successor("BTC-2", 12);
     network.start(&next, "true");
@@ -292,6 +294,23 @@ fn a_handover_that_would_pause_the_group_needs_an_operators_word() {
     network.await_ready([3, 4]);
     network.trade("after");
     a_retired_founder_is_refused_another_seat(&network);
+}
+
+/// Makes BTC's ledger one that is not small, by payments to 11,000 accounts.
+#[tokio::main]
+async fn enlarge_btc(network: &Network) {
+    let genesis = harbourline_node::load_genesis(&network.path("genesis.json")).unwrap();
+    let options =
+        Options { group: Some(genesis.find_asset("BTC").unwrap().0), ..Options::default() };
+    let client = Client::connect(genesis.into(), harbourline_client::Config::default()).unwrap();
+    let seller = Trader::new(keyfile::load(&network.path("seller")).unwrap());
+    let pay = |to| (Action::Transfer { to: trader_key(to).public(), amount: 1000 }, options);
+    for first in (0..11_000).step_by(500) {
+        let sent = client.send(&seller, (first..first + 500).map(pay).collect()).await;
+        for sent in sent.unwrap() {
+            sent.unwrap().answer().await.unwrap();
+        }
+    }
 }
 
 fn a_retired_founder_is_refused_another_seat(network: &Network) {

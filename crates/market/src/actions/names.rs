@@ -136,6 +136,10 @@ impl Names {
         u64::from(self.open.len()) + self.orders.len()
     }
 
+    pub fn held(&self) -> u64 {
+        self.of_orders() + self.lapsing.len() + self.transfers.len() + self.inherited.len()
+    }
+
     pub fn forget(&mut self, now: Millis) {
         self.lapsing.forget_before(now.saturating_sub(OTHER_ID_MS));
         self.orders.forget_before(now.saturating_sub(ORDER_ID_MS));

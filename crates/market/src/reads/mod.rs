@@ -166,4 +166,10 @@ impl Exchange {
             open_fills: self.cx.engine.open_fills() as u64,
         }
     }
+
+    /// The rows of the tables that make up most of a checkpoint.
+    pub fn rows(&self) -> u64 {
+        let Counts { accounts, open_orders, remembered_actions, open_fills, .. } = self.counts();
+        accounts + open_orders + remembered_actions + open_fills + self.actions.names.held()
+    }
 }
