@@ -3,12 +3,12 @@
 //! A stale sweep and one that is built to fail look alike, so neither pays for failing. A sweep
 //! pays for the time in which it stood in another claim's way, in the group where it did.
 
-use crate::book::offer::rank;
+use crate::book::offer::{Slot, rank};
 use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::context::Context;
-use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason};
+use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason, Rule};
 
 /// A trader owes this many times what it kept another claim waiting.
 const COST: Millis = 10;
@@ -57,6 +57,14 @@ impl Desk<'_> {
         if let Some(since) = hold.in_the_way_since.take() {
             let debtor = (fill.home, hold.first_leg().claimant.owner);
             self.claims.charge_harm(self.cx, debtor, self.cx.now - since, reason);
+        }
+    }
+
+    /// A sweep that stops queueing has kept nobody from offers which are gone, or all held by others.
+    pub(super) fn acquit_if_harmless(&mut self, fill: FillId, places: &[(Slot, u32)]) {
+        let is_spoken_for = |(slot, _): &(Slot, u32)| self.offers[*slot].unreserved() == 0;
+        if self.cx.has(Rule::RivalsYield) && places.iter().all(is_spoken_for) {
+            self.claims.hold_mut(fill).in_the_way_since = None;
         }
     }
 

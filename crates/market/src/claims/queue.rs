@@ -81,6 +81,7 @@ impl Desk<'_> {
         if let Some(until) = hold.wait_until {
             self.cx.waits.clear_timer(until, Timer::WaitOver(fill));
         }
+        self.acquit_if_harmless(fill, &places);
         for &(slot, _) in &places {
             self.offers.update(slot, |offer| {
                 let activity = offer.activity_mut();

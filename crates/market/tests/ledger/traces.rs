@@ -68,3 +68,16 @@ fn races_and_rival_sweeps_under_load_have_their_exact_winners() {
         assert_eq!(tagged[tag].iter().filter(won).count(), rounds * winners, "{tag}");
     }
 }
+
+/// A fill takes over 1 s here, so rivals leave the line and queue behind the winner (C6, C8).
+#[test]
+fn firms_that_lose_contests_on_slow_links_still_fill_their_lone_sweeps() {
+    let spec = "seed=5,rate=100,traders=500,seconds=10,retail-markets=3,\
+        sweep-rate=30,sweep-firms=4,sweep-mix=20+30+50,sweep-stale-ms=1000";
+    let slow = Conditions { commit_ms: 200, delay_ms: (200, 400), ..Conditions::CALM };
+    let (player, _, tagged) = play(spec, slow);
+    for (tag, entrants) in [("sweep-alone", 1), ("sweep-rival", 4)] {
+        let won = |id: &&ActionId| matches!(player.net.answers[*id].1, Record::Completed(_));
+        assert_eq!(tagged[tag].iter().filter(won).count() * entrants, tagged[tag].len(), "{tag}");
+    }
+}
