@@ -8,14 +8,19 @@
 
 **Fix.** `Rule::OlderFirst`. The other group sends a better price ahead of a book claim, and the home opens a match that is due before it serves one.
 A home that could not reach the other group also paused for up to 2 s, so the first claims after a partition passed the offers that had crossed during it. It now looks again before each claim.
+While offers still cross, as when there are more than the 64 that a match holds, [a new claim waits](ledger-new-order-passes-cross-after-partition.md).
 
 **Cost.** An ioc may find the offers held by that match.
 
-**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses` and `no_new_order_passes_offers_that_came_to_cross_during_a_partition`.
+**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`, `no_new_order_passes_offers_that_came_to_cross_during_a_partition` and `no_new_order_passes_resting_ones_that_take_several_matches`.
 
-**Still open.** A new order can pass just after the older one's claim or match has failed, or if more offers cross than the 64 that an open match holds. `known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open` is expected to fail. Neither way to close that was built:
+**Still open.** Each has a test that is expected to fail:
+
+- A cross that outlasts the wait, at 64 offers a round trip (`known_issue_a_new_order_passes_a_cross_that_outlasts_half_the_delay`).
+- An older offer that is still held by a fill which a partition has doomed (`known_issue_a_new_order_passes_an_offer_that_a_doomed_fill_still_holds`). It is in no best price, so neither group sees a cross.
 
 | Way | Why not |
 |---|---|
-| New claims wait while free offers cross | A cross clears 64 offers a round trip. One trader could make a cross of thousands between two keys, and have every taker in the market aborted meanwhile |
+| New claims wait for as long as free offers cross | One trader could make a cross of thousands between two keys, and cancel ahead of every taker meanwhile or have them aborted |
 | A new claim opens matches for all that cross | The home knows the other side's price and not its size, so one lot could have the whole book reserved |
+| Best prices count offers that fills hold | Nobody can tell a doomed fill from one under way, so a claim would wait behind every other |

@@ -36,7 +36,7 @@ pub struct ForOwnTurn(pub AccountNo, pub MarketId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForFunds;
 
-/// Claims that need a commit with room for them, or dead offers cleared from their market (B2).
+/// Claims that need a commit with room for them, or their market cleared of dead offers (B2) or a cross (M3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ForRoom(pub MarketId);
 

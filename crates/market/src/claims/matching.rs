@@ -19,7 +19,7 @@ const REACH_GAP_MS: Millis = 500;
 impl Desk<'_> {
     /// The rank of the best price that a claim could get now. Behind many dead offers it is unknown
     /// until they are withdrawn.
-    fn best_live(&self, market: MarketId) -> Option<u64> {
+    pub(super) fn best_live(&self, market: MarketId) -> Option<u64> {
         if !self.purges.leave_dead_offers(self.cx, self.accounts, self.offers) {
             return self.offers.book(market).best();
         }
@@ -68,11 +68,12 @@ impl Desk<'_> {
     }
 
     /// M3: resting offers that cross are older than an order which is about to claim, so they go
-    /// first. Only the home can see to that, so the other group tells it their price.
+    /// first. The home opens a match for them, and each group tells the other their price.
     pub fn let_resting_go_first(&mut self, market: MarketId, out: &mut Output) {
         if self.cx.group < self.cx.half(market).1 {
             self.match_if_due(market, out);
-        } else if self.cx.has(Rule::OlderFirst) {
+        }
+        if self.cx.has(Rule::OlderFirst) {
             let best = self.best_live(market);
             self.tops.tell_first(self.cx, market, best, out);
         }
@@ -85,6 +86,9 @@ impl Desk<'_> {
         if fill.is_none() {
             self.tops.back_off(self.cx, market);
             self.match_if_due(market, out);
+        } else if self.cx.has(Rule::OlderFirst) {
+            // Claims there wait for as long as the old price stands.
+            self.tops.note_claim(market);
         }
         fill.is_some()
     }

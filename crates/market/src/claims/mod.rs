@@ -16,6 +16,7 @@ mod serving;
 mod sharing;
 pub mod shelter;
 mod sizes;
+mod yielding;
 
 use crate::accounts::Accounts;
 use crate::actions::Actions;

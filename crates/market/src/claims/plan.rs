@@ -18,7 +18,8 @@ pub enum Decision {
     Grant,
     /// It is short only by size that other fills hold or queue for.
     Queue,
-    /// The commit has no room for it, or too many dead offers lie before the live ones.
+    /// The commit has no room for it, too many dead offers lie before the live ones, or older offers
+    /// cross them.
     Defer(MarketId),
     Refuse(Reason),
 }

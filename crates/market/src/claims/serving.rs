@@ -33,7 +33,10 @@ impl Desk<'_> {
             self.turn_down(fill, Reason::AbortBudget, out);
             return None;
         }
-        let (mut decision, mut plan) = self.plan(fill, hold);
+        if may_wait && let Some(market) = self.yield_to_cross(fill, out) {
+            return Some((Decision::Defer(market), Plan::default()));
+        }
+        let (mut decision, mut plan) = self.plan(fill, &self.claims.holds[&fill]);
         self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
         if self.waits_out_delay(fill, decision, &plan) {
             return None;

@@ -47,7 +47,7 @@ pub struct Tops {
     /// Markets whose other group has asked for our best price in this commit, and at which of its heights.
     #[serde(skip)]
     wanted: BTreeMap<MarketId, Height>,
-    /// Markets in which this commit has answered a claim, so that a top can ride along.
+    /// Markets in which this commit has answered a claim or opened a match, so that a top can ride along.
     #[serde(skip)]
     claimed: BTreeSet<MarketId>,
 }

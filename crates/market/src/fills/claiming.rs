@@ -18,11 +18,17 @@ impl Exchange {
         }
         let is_blocked = |market: &MarketId| self.cx.waits.has(ForRoom(*market));
         let blocked = self.cx.made_here(&open).map(|leg| leg.limit.market).find(is_blocked);
+        let blocked = blocked.filter(|it| open.kind != FillKind::Match || !self.awaits_match(*it));
         self.claims.await_grant(fill, open);
         match blocked {
             Some(market) => self.cx.waits.push(ForRoom(market), fill),
             None => self.serve(fill, out),
         }
+    }
+
+    fn awaits_match(&mut self, market: MarketId) -> bool {
+        let first = self.cx.waits.waiters(ForRoom(market)).next().copied();
+        first.is_some_and(|first| self.desk().must_yield(first).is_some())
     }
 
     /// Gives a claim its answer, if it has none and there is one to give.

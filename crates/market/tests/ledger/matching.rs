@@ -233,30 +233,87 @@ fn no_new_order_passes_offers_that_came_to_cross_during_a_partition() {
     }
 }
 
+/// So many asks and a bid for them all come to rest together. Gives what an ioc behind the bid fills.
+fn behind_a_wide_cross(delay: Millis, count: usize, ioc: Limit) -> Lots {
+    let mut s = Script::under(Rules::NEWEST, (2, 3), delay);
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
+    for asks in vec![Action::Place(Order::new(sell(100, 1), Gtc)); count].chunks(256) {
+        let asks = s.request(0, BASE, asks.to_vec());
+        s.submit(0, &asks);
+    }
+    s.place(1, buy(101, count as Lots), Gtc);
+    s.run_for(if ioc.side == Side::Sell { 6 } else { 0 });
+    let (began, ioc) = (s.now, s.place(2, ioc, Ioc));
+    let filled = s.outcome(ioc).unwrap();
+    assert!(delay == 0 || s.now - began < delay, "a cancel could have passed the ioc");
+    s.finish();
+    filled
+}
+
+#[test]
+fn no_new_order_passes_resting_ones_that_take_several_matches() {
+    for (delay, count) in [(0, limits::MAX_LEGS + 1), (0, 1_000), (100, 200)] {
+        for ioc in [buy(100, 1), sell(101, 1)] {
+            assert_eq!(behind_a_wide_cross(delay, count, ioc), 0, "{count}, {ioc:?}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "passed the resting bid")]
-fn known_issue_a_new_order_passes_a_resting_one_while_a_match_is_open() {
-    let mut s = Script::under(Rules::NEWEST, (2, 3), 0);
-    let count = limits::MAX_LEGS + 1;
-    let asks = s.request(0, BASE, vec![Action::Place(Order::new(sell(100, 1), Gtc)); count]);
-    s.submit(0, &asks);
-    s.place(1, buy(101, count as Lots), Gtc);
-    let ioc = s.place(2, buy(100, 1), Ioc);
-    assert_eq!(s.outcome(ioc), Ok(0), "the ioc passed the resting bid");
+fn known_issue_a_new_order_passes_a_cross_that_outlasts_half_the_delay() {
+    assert_eq!(behind_a_wide_cross(100, 1_000, buy(100, 1)), 0, "the ioc passed the resting bid");
+}
+
+#[test]
+fn a_new_order_in_the_home_does_not_pass_an_offer_whose_cross_the_home_has_yet_to_hear_of() {
+    let sellers = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, 4), 0);
+        s.place(0, sell(100, 1), Gtc);
+        s.place(1, buy(101, 2), Gtc);
+        s.place(2, sell(101, 2), Ioc);
+        s.run_for(2);
+        s.place(3, sell(101, 2), Ioc);
+        s.finish();
+        [0, 2, 3].map(|trader| -s.holds(trader, BASE).0 - s.holds(trader, BASE).1 as i64)
+    });
+    assert_eq!(sellers, [[0, 20, 0], [10, 10, 0]]);
+}
+
+#[test]
+fn no_new_order_takes_a_bid_whose_claim_a_partition_held_up() {
+    for (delay, cut_ms, tif) in [(0, 3_000, Ioc), (50, 3_000, Gtc), (50, 3_500, Fok)] {
+        for after in (0..500).step_by(10) {
+            let mut s = Script::under(Rules::NEWEST, (3, 3), delay);
+            s.rest(0, sell(100, 1));
+            s.run_for(700);
+            s.cut.insert(BASE);
+            s.place(1, buy(101, 1), Gtc);
+            s.run_for(cut_ms);
+            s.cut.clear();
+            s.run_for(after);
+            let new = s.place(2, sell(101, 1), tif);
+            assert_ne!(s.outcome(new), Ok(1), "{after} ms after a cut of {cut_ms}");
+            s.finish();
+            assert_eq!(s.holds(0, BASE), (-10, 0));
+        }
+    }
 }
 
 #[test]
 #[should_panic(expected = "passed the resting ask")]
-fn known_issue_a_new_order_takes_a_bid_whose_claim_a_partition_held_up() {
-    for after in (0..500).step_by(10) {
-        let mut s = Script::new(3, 3);
-        s.rest(0, sell(100, 1));
-        s.run_for(700);
-        s.cut.insert(BASE);
-        s.place(1, buy(101, 1), Gtc);
-        s.run_for(3_000);
-        s.cut.clear();
-        s.run_for(after);
+fn known_issue_a_new_order_passes_an_offer_that_a_doomed_fill_still_holds() {
+    let mut s = Script::new(3, 3);
+    s.rest(0, sell(100, 1));
+    s.run_for(700);
+    s.place(1, buy(101, 1), Gtc);
+    // The ask's grant is lost, and its group is the last to hear that the fill was aborted.
+    s.run_for(6);
+    s.cut.insert(BASE);
+    s.run_for(3_500);
+    s.cut.clear();
+    for _ in 0..5 {
+        s.run_for(100);
         let ioc = s.place(2, sell(101, 1), Ioc);
         assert_ne!(s.outcome(ioc), Ok(1), "the ioc passed the resting ask");
     }

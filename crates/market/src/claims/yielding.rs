@@ -1,0 +1,57 @@
+//! A new book claim waits while the offers that it would take are due to older ones (M3).
+
+use crate::book::offer::rank;
+use crate::claims::Desk;
+use harbourline_types::{FillId, FillKind, Leg, Limit, MarketId, Millis, Output, Rule};
+
+/// A claim's wait for a match.
+pub struct Yield {
+    market: MarketId,
+    /// Whether the stream that the match needs is behind.
+    is_held_up: bool,
+}
+
+impl Desk<'_> {
+    /// `None` unless the claim would take a free offer that crosses the other group's best price,
+    /// and may still wait for a match to clear that.
+    pub fn must_yield(&self, fill: FillId) -> Option<Yield> {
+        let hold = self.claims.holds.get(&fill).filter(|_| self.cx.has(Rule::OlderFirst))?;
+        let is_new = hold.open.kind != FillKind::Match && hold.wait_until.is_none();
+        let leg = self.cx.made_here(&hold.open).find(|leg| is_new && self.would_pass(leg))?;
+        let (market, engine) = (leg.limit.market, &self.cx.engine);
+        let since = engine.undecided_since(fill).filter(|_| hold.owes_grant)?;
+        let patience = self.patience(market);
+        // The claim has brought an acknowledgement of all that its group had heard.
+        let is_held_up = engine.has_waited(fill)
+            || !engine.has_acked_up_to(self.cx.half(market).1, since.saturating_sub(patience));
+        let wait = if is_held_up { self.cx.genesis.timings.claim_wait_ms } else { patience };
+        (self.cx.now < since.saturating_add(wait)).then_some(Yield { market, is_held_up })
+    }
+
+    fn would_pass(&self, leg: &Leg) -> bool {
+        let (market, side) = (leg.limit.market, leg.limit.side.opposite());
+        let is_due = |price| {
+            leg.limit.side.accepts(leg.limit.price, price)
+                && self.tops.crosses(&Limit { market, side, price, lots: 0 })
+        };
+        leg.offers.is_empty() && self.best_live(market).is_some_and(|it| is_due(rank(side, it)))
+    }
+
+    /// Any trader can make a cross that takes long to clear. So unless a stream is behind, a claim
+    /// waits for one only while no cancel that was sent on seeing it can run (J7).
+    fn patience(&self, market: MarketId) -> Millis {
+        match self.cx.genesis.cancel_delay(market) {
+            0 => self.cx.genesis.timings.claim_wait_ms / 4,
+            delay => delay / 2,
+        }
+    }
+
+    /// The market in which a claim now waits for a match, if it does.
+    pub(super) fn yield_to_cross(&mut self, fill: FillId, out: &mut Output) -> Option<MarketId> {
+        let Yield { market, is_held_up } = self.must_yield(fill)?;
+        if is_held_up {
+            self.cx.engine.allow_for_wait(fill, out);
+        }
+        Some(market)
+    }
+}
