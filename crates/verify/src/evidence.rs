@@ -212,9 +212,10 @@ impl Evidence {
         missing
     }
 
-    /// The records of `filled`'s own `group` come first, and then the other participants'. A Decided
-    /// among them encloses pledges and the panel's votes, so the certificate depends neither on a
-    /// group that is cut off nor on what an over-faulted one shows later.
+    /// The records of `filled`'s own `group` come first, then the last, which is the Decided that the
+    /// group went by, and then the other participants'. A Decided encloses pledges and the panel's
+    /// votes, so the certificate depends neither on a group that is cut off nor on what an over-
+    /// faulted one shows later.
     fn gather_proof(
         &mut self,
         (group, filled): (GroupId, &Filled),
@@ -225,11 +226,14 @@ impl Evidence {
         let parties = participants(verifier.genesis(), markets).unwrap_or_default();
         let mut missing = Vec::new();
         let is_by_panel = filled.is_by_panel();
-        let rank =
-            |at: &RecordRef| (!parties.contains(&at.group), is_by_panel && at.group != group);
-        for turn @ (is_stranger, _) in [(false, false), (false, true), (true, false), (true, true)]
-        {
-            for &at in filled.proof.iter().filter(|at| rank(at) == turn) {
+        let turn_of = |at: &RecordRef| match at.group {
+            other if !parties.contains(&other) => Turn::Panel,
+            own if own == group || !is_by_panel => Turn::Own,
+            _ if filled.proof.last() == Some(at) => Turn::Decided,
+            _ => Turn::Partners,
+        };
+        for turn in [Turn::Own, Turn::Decided, Turn::Partners, Turn::Panel] {
+            for &at in filled.proof.iter().filter(|at| turn_of(at) == turn) {
                 if self.get(at).is_none() {
                     self.0.extend(at_hand(at));
                 }
@@ -238,7 +242,7 @@ impl Evidence {
                     Some(Record::Sent(Envelope {
                         message: Message::Fill(_, Step::Decided(decision)),
                         ..
-                    })) if !is_stranger => self.prefer(decision.pledges.clone(), verifier),
+                    })) if turn != Turn::Panel => self.prefer(decision.pledges.clone(), verifier),
                     Some(_) => {}
                 }
             }
@@ -261,6 +265,15 @@ impl Evidence {
             self.0.insert(0, Proven::new(extract, verifier.genesis().id()));
         }
     }
+}
+
+/// The parts of a fill's proof, in the order in which they are fetched.
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    Own,
+    Decided,
+    Partners,
+    Panel,
 }
 
 /// The fetches for `places`, which must be in order: one for each commit.
