@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 import secrets
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
@@ -21,6 +22,7 @@ from .old_transfers import dated
 from .postcard import encode
 from .sealing import Sealers
 from .submitting import Submission
+from .tasks import running
 from .tries import Name, Tries
 from .wire import Action, Extra, SignedRequest
 
@@ -42,11 +44,19 @@ class _Part:
     positions: list[int] = field(default_factory=list)
     takes: bool = False
     waits: bool = False
+    cancels: int = 0
+    started: asyncio.Event = field(default_factory=asyncio.Event)
     ended: asyncio.Event = field(default_factory=asyncio.Event)
 
     def follows(self, earlier: "_Part") -> bool:
         """A taker may need what a cancel frees. A cancel waits for no order."""
         return self.takes and earlier.waits
+
+    def shares_fate_of(self, cut_off: "_Part") -> bool:
+        """An order may only have met a fill in doubt or a far group, which holds up no cancel."""
+        if cut_off.group != self.group:
+            return False
+        return bool(cut_off.cancels) or (not self.cancels and (self.takes or not cut_off.takes))
 
 
 class Sender:
@@ -70,30 +80,57 @@ class Sender:
             _check(item)  # A bad action is found before any is sent.
             by_group.setdefault(item[0], []).append(position)
         results: dict[int, Outcome] = {}
-        turns = {group: asyncio.Semaphore(_REQUESTS_AT_ONCE) for group in by_group}
-        cut_off: dict[int, _Part] = {}
+        # Requests with cancels have turns of their own.
+        turns = defaultdict[tuple[int, bool], asyncio.Semaphore](
+            lambda: asyncio.Semaphore(_REQUESTS_AT_ONCE)
+        )
+        cut_off: list[_Part] = []
 
-        async def run(part: _Part, earlier: Iterable[_Part], sequence: int) -> None:
+        async def send(part: _Part, sequence: int) -> None:
+            if any(map(part.shares_fate_of, cut_off)):
+                why = "an earlier request of its batch was cut off; nothing was signed"
+                outcomes: list[Outcome] = [Unavailable(why)] * len(part.positions)
+            else:
+                outcomes = await self._run([items[n] for n in part.positions], sequence)
+                if all(isinstance(it, CutOff | Unavailable) for it in outcomes):
+                    cut_off.append(part)
+            results.update(zip(part.positions, outcomes, strict=True))
+            part.ended.set()
+
+        async def run(part: _Part, earlier: Sequence[_Part], sequence: int) -> None:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EARLIER_PARTS_WITHIN):
                     for first in filter(part.follows, earlier):
                         await first.ended.wait()
-            async with turns[part.group]:
-                # A taker may only have met a fill in doubt, which holds up no cancel.
-                if (other := cut_off.get(part.group)) and (part.takes or not other.takes):
-                    why = "an earlier request of its batch was cut off; nothing was signed"
-                    outcomes: list[Outcome] = [Unavailable(why)] * len(part.positions)
-                else:
-                    outcomes = await self._run([items[n] for n in part.positions], sequence)
-                    if all(isinstance(it, CutOff | Unavailable) for it in outcomes):
-                        cut_off[part.group] = part
-                results.update(zip(part.positions, outcomes, strict=True))
-            part.ended.set()
+            for first in (first for first in earlier if first.cancels and not part.cancels):
+                await first.started.wait()
+            await (turn := turns[part.group, bool(part.cancels)]).acquire()
+            part.started.set()
+            async with running([send(part, sequence)]) as (sending,):
+                try:
+                    await self._hold_turn(part, sending)
+                finally:
+                    turn.release()
+                await sending
 
         lines = [self._parts(items, own) for own in by_group.values()]
-        parts = ((part, itertools.islice(line, n)) for line in lines for n, part in enumerate(line))
+        parts = ((part, line[:n]) for line in lines for n, part in enumerate(line))
         await asyncio.gather(*(run(*each, next(self._sequences)) for each in parts))
         return [self._if_retried(item, results[position]) for position, item in enumerate(items)]
+
+    async def _hold_turn(self, part: _Part, sending: asyncio.Future[None]) -> None:
+        """Returns when a request has ended, or only its orders can be keeping it."""
+
+        async def until_seen_to_be_slow() -> None:
+            await asyncio.sleep(self._brokers.patience)
+            try:
+                await self._read_time(self._brokers.network.assets[part.group])
+            except HarbourlineError:
+                await asyncio.wait([sending])
+
+        is_mixed = 0 < part.cancels < len(part.positions)
+        async with running([until_seen_to_be_slow()] if is_mixed else []) as slow:
+            await asyncio.wait([sending, *slow], return_when=asyncio.FIRST_COMPLETED)
 
     def _if_retried(self, item: Item, outcome: Outcome) -> Outcome:
         if isinstance(outcome, Unavailable):
@@ -126,6 +163,7 @@ class Sender:
             if clashes or len(last.positions) == _MOST_ACTIONS:
                 parts.append(last := _Part(last.group))
             last.positions.append(position)
+            last.cancels += waits and not isinstance(action, wire.Place)
             last.waits, last.takes = last.waits or waits, last.takes or takes
         return parts
 
