@@ -7,7 +7,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, aclosing, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -267,3 +267,34 @@ async def test_nor_can_they_rewrite_history(
     async with hl.Reader(newcomer, [liar.url], account=past.account, timeout=3) as reader:
         with pytest.raises(hl.Unavailable, match="not in the group's history"):
             [change async for change in reader.fetch_history("BTC")]
+
+
+@pytest.mark.parametrize("lack", ["silence", "forgery"])
+async def test_another_groups_extract_that_nobody_vouches_for_is_only_missing(
+    dev: Dev, past: Past, newcomer: hl.Network, liar: Liar, lack: str
+) -> None:
+    async def unreachable(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": "group_unreachable"}})
+
+    def backdated(extract: wire.Extract) -> wire.Extract:
+        if extract.header.group != 0 or extract.lineage:
+            return extract
+        return signed_by_founders(dev, replace(extract, header=replace(extract.header, time=1)))
+
+    async def first_trades() -> list[hl.Trade]:
+        async with (
+            hl.Reader(newcomer, [liar.url], account=past.account) as reader,
+            aclosing(reader.watch_account("EUR", 0)) as stream,
+        ):
+            history = reader.fetch_history("EUR", certificates=True)
+            listed = [trade async for change in history for trade in change.trades]
+            streamed = await anext(trade async for change in stream for trade in change.trades)
+            return [listed[-1], streamed]
+
+    assert all(trade.certificate for trade in await first_trades())
+    if lack == "silence":
+        liar.instead["/header"] = unreachable
+    else:
+        liar.lie = lambda answer: answer | holding([*map(backdated, extracts(answer))])
+    fill = str(past.certificate.terms.fill)
+    assert [(it.fill, it.certificate) for it in await first_trades()] == [(fill, None)] * 2

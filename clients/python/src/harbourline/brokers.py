@@ -111,13 +111,23 @@ class Brokers:
 
     async def close(self) -> None:
         self._decoding.close()
+        await self._vouching.close()
         await self._survey.close()
         await self.transport.close()
 
-    async def verify(self, answer: Mapping[str, Any], into: Evidence | None = None) -> Evidence:
-        """The answer's evidence. The JSON around it is never believed."""
+    async def verify(
+        self, answer: Mapping[str, Any], into: Evidence | None = None, group: int | None = None
+    ) -> Evidence:
+        """The answer's evidence. The JSON around it is never believed.
+
+        If it is about one `group`, another's extract that nobody vouches for counts as left out.
+        """
         extracts = await self._decoding.extracts(answer)
-        await self.confirm(extracts)
+        await self._survey.catch_up(extracts)
+        own = [each for each in extracts if group in (None, each.header.group)]
+        await self._vouching.check(own)
+        others = [each for each in extracts if group not in (None, each.header.group)]
+        extracts = own + await self._vouching.sift(others)
         for extract in extracts:
             header, heights = extract.header, self.clocks.heights
             self.clocks.reached(header.group, header.time)
@@ -131,22 +141,32 @@ class Brokers:
         await self._vouching.check(extracts)
 
     async def read(
-        self, path: str, query: Query, use: Callable[[Read], T], body: object = None
+        self,
+        path: str,
+        query: Query,
+        use: Callable[[Read], T],
+        body: object = None,
+        group: int | None = None,
     ) -> T:
         """What `use` makes of the first answer for which it does not raise `Forged`."""
 
         async def attempt(url: str) -> T:
-            return use(await self.ask(url + path, query, body))
+            return use(await self.ask(url + path, query, body, group=group))
 
         return await self.race(attempt)
 
     async def ask(
-        self, url: str, query: Query, body: object = None, into: Evidence | None = None
+        self,
+        url: str,
+        query: Query,
+        body: object = None,
+        into: Evidence | None = None,
+        group: int | None = None,
     ) -> Read:
         """Puts a question to one broker, under a fresh nonce."""
         nonce, asked = os.urandom(16), Instant.now()
         answer = await self.transport.call(url, {**query, "nonce": nonce.hex()}, body)
-        return Read(await self.verify(answer, into), nonce, asked, self.clocks)
+        return Read(await self.verify(answer, into, group), nonce, asked, self.clocks)
 
     async def _ask_about_members(self, url: str, query: Query) -> Read:
         """As `ask`, but the caller judges who signed."""

@@ -28,7 +28,7 @@ async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) ->
         return found
     whole = await _find_whole(brokers, at, *found, account)
     return await brokers.read(
-        f"/v1/records/{whole}", {}, lambda read: certify(read.evidence, whole)
+        f"/v1/records/{whole}", {}, lambda read: certify(read.evidence, whole), group=at.group
     )
 
 
@@ -50,14 +50,18 @@ async def _record_or_share(
 ) -> FillCertificate | tuple[r.Filled, int]:
     """A broker that refuses the whole record is asked for the share, so none waits for another."""
     try:
-        found = _certificate_or_pair(at, await brokers.ask(f"{url}/v1/records/{at}", {}))
+        found = _certificate_or_pair(
+            at, await brokers.ask(f"{url}/v1/records/{at}", {}, group=at.group)
+        )
     except BrokerError as error:
         if error.code != "private":
             raise
         found = None
     if found is not None:
         return found
-    return _certificate_of_share(at, account, await brokers.ask(f"{url}/v1/fills/{at}", {}))
+    return _certificate_of_share(
+        at, account, await brokers.ask(f"{url}/v1/fills/{at}", {}, group=at.group)
+    )
 
 
 def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int] | None:

@@ -124,7 +124,7 @@ class Chain(ABC, Generic[T]):
             return first, self.run(read.evidence, first.sequence)
 
         try:
-            first, page = await brokers.read(*self._page_call(start, size), use)
+            first, page = await brokers.read(*self._page_call(start, size), use, group=self.group)
         except HistoryEnds:
             if start is None:
                 self.in_doubt = (await self.head()).in_doubt
@@ -195,7 +195,9 @@ class AccountChain(Chain[Commit]):
                     return Position(change.sequence, str(height))
             raise Forged(f"the account's change at height {height} is left out")
 
-        return await self.brokers.read(*self._page_call(Position(0, str(height)), 1), use)
+        return await self.brokers.read(
+            *self._page_call(Position(0, str(height)), 1), use, group=self.group
+        )
 
     def _page_head(self, read: Read) -> Position:
         query = r.BalancesQuery((self._account,))

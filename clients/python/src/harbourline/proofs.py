@@ -101,7 +101,7 @@ async def _height_now(brokers: Brokers, order: Id) -> int:
         read.reading(order.group, r.FateQuery(order), r.FateReading)
         return read.extracts[order.group].header.height
 
-    return await brokers.read(f"/v1/actions/{order}", {}, use)
+    return await brokers.read(f"/v1/actions/{order}", {}, use, group=order.group)
 
 
 def _check_fresh(life: Course, asked_at: int) -> None:

@@ -209,6 +209,7 @@ class Reader:
             f"/v1/actions/{action}",
             {},
             lambda read: read.reading(action.group, r.FateQuery(action), r.FateReading).fate,
+            group=action.group,
         )
 
     async def fetch_claims(self, offer: str) -> Listed[r.Claimed]:

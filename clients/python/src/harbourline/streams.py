@@ -76,7 +76,7 @@ class _Listener(Generic[T]):
         topic = {**chain.topic, "after": self._received}
         async with brokers.transport.subscribe(url, topic) as subscription:
             while True:
-                evidence = await brokers.verify(await subscription.next_update())
+                evidence = await brokers.verify(await subscription.next_update(), group=chain.group)
                 link = chain.run(evidence, self._received + 1)[0]
                 self._reader_was_slow |= self.unread.full()
                 await self.unread.put(link)

@@ -28,6 +28,7 @@ from .evidence import Evidence
 from .follow_ups import FollowUps
 from .kept import back_to
 from .postcard import encode
+from .reading import Read
 from .sealing import Sealers
 from .tasks import running
 from .transport import BROKER_FAULTS, BrokerError, Query
@@ -109,7 +110,7 @@ class Submission:
             self._causes.failed(url, fault)
             raise
         self._causes.answered(url, answer)
-        evidence = await brokers.verify(answer)
+        evidence = await brokers.verify(answer, group=self._group)
         self._learn_time(evidence)
         await self._take(url, evidence)
         for id, retry in unanswered_retries(evidence, self._open()).items():
@@ -144,7 +145,7 @@ class Submission:
         async def fetch(at: Ref) -> None:
             async with turns:
                 answer = await self._brokers.transport.call(f"{url}/v1/records/{at}", {})
-                await self._brokers.verify(answer, into=evidence)
+                await self._brokers.verify(answer, evidence, self._group)
 
         self._found |= outcomes(self._signed, evidence)
         for _ in range(_REFERENCE_DEPTH):
@@ -153,17 +154,20 @@ class Submission:
                 await asyncio.gather(*map(fetch, missing), return_exceptions=True)
                 self._found |= outcomes(self._signed, evidence)
 
+    async def _ask(self, url: str, into: Evidence | None) -> Read:
+        return await self._brokers.ask(url, {}, into=into, group=self._group)
+
     async def _ask_fate(self, url: str, id: Id, evidence: Evidence) -> bool:
         """Whether the ledger has an outcome for the action, or has forgotten it."""
         ran = first_uses(evidence, [id]).get(id, id)
-        read = await self._brokers.ask(f"{url}/v1/actions/{ran}", {}, into=evidence)
+        read = await self._ask(f"{url}/v1/actions/{ran}", evidence)
         fate = read.reading(id.group, r.FateQuery(ran), r.FateReading).fate
         if isinstance(fate, r.Forgotten) and ran == id:
             self._forgotten.add(id)
         if isinstance(fate, r.Answered) and fate.answer not in evidence.records:
             # A fate is read with no pass, so a private answer does not come with it.
             with suppress(*BROKER_FAULTS):
-                await self._brokers.ask(f"{url}/v1/records/{fate.answer}", {}, into=evidence)
+                await self._ask(f"{url}/v1/records/{fate.answer}", evidence)
         await self._take(url, evidence)
         return id in self._found or id in self._forgotten
 
@@ -213,7 +217,7 @@ class Submission:
 
     async def _fetch_answer(self, id: Id, at: Ref, evidence: Evidence | None = None) -> None:
         async def attempt(url: str) -> None:
-            read = await self._brokers.ask(f"{url}/v1/records/{at}", {}, into=evidence)
+            read = await self._ask(f"{url}/v1/records/{at}", evidence)
             await self._take(url, read.evidence, [id])
             if id not in self._found:
                 raise BrokerError("it proved no outcome")
