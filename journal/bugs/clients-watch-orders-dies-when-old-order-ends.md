@@ -7,11 +7,11 @@
 **Cause.** An ended order's terms came only from its receipt, and the error came in the middle of a commit.
 
 **Fix.** The watch first reads the open orders (`old_orders.py`). What such an order has filled at any commit follows from its `Closed` record, or else its whole size, less its later trades.
-One that ends before that read still raises, after the commit's other orders have been told. The Rust client and HTTP stream records, and need no receipt.
+One that ends before that read is told as a `BareOrder`, with its id and status. The Rust client and HTTP stream records, and need no receipt.
 
-**No fix for the rest.** An `Order` has a market, a side and a price, and nothing that is kept gives those for such an order. `Closed` and `Gone` have only its id and sizes, the tape lists only orders that were claimed, and a book's delta sums all of a commit's changes.
-Remembering what this client has read would not help a program that has just started, which is when a watch begins. Passing over the order would turn an error into a silent gap. A new watch, and then `fetch_open_orders`, gives the true state.
+Nothing kept gives such an order's price or size. `Closed` and `Gone` have only its id and lots, the tape lists only orders that were claimed, and a book's delta sums all of a commit's changes.
+Remembering what this client has read would not help a program that has just started, which is when a watch begins. Passing over the order would turn an error into a silent gap.
 
-**Cost.** A watch starts with one more read for each thousand open orders, and holds them until they end.
+**Cost.** A watch starts with one more read for each thousand open orders, and holds them until they end. A program must expect a second type from `watch_orders`.
 
-**Test.** `test_a_watch_tells_how_orders_end_whose_receipts_are_pruned`. What is left has the expected failure `test_a_watch_tells_the_end_of_an_old_order_that_its_first_read_missed`. Both are in `clients/python/tests/test_pruned.py`.
+**Test.** `test_a_watch_tells_how_orders_end_whose_receipts_are_pruned`, `test_a_watch_tells_the_ends_of_old_orders_that_its_first_read_missed` and `test_ccxts_watch_tells_the_end_of_such_an_order`, in `clients/python/tests/test_pruned.py`.

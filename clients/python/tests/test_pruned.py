@@ -1,15 +1,18 @@
 """Pruned history fails only the calls that need it."""
 
 import asyncio
-from contextlib import aclosing
+from collections.abc import AsyncIterator, Awaitable
+from contextlib import aclosing, asynccontextmanager
 from decimal import Decimal as D
+from typing import Any
 
 import pytest
 from aiohttp import web
-from conftest import NewTrader
+from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
 
 import harbourline as hl
+import harbourline.ccxt.pro
 from harbourline import wire
 from harbourline.answers import Answer, forgotten
 from harbourline.clock import Instant
@@ -105,33 +108,62 @@ async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(
     }
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(hl.NotKept, match="ended before the watch had read it"),
-    strict=True,
-    reason="nothing kept has the order's terms",
-)
-async def test_a_watch_tells_the_end_of_an_old_order_that_its_first_read_missed(
-    trader: NewTrader, liar: Liar
-) -> None:
-    maker = await trader([liar.url], timeout=600)
-    old = await maker.create_order(MARKET, "limit", "buy", 1, 1000)
-    await prune_all(liar, maker)
-    is_reading, has_ended = asyncio.Event(), asyncio.Event()
+@asynccontextmanager
+async def before_the_first_read(liar: Liar, watch: Awaitable[Any]) -> AsyncIterator[Any]:
+    """Starts `watch`, and holds up its read of the open orders until the block has ended."""
 
     async def read_late(request: web.Request) -> web.Response:
         is_reading.set()
         await has_ended.wait()
         return await liar.relay(request)
 
+    is_reading, has_ended = asyncio.Event(), asyncio.Event()
     await asyncio.sleep(0.05)
-    liar.instead["/orders"] = read_late
+    liar.instead["/orders"], waiting = read_late, asyncio.ensure_future(watch)
+    await is_reading.wait()
+    yield waiting
+    has_ended.set()
+
+
+async def test_a_watch_tells_the_ends_of_old_orders_that_its_first_read_missed(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader([liar.url], timeout=600), await trader()
+    filled, cancelled, untouched = [
+        await maker.create_order(MARKET, "limit", "buy", 1, price) for price in (1010, 1000, 990)
+    ]
+    await prune_all(liar, maker)
     async with asyncio.timeout(60), aclosing(maker.watch_orders(MARKET)) as orders:
-        waiting = asyncio.ensure_future(anext(orders))
-        await is_reading.wait()
-        await maker.cancel_all_orders()
-        has_ended.set()
-        told = await waiting
-    assert (told.id, told.status) == (old.id, "canceled")
+        async with before_the_first_read(liar, anext(orders)) as first:
+            for amount in ("0.4", "0.7"):
+                await taker.create_order(MARKET, "limit", "sell", amount, 1000, time_in_force="IOC")
+            await maker.cancel_all_orders()
+        told = [await first] + [await anext(orders) for _ in range(4)]
+        new = await maker.create_order(MARKET, "limit", "buy", 1, 980)
+        assert (await anext(orders)).id == new.id
+    states = {
+        o.id: [(t.symbol, t.status, t.filled_lots) for t in told if t.id == o.id] for o in told
+    }
+    lots = maker.network.market(MARKET).size.count("0.1")
+    assert states == {
+        filled.id: [(MARKET, "open", None), (MARKET, "closed", None)],
+        cancelled.id: [(MARKET, "open", None), (MARKET, "canceled", lots)],
+        untouched.id: [(None, "canceled", 0)],
+    }
+
+
+async def test_ccxts_watch_tells_the_end_of_such_an_order(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    maker = await trader()
+    old = await maker.create_order(MARKET, "limit", "buy", 1, 1000)
+    await prune_all(liar, maker)
+    settings = ccxt_config(dev, maker, brokers=[liar.url])
+    async with asyncio.timeout(60), harbourline.ccxt.pro.harbourline(settings) as bot:
+        async with before_the_first_read(liar, bot.watch_orders(MARKET)) as first:
+            await maker.cancel_all_orders()
+        (told,) = await first
+    assert (told["id"], told["status"], told["filled"]) == (old.id, "canceled", None)
 
 
 async def test_a_recent_since_needs_no_older_change_of_the_account(

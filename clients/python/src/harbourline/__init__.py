@@ -31,6 +31,7 @@ from .proofs import Proof
 from .reader import Reader
 from .results import (
     Balance,
+    BareOrder,
     BrokerFee,
     Cancellation,
     Candle,
@@ -51,6 +52,7 @@ __all__ = [
     "AlreadyRan",
     "BadRequest",
     "Balance",
+    "BareOrder",
     "BrokerFee",
     "CancelFailed",
     "Cancellation",

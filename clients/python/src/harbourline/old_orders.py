@@ -1,13 +1,13 @@
 """Follows orders that have rested for longer than their receipts are kept."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 from . import records as r
 from .chains import AccountChain, Commit, Link
-from .errors import NotKept
 from .network import Asset
 from .orders import read_open_orders, read_orders
-from .results import Order
+from .results import BareOrder, Order, Trade
 from .wire import Id
 
 
@@ -25,20 +25,27 @@ class OldOrders:
     def forget(self, id: Id) -> None:
         self._open.pop(str(id), None)
 
-    async def at(self, id: Id, link: Link[Commit], closed: r.Closed | None) -> Order:
-        """The order as `link` leaves it, which may have `closed` it, or as it is if still open."""
+    async def at(
+        self, id: Id, link: Link[Commit], closed: r.Closed | None, trades: Sequence[Trade]
+    ) -> Order | BareOrder:
+        """The order as `link` leaves it, which may have `closed` it, or as it is if still open.
+
+        `trades` are those of its own that have been seen so far.
+        """
         brokers = self._chain.brokers
         if not closed and (held := await read_orders(brokers, self._owner, self._asset, id)):
             return held[0]
+        end, later = (closed, []) if closed else await self._rest_of(id, link)
         if not (order := self._open.get(str(id))):
-            raise NotKept(f"{id} ended before the watch had read it, and its receipt is not kept")
-        size, end, since = brokers.network.market(order.symbol).size, closed, 0
-        if not closed:
-            async for later in self._chain.backward(link.sequence):
-                change = later.value.change
-                end = end or closings(later).get(id)
-                paid = (t for t in change.trades if t.fee_asset == self._asset.symbol)
-                since += sum(size.count(trade.amount) for trade in paid if trade.order == order.id)
+            return BareOrder(
+                str(id),
+                next((trade.symbol for trade in (*trades, *later)), None),
+                "canceled" if closed else "open" if end or later else "closed",
+                closed.filled if closed else None,
+                link.timestamp,
+            )
+        size = brokers.network.market(order.symbol).size
+        since = sum(size.count(trade.amount) for trade in later)
         # Only an order that fills wholly ends with no record.
         lots, counted = size.count(order.amount), size.count(order.counted) if order.counted else 0
         filled = (counted + end.filled if end else lots) - since
@@ -50,6 +57,15 @@ class OldOrders:
             as_of=link.timestamp,
             in_doubt=(),
         )
+
+    async def _rest_of(self, id: Id, link: Link[Commit]) -> tuple[r.Closed | None, list[Trade]]:
+        """The record that has closed an order since `link`, if any, and its trades since."""
+        end, trades = None, list[Trade]()
+        async for later in self._chain.backward(link.sequence):
+            end = end or closings(later).get(id)
+            paid = (t for t in later.value.change.trades if t.fee_asset == self._asset.symbol)
+            trades += (trade for trade in paid if trade.order == str(id))
+        return end, trades
 
 
 def closings(link: Link[Commit]) -> dict[Id, r.Closed]:

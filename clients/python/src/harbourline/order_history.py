@@ -12,14 +12,14 @@ from .answers import admitted_actions
 from .brokers import Brokers
 from .chains import AccountChain, Commit, Link, Position
 from .clock import Instant
-from .errors import Forged, HistoryEnds, NotKept
+from .errors import Forged, HistoryEnds
 from .evidence import Evidence
 from .kept import back_to
 from .network import Asset, Market
 from .old_orders import OldOrders, closings
 from .orders import read_open_orders
 from .reading import Read
-from .results import Order, Trade
+from .results import BareOrder, Order, Trade
 from .streams import follow
 from .times import with_trade_times
 from .trades import fee_on
@@ -84,7 +84,9 @@ class OrderHistory:
             return kept + found[::-1], end
         return found[::-1], None
 
-    async def watch(self, market: Market | None, began: Instant) -> AsyncGenerator[Order, None]:
+    async def watch(
+        self, market: Market | None, began: Instant
+    ) -> AsyncGenerator[Order | BareOrder, None]:
         old = OldOrders(self._chain, self._asset, self._owner)
         await old.read()
         start = await self._chain.start(began)
@@ -93,14 +95,17 @@ class OrderHistory:
             async for link in links:
                 changed: list[Order] = []
                 touched = self._note(await self._with_requests(link), is_later=True)
-                kept, closed, unknown = set(touched), dict[Id, r.Closed](), None
+                kept, closed, bare = set(touched), dict[Id, r.Closed](), list[BareOrder]()
                 for id in touched:
                     if (orders := await self._changed(id, earlier, kept)) is None:
                         closed = closed or closings(link)
-                        try:
-                            orders = [await old.at(id, link, closed.get(id))]
-                        except NotKept as error:
-                            orders, unknown = [], error
+                        known = await old.at(id, link, closed.get(id), self._lives[id].trades)
+                        if isinstance(known, BareOrder):
+                            bare.append(known)
+                            if known.status != "open":
+                                del self._lives[id]
+                            continue
+                        orders = [known]
                     untold = self._untold(id, orders)
                     changed += [o for o in untold if not market or o.symbol == market.symbol]
                     if self._is_over(id, orders):
@@ -110,8 +115,9 @@ class OrderHistory:
                 for order in await with_trade_times(self._brokers, self._owner, changed):
                     self._keep_times(order)
                     yield order
-                if unknown:
-                    raise unknown
+                for each in bare:
+                    if not market or each.symbol in (None, market.symbol):
+                        yield each
 
     def _untold(self, id: Id, orders: list[Order]) -> list[Order]:
         """A sweep's legs may settle in different commits, and each one's end is told once."""

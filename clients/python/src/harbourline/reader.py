@@ -29,7 +29,17 @@ from .orders import read_open_orders, read_orders
 from .paging import page, window
 from .proofs import Proof, ProofKind, fetch_proof
 from .reading import Read
-from .results import Balance, Candle, Change, Listed, Order, OrderBook, PublicTrade, Trade
+from .results import (
+    Balance,
+    BareOrder,
+    Candle,
+    Change,
+    Listed,
+    Order,
+    OrderBook,
+    PublicTrade,
+    Trade,
+)
 from .steps import FillCertificate
 from .streams import follow, merged
 from .times import Tape, with_trade_times
@@ -410,7 +420,9 @@ class Reader:
             async for change in changes:
                 yield change.balance
 
-    async def watch_orders(self, symbol: str | None = None) -> AsyncGenerator[Order, None]:
+    async def watch_orders(
+        self, symbol: str | None = None
+    ) -> AsyncGenerator[Order | BareOrder, None]:
         """Each of the account's orders whenever it is placed, trades or ends, from now."""
         market = None if symbol is None else self.network.market(symbol)
         histories = (OrderHistory(self._brokers, a, self._owner) for a in self._assets_of(symbol))

@@ -152,6 +152,20 @@ class Order:
     sweep: tuple[str, ...] = ()
 
 
+@struct
+class BareOrder:
+    """A watch's word of an order that is older than kept history, and ended as the watch began.
+
+    Nothing kept has its terms. `symbol` is known from a trade, and `filled_lots` from a cancel.
+    """
+
+    id: str
+    symbol: str | None
+    status: Literal["open", "closed", "canceled"]
+    filled_lots: int | None
+    as_of: int
+
+
 class Listed(list[T]):
     """Rows from history. `in_doubt` names undecided fills whose trades they may leave out.
 

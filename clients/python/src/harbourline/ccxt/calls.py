@@ -23,7 +23,7 @@ from ..errors import (
 )
 from ..keys import parse_key
 from ..network import Market
-from ..results import Cancellation, Listed, Order, OrderRequest, PublicTrade
+from ..results import BareOrder, Cancellation, Listed, Order, OrderRequest, PublicTrade
 from ..wire import Reason
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
@@ -58,10 +58,13 @@ class Calls(Connection):
         self._known: dict[str, Order] = {}
         self._named_edits = NamedEdits(self._client)
 
-    def _orders(self, orders: Iterable[Order], type: str = "limit") -> list[Any]:
+    def _orders(self, orders: Iterable[Order | BareOrder], type: str = "limit") -> list[Any]:
         shown = []
         for order in orders:
             self._known.pop(order.id, None)
+            if isinstance(order, BareOrder):
+                shown.append(self._show.bare_order(order))
+                continue
             if order.status == "open":
                 self._known[order.id] = replace(order, trades=())
             if len(self._known) > _MOST_KNOWN:

@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import Any, Literal
 
 from ..network import Asset, Market
-from ..results import Balance, Cancellation, Order, OrderBook, PublicTrade, Trade
+from ..results import Balance, BareOrder, Cancellation, Order, OrderBook, PublicTrade, Trade
 from .named_edits import chosen_id
 
 Json = dict[str, Any]
@@ -108,6 +108,12 @@ class Structures:
             cost, average = map(self.number, (totals.cost, totals.cost / order.filled))
             unified |= {"cost": cost, "average": average, "fee": fee, "fees": [fee]}
         return unified
+
+    def bare_order(self, order: BareOrder) -> Any:
+        known = {"id": order.id, "symbol": order.symbol, "status": order.status}
+        return self._exchange.safe_order(
+            known | {"lastUpdateTimestamp": order.as_of, "info": exact(order)}
+        )
 
     def cancellation(self, done: Cancellation, terms: tuple[Market, Order] | None) -> Any:
         """`terms` are the order's, as it stood at any time. A cancel's answer has only lots."""

@@ -152,4 +152,4 @@ def _moves(feed: Feed[Trade], before: _Start, now: _Start) -> bool:
 
 def _from(since: int | None, rows: list[Json]) -> list[Json]:
     """`limit` is not applied to updates, since a row that is dropped would never come again."""
-    return [row for row in rows if row["timestamp"] >= (since or 0)]
+    return [row for row in rows if row["timestamp"] is None or row["timestamp"] >= (since or 0)]
