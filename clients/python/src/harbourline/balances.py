@@ -17,15 +17,15 @@ Round = tuple[list[Balance], list[int]]
 async def read_balances(
     brokers: Brokers, owner: bytes, assets: Sequence[Asset]
 ) -> dict[str, Balance]:
-    """Reads until no fill shows by halves: the tallies cancel out, or have stopped changing."""
-    earlier = None
+    """Reads until no fill shows by halves: the tallies cancel out, or add up as before (S4)."""
+    whole = {0}
     for _ in range(_MOST_ROUNDS):
         balances, tallies = await _round(brokers, owner, assets)
         if any(balance.in_doubt for balance in balances):
             break
-        if sum(tallies) % 2**64 == 0 or tallies == earlier:
+        if (total := sum(tallies) % 2**64) in whole:
             return {balance.asset: balance for balance in balances}
-        earlier = tallies
+        whole.add(total)
     return {balance.asset: replace(balance, consistent=False) for balance in balances}
 
 
