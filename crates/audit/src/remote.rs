@@ -303,3 +303,31 @@ pub fn audit_url(
         None => Ok((report, is_confirmed_now)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{BufRead, BufReader, Write};
+
+    /// Why the opening balances cannot be read from a broker that answers with `status`.
+    fn failure_at(status: u16) -> String {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let server = std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            write!(stream, "HTTP/1.1 {status} No\r\nContent-Length: 0\r\n\r\n").unwrap();
+        });
+        let agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let failure = Broker { agent, url, pass: None }.opening("BTC").unwrap_err();
+        server.join().unwrap();
+        format!("{failure:#}")
+    }
+
+    #[test]
+    fn only_an_auditor_that_is_refused_is_advised_about_old_networks() {
+        let [refused, failed] = [403, 500].map(failure_at);
+        assert!(refused.contains(NOT_NAMED) && refused.contains("before format 3"), "{refused}");
+        assert!(failed.contains("500") && !failed.contains("before format 3"), "{failed}");
+    }
+}
