@@ -209,3 +209,31 @@ async fn a_broker_that_gives_another_record_for_a_share_does_not_make_it_private
     let found = served.client.fill(at).await;
     assert!(matches!(found, Err(harbourline_client::Error::HalfShown(_))), "{found:?}");
 }
+
+#[tokio::test]
+async fn a_share_is_certified_though_its_sweep_was_half_settled_at_the_upgrade() {
+    let served = Served::start(Manner::Honest).await;
+    let (home, offer) = (GroupId(2), rival());
+    let owner = trader().account();
+    let claimant = Party { order: ActionId::new(home, START, &owner, 1), owner };
+    let (market, side, offer_is_taker) = (MarketId(0), Side::Buy, false);
+    let trade = Trade { leg: 0, market, side, price: 9, lots: 1, claimant, offer, offer_is_taker };
+    let terms = Terms::new(FillId { home, sequence: 1 }, vec![trade]);
+    let whole = Filled::new(terms, Vec::new(), FillStage::PairSettled, 0);
+    let (paid, share) = {
+        let ledger = &mut served.brokers().ledger;
+        ledger.has_old_index = true;
+        let paid = ledger.say(PAYER, Record::Filled(whole.clone()));
+        for _ in 0..10 {
+            ledger.commit();
+            ledger
+                .say(PAYER, Record::Released { order: offer.order, owner: offer.owner, amount: 1 });
+        }
+        let at = ledger.say(offer.order.group, Record::Filled(whole.clone()));
+        let share = ledger.say(at.group, whole.shares(at.index, Some(owner)).remove(0));
+        ledger.commit();
+        (paid, share)
+    };
+    let fill = served.client.fill(share).await.unwrap().unwrap();
+    assert_eq!(fill.proof(), [share, paid]);
+}

@@ -1,9 +1,12 @@
 //! The certificate of one account's share of a fill: each of its trades as both groups settled it (A8).
 
+use super::access::unless_private;
 use super::past::if_served;
 use super::{Client, Error};
-use crate::{Evidence, Fill, Reply};
-use harbourline_types::{Fetch, GroupId, Mention, Record, RecordRef, Seat, Select, Terms};
+use crate::{AccountCommit, Evidence, Fill, Reply};
+use harbourline_types::{
+    Account, Fetch, GroupId, Mention, Record, RecordRef, Seat, Select, Terms, Trade,
+};
 use std::time::Duration;
 
 /// The waits between searches. One group settles a commit or two after the other, unless it appeals.
@@ -43,6 +46,7 @@ impl Client {
         mut evidence: Evidence,
     ) -> Result<Option<Fill>, Error> {
         let Some(Record::Filled(filled)) = evidence.get(at) else { return Ok(None) };
+        let owner = filled.share.as_ref().map(|share| share.owner);
         let (share, holder) = (filled.terms.clone(), self.citing(evidence.cut(&[at])));
         for (turn, wait) in WAITS_MS.into_iter().enumerate() {
             if wait > 0 {
@@ -64,7 +68,40 @@ impl Client {
             let about = (party.order.group, Mention::Order(party.order));
             holder.search(about, None, &share, &mut evidence).await?;
         }
+        if let Some(owner) = owner {
+            self.search_account(owner, &share, &mut evidence).await?;
+        }
         Fill::assemble(&self.genesis, at, &evidence).map(Some).ok_or(Error::HalfShown(share.fill))
+    }
+
+    /// A group that only paid for a sweep holds none of its orders. If it did so under an earlier
+    /// release, only the history of the maker whom it paid leads to its record.
+    async fn search_account(
+        &self,
+        owner: Account,
+        share: &Terms,
+        evidence: &mut Evidence,
+    ) -> Result<(), Error> {
+        let orders = || share.trades.iter().flat_map(Trade::parties).map(|party| party.order);
+        let window = self.genesis.timings.admit_window_ms;
+        let since = share.trades.iter().map(|trade| trade.claimant.order.admit_by).min();
+        let since = since.unwrap_or(0).saturating_sub(2 * window);
+        for group in evidence.unsettled_in(&self.genesis, share) {
+            if orders().any(|order| order.group == group) {
+                continue;
+            }
+            let Some(head) = unless_private(self.balance(group, owner).await)? else { continue };
+            let search = |commit: AccountCommit| {
+                let is_its = |record: &Record| matches!(record, Record::Filled(filled) if filled.terms.fill == share.fill);
+                if commit.records().any(|(_, record)| is_its(record)) {
+                    evidence.add(commit.proven.clone());
+                }
+                commit.proven.header().time >= since
+                    && evidence.unsettled_in(&self.genesis, share).contains(&group)
+            };
+            self.walk_back((group, owner), head.value.height, search).await?;
+        }
+        Ok(())
     }
 
     /// Adds `group`'s records with `mention`, until they show that it has settled its trades of `share`.

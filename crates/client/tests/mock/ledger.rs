@@ -20,6 +20,8 @@ pub struct Ledger {
     pub late_fills: bool,
     /// It was upgraded then, and refuses a transfer that is dated earlier.
     pub knows_ids_from: Millis,
+    /// An earlier release made its index, which finds no settlement by its fill.
+    pub has_old_index: bool,
     /// Every reading of balances or a book leaves these out.
     pub in_doubt: Vec<FillId>,
     /// Every request that has come.
@@ -48,6 +50,7 @@ impl Ledger {
             answers: HashMap::new(),
             late_fills: false,
             knows_ids_from: 0,
+            has_old_index: false,
             in_doubt: Vec::new(),
             requests: Vec::new(),
             balances: HashMap::new(),
@@ -297,6 +300,7 @@ impl Ledger {
                 let found = (1..=height).rev().map(commit).filter(|places| !places.is_empty());
                 found.take(commits.min(3) as usize).flatten().collect()
             }
+            Select::Mentions { mention: Mention::Fill(_), .. } if self.has_old_index => Vec::new(),
             Select::Mentions { mention, .. } => (height..=self.history[group.index()].len() as u64)
                 .map(|h| self.select((group, h), |record| record.mentions(group, mention)))
                 .filter(|places| !places.is_empty())
