@@ -63,6 +63,20 @@ impl Caller {
         })
     }
 
+    fn post(&self, path: &str, body: &Value, pass: Option<&str>) -> Value {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = ureq::Agent::from(config.build());
+        eventually("the broker to have time", || {
+            let mut request = agent.post(format!("http://{}/v1/{path}", self.address));
+            if let Some(pass) = pass {
+                request = request.header("Authorization", format!("Harbourline {pass}"));
+            }
+            let mut answer = request.send(body.to_string()).unwrap();
+            let body = answer.body_mut().read_to_vec().unwrap();
+            (answer.status() != 429).then(|| serde_json::from_slice(&body).unwrap())
+        })
+    }
+
     fn json(&self, path: &str) -> Value {
         let (status, body) = self.get(path);
         assert_eq!(status, 200, "{path}: {}", String::from_utf8_lossy(&body));
@@ -288,20 +302,7 @@ fn a_viewer_whose_pass_names_no_account_is_served_a_fill_that_it_lists() {
 fn a_retry_with_a_pass_for_another_broker_gets_the_first_answer() {
     let (network, _) = traded(17488, |_, _| String::new());
     let key = harbourline_link::keyfile::load(&network.path("buyer")).unwrap();
-    let address = network.http_address("EUR-0");
-    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-    let agent = ureq::Agent::from(config.build());
-    let post = |path: &str, body: &Value, pass: Option<&str>| -> Value {
-        eventually("the broker to have time", || {
-            let mut request = agent.post(format!("http://{address}/v1/{path}"));
-            if let Some(pass) = pass {
-                request = request.header("Authorization", format!("Harbourline {pass}"));
-            }
-            let mut answer = request.send(body.to_string()).unwrap();
-            let body = answer.body_mut().read_to_vec().unwrap();
-            (answer.status() != 429).then(|| serde_json::from_slice(&body).unwrap())
-        })
-    };
+    let broker = network.caller("EUR-0", None);
     let ioc = json!({
         "type": "place", "market": "BTC/EUR", "side": "buy", "size": "0.01", "price": "60000",
         "tif": "ioc", "client_id": "x",
@@ -309,10 +310,10 @@ fn a_retry_with_a_pass_for_another_broker_gets_the_first_answer() {
     let draft = json!({ "owner": network.public_key("buyer"), "actions": [ioc] });
     // Each try is signed anew.
     let send = |pass: Option<&str>| {
-        let prepared = post("prepare", &draft, None);
+        let prepared = broker.post("prepare", &draft, None);
         let message = BASE64_STANDARD.decode(prepared["message"].as_str().unwrap()).unwrap();
         let signed = json!({ "request": prepared["request"], "signature": key.sign(&message) });
-        let reply = post("requests?evidence=false", &signed, pass);
+        let reply = broker.post("requests?evidence=false", &signed, pass);
         reply.get("answers").map_or(&reply, |answers| &answers[0]).clone()
     };
     let first = send(None);
@@ -321,4 +322,39 @@ fn a_retry_with_a_pass_for_another_broker_gets_the_first_answer() {
 
     let said = send(network.caller("EUR-1", Some("buyer")).pass.as_deref());
     assert_eq!((&said["id"], &said["fills"]), (&first["id"], &first["fills"]), "{said}");
+}
+
+#[test]
+fn an_action_under_a_used_id_is_not_given_the_first_ones_answer() {
+    use harbourline_types::{Action, Genesis, Request, codec};
+    let (network, _) = traded(17478, |_, _| String::new());
+    let key = harbourline_link::keyfile::load(&network.path("buyer")).unwrap();
+    let genesis = Genesis::from_json(&fs::read_to_string(network.path("genesis.json")).unwrap());
+    let (genesis, broker) = (genesis.unwrap(), network.caller("BTC-0", None));
+    let send = |request: &Request| {
+        let signature = key.sign(&request.message(genesis.id()));
+        let request = BASE64_STANDARD.encode(codec::encode(request));
+        let signed = json!({ "request": request, "signature": signature });
+        broker.post("requests", &signed, None)["answers"][0].clone()
+    };
+    let ioc = json!({
+        "type": "place", "market": "BTC/EUR", "side": "buy", "size": "0.01", "price": "60000",
+        "tif": "ioc",
+    });
+    let grant = json!({ "type": "grant_key", "key": network.public_key("stranger") });
+    for action in [ioc, grant] {
+        let draft = json!({ "owner": key.public(), "asset": "EUR", "actions": [action] });
+        let prepared = broker.post("prepare", &draft, None);
+        let bytes = BASE64_STANDARD.decode(prepared["request"].as_str().unwrap()).unwrap();
+        let mut request: Request = codec::decode(&bytes).unwrap();
+        for said in [send(&request), send(&request)] {
+            assert_eq!(said["status"], "answered", "{said}");
+        }
+        match &mut request.actions[0].1 {
+            Action::Place(order) => order.limit.price += 1,
+            other => *other = Action::RevokeKey { key: *other.changed_key().unwrap() },
+        }
+        let said = send(&request);
+        assert_eq!(said["error"]["code"], "conflict", "{said}");
+    }
 }

@@ -5,20 +5,25 @@ use super::receive::AtHand;
 use super::{Access, Core, Reader};
 use crate::{Answer, Event, Evidence, Options, Outcome, Proven, Signed, fetches};
 use harbourline_types::{
-    ActionId, Fate, PeerId, Reason, Record, RecordRef, SignedRequest, countersigned_fill,
+    ActionId, Fate, Fetch, PeerId, Reason, Record, RecordRef, Select, SignedRequest,
+    countersigned_fill,
 };
 use std::sync::Arc;
+
+/// How many records before an action's first are searched for its request.
+const LOOK_BACK: u32 = 256;
 
 /// A record whose references are being fetched.
 pub struct Gathering {
     pub root: RecordRef,
     pub evidence: Evidence,
     pub fetching: usize,
+    has_sought_admission: bool,
 }
 
 impl Gathering {
     pub fn new(root: RecordRef) -> Gathering {
-        Gathering { root, evidence: Evidence::default(), fetching: 0 }
+        Gathering { root, evidence: Evidence::default(), fetching: 0, has_sought_admission: false }
     }
 
     /// Takes the result of one of its fetches.
@@ -47,6 +52,8 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
+    /// Its id had run before this copy came, perhaps as another action (O1).
+    was_used: bool,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     stage: Stage,
@@ -60,6 +67,7 @@ impl Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
+            was_used: false,
             request: None,
             reader: None,
             stage: Stage::Unsigned,
@@ -69,6 +77,11 @@ impl Pending {
 
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
+    }
+
+    /// Takes its group's word that the id has its answer already.
+    pub fn note_used(&mut self) {
+        self.was_used = !self.is_new;
     }
 
     pub fn search(&self) -> Option<u64> {
@@ -148,7 +161,10 @@ impl Core {
         let Some(number) = pending.job() else { return };
         let owner = pending.request.as_ref().map(|(signed, _)| signed.request.owner);
         match fate {
-            Fate::Answered { answer, .. } => self.learn_answer(peer, id, *answer, at_hand),
+            Fate::Answered { answer, .. } => {
+                self.actions.entry(id).and_modify(Pending::note_used);
+                self.learn_answer(peer, id, *answer, at_hand)
+            }
             Fate::Never => {
                 let hint = self.jobs.table.get(&number).and_then(|job| {
                     let said = job.attempts.iter().rev().find_map(|it| it.excuse?.reason());
@@ -271,6 +287,27 @@ impl Core {
         }
     }
 
+    /// Fetches the request that ran under a used id, and says whether it does. An acknowledgement fits
+    /// any setting, and a fill any order that allows it, so only that request shows whose they are.
+    /// Most actions leave their first record just after it.
+    fn seek_admission(&mut self, id: ActionId, gathering: &mut Gathering) -> bool {
+        let was_used = self.actions.get(&id).is_some_and(|pending| pending.was_used);
+        if !was_used || std::mem::replace(&mut gathering.has_sought_admission, true) {
+            return false;
+        }
+        let first = match gathering.evidence.get(gathering.root) {
+            Some(Record::Acknowledged { .. }) => gathering.root,
+            Some(Record::Completed(completed)) if completed.filled > 0 => completed.receipt,
+            _ => return false,
+        };
+        let select = Select::Among((first.index.saturating_sub(LOOK_BACK)..=first.index).collect());
+        let fetch = Fetch { group: first.group, height: first.height, select };
+        let ticket = self.jobs.add(first.group, Work::Fetch(fetch, Purpose::Answer(id)), None);
+        self.show(ticket, &self.access_for(Purpose::Answer(id)));
+        gathering.fetching += 1;
+        true
+    }
+
     fn gather_answer(
         &mut self,
         peer: PeerId,
@@ -278,7 +315,8 @@ impl Core {
         mut gathering: Gathering,
         at_hand: &AtHand,
     ) {
-        let is_complete = self.gather(&mut gathering, (peer, Purpose::Answer(id)), at_hand);
+        let is_complete = self.gather(&mut gathering, (peer, Purpose::Answer(id)), at_hand)
+            && !self.seek_admission(id, &mut gathering);
         let Some(pending) = self.actions.get_mut(&id) else { return };
         if !is_complete {
             pending.stage = Stage::Gathering(Box::new(gathering));
@@ -287,10 +325,14 @@ impl Core {
         let (tag, early_fills) = (pending.tag, std::mem::take(&mut pending.early_fills));
         let request = pending.request.take();
         let sent = (id, request.as_ref().map(|(signed, at)| Signed::at(&signed.request, *at)));
-        let Ok(answer) = Answer::assemble(&self.genesis, sent, gathering.root, gathering.evidence)
-        else {
-            return self.finish(id, Outcome::Conflict);
-        };
+        let Gathering { root, evidence, has_sought_admission, .. } = gathering;
+        let answer =
+            Answer::assemble(&self.genesis, sent, root, evidence).and_then(|mut answer| {
+                let pages = has_sought_admission.then(|| answer.evidence.extracts().to_vec());
+                pages.iter().flatten().try_for_each(|page| answer.admit(&self.genesis, page))?;
+                Ok(answer)
+            });
+        let Ok(answer) = answer else { return self.finish(id, Outcome::Conflict) };
         if let Some((signed, position)) = &request {
             let (owner, action) = (&signed.request.owner, &signed.request.actions[*position].1);
             self.resting.watch(self.now.monotonic, &answer, (owner, action), tag);
