@@ -233,9 +233,10 @@ fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
     }
 }
 
+/// Clients call two reads with one sum whole (S4).
 #[test]
-#[should_panic(expected = "never cancel out")]
-fn known_issue_a_sweep_that_is_settling_at_the_upgrade_from_rules_2_spoils_its_makers_tallies() {
+fn the_rest_that_an_upgrade_from_rules_2_leaves_in_tallies_comes_back_only_when_they_are_whole() {
+    let mut rests = 0;
     for after in 0..60 {
         let mut s = Script::under(Rules(2), (4, 3), 0);
         let legs = [[0, 1], [2, 3]].map(|ends| on(market_of(&s, ends), buy(100, 1)));
@@ -244,10 +245,28 @@ fn known_issue_a_sweep_that_is_settling_at_the_upgrade_from_rules_2_spoils_its_m
         s.run_for(after);
         s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
         s.genesis.clone().groups().for_each(|group| _ = s.read(group, Query::Health));
+        s.run_for(5_000);
+        let holdings = |s: &Script| {
+            Vec::from_iter(s.groups.iter().map(|it| it.exchange.holding(&account(SELLER))))
+        };
+        let sum = |all: &[Holding]| all.iter().map(|it| it.tally).fold(0, u64::wrapping_add);
+        let total = |it: &Holding| it.balance.free + it.balance.escrowed;
+        let before = holdings(&s);
+        rests += usize::from(sum(&before) != 0);
+        legs.iter().for_each(|leg| _ = s.rest(SELLER, Limit { side: Side::Sell, ..*leg }));
+        s.sweep(BUYER, &legs.map(|leg| (leg, &[][..])));
+        let mut sold = 0;
+        for _ in 0..200 {
+            s.run_for(1);
+            let now = holdings(&s);
+            sold = now.iter().zip(&before).filter(|(now, old)| total(now) != total(old)).count();
+            let is_back = sum(&now) == sum(&before);
+            assert!(if is_back { sold % 4 == 0 } else { sold < 4 }, "{after} ms: {sold} groups");
+        }
+        assert_eq!(sold, 4);
         s.finish();
-        let tallies = s.groups.iter().map(|it| it.exchange.holding(&account(SELLER)).tally);
-        assert_eq!(tallies.fold(0, u64::wrapping_add), 0, "the tallies never cancel out");
     }
+    assert!(rests > 0, "no sweep was settling at the upgrade");
 }
 
 #[test]
