@@ -27,5 +27,11 @@ A commit with an action that had to wait, such as a replacement, is fetched thre
 
 ## Tried, and left
 
-Whoever makes a statement file can still leave requests out, and `verify` cannot tell those from the requests of actions that waited. That would take a count in the account's change, which old clients could not read. Nor can `verify` demand every request, since that of an action which waited is in a commit that need not change the account.
+Whoever makes a statement file can still leave requests out. No verifier can refuse that with the records that released clients read:
+
+- An action that had to wait has its request in an earlier commit, which need not change the account. Its other records are those of an action that did not wait. So a thinned commit looks just like an honest one whose action waited.
+- `verify` could demand every request, if `statement` fetched those from their own commits. But it would then refuse honest files: those that releases have made, and any whose earlier commit is pruned. A forger could make a file of either kind.
+- Counting requests in the account's change would show the gap. But released clients count its records themselves, and would refuse every commit with a request.
+
+So `verify` says how many are not shown, and that count cannot be forged.
 `a_statement_cannot_leave_out_a_signed_request` in `crates/verify/tests/belonging/known.rs` is expected to fail.

@@ -26,7 +26,14 @@ Four more fetches for the claims on an ended offer.
 
 ## Tried, and left
 
-Whoever makes a file can still leave those claims out. None of them traded, so no jump that settled can be hidden. To close it, the record of an offer's end would need a new field, which released clients could not read.
+Whoever makes a file can still leave those claims out. None of them traded, so no jump that settled can be hidden. No verifier can close this with the records that released clients read:
+
+- Take two histories that differ only in one refused claim between an offer's last trade and its end. Its receipt, earlier claims, trades and end say the same in both, since none of them counts or names a later claim.
+- Only the hidden leaves of the commits in between differ. So the whole proof from one history and the thinned proof from the other look alike, and a verifier must pass both or neither.
+- Showing those leaves means showing every commit of the offer's life whole, with all accounts' records.
+- A closing `Claimed` record needs no new field. But it must follow every offer's end, or its absence proves nothing, and released clients would list it as a claim that somebody made.
+
+A later format could name the last claim in `Closed`. That would do nothing for history that is stored already.
 `a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade` in `crates/verify/tests/belonging/known.rs` shows it, and is expected to fail.
 
 A signed limit names its account, so a public proof cannot have one.

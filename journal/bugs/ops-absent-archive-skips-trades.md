@@ -25,5 +25,13 @@ both expected the empty list.
 
 **Tried.** At first any "busy" outweighed three denials. That let a liar fail every call that reached pruned history, and [barred proofs](ops-one-repairing-member-bars-proofs.md).
 
-**Still open, with no fix.** A liar that claims to keep everything and says "busy" looks just like the one keeper whose archive is away, and overruling it would bring this bug back. Lists still give what is kept.
+**Still open, with no fix.** A liar that claims to keep everything and says "busy" has pruned history called away. Lists still give what is kept.
+
+Take two groups in which three members have pruned a height. In one, the fourth is honest, keeps it, and cannot read its archive. In the other, it lies. Each has one faulty member, and every message is the same in both for as long as the outage lasts.
+"Pruned" is a wrong answer in the first, so it cannot be given in the second.
+
+- A time limit gives that wrong answer in any longer outage, and a transfer can then be paid twice.
+- Asking keepers to prove what they hold does not help. A liar can keep the history, pass every check, and still withhold it.
+
+Replacing the member ends it, and so does a second keeper, who would have given the history.
 `known_issue_a_liar_that_claims_to_keep_pruned_history_keeps_it_from_being_denied` is expected to fail.
