@@ -22,7 +22,15 @@ None. It is still open. The manual now says which time `trades` gives, and to ma
 
 ## Tried, and left
 
-To give Python's time, `trades` would walk the base asset's history for every purchase. A list of trades in a sound asset would then fail while the other group is down or has pruned, and could not page by its own times.
+`Client::trades` was made to give Python's time, by walking the base asset's history for a page's purchases. It was run on ten trades of a `dev` network, and taken out again:
+
+| | As it is | With the walk |
+|---|---|---|
+| Trades that have one time for buyer and seller | 0 | 10 |
+| Purchases that `--since` finds by their own time | 10 | 0 |
+| `--asset EUR` while BTC's group is paused | All 10, in 0.1 s | An error after 10 s |
+
+`--since` could select by the base's history too, but then it cannot be answered while that group is down or has pruned. A sound asset's trades must stay readable, so a purchase would at times have no time, as in Python.
 
 No time that both parties' records hold will do. A fill's id is a group and a count. Its terms have only the orders' ids, whose times the traders choose, and a match may come days after both. `held_ms` leads back to each group's own lock.
 `proof` names heights, not times, and a public print has neither.
