@@ -76,11 +76,19 @@ impl Exchange {
         let keeps_turn = spends(action) || is_delayed;
         let line = ForOwner(party.owner);
         let ahead = match self.waiting_setting(line, signed, action) {
-            Some(ticket) => self.cx.waits.get_mut(line, ticket),
-            None => self.cx.waits.last_mut(line).filter(|it| keeps_turn && it.signed == *signed),
+            Some((ticket, rival)) => self
+                .cx
+                .waits
+                .get_mut(line, ticket)
+                .map(|it| (it, Some(rival).filter(|_| !keeps_turn))),
+            None => {
+                let latest = self.cx.waits.last_mut(line);
+                latest.filter(|it| keeps_turn && it.signed == *signed).map(|it| (it, None))
+            }
         };
-        if let Some(request) = ahead {
-            request.actions.push_back((party.order, position));
+        if let Some((request, rival)) = ahead {
+            let place = rival.map_or(request.actions.len(), |rival| rival + 1);
+            request.actions.insert(place, (party.order, position));
         } else if self.try_action(party, (signed, position), (arrival(out), Ticket::MAX), out) {
             return;
         } else if !self.has_room_to_wait(&signed.request, is_delayed || action.is_protective()) {
@@ -92,21 +100,23 @@ impl Exchange {
         self.actions.go_on(&party.order, Stage::Waiting);
     }
 
-    /// Where an earlier action of this request waits to set what `action` sets. Stamps order only
+    /// Where the last earlier action of this request waits to set what `action` sets. Stamps order only
     /// whole requests (O5), so that one would undo it.
     fn waiting_setting(
         &self,
         line: ForOwner,
         signed: &Arc<SignedRequest>,
         action: &Action,
-    ) -> Option<Ticket> {
+    ) -> Option<(Ticket, usize)> {
         let is_setting = set_the_same(action, action);
         if !is_setting || !self.cx.has(Rule::OwnDelays) {
             return None;
         }
         let is_rival = |at: usize| set_the_same(&signed.request.actions[at].1, action);
         let mut own = self.cx.waits.line(line).filter(|(_, it)| it.signed == *signed);
-        own.find(|(_, it)| it.actions.iter().any(|(_, at)| is_rival(*at))).map(|(ticket, _)| ticket)
+        own.find_map(|(ticket, it)| {
+            Some((ticket, it.actions.iter().rposition(|(_, at)| is_rival(*at))?))
+        })
     }
 
     /// A delay is short and certain to end, so what waits for one is bounded only for each account.

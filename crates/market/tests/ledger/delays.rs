@@ -388,6 +388,18 @@ fn a_setting_of_the_switch_that_waits_does_not_undo_a_later_one_of_its_request()
     }
 }
 
+#[test]
+fn a_setting_of_the_switch_waits_for_no_cancel_between_it_and_the_earlier_one() {
+    let mut s = script();
+    let [kept, order] = [100, 101].map(|price| s.rest(0, sell(price, 2)));
+    let [arm, disarm] = [Some(1), None].map(|after_ms| Action::CancelAllAfter { after_ms });
+    let request = s.request(0, BASE, vec![arm, Action::Cancel { order }, disarm]);
+    s.submit(0, &request);
+    s.run_for(4 * DELAY);
+    assert!(s.closed(order).is_some());
+    assert!(s.closed(kept).is_none(), "it fired though it was disarmed");
+}
+
 /// Trader 0 has an ask at 100, and sends `first` with a post-only bid there behind it.
 fn post_behind(s: &mut Script, first: Vec<Action>, is_one_request: bool) -> ActionId {
     s.rest(0, sell(100, 1));
