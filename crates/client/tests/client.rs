@@ -346,6 +346,34 @@ async fn history_whose_keeper_is_away_ends_a_list_but_is_never_skipped_by_a_foll
 }
 
 #[tokio::test]
+async fn an_order_that_began_in_history_which_is_away_is_not_said_to_lack_a_request_or_claims() {
+    use harbourline_client::Unserved::Away;
+    use harbourline_client::proof::{Kind, Question};
+    let served = Served::start(Manner::Honest).await;
+    let client = &served.client;
+    let order = client.place(&trader(), Order::new(LIMIT, Gtc)).await.unwrap().id;
+    let end = {
+        let (ledger, owner) = (&mut served.brokers().ledger, trader().account());
+        let closed = Closed { order, owner, cause: CloseCause::Expired, filled: 0, released: 1 };
+        let at = ledger.say(order.group, Record::Closed(closed));
+        ledger.commit();
+        at.height
+    };
+    let question = Question { kind: Kind::Limit, order, claimant: None };
+    served.brokers().kept_from = end;
+    for is_away in [false, true] {
+        served.brokers().keeper_is_away = is_away;
+        let errors = [
+            client.admission(order).await.err(),
+            client.last_claim(order, end).await.err(),
+            client.prove(question).await.err(),
+        ];
+        let said = errors.map(|error| matches!(error, Some(Error::Unserved(Away))));
+        assert_eq!(said, [is_away; 3]);
+    }
+}
+
+#[tokio::test]
 async fn pruned_history_shortens_a_statement_and_breaks_no_call() {
     let served = Served::start(Manner::Honest).await;
     let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);

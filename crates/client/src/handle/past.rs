@@ -9,7 +9,8 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Claimed, Extract, Fetch, FillId, FillStage, Filled, GroupId, Header,
-    Height, Mention, Order, PeerId, Record, RecordRef, Seat, Select, Verifier, limits::MAX_PAGE,
+    Height, Mention, Order, PeerId, Record, RecordRef, Seat, Select, Tag, Verifier,
+    limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -145,12 +146,20 @@ impl Client {
         for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
             let select = Select::Mentions { mention: Mention::Order(order), seat };
             let page = self.fetch_from(Fetch { group: order.group, height: 1, select }, seat).await;
-            let Some(Reply::Commits(page)) = unless_pruned(page)? else { break };
+            let Some(Reply::Commits(page)) = unless_pruned(page)? else { return Ok(Vec::new()) };
             if page.iter().flat_map(|proven| proven.records()).any(|(_, it)| is_wanted(it)) {
                 return Ok(page);
             }
         }
-        Ok(Vec::new())
+        self.check_none_is_away(order.group).await.map(|()| Vec::new())
+    }
+
+    /// Fails if older history of `group` is away. A search says so only when it finds nothing, so this
+    /// one is for an action that no group can have admitted.
+    pub(super) async fn check_none_is_away(&self, group: GroupId) -> Result<(), Error> {
+        let mention = Mention::Order(ActionId { admit_by: 0, group, tag: Tag([0; 16]) });
+        let fetch = Fetch { group, height: 1, select: Select::Mentions { mention, seat: None } };
+        unless_pruned(self.fetch_from(fetch, None).await).map(drop)
     }
 
     /// The record of the request that admitted the order `id`, if history shows it to this reader.
@@ -353,7 +362,8 @@ impl Client {
         offer: ActionId,
         height: Height,
     ) -> Result<Option<RecordRef>, Error> {
-        let mut last = None::<RecordRef>;
+        let (mut last, mut has_seen_start) = (None::<RecordRef>, false);
+        let is_start = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == offer);
         for seat in Seat::ALL.map(Some) {
             let mut from = last.map_or(1, |at| at.height);
             while from <= height {
@@ -367,8 +377,13 @@ impl Client {
                             && matches!(record, Record::Claimed(it) if it.offer == offer)
                     });
                 last = claims.map(|(at, _)| *at).chain(last).max();
+                has_seen_start |=
+                    page.iter().flat_map(|it| it.records()).any(|(_, it)| is_start(it));
                 from = page.last().map_or(from, |it| it.header().height).saturating_add(1);
             }
+        }
+        if last.is_none() && !has_seen_start {
+            self.check_none_is_away(offer.group).await?;
         }
         Ok(last)
     }

@@ -154,8 +154,12 @@ impl Client {
         match result {
             Err(Error::Unproven(ProofError::NoOffer | ProofError::PrivateCancel)) => result,
             Err(Error::Unproven(_)) if inquiry.has_met_away => Err(Unserved::Away.into()),
-            Err(Error::Unproven(ProofError::Incomplete(_))) if is_anothers => {
-                Err(ProofError::PartlyPublic.into())
+            Err(Error::Unproven(why)) if why != ProofError::NoCancel => {
+                for order in [question.order].into_iter().chain(question.claimant) {
+                    self.check_none_is_away(order.group).await?;
+                }
+                let is_partly_public = is_anothers && matches!(why, ProofError::Incomplete(_));
+                Err(if is_partly_public { ProofError::PartlyPublic } else { why }.into())
             }
             other => other,
         }
