@@ -8,7 +8,7 @@
 
 **Fix.** An empty file `held-by-KEY` claims a part. A peer that finds another key's there makes a part beside it, with its key in the name. No part is renamed, so an upgraded peer keeps its own, and so does one on an empty disk.
 
-**Cost.** A newcomer fetches and stores its own copy of history, and the operator deletes the old key's part. Format 3 makes no claim, so start the outgoing peer on format 4 before its successor.
+**Cost.** A newcomer [needs links to the old key's files](ops-key-change-drops-only-archive.md), and the operator deletes the old key's part. Format 3 makes no claim, so start the outgoing peer on format 4 before its successor.
 Two keys that first start at the same instant may both claim a part, and each then leaves it at its next start.
 
 **Test.** `store` `a_seats_new_key_leaves_the_old_keys_archive_alone`.

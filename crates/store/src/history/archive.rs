@@ -80,8 +80,35 @@ impl Archive {
         {
             tracing::warn!(%error, "could not say in the archive whose part this is");
         }
+        if let Err(error) = inherit(&directory, owner, &own) {
+            tracing::warn!(%error, "could not link the history that this seat's other keys archived");
+        }
         Ok(own)
     }
+}
+
+/// Links the files of the seat's other parts into `own`. They may be the only copy of that history,
+/// and an outgoing key serves nothing. Either key can then delete its link without harm to the other.
+fn inherit(archive: &Path, owner: &str, own: &Path) -> Result<()> {
+    let is_the_seats = |name: &str| {
+        name.strip_prefix(owner).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
+    };
+    for entry in fs::read_dir(archive).at(archive)? {
+        let entry = entry.at(archive)?;
+        let part = entry.path();
+        if part == own || !entry.file_name().to_str().is_some_and(is_the_seats) || !part.is_dir() {
+            continue;
+        }
+        for name in files::names(&part, EXTENSION)? {
+            let link = name.path(own, EXTENSION);
+            if !link.exists() {
+                let linked = fs::hard_link(name.path(&part, EXTENSION), &link);
+                linked.or_else(files::unless_gone).at(&link)?;
+            }
+        }
+        files::sync_directory(own)?;
+    }
+    Ok(())
 }
 
 fn is_held_by_another(part: &Path, key: PublicKey) -> bool {

@@ -447,6 +447,24 @@ fn a_hole_below_what_the_retention_wants_is_listed_apart() {
 }
 
 #[test]
+fn a_seats_new_key_keeps_what_the_old_key_archived() {
+    let [old, new, elsewhere] = [(); 3].map(|()| tempdir().unwrap());
+    let key = |number| Some(harbourline_types::fixture::trader_key(number).public());
+    write_files(old.path(), &[1..4, 4..7, 7..10]);
+    let (first, part) = archived(old.path(), elsewhere.path());
+    let first = Options { key: key(0), ..first };
+    let disk = open_with(&first).unwrap().0;
+    eventually("its files move", || with_extension(&part, "history").len() == 3);
+    disk.store.close();
+
+    let history_archive = first.history_archive.clone();
+    let second = Options { key: key(1), history_archive, ..options(new.path()) };
+    open_with(&second).unwrap().0.store.close();
+    fs::remove_dir_all(&part).unwrap();
+    assert!(streamed(new.path()).into_iter().eq((1..10).map(Some)));
+}
+
+#[test]
 fn a_seats_new_key_leaves_the_old_keys_archive_alone() {
     let [old, new, elsewhere] = [(); 3].map(|()| tempdir().unwrap());
     let key = |number| Some(harbourline_types::fixture::trader_key(number).public());
