@@ -6,10 +6,20 @@
 
 **Cause.** The maker group cancelled the own offer as soon as the claim came. A refusal must have changed nothing, so the order completed instead, and a `Completed` has no reason.
 
-**Fix.** `Rule::OwnOffersAside`. A claim that is granted trades only reserves its owner's offers, as a fok's did already. They close if the fill settles. If it aborts, nothing has changed and the order is refused as `fill_aborted`. The checker's excuse is gone.
+**Fix.** `Rule::OwnOffersAside`. A claim only reserves its owner's offers, as a fok's did already. They close if the fill commits. If it aborts, nothing has changed and the order is refused as `fill_aborted`.
+That holds also for [a claim that finds only own offers](core-dead-claim-cancels-later-offer.md), and for any number of them, 256 to a fill. So an answer names just the offers that its order ended, whenever a partition comes. The checker's and the simulator's excuses are gone.
 
-**Cost.** An own offer closes one hop later. Three cases still complete with no reason when their fill aborts: an ioc that replaced an order, one that has traded in an earlier fill, and one with over 256 own offers in its way. And a claim that finds only own offers has no fill to wait for, so it closes them at once. If a partition loses that word, the order is refused as aborted, and only the account's history has them.
+**Cost.** An own offer closes one hop later, and each further 256 take a round trip.
 
-**Test.** `market` `answers::an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer`. `known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted` and `known_issue_a_partition_loses_the_word_of_a_claim_that_found_only_own_offers` are expected to fail.
+**Test.** `market` `answers::an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer` and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes`.
 
-**Not chosen.** Listing the `Aborted` record in the answer, or a new field. That would cover every case, but released clients reject such an answer as forged.
+**Still open.** An ioc that has already changed something completes when its next fill aborts: it has replaced an order, or traded or cancelled 256 own offers in an earlier fill. All that its answer says is true, but it does not say why the rest was released.
+`known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted` is expected to fail. No fix keeps released clients working:
+
+| Way | Why not |
+|---|---|
+| Refuse it | A refusal says that nothing changed, and trades cannot be undone |
+| A new field, or the `Aborted` record in the answer's list | Released clients reject such an answer as forged |
+| A special value in a field that they read | They would report it as a fact, such as an own offer that was cancelled |
+| The broker adds the `Aborted` record unlisted | A broker could leave it out, so its absence would prove nothing |
+| Close a replaced order only if the fill commits | It mends one case of three, and leaves a maker's old quote live just when its group is cut off |

@@ -62,7 +62,7 @@ pub(crate) fn read(
         && !pledges.is_wide()
         && (worth == Worth::Genuine || is_echoed(word))
     {
-        pledges.note_partners_proposal(world.genesis(), witness, &commitment);
+        pledges.note_partners_proposal(world, witness, &commitment);
     }
     let mut is_unsure = pledges.learn(world, &commitment.pledges);
     if let Report::Signed(witness) = report {

@@ -1,7 +1,8 @@
 //! What makes an Open and a grant well formed (F1, F4).
 
+use crate::world::World;
 use harbourline_types::{
-    Action, FillKind, Genesis, GroupId, Leg, Open, Party, Reason, SignedRequest, Trade,
+    Action, FillKind, Genesis, GroupId, Leg, Open, Party, Reason, Rule, SignedRequest, Trade,
     limits::{MAX_LEGS, MAX_NAMED_OFFERS, MAX_TRADES},
 };
 
@@ -67,8 +68,9 @@ fn is_sweep_of(signed: &SignedRequest, home: GroupId, legs: &[Leg]) -> bool {
         && opened.eq(wanted.iter().map(|leg| (claimant, leg.limit, &leg.offers)))
 }
 
-/// Whether `maker` may grant `trades` under `open`.
-pub(crate) fn is_grant(genesis: &Genesis, open: &Open, maker: GroupId, trades: &[Trade]) -> bool {
+/// Whether `maker` may grant `trades` under `open`. A grant of none only closes offers (O6).
+pub(crate) fn is_grant(world: &impl World, open: &Open, maker: GroupId, trades: &[Trade]) -> bool {
+    let (genesis, least) = (world.genesis(), usize::from(!world.has(Rule::OwnOffersAside)));
     let sound = |trade: &Trade| {
         let Trade { side, price, lots, .. } = *trade;
         let costs = |side| genesis.market(trade.market)?.cost(side, price, lots);
@@ -81,7 +83,7 @@ pub(crate) fn is_grant(genesis: &Genesis, open: &Open, maker: GroupId, trades: &
         let taken = trades.iter().filter(|trade| usize::from(trade.leg) == position);
         ends.maker != maker || taken.map(|trade| trade.lots).sum::<u64>() == leg.limit.lots
     };
-    (1..=MAX_TRADES).contains(&trades.len())
+    (least..=MAX_TRADES).contains(&trades.len())
         && trades.iter().all(sound)
         && open.covers(trades)
         && (matches!(open.kind, FillKind::Partial | FillKind::Match)

@@ -74,7 +74,7 @@ fn twist_appeal(step: PanelStep, rng: &mut Rng) -> PanelStep {
 
 fn twist_step(step: &Step, rng: &mut Rng) -> Step {
     match (step, rng.random_range(0..4)) {
-        (Step::Granted(trades), kind @ 0..3) => {
+        (Step::Granted(trades), kind @ 0..3) if !trades.is_empty() => {
             let mut trades = trades.to_vec();
             match kind {
                 0 => trades[0].lots += 1,

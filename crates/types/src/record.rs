@@ -49,7 +49,7 @@ pub enum Record {
     Claimed(Claimed),
     Sent(Envelope),
     Filled(Filled),
-    /// A fill ended without settling, and this group released what it held for it.
+    /// A fill ended with no trade, and this group released what it held for it.
     Aborted {
         fill: FillId,
         held_ms: u64,

@@ -63,7 +63,7 @@ impl Pledges {
         }
         for relayed in all.pledges.iter().take(self.all.len()) {
             if relayed.group != me && !self.are_neighbours(world.genesis(), relayed.group, me) {
-                self.note_relayed(world.genesis(), relayed);
+                self.note_relayed(world, relayed);
             }
         }
         // An over-faulted home may say it any number of times, so only one that serves is kept.
@@ -76,11 +76,11 @@ impl Pledges {
         self.learn_nested(world, &all.witnesses, 0)
     }
 
-    fn note_relayed(&mut self, genesis: &Genesis, relayed: &Relayed) {
+    fn note_relayed(&mut self, world: &impl World, relayed: &Relayed) {
         let (Relayed { group, funded, granted }, open) = (relayed, &self.open);
         let trades = |all: &[Taken]| all.iter().filter_map(|taken| trade(open, taken)).collect();
         let granted: Option<(_, Arc<[_]>)> = granted.as_ref().map(|(at, all)| (*at, trades(all)));
-        if granted.as_ref().is_none_or(|(_, all)| shape::is_grant(genesis, open, *group, all))
+        if granted.as_ref().is_none_or(|(_, all)| shape::is_grant(world, open, *group, all))
             && let Some(pledge) = self.all.iter_mut().find(|p| p.group == *group && p.owes())
             && (funded.is_some(), granted.is_some()) == (pledge.pays, pledge.makes)
         {

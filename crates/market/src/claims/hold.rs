@@ -21,10 +21,9 @@ pub struct Hold {
     pub wait_until: Option<Millis>,
     /// The offers on which it queues, with its place on each.
     pub places: Vec<(Slot, u32)>,
-    /// The trader's own offers that have been set aside. They close if it settles (O6).
+    /// The offers that give way to it, and have been set aside. They close if it settles (O6).
     pub own: Vec<Key>,
-    /// In the home, what the maker groups have said of the claim. In a maker, the own offers that
-    /// it has closed for it.
+    /// In the home, what the maker groups have said of the claim.
     pub noted: Note,
     /// Since when a sweep has kept another claim from an offer here (C6).
     pub in_the_way_since: Option<Millis>,

@@ -1,13 +1,13 @@
 //! What becomes of the offers that may not trade with a claim, which are mostly its owner's (O6, J7).
 
+use crate::book::offer::Slot;
 use crate::claims::Desk;
 use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, MAX_DEAD, Plan};
-use crate::takers::list_own_offers;
 use crate::waits::Timer;
-use harbourline_types::{FillId, FillKind, Note, Output, Rule};
+use harbourline_types::{CloseCause, FillId, FillKind, Leg, Note, Output, Rule};
 
-/// The most own offers that a claim sets aside. One that takes what there is closes any more at once.
+/// The most offers that a claim sets aside. One that takes what there is goes on in another fill.
 pub const MAX_ASIDE: usize = MAX_DEAD / 2;
 
 #[derive(PartialEq)]
@@ -15,22 +15,32 @@ enum Eviction {
     None,
     /// They are reserved, and close if the fill settles.
     Aside,
+    /// Only under rules 3.
     Now,
 }
 
 impl Desk<'_> {
     /// A claim that may yet be aborted must change nothing, so that its order can be refused.
     fn eviction(&self, hold: &Hold, decision: Decision, plan: &Plan) -> Eviction {
-        let may_set_aside = hold.open.kind == FillKind::Partial
-            && self.cx.has(Rule::OwnOffersAside)
-            && hold.noted.own_offers.is_empty()
-            && plan.evicted.len() <= MAX_ASIDE;
+        let sets_aside = hold.is_all_or_none() || self.cx.has(Rule::OwnOffersAside);
         match decision {
             _ if plan.evicted.is_empty() && !hold.is_all_or_none() => Eviction::None,
-            Decision::Grant if hold.is_all_or_none() || may_set_aside => Eviction::Aside,
-            _ if hold.is_all_or_none() => Eviction::None,
-            Decision::Defer(_) if may_set_aside => Eviction::None,
+            Decision::Grant if sets_aside => Eviction::Aside,
+            _ if sets_aside => Eviction::None,
             _ => Eviction::Now,
+        }
+    }
+
+    /// Why an offer that `fill` has set aside closes.
+    pub fn cause_of_aside(&self, fill: FillId, slot: Slot) -> CloseCause {
+        let (open, offer) = (&self.claims.holds[&fill].open, &self.offers[slot]);
+        let owner = *self.accounts.key(offer.owner);
+        let is_own_and_newer =
+            |leg: &Leg| leg.claimant.owner == owner && leg.escrowed_at > offer.escrowed_at;
+        if open.kind != FillKind::Match || open.legs.iter().any(is_own_and_newer) {
+            CloseCause::SelfTrade
+        } else {
+            CloseCause::WouldTake
         }
     }
 
@@ -42,23 +52,22 @@ impl Desk<'_> {
         fill: FillId,
         decision: Decision,
         plan: &Plan,
+        out: &mut Output,
     ) -> bool {
+        let only_closes = decision == Decision::Grant && plan.trades.is_empty() && !plan.is_cut;
         let hold = &self.claims.holds[&fill];
-        let delays = plan
-            .evicted
-            .iter()
-            .map(|(slot, _)| self.cx.genesis.cancel_delay(self.offers[*slot].market));
-        let until =
-            delays.max().and_then(|delay| Some(self.cx.engine.undecided_since(fill)? + delay));
-        let Some(until) = until.filter(|until| self.cx.now < *until) else { return false };
-        let waits = self.cx.has(Rule::DelayedSelfTrades)
-            && hold.open.kind != FillKind::Match
-            && matches!(decision, Decision::Refuse(_))
-            && self.eviction(hold, decision, plan) != Eviction::None;
-        if waits {
-            self.cx.waits.set_timer(until, Timer::Serve(fill));
+        if !(only_closes
+            && hold.open.kind == FillKind::Partial
+            && self.cx.has(Rule::DelayedSelfTrades))
+        {
+            return false;
         }
-        waits
+        let delay = self.cx.genesis.cancel_delay(hold.first_leg().limit.market);
+        let until = self.cx.engine.undecided_since(fill).map(|since| since + delay);
+        let Some(until) = until.filter(|until| self.cx.now < *until) else { return false };
+        self.cx.waits.set_timer(until, Timer::Serve(fill));
+        self.allow_for_wait(fill, out);
+        true
     }
 
     /// Tells a claim's home of the offers that give way to it. Leaves in the plan those to close now.
@@ -70,21 +79,14 @@ impl Desk<'_> {
         out: &mut Output,
     ) {
         let eviction = self.eviction(&self.claims.holds[&fill], decision, plan);
-        let keeps_count = self.cx.has(Rule::OwnOffersAside);
         if eviction == Eviction::None {
             return plan.evicted.clear();
-        } else if eviction == Eviction::Aside && keeps_count {
+        } else if eviction == Eviction::Aside && self.cx.has(Rule::OwnOffersAside) {
             // One that cannot be reserved may be filled whole before this claim settles.
             plan.evicted.retain(|(slot, _)| self.offers[*slot].standing().free);
         }
         let own_offers: Vec<_> =
             plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
-        if eviction == Eviction::Now && keeps_count {
-            list_own_offers(
-                &mut self.claims.hold_mut(fill).noted.own_offers,
-                own_offers.iter().copied(),
-            );
-        }
         let is_partial = self.claims.holds[&fill].open.kind == FillKind::Partial;
         let counting_from = (eviction == Eviction::Aside && is_partial).then_some(fill.sequence);
         if !own_offers.is_empty() {

@@ -101,7 +101,11 @@ impl<'a> Planner<'a> {
             }
             break;
         }
-        if self.plan.trades.is_empty() { otherwise } else { Decision::Grant }
+        // Offers that give way need a fill to close them, even one with no trade (O6).
+        let is_free = |(slot, _): &(Slot, _)| self.desk.offers[*slot].standing().free;
+        let closes =
+            self.desk.cx.has(Rule::OwnOffersAside) && self.plan.evicted.iter().any(is_free);
+        if closes || !self.plan.trades.is_empty() { Decision::Grant } else { otherwise }
     }
 
     fn all_or_none(&mut self, with_held: bool) -> Decision {
@@ -216,6 +220,11 @@ impl<'a> Planner<'a> {
             return Err(Decision::Refuse(Reason::NotEnoughOffered));
         }
         if let Some(cause) = cause {
+            let may_be_cut = !self.hold.is_all_or_none() && self.desk.cx.has(Rule::OwnOffersAside);
+            if may_be_cut && self.plan.evicted.len() >= MAX_ASIDE {
+                self.plan.is_cut = true;
+                return Err(Decision::Refuse(Reason::TooManyOffers));
+            }
             self.seen.insert(slot, None);
             self.plan.evicted.push((slot, cause));
         }

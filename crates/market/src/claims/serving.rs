@@ -38,7 +38,7 @@ impl Desk<'_> {
         }
         let (mut decision, mut plan) = self.plan(fill, &self.claims.holds[&fill]);
         self.charge_claim(owner, plan.offers.len() + plan.evicted.len() + plan.searched);
-        if self.waits_out_delay(fill, decision, &plan) {
+        if self.waits_out_delay(fill, decision, &plan, out) {
             return None;
         }
         self.survey_waiters(&plan);

@@ -36,8 +36,8 @@ impl Exchange {
         self.serve_or_defer(fill, true, out);
     }
 
-    /// The same for a claim that has had its wait in a sheltered market (C7).
-    fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
+    /// The same for a claim that has had its wait in a sheltered market (C7), or for a delay (J7).
+    pub(crate) fn serve_waiter(&mut self, fill: FillId, out: &mut Output) {
         self.serve_or_defer(fill, false, out);
     }
 

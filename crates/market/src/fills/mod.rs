@@ -7,8 +7,8 @@ use crate::exchange::Exchange;
 use crate::tables::Mark;
 use harbourline_commit::Event;
 use harbourline_types::{
-    ActionId, CloseCause, FillId, FillKind, FillStage, Filled, GroupId, Output, Reason, Record,
-    RecordRef, participants,
+    ActionId, FillId, FillKind, FillStage, Filled, GroupId, Output, Reason, Record, RecordRef,
+    participants,
 };
 
 impl Exchange {
@@ -92,8 +92,28 @@ impl Exchange {
     }
 
     fn settle(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
-        let (fill, at) = (filled.terms.fill, Mark::next(out).record(self.cx.group));
+        let (fill, held_ms) = (filled.terms.fill, filled.held_ms);
         self.desk().settle(with, &filled);
+        if filled.terms.trades.is_empty() {
+            // It only closes offers (O6). To a reader of history, it has released all that it held.
+            self.claims.credit_own_offers(&mut self.takers, fill);
+            out.push(Record::Aborted { fill, held_ms });
+        } else {
+            self.pay(with, filled, out);
+        }
+        for key in self.claims.holds()[&fill].own.clone() {
+            let slot = self.offers.find(&key);
+            if let Some(slot) =
+                slot.filter(|slot| self.cx.half(self.offers[*slot].market).1 == with)
+            {
+                let cause = self.desk().cause_of_aside(fill, slot);
+                self.close(slot, cause, out);
+            }
+        }
+    }
+
+    fn pay(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
+        let (fill, at) = (filled.terms.fill, Mark::next(out).record(self.cx.group));
         let open = self.claims.holds()[&fill].open.clone();
         let fees = self.settlement().pay(with, &open, &filled);
         for trade in &filled.terms.trades {
@@ -102,14 +122,6 @@ impl Exchange {
         self.credit(&filled, at);
         out.push_filled(filled, open.sole_claimant());
         fees.for_each(|fee| _ = out.push(fee));
-        for key in self.claims.holds()[&fill].own.clone() {
-            let slot = self.offers.find(&key);
-            if let Some(slot) =
-                slot.filter(|slot| self.cx.half(self.offers[*slot].market).1 == with)
-            {
-                self.close(slot, CloseCause::SelfTrade, out);
-            }
-        }
     }
 
     fn release(&mut self, fill: FillId, with: GroupId, reason: Reason, out: &mut Output) {

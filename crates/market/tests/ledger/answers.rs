@@ -224,16 +224,79 @@ fn a_fok_does_not_name_an_own_offer_that_another_fill_takes_whole() {
 }
 
 #[test]
-#[should_panic(expected = "though it cancelled an own offer")]
-fn known_issue_a_partition_loses_the_word_of_a_claim_that_found_only_own_offers() {
-    let mut s = Script::new(5, 1);
-    let own = s.rest(0, sell(100, 1));
-    let ioc = s.place(0, buy(100, 1), Ioc);
-    s.run_for(6);
-    s.cut.insert(BASE);
-    let is_refused = s.outcome(ioc).is_err();
-    assert!(
-        !is_refused || s.closed(own).is_none(),
-        "it is refused, though it cancelled an own offer"
-    );
+fn a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes() {
+    for (groups, count) in [(5, 1), (2, 1), (5, 300)] {
+        for (kind, cut_after) in (0..3).flat_map(|kind| [3, 8, 13, 18, 23].map(|it| (kind, it))) {
+            let mut s = Script::new(groups, 1);
+            s.conditions.restores = 0.05;
+            let own = s.rest(0, sell(100, 1));
+            s.flood(0, Order::new(sell(100, 1), Gtc), count - 1);
+            // Or the gtc would come to rest, and meet them in a match.
+            let expires_at = Some(s.now + 1_000);
+            let order = match kind {
+                0 => s.take(0, buy(100, 1), own),
+                1 => s.place(0, buy(100, 1), Ioc),
+                _ => s.order(0, Order { expires_at, ..Order::new(buy(100, 1), Gtc) }),
+            };
+            s.run_for(cut_after);
+            s.cut.insert(BASE);
+            s.run_for(4_000);
+            s.finish();
+            let named = s.records(QUOTE).flat_map(|record| match record {
+                Record::Effects(effects) => effects.own_offers.clone(),
+                _ => Vec::new(),
+            });
+            let closed = s.records(BASE).filter_map(|record| match record {
+                Record::Closed(closed) => Some(closed.order),
+                _ => None,
+            });
+            let (named, closed) = (Vec::from_iter(named), Vec::from_iter(closed));
+            assert_eq!(named, closed, "{groups} groups, kind {kind}, cut after {cut_after}");
+            assert!(closed.is_empty() || s.outcome(order).is_ok());
+            assert!(cut_after < 13 || closed.contains(&own));
+        }
+    }
+}
+
+/// Puts the word that the claim just opened was given up in a later batch of the stream's repair.
+fn bury_give_up(s: &mut Script, limit: Limit) {
+    s.flood(1, Order::new(limit, Ioc), 200);
+    s.run_for(5_000);
+}
+
+#[test]
+fn a_refused_ioc_does_not_cancel_a_later_offer_when_a_partition_heals() {
+    let rests = before_and_now(|rules| {
+        let mut s = Script::under(rules, (5, 2), 0);
+        s.apart.insert((BASE, QUOTE));
+        let ioc = s.place(0, buy(100, 1), Ioc);
+        bury_give_up(&mut s, buy(1, 1));
+        assert_eq!(s.outcome(ioc), Err(Reason::FillAborted));
+        let ask = s.rest(0, sell(100, 1));
+        s.finish();
+        s.closed(ask).is_none()
+    });
+    assert_eq!(rests, [false, true]);
+}
+
+#[test]
+fn an_aborted_match_does_not_cancel_a_later_post_only_offer_when_a_partition_heals() {
+    let rests = before_and_now(|rules| {
+        let mut s = Script::under(rules, (5, 3), 0);
+        // The bid's price reaches the home, and nothing comes back.
+        s.place(2, buy(100, 1), Gtc);
+        s.run_for(2);
+        let ask = s.place(0, sell(100, 2), Gtc);
+        s.run_for(4);
+        s.apart.insert((BASE, QUOTE));
+        s.run_for(20);
+        s.cancel(0, ask);
+        bury_give_up(&mut s, sell(900, 1));
+        assert!(s.closed(ask).is_some());
+        let later = s.place(2, buy(100, 1), PostOnly);
+        assert_eq!(s.outcome(later), Ok(0));
+        s.finish();
+        s.closed(later).is_none()
+    });
+    assert_eq!(rests, [false, true]);
 }

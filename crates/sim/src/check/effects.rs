@@ -10,8 +10,8 @@ use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Effects, Envelope, FillStage, GroupId, Limit, Lots, Message,
-    Order, Record, RecordRef, Step,
+    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Limit, Lots, Order, Record,
+    RecordRef,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -123,32 +123,13 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
             let Some(answer) = answer(other) else { return other.ended.is_none() };
             let had_rested =
                 answer.resting() > 0 && world.committed_at(answer.at) <= world.committed_at(at);
-            // The known issue: a partition loses the word of a claim that found only own offers.
-            let is_aborted =
-                world.plan.may_part(&groups(world, other)) && has_aborted(other.id, records);
-            had_rested || is_aborted || !is_sound(world, &groups(world, other))
+            had_rested || !is_sound(world, &groups(world, other))
         };
         let own = world.sent.iter().filter(|other| other.act.owner == offer.act.owner);
         let is_explained = own.filter(|other| limits(other).iter().any(crosses)).any(explains);
         ensure!(is_explained, "no answer says that it cancelled {id}");
     }
     Ok(())
-}
-
-/// Whether the home of `order` gave up a fill of it.
-fn has_aborted(order: ActionId, records: &Records) -> bool {
-    let steps = || {
-        records.iter().filter_map(|(at, _, record)| match record {
-            Record::Sent(Envelope { message: Message::Fill(fill, step), .. }) => {
-                (at.group == order.group).then_some((fill, step))
-            }
-            _ => None,
-        })
-    };
-    steps().any(|(fill, step)| {
-        matches!(step, Step::Open(open) if open.legs[0].claimant.order == order)
-            && steps().any(|(its, step)| its == fill && matches!(step, Step::GiveUp))
-    })
 }
 
 fn check_retries(answered: &[(&Sent, &Answer)]) -> Result<()> {
