@@ -1,27 +1,56 @@
 # On a starved core, escrow outlasts a healed split by over 10 s
 
+**Partly fixed.**
+
 ## Found
 
 By an independent test of the core, with the script `core-healed-split-holds-escrow-on-few-cores`.
 
 ## How it showed
 
-15,360 iocs were in doubt in an even split of four groups, with all 16 peers on one shared core. Escrow was free 11 to 23 s after healing. On three cores it took 8.4 s.
+15,360 iocs were in doubt in an even split of four groups, with all 16 peers on one shared core. Escrow was free 11 to 36 s after healing. On three cores it took 8.4 s.
 
 ## Cause
 
-Read, and counted in a test, but not profiled. If a quorum's promises come before the partner's GiveUp, each fill goes on with its own appeal. A proposal to commit, its acceptances and its Decided each travel alone (P6).
+A profile was flat, with no function over 7%. A count of the messages showed two storms.
+
+- **The partners' streams hardly drained.** A batch that had no answer within 500 ms was followed by a probe of 8, which took its place. So if answers took longer than that, as they also do on slow links, no batch grew past 64 messages. The backlogs had 15,360 and 30,720.
+- **So the panel ended each fill alone.** Proposals to commit travel alone, and the two sides outbid each other. Each promise that shows a bundled proposal carries all its 128 cases, by three routes. One member sent over 200 MB.
 
 ## Fix
 
-None. It is open.
+- Under `Rule::DrainingStreams` a late answer to a batch still counts, and a stream that is out of reach goes from the probe to full batches (R2).
+- Under `Rule::PartnersAgree` a Ready group pauses its appeals for 5 s when its partner is back and a large backlog drains (P8). The partner's GiveUp then ends each fill with a few bytes.
+
+## Trials
+
+The same case, with the peers moved to one core as the split heals, on a busy machine. Each figure is one run, in seconds until no fill is open.
+
+| | Debug build | Optimised build |
+|---|---|---|
+| Format 3 | | 22, 26 |
+| Before | 63 | |
+| Late answers count | 62 | |
+| And the pause, with batches growing eightfold | 11, 16 | |
+| The same, growing 32-fold | 13, 17, 21, 23, 26 | |
+| With full batches at once, each of which renews the pause | 9.3, 9.5, 10.3, 10.3, 10.4, 12.7, 16.4 | 6.6, 8.7, 9.2, 10.4, 11.2, 12.2 |
+
+What did not help:
+
+- Sending a large backlog by one route in place of three: 9.0 to 12.8 s in four runs of the debug build, on top of the fix.
+- Bundling promises that show one proposal: 48 s against 36 s, in a run each without the pause.
+- Pausing the side that has given up as well: 14 s against 10 s. Its appeals are bundled, and end its fills sooner than its partner's longer backlog does.
+
+## Cost
+
+A partner with a backlog of 1,024 messages that is heard once and lost again delays its fills' appeals by up to 5 s. An over-faulted one can do so for each full batch.
+
+## What is left
+
+It can still take over 10 s. In the runs that were counted, each fill cost about six messages and no appeal of its own, so the rest grows only with the number of fills.
+If a quorum is back well before the partner, the appeals must go on, and each still travels alone.
 
 ## Test
 
-Expected to fail: `known_issue_fills_go_on_with_their_appeals_after_an_even_split_has_healed` in `crates/commit/tests/engine/impossible.rs`. It counts the messages, since the time depends on the machine.
-
-## Tried, and left
-
-- F9 lets the two end such a fill without the acceptances, but the proposals have gone by then. The script took 23 s with its first form and 16 s without, in one run each on a machine with a load of over 40.
-- Holding a proposal back, in case a GiveUp comes, would delay every appeal in a real partition. Not built.
-- Bundling proposals to commit needs a new form of acceptance in certificates, which released clients refuse. Not built.
+`a_healed_split_ends_a_window_of_fills_with_none_appealing_alone` and `an_appeal_that_was_paused_goes_on_if_the_partner_is_lost_again` in `crates/commit/tests/engine/backlogs.rs`, and those in `outbox.rs`.
+Expected to fail: `known_issue_fills_go_on_with_their_appeals_after_an_even_split_has_healed` in `impossible.rs`, where the partner is heard 3 s after the quorum. It counts the messages, since the time depends on the machine.

@@ -8,10 +8,13 @@ pub const ACK_DELAY_MS: Millis = 150;
 pub const RESEND_MS: Millis = 500;
 /// The age of an unacknowledged message at which its destination counts as out of reach (F6).
 pub const UNREACHABLE_MS: Millis = 2_000;
-/// Messages said again while the destination is silent. Each answer allows eight times as many.
+/// Messages said again while the destination is silent. Each answer allows eight times as many,
+/// or the most if the stream is out of reach.
 pub const PROBE_MESSAGES: usize = 8;
 /// The most messages said again in one commit, to one destination.
 pub const REPAIR_MESSAGES: usize = 8_192;
+/// Unacknowledged messages to a group from which its return pauses the appeals of their fills (P8).
+pub const LARGE_BACKLOG: usize = 1_024;
 /// Bytes in a proposal. A larger one is refused. It also caps one repair.
 pub const MESSAGE_BYTES: usize = 2 << 20;
 /// Bytes of the witnesses in one message (P7). The pledges of the widest fill take under 1 MiB.

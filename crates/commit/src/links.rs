@@ -43,7 +43,7 @@ impl Link {
                 self.send(to, message, out);
             }
         }
-        for (sequence, mut message) in self.outbox.overdue(now) {
+        for (sequence, mut message) in self.outbox.overdue(now, out.rules()) {
             // Earlier rules may have left one that is too large to be ordered.
             if out.rules().has(Rule::PinnedWitnesses) {
                 enclosures::fit(&mut message);

@@ -1,8 +1,8 @@
 //! The sending end of the stream to one group (R2).
 
 use crate::limits::{
-    BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES, RESEND_MS,
-    UNREACHABLE_MS, weight,
+    BACKLOG_BYTES, CROWDED_BYTES, LARGE_BACKLOG, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES,
+    RESEND_MS, UNREACHABLE_MS, weight,
 };
 use harbourline_types::{Message, Millis, PanelStep, Rule, Rules, Step};
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,12 @@ impl Outbox {
     }
 
     /// Drops the messages up to `ack`, and shows each to `delivered`.
-    pub fn acknowledge(&mut self, ack: u64, now: Millis, mut delivered: impl FnMut(Message)) {
+    pub fn acknowledge(
+        &mut self,
+        ack: u64,
+        (now, rules): (Millis, Rules),
+        mut delivered: impl FnMut(Message),
+    ) {
         let count = ack.saturating_sub(self.acked).min(self.unacked.len() as u64);
         if count == 0 {
             return;
@@ -91,8 +96,28 @@ impl Outbox {
         }
         // A repair that got through is followed at once by a larger one. An acknowledgement that goes
         // past it is of messages that were only slow, and the next may be too.
-        let is_needed = self.repair.is_some_and(|repair| repair.last == self.acked);
+        let mut is_needed = self.repair.is_some_and(|repair| repair.last == self.acked);
+        let flows = self.flows(now);
+        if let Some(repair) = self.repair.as_mut().filter(|_| rules.has(Rule::DrainingStreams)) {
+            if !is_needed {
+                // If only a probe got through, the batch before it was lost.
+                is_needed = self.acked < repair.last && count == PROBE_MESSAGES as u64;
+                *repair = Repair { last: self.acked, size: PROBE_MESSAGES };
+            } else if !flows {
+                repair.size = REPAIR_MESSAGES;
+            }
+        }
         self.resend_at = Some(if is_needed { now } else { now + RESEND_MS });
+    }
+
+    /// When the backlog began, if it is large and `ack` shows that it drains: the destination was
+    /// out of reach, and answers for the first time or has taken a whole batch of the full size.
+    pub fn drains(&self, ack: u64, now: Millis) -> Option<Millis> {
+        let repair = self.repair.filter(|repair| self.acked < repair.last.min(ack))?;
+        let is_due =
+            repair.size == PROBE_MESSAGES || repair.size == REPAIR_MESSAGES && ack >= repair.last;
+        let is_large = self.unacked.len() >= LARGE_BACKLOG && !self.flows(now);
+        self.unacked.front().filter(|_| is_due && is_large).map(|oldest| oldest.sent_at)
     }
 
     fn repaired(&self) -> Option<Repair> {
@@ -122,7 +147,7 @@ impl Outbox {
     }
 
     /// The messages to say again now, with their sequence numbers.
-    pub fn overdue(&mut self, now: Millis) -> Vec<(u64, Message)> {
+    pub fn overdue(&mut self, now: Millis, rules: Rules) -> Vec<(u64, Message)> {
         if self.resend_at.is_none_or(|at| now < at) {
             return Vec::new();
         }
@@ -135,7 +160,11 @@ impl Outbox {
             bytes += unacked.weight;
             batch.push((sequence, unacked.message.clone()));
         }
-        self.repair = batch.last().map(|(last, _)| Repair { last: *last, size });
+        // The answer to a batch may take longer than a probe waits, and still counts when it comes.
+        let is_awaited = self.repair.is_some_and(|repair| repair.last > self.acked);
+        if !(is_awaited && rules.has(Rule::DrainingStreams)) {
+            self.repair = batch.last().map(|(last, _)| Repair { last: *last, size });
+        }
         self.resend_at = Some(now + RESEND_MS);
         batch
     }
@@ -145,18 +174,52 @@ impl Outbox {
 mod tests {
     use super::*;
 
-    /// How many messages are said again after a probe is followed by `ack`.
-    fn said_after(ack: u64) -> usize {
+    const PROBE: u64 = PROBE_MESSAGES as u64;
+
+    /// A backlog from time 0, whose probe has just gone.
+    fn probing(now: Millis) -> Outbox {
         let mut outbox = Outbox::default();
-        (0..1_000).for_each(|_| _ = outbox.push(Message::Ack, 0));
-        assert_eq!(outbox.overdue(RESEND_MS).len(), PROBE_MESSAGES);
-        outbox.acknowledge(ack, RESEND_MS + 100, drop);
-        outbox.overdue(RESEND_MS + 100).len()
+        (0..4 * REPAIR_MESSAGES).for_each(|_| _ = outbox.push(Message::Ack, 0));
+        assert_eq!(outbox.overdue(now, Rules::NEWEST).len(), PROBE_MESSAGES);
+        outbox
+    }
+
+    /// How many messages are said again at once after `ack`.
+    fn said_after(outbox: &mut Outbox, ack: u64, now: Millis) -> usize {
+        outbox.acknowledge(ack, (now, Rules::NEWEST), drop);
+        outbox.overdue(now, Rules::NEWEST).len()
     }
 
     #[test]
     fn a_group_that_was_only_slow_gets_no_more_copies() {
-        assert_eq!(said_after(PROBE_MESSAGES as u64), 8 * PROBE_MESSAGES);
-        assert_eq!(said_after(100), 0);
+        let said = |ack, now| said_after(&mut probing(now), ack, now + 100);
+        assert_eq!(said(PROBE, RESEND_MS), 8 * PROBE_MESSAGES);
+        assert_eq!((said(100, RESEND_MS), said(100, UNREACHABLE_MS)), (0, 0));
+    }
+
+    #[test]
+    fn a_batch_that_is_answered_late_counts_and_one_that_is_lost_is_followed_by_a_small_one() {
+        for (more, next) in [(REPAIR_MESSAGES as u64, REPAIR_MESSAGES), (PROBE, 8 * PROBE_MESSAGES)]
+        {
+            let mut outbox = probing(5_000);
+            assert_eq!(said_after(&mut outbox, PROBE, 5_100), REPAIR_MESSAGES);
+            assert_eq!(outbox.overdue(5_600, Rules::NEWEST).len(), PROBE_MESSAGES);
+            assert_eq!(said_after(&mut outbox, PROBE + more, 6_000), next);
+        }
+    }
+
+    #[test]
+    fn a_group_that_only_trickles_answers_pauses_appeals_once() {
+        for step in [1, PROBE + 1, 8 * PROBE + 1] {
+            let mut outbox = probing(5_000);
+            let pauses = (1..100).filter(|turn| {
+                let (ack, now) = (turn * step, 5_000 + turn * 600);
+                outbox.overdue(now, Rules::NEWEST);
+                let drains = outbox.drains(ack, now);
+                said_after(&mut outbox, ack, now);
+                drains.is_some()
+            });
+            assert_eq!(pauses.count(), 1, "{step} at a time");
+        }
     }
 }

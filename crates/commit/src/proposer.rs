@@ -88,6 +88,16 @@ impl Proposer {
         self.ask(world, pledges);
     }
 
+    /// Ignores the promises that are still to come, which the next press asks for again. Says
+    /// whether it can, which is not so once it has proposed in this ballot.
+    pub fn stop_listening(&mut self) -> bool {
+        let is_preparing = !matches!(self.phase, Phase::Proposing(..));
+        if is_preparing {
+            self.asked = self.agreed.clone();
+        }
+        is_preparing
+    }
+
     fn enter(&mut self, phase: Phase) {
         (self.phase, self.asked, self.agreed) = (phase, Places::default(), Places::default());
         self.acceptances.clear();

@@ -1,9 +1,9 @@
-//! Streams that hold many bytes (R2, F6).
+//! Streams that hold many bytes or messages (R2, F6, P8).
 
 use crate::hostile::{fill, forged};
 use crate::network::Network;
 use harbourline_commit::{
-    limits::{BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES},
+    limits::{BACKLOG_BYTES, CROWDED_BYTES, LARGE_BACKLOG, MESSAGE_BYTES, WINDOW},
     samples,
 };
 use harbourline_types::{
@@ -59,4 +59,47 @@ fn a_message_that_is_acknowledged_is_applied_whatever_its_size() {
     let abort = forged(&network.genesis, 1, 1, vec![Message::Fill(fill(0, 1), abort)]);
     network.ledgers[0].commit(0, &[abort]);
     assert_eq!(network.tally(0), (0, 1));
+}
+
+/// Group 0 has granted group 1's `fills`, and an even split has kept that from it for a while.
+fn split_with_grants(fills: usize) -> Network {
+    let mut network = Network::new(4, 0);
+    (0..fills).for_each(|_| network.order(1, 0));
+    network.tick();
+    network.split(|group| group % 2 == 0);
+    network.run(4_000);
+    network
+}
+
+/// Starved groups take as long to answer as those on these links.
+#[test]
+fn a_healed_split_ends_a_window_of_fills_with_none_appealing_alone() {
+    for delay in [100, 400, 700] {
+        let mut network = split_with_grants(WINDOW as usize);
+        network.delay = delay;
+        network.cuts.clear();
+        network.run(10_000);
+        let open: Vec<_> = network.ledgers.iter().map(|it| it.engine.open_fills()).collect();
+        let is_alone = |it: &Message| it.panel_step().is_some_and(|step| !step.is_bare());
+        let alone = (0..4).flat_map(|group| network.said(group)).filter(is_alone).count();
+        assert_eq!((open, alone), (vec![0; 4], 0), "{delay} ms");
+        network.delay = 1;
+        network.heal_and_check();
+    }
+}
+
+#[test]
+fn an_appeal_that_was_paused_goes_on_if_the_partner_is_lost_again() {
+    let mut network = split_with_grants(LARGE_BACKLOG);
+    network.cuts.clear();
+    while network.ledgers[0].engine.acked(GroupId(1)) == 0 {
+        network.tick();
+    }
+    network.cut_off(1);
+    network.ledgers[0].restart();
+    network.run(4_000);
+    assert!(network.ledgers[0].engine.open_fills() > 0, "it was paused");
+    network.run(2_000);
+    assert_eq!(network.ledgers[0].engine.open_fills(), 0);
+    network.heal_and_check();
 }

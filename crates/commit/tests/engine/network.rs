@@ -27,6 +27,7 @@ pub struct Network {
     pub now: Millis,
     pub random: ChaCha8Rng,
     pub loss: f64,
+    pub delay: Millis,
     pub jitter: Millis,
     /// The directions in which nothing passes.
     pub cuts: BTreeSet<(u16, u16)>,
@@ -47,6 +48,7 @@ impl Network {
             now: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
             loss: 0.0,
+            delay: 1,
             jitter: 0,
             cuts: BTreeSet::new(),
             over_faulted: None,
@@ -151,7 +153,7 @@ impl Network {
             };
             for _ in 0..1 + u8::from(self.random.random_bool(self.loss)) {
                 if !self.random.random_bool(self.loss) {
-                    let at = self.now + 1 + self.random.random_range(0..=self.jitter);
+                    let at = self.now + self.delay + self.random.random_range(0..=self.jitter);
                     self.flying.push((at, to, extract.clone()));
                 }
             }
