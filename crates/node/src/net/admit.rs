@@ -2,8 +2,9 @@
 //! handshake, so a full house of clients never keeps a peer out.
 
 use super::{HANDSHAKE_TIME, Id, Network, Role, Stream, Timer};
+use harbourline_link::address::{range, subscriber};
 use harbourline_link::wire::{Agreement, Notice};
-use harbourline_link::{address::subscriber, rustls::ServerConnection, tls};
+use harbourline_link::{rustls::ServerConnection, tls};
 use hashbrown::HashMap;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, Socket, Type};
@@ -33,6 +34,22 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into()))
 }
 
+/// The stranger that makes room: the oldest of the busiest address in the busiest range. An address
+/// comes last while it has no more of them than there are `peers` that last linked from it.
+fn first_to_go(strangers: &[(Id, IpAddr)], peers: impl Iterator<Item = IpAddr>) -> Option<Id> {
+    fn tally(addresses: impl Iterator<Item = IpAddr>) -> HashMap<IpAddr, usize> {
+        let mut counts = HashMap::new();
+        addresses.for_each(|address| *counts.entry(address).or_default() += 1);
+        counts
+    }
+    let sources = || strangers.iter().map(|(_, source)| *source);
+    let (peers, counts, ranges) = (tally(peers), tally(sources()), tally(sources().map(range)));
+    let rank = |from: &IpAddr| {
+        (Some(&counts[from]) > peers.get(from), ranges[&range(*from)], counts[from])
+    };
+    strangers.iter().rev().max_by_key(|(_, from)| rank(from)).map(|(id, _)| *id)
+}
+
 impl Network {
     pub(super) fn accept(&mut self) {
         let accepted = (0..ACCEPTS_PER_TURN).try_for_each(|_| {
@@ -59,15 +76,13 @@ impl Network {
         Ok(())
     }
 
-    /// Past the limit, the address with the most strangers loses its oldest.
     pub(super) fn add_stranger(&mut self, id: Id, source: IpAddr) {
         self.strangers.push((id, source));
         if self.strangers.len() <= self.settings.max_strangers {
             return;
         }
-        let mut counts = HashMap::<IpAddr, usize>::new();
-        self.strangers.iter().for_each(|(_, source)| *counts.entry(*source).or_default() += 1);
-        if let Some(&(id, _)) = self.strangers.iter().rev().max_by_key(|(_, from)| counts[from]) {
+        let peers = self.links.iter().filter_map(|link| link.source);
+        if let Some(id) = first_to_go(&self.strangers, peers) {
             self.counters.over_limit += 1;
             self.close(id, &"too many handshakes at once");
         }

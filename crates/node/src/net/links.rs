@@ -5,12 +5,12 @@
 //! one connection comes up, and no frame is lost on the other.
 
 use super::{Id, Network, Role, Stream, Timer};
-use harbourline_link::{frame, rustls::ClientConnection, tls, wire::Mismatch};
+use harbourline_link::{address::subscriber, frame, rustls::ClientConnection, tls, wire::Mismatch};
 use harbourline_types::{PeerId, io::Event};
 use mio::{Waker, net::TcpStream};
 use std::fmt::Display;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -69,6 +69,8 @@ pub struct Link {
     mismatch: Option<Mismatch>,
     /// Nothing is read from the peer before this.
     pub rested_at: Instant,
+    /// Where its last connection came from, or went to.
+    pub source: Option<IpAddr>,
 }
 
 impl Link {
@@ -83,6 +85,7 @@ impl Link {
             failures: 0,
             mismatch: None,
             rested_at: now,
+            source: None,
         }
     }
 }
@@ -236,6 +239,7 @@ impl Network {
     pub(super) fn take_hello(&mut self, id: Id, peer: PeerId, run: u64) {
         let Some(connection) = self.connections.get(&id) else { return };
         let dialled = connection.role != Role::Accepted;
+        self.links[peer.index()].source = Some(subscriber(connection.source));
         if !dialled {
             if self.cut_off_from(peer) || self.own_dial_wins(peer, run) {
                 return self.set_role(id, Role::Ignored);

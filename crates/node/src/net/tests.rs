@@ -456,20 +456,37 @@ fn a_peer_with_a_host_name_listens_on_both_kinds_of_address() {
     }
 }
 
-#[test]
-#[should_panic(expected = "strangers pushed it out")]
-fn a_handshake_outlasts_a_flood_from_many_addresses() {
+/// Whether a handshake from 127.0.0.1 outlasts one each from eight loopback addresses after it.
+fn outlasts(host: &mut Host, flood: impl Fn(u8) -> [u8; 4]) -> bool {
     use socket2::{Domain, Socket, Type};
-    let mut host = Host::new(0);
     host.net.settings.max_strangers = 8;
-    let dial = |last: u8| {
+    let first = [127, 0, 0, 1];
+    let dial = |from: [u8; 4]| {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+        socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
         socket.connect(&host.net.listening().unwrap().into()).unwrap();
         socket
     };
-    let _sockets: Vec<_> = (1..=9).map(dial).collect();
-    until(&mut [&mut host], |hosts| hosts[0].net.counters.over_limit > 0);
-    let is_first = |(_, source): &(Id, IpAddr)| *source == IpAddr::from([127, 0, 0, 1]);
-    assert!(host.net.strangers.iter().any(is_first), "strangers pushed it out");
+    let _sockets: Vec<_> = [first].into_iter().chain((1..=8).map(flood)).map(dial).collect();
+    until(&mut [host], |hosts| hosts[0].net.counters.over_limit > 0);
+    host.net.strangers.iter().any(|(_, source)| *source == IpAddr::from(first))
+}
+
+#[test]
+fn a_handshake_outlasts_a_flood_from_the_addresses_of_one_range() {
+    assert!(outlasts(&mut Host::new(0), |n| [127, 1, n, 1]));
+}
+
+#[test]
+fn a_handshake_from_a_peers_address_outlasts_a_flood_from_many_ranges() {
+    let (mut a, mut b) = pair();
+    b.send(0, b"known");
+    until(&mut [&mut a, &mut b], |hosts| hosts[0].has(1, b"known"));
+    assert!(outlasts(&mut a, |n| [127, n, 0, 1]));
+}
+
+#[test]
+#[should_panic(expected = "strangers pushed it out")]
+fn a_clients_handshake_outlasts_a_flood_from_many_ranges() {
+    assert!(outlasts(&mut Host::new(0), |n| [127, n, 0, 1]), "strangers pushed it out");
 }
