@@ -64,7 +64,9 @@ A second attempt on that test failed too. Its "best" of 1,000 actions a second i
 all processor time, against 8%. That leaves about 80% of the best if nothing else is wasted. Lowering the floors of the member's queue and throttle, the brokers' margin and their free copies gave
 46 to 51% of its actions and 11 to 16% of its fills, against 46% and 11%, and none was kept. At 600 and 1,800 a second it does 71% and 34%.
 
-Each refused order needs one ordered read to prove that it never ran. A proof for many at once would be a new kind of read, and was not built.
+Each refused order needs one ordered read to prove that it never ran. The surge above offers 610,000 actions to peers that hold about 7,500 a second. So by arithmetic, asking about those that were refused takes about a minute, however the questions are paced.
+A proof for many at once needs a new kind of read and of answer, which format 3 cannot decode, and was not built. No present record can stand in for it: a broker's refusal is one peer's word, a liar may
+still have the order run until its admit-by time, and whole commits are private.
 A fate that is asked 20 s late needs a search of history. After the largest surges, up to a quarter of the actions still awaited their outcome 70 s later.
 
 ## Test

@@ -12,4 +12,13 @@
 
 **Test.** `market` `room::a_fee_adds_no_account_past_the_free_room_until_a_transfer_has_paid_for_it`. `known_issue_a_strangers_tiny_fees_lengthen_their_payees_history` is expected to fail.
 
-**Not chosen.** A bond from the order. An ioc may be refused after its escrow, and must then have changed nothing. Pooling tiny fees as dust: that needs a record which is in the payer's history alone. `Trickled` is an action's answer, and released clients reject a new record.
+**Not chosen.** A bond from the order. An ioc may be refused after its escrow, and must then have changed nothing.
+
+**Why tiny fees stay.** A fee must be in its payer's history, or the payer's statement does not add up. `FeePaid` is the only record for one, and released clients count it in both accounts' histories and reject a commit whose count differs. They also reject a new record. These ways round were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| `Trickled` in place of `FeePaid` | It is a transfer's answer. Released clients would take it for the order's, and show the trade with no fee. |
+| `FeePaid` to a stand-in account, and `Pooled` for the payee | The payer's statement would name a payee that it never signed. |
+| Waive or refuse small fees past a daily allowance | A broker's real fees are as small, and come from any account. A stranger could use up the allowance, and take away the broker's income or its customers' orders. |
+| Only accounts that have agreed take fees | That is a new action, and every released broker's orders would be refused until it was sent. |

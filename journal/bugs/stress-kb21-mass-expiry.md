@@ -14,3 +14,7 @@
 
 **Still open.** Messages from other groups have no budget, so a partition's backlog can arrive in one commit. Holding some back would let a deadline pass before the grant that it waits for, and a group must apply all that it acknowledges (R2). No budget was built.
 `crowds::known_issue_one_commit_applies_all_the_messages_that_it_is_given` is expected to fail. It shows 10,240 claims in one commit, and no stall.
+
+Such a commit is bounded. A stream says at most 8,192 messages again at a time, a block takes no further extract once it has twice `block_bytes`, and a home has at most 16,384 fills open with a group.
+Granting all 16,384 in one commit took 0.35 s, and 10,240 took 0.2 to 0.3 s, in the ledger's test with a debug build on a busy machine. Smaller batches would work against
+[the release of escrow after a split](core-healed-split-holds-escrow-on-few-cores.md), which was slower with them.
