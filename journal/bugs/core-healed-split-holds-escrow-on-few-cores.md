@@ -31,13 +31,13 @@ The same case, with the peers moved to one core as the split heals, on a busy ma
 | Format 3 | | 22, 26 |
 | Before | 63 | |
 | Late answers count | 62 | |
-| And the pause, with batches growing eightfold | 11, 16 | |
+| And the pause, with batches growing eightfold | 11, and 16 with 14,336 fills granted | |
 | The same, growing 32-fold | 13, 17, 21, 23, 26 | |
-| With full batches at once, each of which renews the pause | 9.3, 9.5, 10.3, 10.3, 10.4, 12.7, 16.4 | 6.6, 8.7, 9.2, 10.4, 11.2, 12.2 |
+| With full batches at once, each of which renews the pause | 9.3, 9.5, 10.3, 10.3, 10.4, 12.7, 13.2, 16.4 | 6.6, 8.7, 9.2, 10.4, 11.2, 12.2 |
 
 What did not help:
 
-- Sending a large backlog by one route in place of three: 9.0 to 12.8 s in four runs of the debug build, on top of the fix.
+- Sending a large backlog by one route in place of three: 8.3 to 14.3 s in six runs of the debug build, on top of the fix.
 - Bundling promises that show one proposal: 48 s against 36 s, in a run each without the pause.
 - Pausing the side that has given up as well: 14 s against 10 s. Its appeals are bundled, and end its fills sooner than its partner's longer backlog does.
 
