@@ -9,10 +9,12 @@
 **Fix.** `Rule::OlderFirst`. The other group sends a better price ahead of a book claim, and the home opens a match that is due before it serves one.
 A home that could not reach the other group also paused for up to 2 s, so the first claims after a partition passed the offers that had crossed during it. It now looks again before each claim.
 While offers still cross, as when there are more than the 64 that a match holds, [a new claim waits](ledger-new-order-passes-cross-after-partition.md).
+A home that gives up an offer's claim or a match for lateness also gives up its later book claims in that market. Those had more time left, and took the offer's trade when the stream came back.
 
-**Cost.** An ioc may find the offers held by that match.
+**Cost.** An ioc may find the offers held by that match. A cut or stall of 2 s aborts more takers: all that are behind such a claim, and not only those whose own time is up.
 
-**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`, `no_new_order_passes_offers_that_came_to_cross_during_a_partition` and `no_new_order_passes_resting_ones_that_take_several_matches`.
+**Test.** `market` `matching::a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses`, `no_new_order_passes_offers_that_came_to_cross_during_a_partition`, `no_new_order_passes_resting_ones_that_take_several_matches`
+and `no_order_that_was_sent_during_a_partition_passes_an_offer_whose_claim_ran_out_of_time`.
 
 **Still open.** Each has a test that is expected to fail:
 

@@ -124,6 +124,9 @@ impl Exchange {
 
     /// Phase 4. A deadline comes after the inputs, which may bring what it waits for.
     fn pass_deadlines(&mut self, out: &mut Output) {
+        for fill in self.desk().behind_late_claims() {
+            self.cx.engine.give_up(fill, out);
+        }
         self.cx.engine.on_time(out);
         self.follow_through(out);
         self.end_idle_takers(out);

@@ -3,6 +3,7 @@
 use crate::book::offer::rank;
 use crate::claims::Desk;
 use harbourline_types::{FillId, FillKind, Leg, Limit, MarketId, Millis, Output, Rule};
+use std::collections::BTreeSet;
 
 /// A claim's wait for a match.
 pub struct Yield {
@@ -53,5 +54,29 @@ impl Desk<'_> {
             self.cx.engine.allow_for_wait(fill, out);
         }
         Some(market)
+    }
+
+    /// The book claims of this group that were opened behind one of its offers' which is now out of
+    /// time. A stream that came back would have them take what that offer has lost.
+    pub fn behind_late_claims(&self) -> Vec<FillId> {
+        let (cx, mut late, mut behind) = (&self.cx, BTreeSet::new(), Vec::new());
+        let first = FillId { home: cx.group, sequence: 0 };
+        let own = self.claims.holds.range(first..).take_while(|(fill, _)| fill.home == cx.group);
+        for (fill, hold) in own.take_while(|_| cx.has(Rule::OlderFirst)) {
+            let Some(since) = cx.engine.undecided_since(*fill) else { continue };
+            let timings = &cx.genesis.timings;
+            let deadline = since + timings.fill_deadline_ms;
+            let wait = if cx.engine.has_waited(*fill) { timings.longest_wait_ms() } else { 0 };
+            let is_of_offers = hold.open.kind.sweep().is_none() && !hold.reserved.is_empty();
+            let follows = |leg: &Leg| leg.offers.is_empty() && late.contains(&leg.limit.market);
+            if hold.open.legs.iter().any(follows) {
+                behind.push(*fill);
+            } else if is_of_offers && deadline.saturating_add(wait) <= cx.now {
+                late.insert(hold.first_leg().limit.market);
+            } else if late.is_empty() && cx.now < deadline {
+                break;
+            }
+        }
+        behind
     }
 }

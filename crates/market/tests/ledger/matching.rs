@@ -301,6 +301,24 @@ fn no_new_order_takes_a_bid_whose_claim_a_partition_held_up() {
 }
 
 #[test]
+fn no_order_that_was_sent_during_a_partition_passes_an_offer_whose_claim_ran_out_of_time() {
+    for (first, second) in [(buy(101, 1), sell(100, 1)), (sell(100, 1), buy(101, 1))] {
+        for (after, heals) in [(900, 1_900), (1_100, 2_100), (1_900, 2_100), (1_600, 2_600)] {
+            let mut s = Script::new(3, 3);
+            s.rest(0, first);
+            s.run_for(700);
+            s.cut.insert(BASE);
+            s.place(1, second, Gtc);
+            s.run_for(after);
+            let ioc = s.place(2, second, Ioc);
+            s.run_for(heals - after);
+            s.finish();
+            assert_eq!((s.outcome(ioc).unwrap_or(0), s.trades), (0, 1), "{after}, {heals}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "passed the resting ask")]
 fn known_issue_a_new_order_passes_an_offer_that_a_doomed_fill_still_holds() {
     let mut s = Script::new(3, 3);
