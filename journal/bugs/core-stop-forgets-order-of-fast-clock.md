@@ -14,5 +14,7 @@ The libraries and `prepare` go by certified time, so it takes `prepare --time` o
 **Why it stays.** A request that cites no height, signed early on a fast clock, has the same bytes as one signed later on a right clock. The ledger must take both or neither.
 Remembering requests that came too early does not help, since a broker can hold the bytes until they are in time.
 Holding only requests that do cite a height to old stops would work, but those signers have just read the network's time. It would cost each idle client one false `stopped`.
+Nor does it help to remember a session's own stops for good. A stop from the same fast clock is admitted as late as its order, so the case needs two signers.
+Any longer memory only moves the line: a clock that is fast by more gets through, and signers that cite nothing are barred for that much longer. So no rule of the ledger can fix it. The signer must take its time from the network.
 
 **Test.** `market` `clocks::known_issue_an_order_from_a_fast_clock_outlives_a_stop` and `known_issue_a_grant_from_a_fast_clock_outlives_a_revocation`, which are expected to fail.

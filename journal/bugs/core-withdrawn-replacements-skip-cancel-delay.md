@@ -8,8 +8,21 @@
 
 **Fix.** Under `Rule::OwnDelays`, a cancel of a replacement that is in its delay waits too. The replacement runs on time, and the cancel closes the new order a delay after its own admission.
 
-**Cost.** The new order rests until then. A maker can still void a delayed action in ways that cannot wait or cannot be told from honest ones: by revoking its key, by moving its funds, or by stopping the undelayed market that it moves to. That gives no more than a switch which is renewed at the last moment, and switches must not be delayed.
+**Cost.** The new order rests until then.
 
-**Test.** `market` `delays::a_cancel_does_not_withdraw_a_replacement_during_its_delay`. `known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail` is expected to fail.
+**Test.** `market` `delays::a_cancel_does_not_withdraw_a_replacement_during_its_delay`.
 
-**Not chosen.** Closing the old offer even if its replacement is refused. A refusal must change nothing.
+**Still open.** A maker can void a delayed action by making it fail: by revoking its key, by moving its funds, or by stopping the undelayed market that it moves to. With several on their way, it leaves by letting the next one run.
+`known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail` is expected to fail.
+
+A fix must keep the action from failing, have its failure close the offer, or hold up the next one. Each breaks a promise that matters more, so none was built:
+
+| Way | What it breaks |
+|---|---|
+| What was admitted runs, whatever comes after | A revoked key would place orders, and a stop would not end them (O7, O8) |
+| A failed replacement closes the old offer | A refusal changes nothing (O10) |
+| A failure refuses the offer's other replacements | Nothing, but it stops nothing either: cancels by 16 keys are withdrawn the same way, by revoking each |
+| A failure restarts the delay of the owner's other actions | An honest maker's post-only replacements often fail, and its cancels would never run. Restarting only once just makes a cheat start earlier |
+
+Nor would it bind a maker to stay. One that quotes with an expiry of 100 ms, again and again, is out within 100 ms, and expiries are exact. Withdrawing gains only a kept place in the queue.
+No fill that has been granted is undone by any of this.

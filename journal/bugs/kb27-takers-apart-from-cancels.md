@@ -27,12 +27,15 @@ One more signature, and for the order one more round trip. A later cancel or sto
 
 ## Tried, and left
 
-**A replacement that crosses can still be jumped.** `a_replacement_that_can_take_is_not_opened_before_it_runs` shows it, and is expected to fail. Three ways were worked through, and none was built:
+**A replacement that crosses can still be jumped.** `a_replacement_that_can_take_is_not_opened_before_it_runs` shows it, and is expected to fail. These ways were worked through, and none was built:
 
 | Way | Why not |
 |---|---|
 | The client sends a cancel, and then a new order | Every edit needs a read of the book first. A refused edit would have cancelled the old order, a crash between the two leaves neither, and a repeat under a client id would sign a different action. Those are wrong answers with no liar, to stop a liar's trade that stays within the limit. |
 | Try it as post-only first | That shows the price to the member all the same. |
 | The ledger holds later takers of that side behind it | A maker could then hold up its own takers with a crossing replacement, which is the last look that the delay is there to stop. |
+| The new order claims at once, and only the old one's end waits | Its size and its funds depend on what the old order fills during the delay. Both could then fill, past the size that was signed. |
+| It reserves what it would take, and trades after the delay | Its owner could hold the book for the delay, and back out by a stop. |
+| The seal is opened only after the delay | A group cannot tell which seals to hold, so it would hold all, and no claim would gain on a cancel. So the sender must mark them, and members must open them in a later commit than the one that orders them. |
 
-What would close it is to open such a seal only when its delay has passed. That is a change to seals and to the order, not to clients.
+So the ledger alone cannot close it: the request must be read to start its delay, and cannot run until that is over. Only the last way can work. It needs a new kind of seal, in peers and in every client, and was not built.
