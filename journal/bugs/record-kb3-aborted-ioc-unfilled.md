@@ -7,11 +7,14 @@
 **Cause.** The maker group cancelled the own offer as soon as the claim came. A refusal must have changed nothing, so the order completed instead, and a `Completed` has no reason.
 
 **Fix.** `Rule::OwnOffersAside`. A claim only reserves its owner's offers, as a fok's did already. They close if the fill commits. If it aborts, nothing has changed and the order is refused as `fill_aborted`.
-That holds also for [a claim that finds only own offers](core-dead-claim-cancels-later-offer.md), and for any number of them, 256 to a fill. So an answer names just the offers that its order ended, whenever a partition comes. The checker's and the simulator's excuses are gone.
+That holds also for [a claim that finds only own offers](core-dead-claim-cancels-later-offer.md), and for any number of them, 256 to a fill.
+The simulator then found a fill that the panel committed while the home had not had the maker group's note (seed 7101320). So a group that has set own offers aside is Ready only after the home, which has then read the note.
+An answer thus names just the offers that its order ended, whenever a partition comes. The checker's and the simulator's excuses are gone.
 
-**Cost.** An own offer closes one hop later, and each further 256 take a round trip.
+**Cost.** An order that meets an own offer is answered a round trip later, the offer closes one hop later, and each further 256 take a round trip.
 
-**Test.** `market` `answers::an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer` and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes`.
+**Test.** `market` `answers::an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer`, `an_order_names_its_own_offers_though_only_the_panel_joins_its_two_groups`
+and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes`.
 
 **Still open.** An ioc that has already changed something completes when its next fill aborts: it has replaced an order, or traded or cancelled 256 own offers in an earlier fill. All that its answer says is true, but it does not say why the rest was released.
 `known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted` is expected to fail. No fix keeps released clients working:

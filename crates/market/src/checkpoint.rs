@@ -216,6 +216,8 @@ impl Parts {
         parts.head.purges.haste.restore(haste);
         parts.head.members.tidings = tidings;
         parts.head.engine.restore_waiters(waiters);
+        let followers = parts.head.claims.holds().iter().filter(|(_, it)| it.needs_note_heard());
+        followers.for_each(|(fill, _)| parts.head.engine.restore_follower(*fill));
         let is_sound = parts.offers.can_be_indexed(&origin.genesis, &parts.head.offers);
         is_sound.then_some(parts).ok_or(postcard::Error::DeserializeBadEncoding.into())
     }

@@ -253,7 +253,7 @@ fn a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_p
             let (named, closed) = (Vec::from_iter(named), Vec::from_iter(closed));
             assert_eq!(named, closed, "{groups} groups, kind {kind}, cut after {cut_after}");
             assert!(closed.is_empty() || s.outcome(order).is_ok());
-            assert!(cut_after < 13 || closed.contains(&own));
+            assert!(cut_after < 18 || closed.contains(&own));
         }
     }
 }
@@ -299,4 +299,27 @@ fn an_aborted_match_does_not_cancel_a_later_post_only_offer_when_a_partition_hea
         s.closed(later).is_none()
     });
     assert_eq!(rests, [false, true]);
+}
+
+#[test]
+fn an_order_names_its_own_offers_though_only_the_panel_joins_its_two_groups() {
+    for (others, tif) in [(0, Ioc), (1, Ioc), (1, Fok)] {
+        for (cut_after, is_home_late) in [(8, false), (8, true), (13, false), (18, false)] {
+            let mut s = Script::new(5, 2);
+            let own = s.rest(0, sell(100, 1));
+            s.flood(1, Order::new(sell(101, 1), Gtc), others);
+            let order = s.place(0, buy(101, 1), tif);
+            s.run_for(cut_after);
+            s.apart.insert((BASE, QUOTE));
+            // The maker group then appeals first.
+            s.cut.extend(is_home_late.then_some(QUOTE));
+            s.run_for(4_000);
+            s.cut.clear();
+            let is_refused = s.outcome(order).is_err();
+            s.finish();
+            let names = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
+            let told = [!is_refused, s.records(QUOTE).any(names)];
+            assert_eq!(told, [s.closed(own).is_some(); 2], "{others}, {tif:?}, {cut_after}");
+        }
+    }
 }

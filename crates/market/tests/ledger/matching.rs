@@ -319,20 +319,20 @@ fn no_order_that_was_sent_during_a_partition_passes_an_offer_whose_claim_ran_out
 }
 
 #[test]
-#[should_panic(expected = "passed the resting ask")]
+#[should_panic(expected = "passed the resting bid")]
 fn known_issue_a_new_order_passes_an_offer_that_a_doomed_fill_still_holds() {
-    let mut s = Script::new(3, 3);
-    s.rest(0, sell(100, 1));
-    s.run_for(700);
-    s.place(1, buy(101, 1), Gtc);
-    // The ask's grant is lost, and its group is the last to hear that the fill was aborted.
-    s.run_for(6);
-    s.cut.insert(BASE);
-    s.run_for(3_500);
-    s.cut.clear();
-    for _ in 0..5 {
-        s.run_for(100);
-        let ioc = s.place(2, sell(101, 1), Ioc);
-        assert_ne!(s.outcome(ioc), Ok(1), "the ioc passed the resting ask");
+    for (cut_ms, sent) in [(2_600, 1_600), (2_300, 1_300), (2_100, 1_900)] {
+        let mut s = Script::new(3, 3);
+        s.rest(1, buy(101, 1));
+        s.run_for(700);
+        s.place(0, sell(100, 1), Gtc);
+        // The bid's grant is lost, and its group is the last to hear that the fill was aborted.
+        s.run_for(6);
+        s.cut.insert(BASE);
+        s.run_for(sent);
+        let ioc = s.place(2, buy(100, 1), Ioc);
+        s.run_for(cut_ms - sent);
+        s.cut.clear();
+        assert_ne!(s.outcome(ioc), Ok(1), "the ioc passed the resting bid");
     }
 }
