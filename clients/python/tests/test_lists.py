@@ -269,3 +269,22 @@ async def test_a_watch_tells_once_of_a_leg_that_settles_before_the_others(
     history._note = Mock(return_value=[hl.wire.Id.parse(order.id)])
     monkeypatch.setattr(order_history, "follow", two_commits)
     assert [it async for it in history.watch(None, Instant.now())] == [*states[0], late]
+
+
+async def test_an_order_stays_open_when_the_bond_of_its_client_id_comes_back(
+    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def with_bond_returned(
+        history: order_history.OrderHistory, link: Link[chains.Commit], is_later: bool
+    ) -> list[hl.wire.Id]:
+        change = link.value.change
+        receipts = (record for record in change.records if isinstance(record, r.Escrowed))
+        bonds = (r.Released(receipt.id, receipt.owner, 1) for receipt in receipts)
+        commit = replace(link.value, change=replace(change, records=(*change.records, *bonds)))
+        return note(history, replace(link, value=commit), is_later)
+
+    client, note = await trader(), order_history.OrderHistory._note
+    monkeypatch.setattr(order_history.OrderHistory, "_note", with_bond_returned)
+    await client.create_orders([ask(2000, "mine")])
+    assert [order.status for order in await client.fetch_orders(MARKET)] == ["open"]
+    assert not await client.fetch_orders(MARKET, ended=True)

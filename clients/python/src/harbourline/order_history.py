@@ -38,8 +38,13 @@ class _Life:
     placed_at: int = 0
     changed_at: int = 0
     is_answered_for_good: bool = False
-    is_released: bool = False
+    has_release: bool = False
     ended_legs: set[tuple[str, Side, str]] = field(default_factory=set)
+
+    @property
+    def is_released(self) -> bool:
+        """Only a taker ends so. For an order in the book it is the bond of its client id (O13)."""
+        return self.has_release and not (self.receipt and self.receipt.offer)
 
 
 class OrderHistory:
@@ -194,13 +199,13 @@ class OrderHistory:
                     life.receipt, life.placed_at = record, link.timestamp
                     life.signed = life.signed or signed.get(id)
                     # A group that pays for another's sweep escrows anew for each attempt.
-                    life.is_released &= not is_later
+                    life.has_release &= not is_later
                 case r.Completed(id=id, resting=resting):
                     self._lives[id].is_answered_for_good |= not resting
                 case r.Closed(order=id):
                     self._lives[id].is_answered_for_good = True
                 case r.Released(order=id):
-                    self._lives[id].is_released = True
+                    self._lives[id].has_release = True
                 case _:
                     continue
             touched.setdefault(id, [])
