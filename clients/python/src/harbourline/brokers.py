@@ -9,7 +9,6 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager
-from functools import partial
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlsplit
 
@@ -72,7 +71,7 @@ class Brokers:
     def read_as(self, key: Key, account: bytes | None) -> None:
         """Shows `key`'s pass with each call about an account. A test network needs none."""
         if not self.network.genesis.test_network:
-            hear_groups = partial(self._survey.catch_up, ())
+            hear_groups = self._survey.hear_groups
             self._passes = Passes(self.network, self.transport, (key, account), hear_groups)
             self.transport.passes = self._passes
 

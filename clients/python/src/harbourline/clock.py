@@ -40,10 +40,12 @@ class GroupClocks:
         self._offsets: dict[int, _Offset] = {}
         self.heights: Counter[int] = Counter()
 
-    def time(self, group: int) -> int | None:
-        """A time that the group has reached. `None` unless it has answered lately."""
+    def time(self, group: int, since: Instant | None = None) -> int | None:
+        """A time that the group has reached. `None` unless it has answered lately, and `since`."""
         known = self._known(group)
-        return None if known is None else known.least + Instant.now().monotonic
+        if known is None or (since and known.asked.monotonic < since.monotonic):
+            return None
+        return known.least + Instant.now().monotonic
 
     def answered(self, group: int, said: int, asked: Instant) -> None:
         """The group's time was `said` at some moment between `asked` and now."""

@@ -54,11 +54,13 @@ class Passes:
         network: Network,
         transport: Transport,
         reader: tuple[Key, bytes | None],
-        hear_groups: Callable[[], Awaitable[None]],
+        hear_groups: Callable[[bool], Awaitable[None]],
     ) -> None:
         self._network, self._transport, self._hear_groups = network, transport, hear_groups
         self._key, self._account = reader
         self.clocks, self._made = GroupClocks(_CLOCKS_GOOD_FOR_MS), dict[str, tuple[str, Instant]]()
+        # When each broker refused its last pass. This machine's clocks may have missed some time.
+        self._refused: dict[str, Instant] = {}
 
     async def for_broker(self, url: str) -> str:
         if url not in self._made or not self._made[url][1].is_within(_RENEWED_AFTER_MS):
@@ -66,16 +68,24 @@ class Passes:
             peer = (await self._transport.call(url + "/v1/network", {})).get("broker")
             if not (isinstance(peer, int) and 0 <= peer < 2**16):
                 raise BrokerError("it does not say which peer it is")
-            await self._hear_groups()
-            self._made[url] = self._sign(peer), Instant.now()
+            refused = self._refused.get(url)
+            await self._hear_groups(refused is not None)
+            self._made[url] = self._sign(peer, refused), Instant.now()
+            self._refused.pop(url, None)
         return self._made[url][0]
 
     def forget(self, url: str) -> None:
+        """Takes a broker's word that its pass is bad. The next one is dated by new answers."""
         self._made.pop(url, None)
+        self._refused[url] = Instant.now()
 
-    def _sign(self, broker: int) -> str:
+    def _times(self, since: Instant | None) -> list[int]:
+        times = (self.clocks.time(asset.group, since) for asset in self._network.assets)
+        return [time for time in times if time is not None]
+
+    def _sign(self, broker: int, refused: Instant | None = None) -> str:
         """Neither this machine's date, a broker's word nor one wrong group sets its end."""
-        times = [t for a in self._network.assets if (t := self.clocks.time(a.group)) is not None]
+        times = self._times(refused) or self._times(None)
         if not times:
             raise BrokerError("no group has said what the time is")
         if len(times) % 2 == 0:

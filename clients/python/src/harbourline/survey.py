@@ -68,6 +68,12 @@ class Survey:
                 raise BrokerError("no second group has confirmed who the members are")
             self._adopt(news)
 
+    async def hear_groups(self, anew: bool) -> None:
+        """Has some groups answer, unless they have lately and need not `anew`."""
+        if anew:
+            await asyncio.wait([self._start()])
+        await self.catch_up(())
+
     async def close(self) -> None:
         if self._round:
             self._round.cancel()
