@@ -2,9 +2,10 @@
 
 mod mock;
 
-use harbourline_client::{Delay, Error, Options, Outcome, Trader};
+use harbourline_client::{Answer, Delay, Error, Options, Outcome, Trader};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
+use std::time::Duration;
 
 fn fixed(number: u64) -> Options {
     Options { number: Some(number), admit_by: Some(START + 9000), ..Options::default() }
@@ -178,4 +179,52 @@ async fn a_transfer_from_before_an_upgrade_is_not_paid_again_even_if_history_is_
         "{unknown:?}"
     );
     pay(Options { first_tried: Some(START), ..named(79) }).await.unwrap();
+}
+
+/// The outcome of a retry that is refused while the first try is held up, and that try's id.
+async fn refused_retry(first_arrives: bool) -> (Result<Answer, Error>, ActionId) {
+    let (served, trader) =
+        (Served::start(Manner::Honest).await, Trader::new(fixture::trader_key(0)));
+    let (client, group) = (&served.client, GroupId(1));
+    let admit_by = client.time(group).await.unwrap() + 9000;
+    let named = Options { client_id: Some(7.into()), ..Options::default() };
+    let fixed = Options { number: Some(1), admit_by: Some(admit_by), ..named };
+    let mut first = Request::new(trader.account(), group, admit_by, Vec::new());
+    first.push(1, order(PostOnly), fixed.extras());
+
+    served.brokers().outage = true;
+    let hasty = client.with_timeout(Duration::from_millis(300));
+    hasty.act(&trader, order(PostOnly), fixed).await.unwrap_err();
+    // The client has given it up by then, and sends it no more.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    {
+        let mut brokers = served.brokers();
+        (brokers.outage, brokers.ledger.refuses_next) = (false, true);
+    }
+    let release = async {
+        while served.brokers().ledger.refuses_next {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let ledger = &mut served.brokers().ledger;
+        if first_arrives {
+            ledger.submit(&first);
+            ledger.commit();
+        } else {
+            ledger.time = admit_by + 1;
+        }
+    };
+    (tokio::join!(client.act(&trader, order(PostOnly), named), release).0, first.action_id(1))
+}
+
+#[tokio::test]
+async fn a_retry_is_not_called_refused_while_its_first_try_may_run() {
+    let (outcome, first) = refused_retry(true).await;
+    let answer = outcome.unwrap();
+    assert_eq!((answer.id, answer.is_repeat), (first, true));
+    let (outcome, _) = refused_retry(false).await;
+    assert!(
+        matches!(outcome, Err(Error::Refused { reason: Reason::WouldTake, .. })),
+        "{outcome:?}"
+    );
 }

@@ -1,5 +1,6 @@
 //! The task behind a client. It runs the handles' commands and routes the core's events to them.
 
+use super::tries::Tries;
 use super::{Error, LateFill, Sent};
 use crate::{Access, Driver, Event, Outcome, Proven, Reply, Ticket, Unserved};
 use harbourline_types::{ActionId, Reason, SignedRequest, Topic};
@@ -32,7 +33,8 @@ impl Waiter {
     fn new(id: ActionId, client: super::Client) -> (Waiter, Sent) {
         let (sender, outcome) = oneshot::channel();
         let (ends_at_overload, _held) = (client.ends_at_overload, client.held.clone());
-        let sent = Sent { id, outcome, explain_at: Instant::now() + client.explain_after, client };
+        let explain_at = Instant::now() + client.explain_after;
+        let sent = Sent { id, outcome, explain_at, earlier: None, client };
         (Waiter { sender, ends_at_overload, _held }, sent)
     }
 }
@@ -45,6 +47,7 @@ struct Unopened {
 
 pub struct Hub {
     pub driver: Driver,
+    pub tries: Tries,
     actions: HashMap<ActionId, Awaited>,
     seals: HashMap<Ticket, Unopened>,
     replies: HashMap<Ticket, oneshot::Sender<ReplyResult>>,
@@ -54,8 +57,8 @@ pub struct Hub {
 
 impl Hub {
     pub fn new(driver: Driver, late_fills: broadcast::Sender<LateFill>) -> Hub {
-        let (actions, seals, replies, feeds) = Default::default();
-        Hub { driver, actions, seals, replies, feeds, late_fills }
+        let (tries, actions, seals, replies, feeds) = Default::default();
+        Hub { driver, tries, actions, seals, replies, feeds, late_fills }
     }
 
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
@@ -172,6 +175,7 @@ impl Hub {
     fn route(&mut self, event: Event) {
         match event {
             Event::Outcome { id, outcome, .. } => {
+                self.tries.end(id);
                 for waiter in self.actions.remove(&id).into_iter().flat_map(|a| a.waiters) {
                     drop(waiter.sender.send(Ok(outcome.clone())));
                 }
@@ -205,6 +209,7 @@ impl Hub {
     }
 
     fn sweep(&mut self) {
+        self.tries.forget_old();
         let (now, core) = (Instant::now(), self.driver.core());
         self.actions
             .extract_if(|_, awaited| awaited.deadline <= now)

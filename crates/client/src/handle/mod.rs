@@ -15,6 +15,7 @@ mod shares;
 mod signers;
 mod stamping;
 mod trade;
+mod tries;
 mod watch;
 
 pub use account::*;

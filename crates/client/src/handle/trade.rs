@@ -1,6 +1,7 @@
 //! The calls that a trader signs.
 
 use super::past::unless_pruned;
+use super::tries::Earlier;
 use super::{Client, Error};
 use crate::{Answer, Effect, Options, Outcome, Signed, SubmitError, Trader, Unserved};
 use harbourline_types::{
@@ -21,6 +22,7 @@ pub struct Sent {
     pub id: ActionId,
     pub(super) outcome: oneshot::Receiver<Result<Outcome, Error>>,
     pub(super) explain_at: tokio::time::Instant,
+    pub(super) earlier: Option<Box<Earlier>>,
     /// Keeps the connection open.
     pub(super) client: Client,
 }
@@ -29,20 +31,19 @@ impl Sent {
     /// Waits for the verified answer. A refusal is an error that carries its certificate. A retry
     /// under a client id gets the answer to the first try, which has that one's id. If history no
     /// longer has that, it gets an [`Effect::Duplicate`] that names the first.
-    pub async fn answer(self) -> Result<Answer, Error> {
-        let client = self.client.clone();
-        let answer = self.own_answer().await?;
-        match (&answer.record, &answer.facts.effect) {
-            (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
-                match client.answer_to_retry(&answer, duplicate).await {
-                    Err(Error::Unserved(Unserved::NoSuchHistory)) => Ok(answer),
-                    first => first,
-                }
-            }
-            (_, &Effect::Duplicate { first, .. }) => {
-                Err(Error::ClientIdUsed { first, answer: Box::new(answer) })
-            }
-            _ => Ok(answer),
+    ///
+    /// If a retry fails while an earlier try of this client has no outcome, this waits for that one.
+    pub async fn answer(mut self) -> Result<Answer, Error> {
+        let (client, earlier) = (self.client.clone(), self.earlier.take());
+        match (self.own_answer().await, earlier) {
+            (
+                Err(
+                    failure
+                    @ (Error::Refused { .. } | Error::NeverRan { .. } | Error::Forgotten(_)),
+                ),
+                Some(earlier),
+            ) => client.in_view_of(*earlier, failure).await,
+            (answer, _) => client.unless_duplicate(answer?).await,
         }
     }
 
@@ -92,6 +93,22 @@ impl Edit {
 }
 
 impl Client {
+    /// `answer`, or what follows if it says that another action holds its client id.
+    pub(super) async fn unless_duplicate(&self, answer: Answer) -> Result<Answer, Error> {
+        match (&answer.record, &answer.facts.effect) {
+            (Record::Duplicate(duplicate), Effect::Duplicate { is_retry: true, .. }) => {
+                match self.answer_to_retry(&answer, duplicate).await {
+                    Err(Error::Unserved(Unserved::NoSuchHistory)) => Ok(answer),
+                    first => first,
+                }
+            }
+            (_, &Effect::Duplicate { first, .. }) => {
+                Err(Error::ClientIdUsed { first, answer: Box::new(answer) })
+            }
+            _ => Ok(answer),
+        }
+    }
+
     /// The answer to `first`, which an earlier try sent, once it has one.
     pub async fn first_answer(&self, first: ActionId, fate: Fate) -> Result<Answer, Error> {
         self.await_first((first, None), fate).await
@@ -178,10 +195,13 @@ impl Client {
         let (trader, client) = (trader.clone(), self.clone());
         self.call(move |hub| {
             let now = hub.driver.now();
-            let submit = |(action, options)| {
+            let submit = |(action, options): (Action, Options)| {
+                let named = options.client_id.map(|name| (name, action.clone()));
                 let id = hub.driver.core().submit(now, &trader, action, options)?;
+                let earlier = named.and_then(|it| hub.tries.enter(&trader, id, it)).map(Box::new);
                 client.observer.iter().for_each(|observe| observe(id));
-                Ok(hub.await_action(id, None, client.action_timeout, client.clone()))
+                let sent = hub.await_action(id, None, client.action_timeout, client.clone());
+                Ok(Sent { earlier, ..sent })
             };
             actions.into_iter().map(submit).collect()
         })

@@ -18,6 +18,7 @@ pub struct Ledger {
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
     pub late_fills: bool,
+    pub refuses_next: bool,
     /// It was upgraded then, and refuses a transfer that is dated earlier.
     pub knows_ids_from: Millis,
     /// An earlier release made its index, which finds no settlement by its fill.
@@ -49,6 +50,7 @@ impl Ledger {
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
             late_fills: false,
+            refuses_next: false,
             knows_ids_from: 0,
             has_old_index: false,
             in_doubt: Vec::new(),
@@ -153,6 +155,9 @@ impl Ledger {
             let record = match action {
                 _ if first_tried.is_some_and(|time| time < self.knows_ids_from) => {
                     Record::Refused { id, owner, reason: Reason::RetryTooOld }
+                }
+                Action::Place(_) if std::mem::take(&mut self.refuses_next) => {
+                    Record::Refused { id, owner, reason: Reason::WouldTake }
                 }
                 Action::Place(order) if order.tif == TimeInForce::Ioc => {
                     let fill = self.fill(Party { order: id, owner }, order.limit);
