@@ -3,7 +3,7 @@
 //! A group runs one request's actions in order, but separate requests can overtake each other. So a
 //! group gets its next order only once all that came before has run, since that may wait for funds or a
 //! price (S1, S3). Groups share no order, and go side by side, unless an earlier step in one could change
-//! what a later order does in another.
+//! what a later order does in another, or be changed by it.
 //!
 //! Cancels have requests of their own, which members serve when they refuse orders. They pass every
 //! order but those that they cancel, and wait for those only until they are in haste.
@@ -54,6 +54,8 @@ struct Earlier {
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
     /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
+    /// The groups in which one has yet to run, and seems to lack the funds.
+    short: HashSet<GroupId>,
     /// The groups in which one has yet to run, and cannot share a request with a later order.
     unrun: HashSet<GroupId>,
     /// The orders that their groups are not known to have, and the halves of books that those are for.
@@ -186,6 +188,23 @@ impl Earlier {
             || (*tif == TimeInForce::PostOnly && (clears_the_way() || self.may_clear(state, limit)))
     }
 
+    /// Whether an order could change what they do: by funding one, or by moving an offer out of its way.
+    fn could_be_changed_by(
+        &self,
+        genesis: &Genesis,
+        state: &State,
+        step: &Step,
+        terms: &Terms,
+    ) -> bool {
+        let old = match step.task {
+            Task::Place { order, replaces: true, .. } => state.open_order(order),
+            _ => None,
+        };
+        let may_take = terms.tif != TimeInForce::PostOnly;
+        old.is_some_and(|old| self.placed.crosses(&old.terms.limit))
+            || may_take && self.short.contains(&other_group(genesis, &terms.limit))
+    }
+
     /// Whether a taker may cancel an offer of one's own that `limit` crosses, which takes the market's
     /// delay (O6). Another program's are not known here, so it also waits for an ioc that it goes as far as.
     fn may_clear(&self, state: &State, limit: &Limit) -> bool {
@@ -304,9 +323,11 @@ pub fn ready(
     funds: &Funds,
     (hasty, now): (u64, Millis),
 ) -> BTreeMap<GroupId, Vec<u64>> {
-    let mut left = funds.free.clone();
+    let (mut left, mut overdrawn) = (funds.free.clone(), HashSet::new());
     for (id, cost) in &funds.promised {
-        left.entry(id.group).and_modify(|left| *left = left.saturating_sub(*cost));
+        let Some(left) = left.get_mut(&id.group) else { continue };
+        overdrawn.extend((*left < *cost).then_some(id.group));
+        *left = left.saturating_sub(*cost);
     }
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
     let mut mix = Mix::default();
@@ -320,8 +341,17 @@ pub fn ready(
         }
         let (group, mut is_short) = (step.group, false);
         match step.task {
-            _ if step.sent.is_some() => {}
-            Task::Place { .. } if orders.closed.contains(&group) => {}
+            _ if step.sent.is_some() => {
+                let may_lack = overdrawn.contains(&group) && awaits_receipt(state, step);
+                earlier.short.extend(may_lack.then_some(group));
+            }
+            Task::Place { .. } if orders.closed.contains(&group) => {
+                if let Some(left) = left.get_mut(&group) {
+                    let cost = cost(genesis, state, step);
+                    earlier.short.extend((*left < cost).then_some(group));
+                    *left = left.saturating_sub(cost);
+                }
+            }
             Task::Place { replaces, .. } => {
                 let after = left.get(&group).map(|it| it.checked_sub(cost(genesis, state, step)));
                 left.extend(after.flatten().map(|after| (group, after)));
@@ -329,12 +359,14 @@ pub fn ready(
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
                     let must_wait = earlier.unrun.contains(&group)
                         || earlier.meet(genesis, state, terms)
+                        || earlier.could_be_changed_by(genesis, state, step, terms)
                         || (after == Some(None) && may_get_funds);
                     match must_wait {
                         true => Turn::Later,
                         false => mix.turn(group, terms, replaces, after.flatten().is_some()),
                     }
                 });
+                earlier.short.extend((after == Some(None)).then_some(group));
                 // One that goes now though it is short will be refused, and give nothing back.
                 is_short = after == Some(None)
                     && matches!(turn, Turn::Now)

@@ -838,3 +838,29 @@ fn a_cancel_behind_a_replacement_that_is_then_rejected_ends_the_order() {
     rig.close(&first, CloseCause::Cancel(sent.1)).expect(&["150=4|11=c|41=a"]);
     rig.ask("35=H|11=a|55=A0/A1|54=2").expect(&["150=I|11=c|41=a|39=4"]);
 }
+
+#[test]
+fn a_replacement_waits_for_an_earlier_order_that_crosses_its_old_price() {
+    let (mut rig, ask) = Rig::resting();
+    let [bid] = rig.ask(&order("bid", 1, "1", 60)).ask(&replace("away", "a", "1", 65)).sign(QUOTE);
+    let [] = rig.sign(BASE);
+    rig.close(&ask, CloseCause::SelfTrade).receipt(&bid, 10);
+    rig.expect(&["150=4|11=a", "35=9|11=away", "150=0|11=bid"]);
+}
+
+#[test]
+fn an_order_does_not_bring_the_funds_that_an_earlier_one_lacks() {
+    for (free, is_signed) in [(0, false), (0, true), (u64::MAX, true)] {
+        let mut rig = Rig::new();
+        rig.trading.funds.free.insert(QUOTE, free);
+        rig.ask(&order("bid", 1, "1", 50));
+        let bid = is_signed.then(|| rig.admit(QUOTE));
+        rig.ask(&format!("{}|59=3", order("sale", 2, "1", 60)));
+        if free == 0 {
+            let [] = rig.sign(BASE);
+            let bid = bid.unwrap_or_else(|| rig.admit(QUOTE));
+            rig.fail(&bid, FailureKind::Refused(Reason::InsufficientFunds));
+        }
+        let [_] = rig.sign(BASE);
+    }
+}
