@@ -27,8 +27,8 @@ impl<'a> Undecided<'a> {
         })
     }
 
-    /// Whether it may have a certificate while this group has yet to hear of a grant. The panel
-    /// can give it one, and so could this group's own members (N1).
+    /// Whether rules 3 took it that it may have a certificate while this group has yet to hear of a
+    /// grant. The panel can give it one, and so could this group's own members (N1).
     pub fn may_commit_unheard(&self, now: Millis) -> bool {
         self.is_guarded || self.doubt_at <= now
     }

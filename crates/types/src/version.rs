@@ -148,6 +148,8 @@ pub enum Rule {
     KnownFeePayees,
     /// A fill that a switch has ended goes to the panel before its other groups would take it there (O8).
     PromptAppeals,
+    /// A fill whose grant is unheard may pay anyone, however young it is here (S1).
+    UnheardGrants,
     /// A revocation takes no bond, and is never refused for want of one (O13).
     FreeRevocations,
     /// A fok or sweep is too large only by the offers that it needs, not by those that others hold (C4).
@@ -186,6 +188,7 @@ impl Rule {
             | Rule::AwaitedBonds
             | Rule::KnownFeePayees
             | Rule::PromptAppeals
+            | Rule::UnheardGrants
             | Rule::FreeRevocations
             | Rule::NeededOffers
             | Rule::Shares => Rules(4),

@@ -213,7 +213,10 @@ impl Exchange {
                 continue;
             }
             let granted = fill.granted_by(maker);
-            if granted.is_none() && !fill.may_commit_unheard(self.cx.now) {
+            if granted.is_none()
+                && !self.cx.has(Rule::UnheardGrants)
+                && !fill.may_commit_unheard(self.cx.now)
+            {
                 continue;
             }
             // A book's reading also leads to the market's trades, which its base group lists.

@@ -168,6 +168,26 @@ fn a_maker_that_the_panel_has_paid_is_not_told_that_it_has_nothing() {
 }
 
 #[test]
+fn nor_if_the_panel_was_asked_early_by_this_groups_clock() {
+    let [before, now] = before_and_now(|rules| {
+        let mut s = Script::under(rules, (8, 3), 0);
+        empty(&mut s, SELLER, QUOTE);
+        s.rest(SELLER, sell(100, 10));
+        s.place(BUYER, buy(100, 10), Ioc);
+        s.run_for(7);
+        s.cut.insert(QUOTE);
+        s.run_for(50);
+        s.groups[BASE.index()].ahead += 1_900;
+        s.run_for(1_500);
+        assert_eq!((s.settled(BASE).len(), s.settled(QUOTE).len()), (1, 0));
+        let read = s.ask(QUOTE, Query::Balances(vec![account(SELLER)]));
+        let bid = s.place(SELLER, buy(50, 10), Gtc);
+        (s.outcome(bid), s.answer(read).reading().unwrap().in_doubt.len())
+    });
+    assert_eq!((before, now), ((Err(Reason::InsufficientFunds), 0), (Err(Reason::InDoubt), 1)));
+}
+
+#[test]
 fn a_sweep_finds_its_funds_in_a_group_that_is_not_its_home() {
     let (mut s, _) = bought(3);
     s.cut.clear();
