@@ -1,6 +1,7 @@
 """Pruned history fails only the calls that need it."""
 
 import asyncio
+import json
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import aclosing, asynccontextmanager
 from decimal import Decimal as D
@@ -9,7 +10,7 @@ from typing import Any
 import pytest
 from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config
-from liar import Liar
+from liar import Liar, extracts, holding
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -234,3 +235,29 @@ async def test_a_public_trade_whose_time_is_away_is_not_skipped(
             await call()
     latest = await reader.fetch_trades(MARKET, limit=1)
     assert (latest, latest.history_away) == ([], True)
+
+
+@pytest.mark.parametrize(
+    ("code", "error"), [("not_found", hl.NotKept), ("history_away", hl.HistoryAway)]
+)
+async def test_a_fill_whose_other_group_lacks_its_history_is_not_called_forged(
+    trader: NewTrader, liar: Liar, code: str, error: type[Exception]
+) -> None:
+    maker, taker = await trader([liar.url]), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    (trade,) = await maker.fetch_my_trades(MARKET)
+    whole, place = await maker.fetch_fill(trade.place), wire.Ref.parse(trade.place)
+
+    async def lack_the_other_group(request: web.Request) -> web.Response:
+        found = extracts(json.loads((await liar.relay(request)).body))
+        return web.json_response(holding([it for it in found if it.header.group == place.group]))
+
+    async def deny(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": code}})
+
+    liar.instead[f"/records/{place}"] = lack_the_other_group
+    assert (await maker.fetch_fill(trade.place)).terms == whole.terms
+    liar.instead[f"/fills/{place}"] = deny
+    with pytest.raises(error):
+        await maker.fetch_fill(trade.place)

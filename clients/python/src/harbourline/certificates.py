@@ -27,9 +27,14 @@ async def fetch_certificate(brokers: Brokers, at: Ref, account: bytes | None) ->
     if isinstance(found, FillCertificate):
         return found
     whole = await _find_whole(brokers, at, *found, account)
-    return await brokers.read(
-        f"/v1/records/{whole}", {}, lambda read: certify(read.evidence, whole), group=at.group
-    )
+
+    async def attempt(url: str) -> FillCertificate:
+        found = await _record_or_share(brokers, whole, account, url)
+        if not isinstance(found, FillCertificate):
+            raise Forged(f"the record {whole} is not a whole fill")
+        return found
+
+    return await brokers.race(attempt)
 
 
 async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) -> None:
@@ -48,7 +53,10 @@ async def confirm_certificate(brokers: Brokers, certificate: FillCertificate) ->
 async def _record_or_share(
     brokers: Brokers, at: Ref, account: bytes | None, url: str
 ) -> FillCertificate | tuple[r.Filled, int]:
-    """A broker that refuses the whole record is asked for the share, so none waits for another."""
+    """A broker that refuses the whole record is asked for the share, so none waits for another.
+
+    One that leaves out some of the proof is asked in the same way, and then says why it lacks that.
+    """
     try:
         found = _certificate_or_pair(
             at, await brokers.ask(f"{url}/v1/records/{at}", {}, group=at.group)
@@ -65,7 +73,7 @@ async def _record_or_share(
 
 
 def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Filled, int] | None:
-    """`None` for a share, whose certificate the broker must search for."""
+    """`None` if the broker must search for the certificate: of a share, or one that it left out."""
     record = read.evidence.records.get(at)
     if record is not None and not isinstance(record, r.Filled):
         raise BadRequest(f"the record {at} is not a fill")
@@ -73,16 +81,18 @@ def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Fille
         return None
     if record is not None and record.stage is Stage.PAIR_SETTLED:
         return record, read.evidence.time(at)
+    if record is not None and any(place not in read.evidence.records for place in record.proof):
+        return None
     return certify(read.evidence, at)
 
 
 def _certificate_of_share(at: Ref, account: bytes | None, read: Read) -> FillCertificate:
-    """The share is at `at`, or is the account's own part of the whole that is."""
+    """Of the account's own part of the fill at `at` if there is one, and else of that record."""
     for place, filled in read.evidence.of(at.group, r.Filled):
         share = filled.share if place.height == at.height else None
         if share and (place == at or (share.whole, share.owner) == (at.index, account)):
             return certify(read.evidence, place)
-    raise Forged(f"the evidence has no share of the fill at {at}")
+    return certify(read.evidence, at)
 
 
 async def _find_whole(
