@@ -9,6 +9,7 @@
 **Fix.** `Rule::OwnOffersAside`. A claim only reserves its owner's offers, as a fok's did already. They close if the fill commits. If it aborts, nothing has changed and the order is refused as `fill_aborted`.
 That holds also for [a claim that finds only own offers](core-dead-claim-cancels-later-offer.md), and for any number of them, 256 to a fill.
 The simulator then found a fill that the panel committed while the home had not had the maker group's note (seed 7101320). So a group that has set own offers aside is Ready only after the home, which has then read the note.
+That first left out all sweeps, though only one of three or more groups is gathered by its home. Seed 31005646, one in 5,659, showed it.
 An answer thus names just the offers that its order ended, whenever a partition comes. The checker's and the simulator's excuses are gone.
 
 **Cost.** An order that meets an own offer is answered a round trip later, the offer closes one hop later, and each further 256 take a round trip.

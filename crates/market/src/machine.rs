@@ -61,6 +61,9 @@ impl Exchange {
         if std::mem::replace(&mut self.cx.rules, out.rules()) != out.rules() {
             out.push(Record::Rules(out.rules()));
             self.cx.engine.adopt_rules(out);
+            // As a member does that starts from a checkpoint.
+            let followers = self.claims.holds().iter().filter(|(_, it)| it.needs_note_heard());
+            followers.for_each(|(fill, _)| self.cx.engine.follow_home(*fill));
         }
     }
 

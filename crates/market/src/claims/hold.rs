@@ -42,10 +42,9 @@ impl Hold {
         self.open.kind == FillKind::Whole || self.open.kind.sweep().is_some()
     }
 
-    /// Whether its order's answer must list offers of which only a note tells the home (O10). The
-    /// home of a sweep hears every grant before any group is Ready.
+    /// Whether its order's answer must list offers of which only a note tells the home (O10).
     pub fn needs_note_heard(&self) -> bool {
-        !self.own.is_empty() && matches!(self.open.kind, FillKind::Partial | FillKind::Whole)
+        !self.own.is_empty() && self.open.kind != FillKind::Match
     }
 
     pub fn age(&self) -> Age {

@@ -303,12 +303,15 @@ fn an_aborted_match_does_not_cancel_a_later_post_only_offer_when_a_partition_hea
 
 #[test]
 fn an_order_names_its_own_offers_though_only_the_panel_joins_its_two_groups() {
-    for (others, tif) in [(0, Ioc), (1, Ioc), (1, Fok)] {
+    for (others, tif) in [(0, Some(Ioc)), (1, Some(Ioc)), (1, Some(Fok)), (1, None)] {
         for (cut_after, is_home_late) in [(8, false), (8, true), (13, false), (18, false)] {
             let mut s = Script::new(5, 2);
             let own = s.rest(0, sell(100, 1));
             s.flood(1, Order::new(sell(101, 1), Gtc), others);
-            let order = s.place(0, buy(101, 1), tif);
+            let order = match tif {
+                Some(tif) => s.place(0, buy(101, 1), tif),
+                None => s.sweep(0, &[(buy(101, 1), &[])]),
+            };
             s.run_for(cut_after);
             s.apart.insert((BASE, QUOTE));
             // The maker group then appeals first.
