@@ -130,9 +130,9 @@ impl Core {
             // The answer that one points to may be read before it.
             for (at, record) in proven.records() {
                 if let Record::Skipped { id, fate: Fate::Answered { .. } } = record
-                    && let Some(pending) = self.actions.get_mut(id).filter(|_| id.group == at.group)
+                    && id.group == at.group
                 {
-                    pending.note_used();
+                    self.note_used(*id);
                 }
             }
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));

@@ -79,11 +79,6 @@ impl Pending {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
     }
 
-    /// Takes its group's word that the id has its answer already.
-    pub fn note_used(&mut self) {
-        self.was_used = !self.is_new;
-    }
-
     pub fn search(&self) -> Option<u64> {
         if let Stage::Searching(wait) = self.stage { Some(wait) } else { None }
     }
@@ -162,7 +157,7 @@ impl Core {
         let owner = pending.request.as_ref().map(|(signed, _)| signed.request.owner);
         match fate {
             Fate::Answered { answer, .. } => {
-                self.actions.entry(id).and_modify(Pending::note_used);
+                self.note_used(id);
                 self.learn_answer(peer, id, *answer, at_hand)
             }
             Fate::Never => {
@@ -285,6 +280,14 @@ impl Core {
             }
             other => pending.stage = other,
         }
+    }
+
+    /// Takes its group's word that `id` has its answer already. After a resend that is to be expected,
+    /// and a fetch for each would slow every failover.
+    pub(super) fn note_used(&mut self, id: ActionId) {
+        let Some(pending) = self.actions.get_mut(&id) else { return };
+        let job = pending.job().and_then(|number| self.jobs.table.get(&number));
+        pending.was_used |= !pending.is_new && job.is_some_and(|job| job.sends <= 1);
     }
 
     /// Fetches the request that ran under a used id, and says whether it does. An acknowledgement fits
