@@ -21,6 +21,8 @@ Three alternating pairs on 48 peers, with 12,000 offers and cancels a second and
 
 The highest figures before are of one run on a busy host. No read was provisional, and every audit passed.
 
+It also let keys with no funds [fill the room for waiting](ledger-unfunded-key-fills-waiting-room.md).
+
 **Not chosen.** A shorter age, such as 1 s, would cost nothing in calm times and cover both scripts' clocks. But a group's time may leap by 2 s, and a late Open has no bound, so the wrong answer would only be rarer.
 Naming such fills at once, without the wait, would make nearly every read in a busy group provisional.
 

@@ -151,9 +151,13 @@ impl Exchange {
         }
         let Err(reason) = self.run(party, (signed, position), out) else { return true };
         let ruling = match (reason, action) {
-            (Reason::InDoubt, _) => self
-                .rule_on_replacement(action)
-                .unwrap_or_else(|| self.rule_on_funds(&party.owner, arrival)),
+            (Reason::InDoubt, _) => match self.rule_on_replacement(action) {
+                Some(ruling) => ruling,
+                None if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
+                    Ruling::Refuse(Reason::InDoubt)
+                }
+                None => self.rule_on_funds(&party.owner, arrival),
+            },
             (Reason::WouldTake, Action::Place(order)) => {
                 self.rule_on_cross(party, order.limit.market, arrival, out)
             }
@@ -176,6 +180,17 @@ impl Exchange {
         let Action::Place(order) = action else { return None };
         let is_in_doubt = self.cx.engine.is_in_doubt(self.set_aside_for(&order.replaces?)?);
         Some(if is_in_doubt { Ruling::Refuse(Reason::InDoubt) } else { Ruling::Wait })
+    }
+
+    /// An unheard grant may pay anyone, so a key with nothing can wait for one. Such actions get only
+    /// half of the room.
+    fn is_crowded_out(&mut self, owner: &Account) -> bool {
+        let is_crowded = self.cx.waits.owners_load().shared() >= MAX_WAITING_ACTIONS / 2;
+        if !is_crowded || !self.cx.has(Rule::UnheardGrants) {
+            return false;
+        }
+        let own = self.exposure([Subject::Balance(*owner), Subject::Stakes(*owner)]);
+        own.oldest.is_none() && own.staked_at.is_none()
     }
 
     pub(super) fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {

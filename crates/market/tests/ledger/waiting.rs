@@ -188,6 +188,28 @@ fn nor_if_the_panel_was_asked_early_by_this_groups_clock() {
 }
 
 #[test]
+fn orders_that_only_an_unheard_grant_could_fund_leave_room_for_others_to_wait() {
+    let mut s = Script::with(3, 3, Conditions::CALM, 1);
+    let sound = market_of(&s, [1, 2]);
+    s.rest(SELLER, sell(100, 10));
+    s.run_for(100);
+    s.cut.insert(BASE);
+    s.place(BUYER, buy(100, 10), Ioc);
+    s.run_for(20);
+    for stranger in 50..58 {
+        s.flood(stranger, Order::new(buy(1, 1), Gtc), 2_048);
+    }
+    s.run_for(100);
+    // This ask must wait for the other group's price, which it is about to hear.
+    let bid = s.rest(SINK, on(sound, buy(100, 1)));
+    s.run_for(200);
+    let cancel = s.cancel(SINK, bid);
+    s.answer(cancel);
+    let ask = s.place(SELLER, on(sound, sell(100, 1)), PostOnly);
+    assert_eq!(s.outcome(ask), Ok(0));
+}
+
+#[test]
 fn a_sweep_finds_its_funds_in_a_group_that_is_not_its_home() {
     let (mut s, _) = bought(3);
     s.cut.clear();
