@@ -54,7 +54,8 @@ impl Desk<'_> {
         plan: &Plan,
         out: &mut Output,
     ) -> bool {
-        let only_closes = decision == Decision::Grant && plan.trades.is_empty() && !plan.is_cut;
+        let only_closes =
+            decision == Decision::Grant && plan.trades.is_empty() && !plan.evicted.is_empty();
         let hold = &self.claims.holds[&fill];
         if !(only_closes
             && hold.open.kind == FillKind::Partial

@@ -219,6 +219,18 @@ fn a_fok_that_finds_only_its_owners_offer_leaves_it() {
     assert_eq!(s.closed(offer), None);
 }
 
+#[test]
+fn nor_by_having_more_offers_than_one_fill_sets_aside() {
+    let mut s = script();
+    let offer = s.rest(0, sell(100, 2));
+    s.flood(0, Order::new(sell(101, 1), Gtc), 300);
+    s.run_for(500);
+    s.place(0, buy(101, 1), Ioc);
+    s.run_for(DELAY / 2);
+    let early = s.take(2, buy(100, 1), offer);
+    assert_eq!(s.outcome(early), Ok(1), "the offer was pulled before its delay");
+}
+
 fn pull_by_trading_with_another(tif: TimeInForce) {
     let mut s = script();
     let offer = s.rest(0, sell(100, 2));
