@@ -9,7 +9,7 @@
 **Fix.** Part of `Rule::OlderFirst`. The group that holds the offers makes a new book claim wait while it would take one that crosses the other group's best price. It uses the line in which claims wait for room, so later claims keep their turn, and only a match passes.
 The home now also tells a better price ahead of its claims, and a worse one as soon as it opens a match.
 
-Any trader can make a cross that takes long to clear, and a maker must not gain time to cancel by that. So the wait ends at half the market's delay for cancels, or at 250 ms if it has none. It is 1 s only if the stream to the other group is behind.
+Any trader can make a cross that takes long to clear, and a maker must not gain time to cancel by that. So the wait ends at half the market's delay for cancels, or at 250 ms if it has none. It is 1 s only if the stream to the other group is [over 1 s behind](ledger-cancel-passes-claim-behind-cross.md).
 
 **Cost.** A claim that meets a cross waits for a round trip or more, and its group commits without a pause meanwhile. A best price may go out once more in a commit.
 

@@ -21,11 +21,12 @@ impl Desk<'_> {
         let leg = self.cx.made_here(&hold.open).find(|leg| is_new && self.would_pass(leg))?;
         let (market, engine) = (leg.limit.market, &self.cx.engine);
         let since = engine.undecided_since(fill).filter(|_| hold.owes_grant)?;
-        let patience = self.patience(market);
-        // The claim has brought an acknowledgement of all that its group had heard.
+        let long = self.cx.genesis.timings.claim_wait_ms;
+        // The claim has brought an acknowledgement of all that its group had heard. A shorter lag
+        // is normal for a busy stream, which any trader can make.
         let is_held_up = engine.has_waited(fill)
-            || !engine.has_acked_up_to(self.cx.half(market).1, since.saturating_sub(patience));
-        let wait = if is_held_up { self.cx.genesis.timings.claim_wait_ms } else { patience };
+            || !engine.has_acked_up_to(self.cx.half(market).1, since.saturating_sub(long));
+        let wait = if is_held_up { long } else { self.patience(market) };
         (self.cx.now < since.saturating_add(wait)).then_some(Yield { market, is_held_up })
     }
 

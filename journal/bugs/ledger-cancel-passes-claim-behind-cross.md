@@ -1,0 +1,17 @@
+# A maker kept a cross going, and so got a last look
+
+**Found by** an independent test of [the wait for a cross](ledger-new-order-passes-cross-after-partition.md) (`ledger-cancel-passes-claim-behind-cross`). No release had it.
+
+**How it showed.** With no fault and a delay of 50 ms, a maker crossed 3,000 offers between two accounts of its own. An ioc for its quote waited up to 1 s, and a cancel that was sent 200 ms later passed it.
+
+**Cause.** The long wait was meant for a stream that a partition had held up. But a stream counted as behind once an acknowledgement was half the delay late, and any busy stream is.
+
+**Fix.** It must be 1 s behind. A maker who can bring that about, by overloading a group, can still gain that second.
+
+**Cost.** This gives up one case of the earlier fix. If the older offer's price was sent in the last second of a partition, its loss looks like a busy stream, and until it is said again a new order can pass that offer.
+A last look that needs no fault is worse.
+
+**Tried.** A threshold of 500 ms loses the same case. Ending the wait whenever a cancel is delayed would keep it, but the maker could use its switch instead, so that was not built.
+
+**Test.** `market` `matching::a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going`. The lost case moved, unchanged, from the earlier fix's test to
+`known_issue_a_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed`, which is expected to fail.
