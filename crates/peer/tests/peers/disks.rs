@@ -306,6 +306,20 @@ fn a_member_fetches_history_only_while_its_disk_has_room_for_it() {
 }
 
 #[test]
+fn a_member_with_no_room_is_ready_once_no_other_has_what_it_lacks() {
+    let (mut net, peer) = (with_a_past(), MEMBERS[3]);
+    let space = Space { free_bytes: 1100, reserve_bytes: 1000, ..Space::default() };
+    net.tell(peer, Event::Disk(DiskReply::Space(space)));
+    lose(&mut net, peer, 1..100);
+    net.run(3_000);
+    assert!(!status(&net, peer).ready, "the others have it");
+    prune(&mut net, &MEMBERS[..3], 100);
+    await_ready(&mut net, peer);
+    let history = status(&net, peer).history;
+    assert_eq!((history.missing_commits, history.repaired_commits), (99, 0));
+}
+
+#[test]
 fn status_gives_the_first_height_that_the_retention_has_left() {
     let mut net = with_a_past();
     net.tell(MEMBERS[0], Event::Disk(DiskReply::HistoryTrimmed { first: 40 }));

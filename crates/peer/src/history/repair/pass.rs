@@ -23,7 +23,7 @@ const REST: u64 = 4;
 const MISSES: u32 = 2;
 /// How long readiness waits for a member that cannot read what it has. It may be a liar.
 const UNREAD_FOR: Micros = 300_000_000;
-/// How soon history that was given up is asked for again.
+/// How soon history that was given up, or that there was no room for, is asked for again.
 const RETRY: Micros = 20_000_000;
 /// The largest commit that is taken in parts.
 const MAX_COMMIT: usize = 256 << 20;
@@ -117,6 +117,8 @@ pub struct Pass {
     /// the last survey, which may not show in that yet.
     room: Option<u64>,
     unsurveyed: u64,
+    /// A member has given commits that there was no room for. It is not asked again until then.
+    put_off_until: Option<Micros>,
 }
 
 impl Pass {
@@ -142,6 +144,7 @@ impl Pass {
             damaged_files: 0,
             room: None,
             unsurveyed: 0,
+            put_off_until: None,
         }
     }
 
@@ -197,7 +200,7 @@ impl Pass {
     pub fn next_wake(&self) -> Option<Micros> {
         match &self.step {
             Step::Asking { deadline, .. } => Some(*deadline),
-            Step::Choosing if !self.has_room() => None,
+            Step::Choosing if self.put_off_until.is_some() => self.put_off_until,
             Step::Choosing => self.best_source().map(|seat| self.sources[seat.index()].free_at),
             _ => self.retry_at,
         }
@@ -337,11 +340,15 @@ impl Pass {
 
     /// Asks a member for the top of the gap, or gives that up. Returns whether it did either.
     fn choose(&mut self, cx: &mut Context) -> bool {
-        if !self.has_room() {
+        let has_room = self.has_room();
+        if !has_room && self.unsurveyed > 0 {
             // A survey writes out what has been fetched. An archive may then make room.
-            if self.unsurveyed > 0 {
-                self.survey(false, cx);
-            }
+            self.survey(false, cx);
+            return false;
+        }
+        // It asks even with no room, since only that shows whether anybody has what it lacks.
+        self.put_off_until.take_if(|until| has_room || *until <= cx.now.monotonic);
+        if self.put_off_until.is_some() {
             return false;
         }
         let misses: Vec<_> = self.candidates().map(|(_, source)| source.misses).collect();
@@ -466,6 +473,10 @@ impl Pass {
         let Step::Checking(seat) = self.step else { return };
         self.step = Step::Choosing;
         match checked {
+            Checked::Genuine(..) if !self.has_room() => {
+                self.sources[seat.index()].unread_since = None;
+                (self.put_off_until, self.is_settled) = (Some(cx.now.monotonic + RETRY), false);
+            }
             Checked::Genuine(lowest, commits) => {
                 self.sources[seat.index()].unread_since = None;
                 self.repaired_commits += commits.len() as u64;
