@@ -231,7 +231,8 @@ fn spawn_history(
     checkpoints: Worker<DiskOp>,
     notify: &Notify,
 ) -> Result<Worker<Option<DiskOp>>> {
-    let index = Index::open(&options.directory, history.lookup());
+    let mut index = Index::open(&options.directory, history.lookup());
+    index.is_genuine = options.is_genuine.clone();
     let index = Worker::spawn("history-index", notify, move |ops, notify| {
         Background::Later.enter();
         index.serve(ops, |reply| notify(Ok(reply)));

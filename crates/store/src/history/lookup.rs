@@ -67,6 +67,18 @@ impl Lookup {
         self.catalog.lock().end_below(height)
     }
 
+    /// The height after the last of the closed file that has `height`, if one does.
+    pub(crate) fn file_end(&self, height: Height) -> Height {
+        let catalog = self.catalog.lock();
+        catalog.closed_at(height).map_or(Height::MAX, |file| file.heights.end)
+    }
+
+    /// Has the scrubber look at the file that has `height`, and forgets what was read of it.
+    pub(crate) fn suspect(&mut self, height: Height) {
+        (self.local, self.cached) = Default::default();
+        self.catalog.announce(|catalog| _ = catalog.suspects.insert(height));
+    }
+
     /// The stretches of history that are held, ascending and with a gap between each two.
     pub fn held(&self) -> Vec<Range<Height>> {
         let mut held = Vec::<Range<Height>>::new();

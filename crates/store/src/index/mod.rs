@@ -8,13 +8,14 @@ mod run;
 
 use crate::error::{Result, StoreError};
 use crate::files;
-use crate::history::Lookup;
+use crate::history::{IsGenuine, Lookup};
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, DiskReply, Holdings, up_to};
 use harbourline_types::{Height, Mention};
 use run::{ClosedRun, EXTENSION, OpenRun};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,8 @@ const PIECE_BYTES: u32 = 1 << 20;
 pub struct Index {
     directory: PathBuf,
     lookup: Lookup,
+    /// Keeps out a foreign file that the scrubber has yet to set aside.
+    pub(crate) is_genuine: IsGenuine,
     /// What history held at the last step. It may have grown since a search was sent.
     held: Vec<Range<Height>>,
     /// By first height.
@@ -47,6 +50,7 @@ impl Index {
             directory,
             held: lookup.held(),
             lookup,
+            is_genuine: Arc::new(|_, _| true),
             closed,
             open: [OpenRun::at(0), OpenRun::at(0)],
         }
@@ -55,6 +59,8 @@ impl Index {
     /// Serves [`DiskOp::ReadMentions`], and indexes in between, until `ops` is closed. Whoever
     /// sends one must wake the thread.
     pub(crate) fn serve(mut self, ops: Receiver<DiskOp>, reply: impl Fn(DiskReply)) {
+        // Files of format 3 have no checksums. They are made again now, before a search needs them.
+        self.keep_closed(ClosedRun::is_sound);
         let mut is_behind = false;
         loop {
             std::thread::park_timeout(if is_behind { 2 * STRETCH } else { NAP });
@@ -109,8 +115,8 @@ impl Index {
     /// `None` if some that are held may be left out, since they are not indexed or cannot be read.
     pub fn read(&mut self, mention: Mention, from: Height, bytes: u32) -> Option<Vec<Bytes>> {
         let mut heights: Vec<_> = self.open.iter().flat_map(|run| run.find(mention)).collect();
-        // A run that cannot be read is forgotten, and so made again.
-        self.closed.retain(|run| {
+        // A run that is damaged or cannot be read is forgotten, and so made again.
+        self.keep_closed(|run| {
             run.heights.end <= from || run.find(mention).map(|found| heights.extend(found)).is_ok()
         });
         let is_behind = self.uncovered(&self.held).last().is_some_and(|last| from < last.end);
@@ -144,9 +150,13 @@ impl Index {
         self.forget_below(held.first().map_or(0, |first| first.start));
         let top = held.last().map_or(0, |last| last.end);
         for gap in self.uncovered(&held).into_iter().rev() {
-            let most = (gap.end - gap.start).try_into().unwrap_or(u32::MAX);
+            // A piece is from one file, so its first commit shows whose it is.
+            let end = gap.end.min(self.lookup.file_end(gap.start));
+            let most = (end - gap.start).try_into().unwrap_or(u32::MAX);
             let commits = self.lookup.read(gap.start, most, PIECE_BYTES);
-            if commits.is_empty() {
+            let Some(first) = commits.first() else { continue };
+            if !(self.is_genuine)(gap.start, first) {
+                self.lookup.suspect(gap.start);
                 continue;
             }
             let which = usize::from(gap.end < top);
@@ -172,7 +182,12 @@ impl Index {
 
     /// Deletes the runs whose history has been deleted.
     fn forget_below(&mut self, first: Height) {
-        for run in self.closed.extract_if(.., |run| run.heights.end <= first) {
+        self.keep_closed(|run| run.heights.end > first);
+    }
+
+    /// Deletes the other closed runs.
+    fn keep_closed(&mut self, mut keep: impl FnMut(&ClosedRun) -> bool) {
+        for run in self.closed.extract_if(.., |run| !keep(run)) {
             std::fs::remove_file(run.path).ok();
         }
     }

@@ -20,6 +20,17 @@ const SPREAD: u64 = 1024;
 /// A fingerprint in the upper half, and in the lower a commit's distance from the run's first.
 type Entry = u64;
 const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
+/// A file is pages of this many entries, each followed by a checksum of an entry's size. The last
+/// page has fewer, or none.
+const PAGE: u64 = 63;
+
+/// It covers the page's place and the file's name and size, so that nothing can move or be cut off.
+fn checksum(heights: &Range<Height>, count: u64, page: u64, entries: &[Entry]) -> u64 {
+    let mut hasher = crc32fast::Hasher::new();
+    let place = [heights.start, heights.end, count, page];
+    place.iter().chain(entries).for_each(|word| hasher.update(&word.to_le_bytes()));
+    hasher.finalize().into()
+}
 
 /// The first entry that `mention` could have. A false match costs the reading of one commit.
 fn lowest_entry(mention: Mention) -> Entry {
@@ -71,7 +82,13 @@ impl OpenRun {
     pub fn close(mut self, directory: &Path) -> Result<ClosedRun> {
         self.entries.sort_unstable();
         let name = Name(self.heights.start, Some(self.heights.end - 1));
-        let bytes: Vec<u8> = self.entries.iter().flat_map(|entry| entry.to_le_bytes()).collect();
+        let (count, mut pages) = (self.entries.len() as u64, self.entries.chunks(PAGE as usize));
+        let mut bytes = Vec::new();
+        for page in 0..=count / PAGE {
+            let entries = pages.next().unwrap_or_default();
+            bytes.extend(entries.iter().flat_map(|entry| entry.to_le_bytes()));
+            bytes.extend(checksum(&self.heights, count, page, entries).to_le_bytes());
+        }
         let path = name.path(directory, EXTENSION);
         files::replace(&path, [Ok(bytes)])?;
         Ok(ClosedRun { heights: self.heights, path })
@@ -89,14 +106,16 @@ impl ClosedRun {
         Some(ClosedRun { heights, path: name.path(directory, EXTENSION) })
     }
 
-    /// Ascending.
+    /// Whether it has the right size, and its first page can be read.
+    pub fn is_sound(&self) -> bool {
+        Pages::open(self).is_ok()
+    }
+
+    /// Ascending. It fails if a page that the answer rests on is damaged.
     pub fn find(&self, mention: Mention) -> io::Result<Vec<Height>> {
-        let (file, lowest) = (File::open(&self.path)?, lowest_entry(mention));
-        let count = file.metadata()?.len() / ENTRY_BYTES;
-        let entry = |at: u64| {
-            let mut bytes = [0; size_of::<Entry>()];
-            file.read_exact_at(&mut bytes, at * ENTRY_BYTES).map(|()| Entry::from_le_bytes(bytes))
-        };
+        let (mut pages, lowest) = (Pages::open(self)?, lowest_entry(mention));
+        let count = pages.count;
+        let mut entry = |at| pages.entry(at);
         let expected = ((u128::from(lowest) * u128::from(count)) >> 64) as u64;
         let mut guesses = [expected.saturating_sub(SPREAD), expected + SPREAD].into_iter();
         let (mut low, mut high) = (0, count);
@@ -111,5 +130,45 @@ impl ClosedRun {
             heights.push(found);
         }
         Ok(heights)
+    }
+}
+
+/// Reads a closed run's entries, and checks each page.
+struct Pages<'a> {
+    heights: &'a Range<Height>,
+    file: File,
+    count: u64,
+    /// The page that was read last, and its entries.
+    last: (u64, Vec<Entry>),
+}
+
+impl Pages<'_> {
+    fn open(run: &ClosedRun) -> io::Result<Pages<'_>> {
+        let file = File::open(&run.path)?;
+        let words = file.metadata()?.len() / ENTRY_BYTES;
+        let count = (words - words / (PAGE + 1)).saturating_sub(1);
+        let mut pages = Pages { heights: &run.heights, file, count, last: Default::default() };
+        pages.load(0)?;
+        Ok(pages)
+    }
+
+    fn load(&mut self, page: u64) -> io::Result<()> {
+        let words = PAGE.min(self.count - page * PAGE) + 1;
+        let mut bytes = vec![0; (words * ENTRY_BYTES) as usize];
+        self.file.read_exact_at(&mut bytes, page * (PAGE + 1) * ENTRY_BYTES)?;
+        let mut entries =
+            Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Entry::from_le_bytes));
+        if entries.pop() != Some(checksum(self.heights, self.count, page, &entries)) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.last = (page, entries);
+        Ok(())
+    }
+
+    fn entry(&mut self, at: u64) -> io::Result<Entry> {
+        if self.last.0 != at / PAGE {
+            self.load(at / PAGE)?;
+        }
+        Ok(self.last.1[(at % PAGE) as usize])
     }
 }

@@ -77,3 +77,57 @@ fn history_that_is_not_yet_indexed_is_not_denied() {
     assert_eq!(index.read(Mention::Order(order(0)), 1, u32::MAX), None);
     assert_eq!(heights(&mut index, 0, 1), [100]);
 }
+
+#[test]
+fn a_damaged_or_older_index_file_denies_nothing_and_is_made_again() {
+    let (data, genesis) = (tempfile::tempdir().unwrap(), small_network(2, 1, 1).0);
+    let mut history = History::open(data.path(), None).unwrap();
+    (99..=101).for_each(|height| history.append(height, commit(&genesis, height)).unwrap());
+    let damages: [fn(&mut Vec<u8>); 5] = [
+        |bytes| bytes.fill(0),
+        |bytes| bytes.clear(),
+        |bytes| bytes.truncate(520),
+        |bytes| bytes.iter_mut().step_by(8).for_each(|byte| *byte ^= 1),
+        // Format 3 wrote the entries alone.
+        |bytes| {
+            *bytes = bytes.chunks(512).flat_map(|page| &page[..page.len() - 8]).copied().collect()
+        },
+    ];
+    let mut index = Index::open(data.path(), history.lookup());
+    for damage in damages {
+        assert_eq!(heights(&mut index, 0, 1), [100]);
+        index.close(0, 0).unwrap();
+        assert_eq!(heights(&mut index, 0, 1), [100]);
+        let path = index.closed[0].path.clone();
+        let mut bytes = std::fs::read(&path).unwrap();
+        damage(&mut bytes);
+        std::fs::write(&path, bytes).unwrap();
+        assert_eq!(index.read(Mention::Order(order(0)), 1, u32::MAX), None);
+    }
+    assert_eq!(heights(&mut index, 0, 1), [100]);
+}
+
+#[test]
+fn a_foreign_file_does_not_stand_in_the_index_for_the_commits_that_replace_it() {
+    let (data, genesis) = (tempfile::tempdir().unwrap(), small_network(2, 1, 1).0);
+    let foreign = commit(&genesis, 7);
+    let mut history = History::open(data.path(), None).unwrap();
+    for (height, commit) in
+        [(99, commit(&genesis, 99)), (100, foreign.clone()), (101, commit(&genesis, 101))]
+    {
+        history.append(height, commit).unwrap();
+        history.close().unwrap();
+    }
+    let mut index = Index::open(data.path(), history.lookup());
+    index.is_genuine = Arc::new(move |_, commit| commit != foreign);
+    while index.catch_up() {}
+    assert_eq!(index.read(Mention::Order(order(0)), 1, u32::MAX), None);
+
+    let file = files::Name(100, Some(100)).path(&data.path().join("history"), "history");
+    std::fs::remove_file(file).unwrap();
+    let mut history = History::open(data.path(), None).unwrap();
+    history.mend(100, vec![commit(&genesis, 100)]).unwrap();
+    history.close().unwrap();
+    index.lookup = history.lookup();
+    assert_eq!(heights(&mut index, 0, 1), [100]);
+}
