@@ -144,8 +144,12 @@ fn watch_archive(link: PathBuf) -> io::Result<Arc<Mutex<(Space, Instant)>>> {
     let run = move || {
         loop {
             let found = rooms(&link).ok();
+            // One that may not be written has no room for this peer, whatever is free.
+            let is_barred = rustix::fs::access(&link, rustix::fs::Access::WRITE_OK).is_err();
             let is_full = |[bytes, inodes]: [Room; 2]| {
-                bytes.free < Archive::ROOM.min(bytes.total / 4) || inodes.free < inodes.total.min(1)
+                is_barred
+                    || bytes.free < Archive::ROOM.min(bytes.total / 4)
+                    || inodes.free < inodes.total.min(1)
             };
             let mut last = shared.lock().expect("these threads do not panic");
             last.1 = Instant::now();

@@ -108,3 +108,20 @@ fn nothing_is_written_under_an_archive_that_is_not_mounted() {
     });
     assert_eq!(fs::read_dir(network.path("archive")).unwrap().count(), 0);
 }
+
+#[test]
+fn status_names_an_archive_that_has_become_read_only() {
+    let mut network = Network::found(17473);
+    let mounts = Mounts::new(&network, &["archive".into()], "size=16m");
+    let archive = network.path("archive");
+    network.configure("BTC-0", |c| c.history_archive = Some(archive));
+    mounts.start(&mut network, "BTC-0");
+    founders().skip(1).for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    for (mode, is_named) in [("ro", true), ("rw", false)] {
+        mounts.shell(&network, &format!("mount -o remount,bind,{mode} archive"));
+        eventually("status to follow the archive", || {
+            network.run("status").ok().filter(|text| text.contains("history_archive") == is_named)
+        });
+    }
+}

@@ -32,7 +32,7 @@ impl Member {
             ),
             (
                 space.archive_is_full,
-                "its history_archive is full, so history stays in the data directory",
+                "its history_archive is full or read-only, so history stays in the data directory",
             ),
             (
                 self.must_save_space(),
