@@ -10,4 +10,4 @@
 
 **Cost.** Of a run of orders that are really short, the first goes alone. Buys and sells that are all short, and alternate, go one at a time.
 
-**Test.** `fix` `a_bid_that_only_looks_short_is_overtaken_by_nothing_that_it_may_fund`. `bids_that_are_all_short_share_a_request` asserted the wrong guess, and now begins with a refusal.
+**Test.** `fix` `a_bid_that_only_looks_short_is_overtaken_by_nothing_that_it_may_fund`. `bids_that_are_all_short_share_a_request_once_one_has_been_refused` replaces a test that asserted the wrong guess.

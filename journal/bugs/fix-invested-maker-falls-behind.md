@@ -10,4 +10,4 @@
 
 **Cost.** If funds arrive that the gateway has yet to read of, an order that looked short may run, and the next does not wait for what it saves.
 
-**Test.** `fix` `a_replacement_of_the_same_cost_is_never_short_and_keeps_no_taker_back` and `bids_that_are_all_short_share_a_request`.
+**Test.** `fix` `a_replacement_of_the_same_cost_is_never_short_and_keeps_no_taker_back` and `bids_that_are_all_short_share_a_request_once_one_has_been_refused`.

@@ -13,3 +13,5 @@
 **Test.** `a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote` in `crates/cli/tests/http_calls.rs`.
 
 **Not chosen.** Sealing in the browser. The broker serves the page's code and prepares its bytes, so that would hide nothing from it.
+
+**Still open.** The page's own broker reads an order before it seals it. `expected to fail: an order that can take is sealed` in `crates/api/web/test/page.test.js` shows that.
