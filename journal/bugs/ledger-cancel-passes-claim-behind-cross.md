@@ -2,7 +2,7 @@
 
 **Found by** an independent test of [the wait for a cross](ledger-new-order-passes-cross-after-partition.md) (`ledger-cancel-passes-claim-behind-cross`). No release had it.
 
-**How it showed.** With no fault and a delay of 50 ms, a maker crossed 3,000 offers between two accounts of its own. An ioc for its quote waited up to 1 s, and a cancel that was sent 200 ms later passed it.
+**How it showed.** In about one round of ten on busy cores, with no fault and a delay of 50 ms, a maker crossed 3,000 offers between two accounts of its own. An ioc for its quote waited up to 1 s, and a cancel that was sent 200 ms later passed it.
 
 **Cause.** The long wait was meant for a stream that a partition had held up. But a stream counted as behind once an acknowledgement was half the delay late, and any busy stream is.
 
