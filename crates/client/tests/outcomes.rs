@@ -183,6 +183,28 @@ fn the_fates_of_a_surge_are_asked_no_faster_than_the_group_answers() {
 }
 
 #[test]
+fn a_backlog_drains_quickly_from_a_far_group_though_its_history_is_near() {
+    let mut world = World::new(&[0], 5 * MS);
+    // Each answer needs a fetch, which takes no commit.
+    world.set_all(Manner::Partial);
+    world.latency = 300 * MS;
+    world.place(Ioc);
+    world.run(290);
+    world.set_all(Manner::Honest);
+    world.latency = 5 * MS;
+    world.run(100);
+    assert_eq!(world.outcomes.len(), 1);
+
+    world.latency = 300 * MS;
+    world.set_all(Manner::Reject(Reason::Overloaded));
+    world.load(1_000, 1_000, &[]);
+    world.run(3_000);
+    world.set_all(Manner::Honest);
+    world.run(16_000);
+    assert_eq!(world.outcomes.len(), 1_001);
+}
+
+#[test]
 fn a_certified_fill_past_the_limit_is_not_believed() {
     let mut world = World::new(&[0], 10 * MS);
     world.brokers.ledger.overcharge = 1;

@@ -7,12 +7,12 @@ use super::Core;
 use super::jobs::{Body, Job, Wait, Work};
 use super::pace::MS;
 use super::retry::LONGEST_GAP;
-use harbourline_types::{GroupId, Micros};
+use harbourline_types::{GroupId, Micros, PeerId};
 use std::collections::BTreeSet;
 
 const NARROWEST: usize = 8;
 const WIDEST: usize = 2048;
-/// An answer is prompt if it takes no more than this beyond twice the quickest.
+/// An answer is prompt if it takes no more than this beyond twice the quickest commit.
 const PROMPT: Micros = 200 * MS;
 /// The window moves by one for this many answers.
 const STEPS: usize = 2;
@@ -30,6 +30,22 @@ pub enum Errand {
     Search,
 }
 
+/// How long a request waited for its answer. The least of these is the best measure of a commit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timing {
+    /// From its only copy, so it spans a commit.
+    Whole(Micros),
+    /// From one of several. An earlier one may have done the work.
+    Partial(Micros),
+}
+
+impl Timing {
+    fn wait(self) -> Micros {
+        let (Timing::Whole(wait) | Timing::Partial(wait)) = self;
+        wait
+    }
+}
+
 /// The follow-ups for one group, by job.
 #[derive(Default)]
 pub struct FollowUps {
@@ -39,7 +55,7 @@ pub struct FollowUps {
     protecting: BTreeSet<u64>,
     /// How far the window is beyond its narrowest, in steps.
     width: usize,
-    quickest: Option<Micros>,
+    quickest: Option<Timing>,
 }
 
 impl FollowUps {
@@ -69,11 +85,12 @@ impl FollowUps {
         self.protecting.extend((errand == Errand::Protect).then_some(number));
     }
 
-    /// The group has answered job `number`, which may be no follow-up, after `wait`.
-    pub fn answered(&mut self, number: u64, wait: Micros) {
-        let quickest = *self.quickest.insert(self.quickest.map_or(wait, |it| it.min(wait)));
+    /// The group has answered request `number`, which may be no follow-up.
+    pub fn answered(&mut self, number: u64, timing: Timing) {
+        let quickest = *self.quickest.insert(self.quickest.map_or(timing, |it| it.min(timing)));
+        let is_prompt = timing.wait() <= 2 * quickest.wait() + PROMPT;
         if self.under_way.contains(&number) {
-            self.width = match !self.due.is_empty() && wait <= 2 * quickest + PROMPT {
+            self.width = match !self.due.is_empty() && is_prompt {
                 true => (self.width + 1).min(WIDEST * STEPS),
                 false => self.width.saturating_sub(1),
             };
@@ -100,6 +117,19 @@ impl Core {
             Body::Plain(it) | Body::ToSeal(it) if it.request.is_protective() => Errand::Protect,
             _ => Errand::Repeat,
         })
+    }
+
+    /// Moves the window for the answer of `by` to job `number`. Only requests count: a broker can
+    /// serve history in a millisecond, however far away the group is.
+    pub(super) fn time_follow_ups(&mut self, number: u64, by: PeerId) {
+        let Some(job @ Job { work: Work::Request { .. }, .. }) = self.jobs.table.get(&number)
+        else {
+            return;
+        };
+        let Some(attempt) = job.attempts.iter().find(|it| it.peer == by) else { return };
+        let wait = self.now.monotonic - attempt.at;
+        let timing = if job.sends == 1 { Timing::Whole(wait) } else { Timing::Partial(wait) };
+        self.follow_ups(job.group).answered(number, timing);
     }
 
     /// Sends as many as the windows have room for.

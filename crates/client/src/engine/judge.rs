@@ -14,11 +14,7 @@ impl Core {
     /// Ends a job that `by` has answered, and draws the lessons.
     pub(super) fn answered(&mut self, number: u64, by: PeerId, subject: Subject) -> Option<Job> {
         let now = self.now.monotonic;
-        let job = self.jobs.table.get(&number)?;
-        if let Some(attempt) = job.attempts.iter().find(|attempt| attempt.peer == by) {
-            let budget = self.jobs.budgets.entry(job.group).or_default();
-            budget.follow_ups.answered(number, now - attempt.at);
-        }
+        self.time_follow_ups(number, by);
         let job = self.jobs.remove(number)?;
         let patience = self.jobs.patience.of(job.work.effort());
         let budget = self.jobs.budgets.entry(job.group).or_default();
