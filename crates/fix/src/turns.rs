@@ -54,7 +54,7 @@ struct Earlier {
     mass_cancels: HashSet<(GroupId, Option<MarketId>)>,
     /// The assets that they may bring in, or give back from escrow.
     proceeds: HashSet<GroupId>,
-    /// The groups in which one has yet to run, and seems to lack the funds.
+    /// The groups in which one has yet to run, and seems to lack the funds or is not known to have them.
     short: HashSet<GroupId>,
     /// The groups in which one has yet to run, and cannot share a request with a later order.
     unrun: HashSet<GroupId>,
@@ -342,7 +342,8 @@ pub fn ready(
         let (group, mut is_short) = (step.group, false);
         match step.task {
             _ if step.sent.is_some() => {
-                let may_lack = overdrawn.contains(&group) && awaits_receipt(state, step);
+                let may_lack = (overdrawn.contains(&group) || !left.contains_key(&group))
+                    && awaits_receipt(state, step);
                 earlier.short.extend(may_lack.then_some(group));
             }
             Task::Place { .. } if orders.closed.contains(&group) => {
@@ -350,6 +351,8 @@ pub fn ready(
                     let cost = cost(genesis, state, step);
                     earlier.short.extend((*left < cost).then_some(group));
                     *left = left.saturating_sub(cost);
+                } else {
+                    earlier.short.insert(group);
                 }
             }
             Task::Place { replaces, .. } => {
@@ -366,7 +369,7 @@ pub fn ready(
                         false => mix.turn(group, terms, replaces, after.flatten().is_some()),
                     }
                 });
-                earlier.short.extend((after == Some(None)).then_some(group));
+                earlier.short.extend(after.flatten().is_none().then_some(group));
                 // One that goes now though it is short will be refused, and give nothing back.
                 is_short = after == Some(None)
                     && matches!(turn, Turn::Now)

@@ -337,7 +337,7 @@ fn an_order_waits_for_another_group_only_if_that_could_change_what_it_does() {
         ("35=q|11=x|530=1|55=A0/A1|54=2", order("y", 1, "1", 60) + "|18=6", 1 << 40, true),
     ] {
         let (mut rig, _) = Rig::resting();
-        rig.trading.funds.free.insert(QUOTE, free);
+        rig.trading.funds.free.extend([(BASE, 1 << 40), (QUOTE, free)]);
         let [first] = rig.ask(earlier).ask(&later).sign(BASE);
         if waits {
             let [] = rig.sign(QUOTE);
@@ -850,13 +850,16 @@ fn a_replacement_waits_for_an_earlier_order_that_crosses_its_old_price() {
 
 #[test]
 fn an_order_does_not_bring_the_funds_that_an_earlier_one_lacks() {
-    for (free, is_signed) in [(0, false), (0, true), (u64::MAX, true)] {
+    for (free, is_signed) in
+        [(Some(0), false), (Some(0), true), (None, false), (None, true), (Some(u64::MAX), true)]
+    {
         let mut rig = Rig::new();
-        rig.trading.funds.free.insert(QUOTE, free);
+        rig.trading.funds.free.remove(&QUOTE);
+        rig.trading.funds.free.extend(free.map(|free| (QUOTE, free)));
         rig.ask(&order("bid", 1, "1", 50));
         let bid = is_signed.then(|| rig.admit(QUOTE));
         rig.ask(&format!("{}|59=3", order("sale", 2, "1", 60)));
-        if free == 0 {
+        if free != Some(u64::MAX) {
             let [] = rig.sign(BASE);
             let bid = bid.unwrap_or_else(|| rig.admit(QUOTE));
             rig.fail(&bid, FailureKind::Refused(Reason::InsufficientFunds));
