@@ -84,6 +84,15 @@ async fn a_request_that_a_broker_leaves_out_is_had_from_the_members() {
 }
 
 #[tokio::test]
+async fn also_from_members_that_the_client_has_yet_to_dial() {
+    let served = Served::start(Manner::Honest).await;
+    place_named(&served.client).await;
+    served.brokers().manners.extend([0, 1, 2, 3, 4].map(|it| (PeerId(it), Manner::Thin)));
+    let statement = served.client.statement(trader().account(), &[PAYER], 0).await.unwrap();
+    assert_eq!(statement.assets[0].commits[0].unsigned(), 0);
+}
+
+#[tokio::test]
 async fn an_old_reading_does_not_end_a_proof() {
     let served = Served::start(Manner::Honest).await;
     let client = &served.client;
