@@ -167,9 +167,20 @@ fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
 /// A claim may wait for its rivals for 1.5 s of the 2 s that its fill has (C10).
 #[test]
 fn failovers_on_long_links_abort_no_fill_that_waits_for_rivals() {
+    contend_through_failovers(0);
+}
+
+/// About one load in three has such a fill.
+#[test]
+#[should_panic(expected = "ran out of time")]
+fn known_issue_failovers_on_long_links_abort_a_few_fills_that_wait_for_rivals() {
+    (1..25).for_each(contend_through_failovers);
+}
+
+fn contend_through_failovers(seed: u64) {
     let (latency, checkpoint_bytes) = (60 * MILLISECOND, 16 << 20);
     let conditions = Conditions { latency, jitter: 2_000, sync_time: 1_000, checkpoint_bytes };
-    let (mut plan, mut rng) = (Plan::idle(0, 2, conditions), Rng::seed_from_u64(0));
+    let (mut plan, mut rng) = (Plan::idle(0, 2, conditions), Rng::seed_from_u64(seed));
     let pause = |turn: u8| {
         let begins = BEGINS + 4 * SECOND * u64::from(turn);
         let victim = PeerId::new(GroupId((turn % 2).into()), Seat(turn % 3));
