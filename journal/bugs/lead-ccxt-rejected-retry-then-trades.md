@@ -1,5 +1,7 @@
 # An order traded after its retry was refused
 
+**It is fixed within one Python, CCXT or Rust client, and open for a program that has restarted.**
+
 **Found by** an independent test of the clients (`lead-ccxt-rejected-retry-then-trades`).
 
 **How it showed.** A broker held up a post-only bid, which raised `RequestTimeout`. The retry under the same `clientOrderId` would take, so it got a final error. The ask then went, and the first try arrived, rested and was filled.
@@ -13,12 +15,15 @@ The Rust `Client` had the same fault. It keeps its named tries for five minutes,
 
 **Cost.** A failed retry takes a second round trip, and up to a second `timeout`. Sending a request again can run the other unknown actions of its batch. A try is kept for a day, or for five minutes past 65,536 client ids.
 
-**The ledger's part.** A new process knows of no earlier try, and nor do the command line and HTTP. So under `RefusedRetries` the ledger keeps a refused action's client id until its admit-by time,
-and refuses any try under it with an earlier one as `superseded`. Cancels and the like are exempt, since a late one does no harm. That costs 24 bytes for each named refusal, for as long as it could have been admitted.
-The clients' lists stay, for a retry that is never admitted or is refused by a broker, and for one whose admit-by time is no later.
+**What is left.** A new process knows of no earlier try, and `first_tried` does not tell a retry from a first try. HTTP and the Rust `Core` keep no such list, and in Rust a retry that cannot be signed speaks only of itself. Only the ledger could cover them all, by keeping a refused action's
+client id against actions with no later admit-by time.
 
-**Limits.** A program that gives its retry an earlier admit-by time than its first try is not covered, and after a refusal such a try is itself `superseded`.
-From a new process, `never_ran` and a broker's refusal speak only of the one try, as the manual says.
+**Tried and undone.** `e6c2425` built that: the ledger refused any try with an earlier admit-by time than a refused one's, as `superseded`. An independent test of it found:
 
-**Test.** `clients/python/tests/test_refused_retry.py`, where `test_a_first_try_that_runs_after_its_retry_was_refused_is_the_answer` now shortens the retry's window, since the ledger otherwise stops the first try.
-In Rust, `a_retry_is_not_called_refused_while_its_first_try_may_run`, and `market` `client_ids::a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused`.
+- `/v1/prepare` gives 30 s and the other clients 15 s. So after a refusal over HTTP, a new try from Python was `superseded` for 15 s (`new-try-refused-after-http-refusal`), and a held HTTP try still outranked a Python retry.
+- CCXT's edit by name probes with an expired order under the user's id, which then barred the real order on its way (`ccxt-edit-by-name-kills-order-on-its-way`).
+- A retry that got `Duplicate` of a pending try barred nothing (`refused-retry-then-earlier-try-trades`).
+
+The first two need no fault, so it was reverted. Another attempt should order tries by their stamps' times, skip refusals for expiry, and note a `Duplicate` of an open action.
+
+**Test.** `clients/python/tests/test_refused_retry.py`. Its `test_an_order_whose_retry_was_refused_never_trades[True]`, with a new client, is expected to fail. In Rust, `a_retry_is_not_called_refused_while_its_first_try_may_run`.

@@ -56,7 +56,6 @@ pub enum Section {
     Waiters,
     Salts,
     Graces,
-    RefusedTries(Millis),
 }
 
 /// The chunks of a section that holds one value.

@@ -1,7 +1,7 @@
 //! Keeps a retry from being called failed while an earlier try under its client id may run.
 //!
-//! A refusal bars only the tries with an earlier admit-by time (O9). And a retry that is never
-//! admitted learns nothing of the first.
+//! A refused action keeps no client id (O9), so the ledger runs a try that arrives after it. And a
+//! retry that is never admitted learns nothing of the first.
 
 use super::{Client, Error};
 use crate::{Answer, Trader};

@@ -90,21 +90,6 @@ impl Keyed for Lapsing {
     }
 }
 
-/// The latest try under a client id that was refused.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct RefusedTry {
-    name: Name,
-    admit_by: Millis,
-}
-
-impl Keyed for RefusedTry {
-    type Key = Name;
-
-    fn key(&self) -> &Name {
-        &self.name
-    }
-}
-
 #[derive(Debug, Default)]
 pub struct Names {
     /// No cell is empty. The last fills the place of one that ends.
@@ -121,8 +106,6 @@ pub struct Names {
     inherited: Expiring<Lapsing, { Millis::MAX }>,
     /// The start of that minute. No id is known of an action that ended earlier.
     pub known_from: Option<Millis>,
-    /// Filed by their admit-by times, after which no earlier try can come.
-    refused: Expiring<RefusedTry, 4096>,
 }
 
 impl Names {
@@ -148,17 +131,6 @@ impl Names {
             .or_else(|| self.inherited.search(name).filter(is_retried))
     }
 
-    pub fn note_refusal(&mut self, name: Name, admit_by: Millis) {
-        if !self.is_superseded(&name, admit_by) {
-            self.refused.put(admit_by, RefusedTry { name, admit_by });
-        }
-    }
-
-    /// Whether a try under `name` with a later admit-by time has been refused.
-    pub fn is_superseded(&self, name: &Name, admit_by: Millis) -> bool {
-        self.refused.search(name).is_some_and(|later| admit_by < later.admit_by)
-    }
-
     /// The ids that are held, or will be, for a day.
     pub fn of_orders(&self) -> u64 {
         u64::from(self.open.len()) + self.orders.len()
@@ -171,7 +143,6 @@ impl Names {
     pub fn forget(&mut self, now: Millis) {
         self.lapsing.forget_before(now.saturating_sub(OTHER_ID_MS));
         self.orders.forget_before(now.saturating_sub(ORDER_ID_MS));
-        self.refused.forget_before(now);
     }
 
     fn position(&self, key: &Key) -> Option<u32> {
@@ -231,7 +202,6 @@ impl Names {
             .chain(whole(Section::CutShort, self.cut_short_at))
             .chain(buckets(Section::InheritedIds, self.inherited.freeze()))
             .chain(whole(Section::IdsKnownFrom, self.known_from))
-            .chain(buckets(Section::RefusedTries, self.refused.freeze()))
     }
 
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
@@ -243,7 +213,6 @@ impl Names {
             Section::CutShort => codec::decode(bytes).map(|at| self.cut_short_at = Some(at)),
             Section::InheritedIds(at) => read_bucket(bytes, at, &mut self.inherited),
             Section::IdsKnownFrom => codec::decode(bytes).map(|at| self.known_from = Some(at)),
-            Section::RefusedTries(at) => read_bucket(bytes, at, &mut self.refused),
             _ => Ok(()),
         }
     }

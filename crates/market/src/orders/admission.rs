@@ -128,9 +128,7 @@ impl Exchange {
         let Party { order: id, owner } = party;
         let named = self.actions.names.remove(&(&id).into());
         self.actions.answer(&id, Record::Refused { id, owner, reason }, 0, out);
-        let Some(named) = named else { return };
-        self.note_refused_try(named.name, &id);
-        if let Some(until) = named.bonded_until {
+        if let Some(until) = named.and_then(|named| named.bonded_until) {
             self.accounts.return_bond_early(&self.cx, &id, until, out);
         }
     }

@@ -4,9 +4,7 @@ use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
 use crate::actions::{Ended, Verdict};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{
-    ActionId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule,
-};
+use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule};
 
 /// How far ahead of the group's time a signer's clock is taken to be, unless a date shows more.
 const DATED_AHEAD_MS: Millis = 15_000;
@@ -28,7 +26,6 @@ impl Exchange {
         let Party { order: id, owner } = party;
         let name = Name::new(&request.namer(), text);
         let term = Term::of(&request.actions[position].1);
-        let is_protective = request.actions[position].1.is_protective();
         let (action, names) = (Fingerprint::of(&request.actions[position].1), &self.actions.names);
         let (first, same, fate) = if let Some(open) = names.open(&name) {
             let first = open.key.id(self.cx.group);
@@ -37,9 +34,6 @@ impl Exchange {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
             (key.id(self.cx.group), over.action == action, fate)
-        } else if names.is_superseded(&name, id.admit_by) && !is_protective {
-            self.refuse(party, Reason::Superseded, out);
-            return false;
         } else {
             let (key, text) = ((&id).into(), text.as_str().into());
             match self.find_term(party, (request, position), out) {
@@ -54,23 +48,13 @@ impl Exchange {
                     });
                     return true;
                 }
-                Err(reason) => {
-                    self.refuse(party, reason, out);
-                    self.note_refused_try(name, &id);
-                }
+                Err(reason) => self.refuse(party, reason, out),
             }
             return false;
         };
         let duplicate = Duplicate { id, owner, first, same, fate };
         self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
         false
-    }
-
-    /// Its signer is told that nothing ran, so a try that it has given up on must not run later.
-    pub(super) fn note_refused_try(&mut self, name: Name, id: &ActionId) {
-        if self.cx.has(Rule::RefusedRetries) {
-            self.actions.names.note_refusal(name, id.admit_by);
-        }
     }
 
     /// How long a new client id will be kept, and until when that has been paid for (O13).

@@ -40,31 +40,6 @@ fn quote(price: Ticks) -> Action {
 }
 
 #[test]
-fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 2), 0);
-        let held = [(0, "a"), (0, "b"), (1, "a")].map(|(trader, name)| {
-            let mut request = s.request(trader, BASE, vec![quote(9)]);
-            request.extras.push((0, Extra::ClientId(name.parse().unwrap())));
-            (trader, request)
-        });
-        s.run_for(10);
-        let too_large = Action::Place(Order::new(sell(9, FUNDS), Gtc));
-        let retry = named(&mut s, 0, "a", &too_large);
-        assert_eq!(s.outcome(retry), Err(Reason::InsufficientFunds));
-        s.run_for(3_000);
-        let late = held.map(|(trader, request)| {
-            let id = s.submit(trader, &request);
-            s.outcome(id)
-        });
-        let anew = named(&mut s, 0, "a", &quote(9));
-        (late, duplicate(&mut s, anew).is_none() && s.outcome(anew).is_ok())
-    });
-    let now = ([Err(Reason::Superseded), Ok(0), Ok(0)], true);
-    assert_eq!(outcomes, [([Ok(0); 3], false), now]);
-}
-
-#[test]
 fn a_client_id_holds_while_its_order_is_open_and_for_a_day_after() {
     let mut s = Script::new(2, 2);
     let first = named(&mut s, 0, "a", &quote(9));
