@@ -9,7 +9,9 @@ import pytest
 from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
 
+import harbourline as hl
 import harbourline.ccxt.pro
+from harbourline.ccxt.named_edits import NamedEdits
 
 MARKET = "BTC/EUR"
 
@@ -54,3 +56,48 @@ async def test_an_edit_by_name_is_told_from_another_and_from_an_order_that_has_e
         with pytest.raises(ccxt.OrderNotFound):
             await edit(name, 1010)
     assert await bot.fetch_open_orders(MARKET) == []
+
+
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(hl.OrderNotFound, match="another edit has replaced"),
+    strict=True,
+    reason="an edit that holds the id is taken to have run",
+)
+async def test_an_open_order_is_not_called_replaced_by_an_edit_that_is_then_refused(
+    trader: NewTrader,
+) -> None:
+    async def edit(_old: str, _own_id: str) -> hl.Order:
+        """The first call meets an edit that waits out the delay for cancels, and then fails."""
+        if rivals:
+            raise hl.DuplicateId(rivals.pop())
+        return old
+
+    owner = await trader()
+    old = await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    rivals = ["the refused edit"]
+    await NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
+
+
+@pytest.mark.xfail(
+    raises=ccxt.ExchangeNotAvailable, strict=True, reason="its probe clears the unknown try"
+)
+async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_its_probes(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    def fail_after_the_probes(answer: Any) -> Any:
+        if len(probes) == 2:
+            return None
+        probes.extend([answer] if "answers" in answer else [])
+        return answer
+
+    probes = list[Any]()
+    settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 4000}
+    async with harbourline.ccxt.pro.harbourline(settings) as bot:
+        await bot.create_order(MARKET, "limit", "sell", 1, 1000, {"clientOrderId": "ask"})
+        edit = partial(bot.edit_order_with_client_order_id, "ask", MARKET, "limit", "sell", 1, 1010)
+        liar.lie = lambda answer: None if "answers" in answer else answer
+        with pytest.raises(ccxt.RequestTimeout):
+            await edit()
+        liar.lie = fail_after_the_probes
+        with pytest.raises(ccxt.RequestTimeout):
+            await edit()

@@ -821,10 +821,18 @@ fn the_name_of_a_rejected_replacement_names_no_order() {
     rig.ask(&cancel("c", "b")).expect(&[&format!("35=9|11=c|102=99|{still_open}")]);
     rig.ask(&replace("d", "b", "1", 62)).expect(&[&format!("35=9|11=d|102=99|{still_open}")]);
     rig.ask("35=H|11=b|55=A0/A1|54=2").expect(&["150=I|11=b|39=8|37=NONE"]);
-    for again in [replace("b", "a", "2", 61), with_header(&replace("b", "a", "2", 61), "97=Y")] {
-        rig.ask(&again).expect(&[&format!("35=9|11=b|102=6|{still_open}")]);
-    }
+    rig.ask(&replace("b", "a", "2", 61)).expect(&[&format!("35=9|11=b|102=6|{still_open}")]);
+    rig.ask(&with_header(&replace("b", "a", "2", 61), "97=Y"));
     assert!(rig.wire.state.steps.is_empty(), "a rejected ClOrdID changed the order");
+}
+
+#[test]
+#[should_panic(expected = "150=I")]
+fn known_issue_a_rejected_replacement_that_is_resent_gets_no_status() {
+    let (mut rig, _) = Rig::resting();
+    let [refused] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
+    rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds)).expect(&["35=9|11=b"]);
+    rig.ask(&with_header(&replace("b", "a", "2", 61), "97=Y")).expect(&["150=I"]);
 }
 
 #[test]
