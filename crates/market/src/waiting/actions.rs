@@ -156,7 +156,15 @@ impl Exchange {
                 None if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
                     Ruling::Refuse(Reason::InDoubt)
                 }
-                None => self.rule_on_funds(&party.owner, arrival),
+                None => match self.rule_on_funds(&party.owner, arrival) {
+                    // One that spends nothing can lack only its bond.
+                    Ruling::Refuse(Reason::InsufficientFunds)
+                        if !spends(action) && self.cx.has(Rule::UnheardGrants) =>
+                    {
+                        Ruling::Refuse(Reason::BondNeeded)
+                    }
+                    ruling => ruling,
+                },
             },
             (Reason::WouldTake, Action::Place(order)) => {
                 self.rule_on_cross(party, order.limit.market, arrival, out)

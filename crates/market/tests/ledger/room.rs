@@ -87,6 +87,24 @@ fn dust_fills_only_the_free_accounts_and_a_senders_bond_comes_back_in_thirty_day
 }
 
 #[test]
+fn a_grant_that_lacks_its_bond_is_told_so_while_others_trade() {
+    let mut s = small_group(1);
+    let grant = Action::GrantKey { key: account(99) };
+    assert_eq!([40, 41].map(|owner| run(&mut s, owner, grant.clone())), [Ok(0); 2]);
+    s.rest(0, sell(1_000, 10_000));
+    s.conditions.delay_ms = (100, 100);
+    let mut grants = Vec::new();
+    for owner in 42..62 {
+        s.place(1, buy(1_000, 100), Ioc);
+        s.run_for(50);
+        grants.push(s.act(owner, QUOTE, grant.clone()));
+    }
+    for id in grants {
+        assert_eq!(s.outcome(id), Err(Reason::BondNeeded));
+    }
+}
+
+#[test]
 fn keys_with_no_funds_get_little_room_for_settings_and_leave_nothing_past_it() {
     let mut s = small_group(1);
     let grant = |key| Action::GrantKey { key: account(key) };
