@@ -36,7 +36,7 @@ A program that gives two actions one number and one admit-by time can still get 
 | Case | Why |
 |---|---|
 | Both are under way at once, at different brokers | The answer comes before `Skipped`. |
-| The second had to be sent again | A resend is told that its id is used as a matter of course. Checking those too took the longest wait beside censors from 6.3 to 9.1 s, and two drills failed. |
+| The second had to be sent again, and its client or broker had yet to see the commit of the first's answer | A resend is told that its id is used as a matter of course. Checking those too took the longest wait beside censors from 6.3 to 9.1 s, and two drills failed. |
 | The broker lies | It can withhold `Skipped`, or the request. |
 | The first had to wait, or its request is over 256 records back | No index leads to a setting's request. |
 | Two orders rest with one limit, and differ in fee, expiry or post-only | Repeats of quotes are the bulk of a surge, so they are not checked. |

@@ -5,7 +5,7 @@ use super::receive::AtHand;
 use super::{Access, Core, Reader};
 use crate::{Answer, Event, Evidence, Options, Outcome, Proven, Signed, fetches};
 use harbourline_types::{
-    ActionId, Fate, Fetch, PeerId, Reason, Record, RecordRef, Select, SignedRequest,
+    ActionId, Fate, Fetch, Height, PeerId, Reason, Record, RecordRef, Select, SignedRequest,
     countersigned_fill,
 };
 use std::sync::Arc;
@@ -54,6 +54,8 @@ pub struct Pending {
     pub is_in_doubt: bool,
     /// Its id had run before this copy came, perhaps as another action (O1).
     was_used: bool,
+    /// Its group's height, as known when it was submitted. An answer up to there is an earlier copy's.
+    seen_height: Height,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     stage: Stage,
@@ -62,12 +64,13 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn new(options: Options, is_new: bool) -> Pending {
+    pub fn new(options: Options, is_new: bool, seen_height: Height) -> Pending {
         Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
             was_used: false,
+            seen_height,
             request: None,
             reader: None,
             stage: Stage::Unsigned,
@@ -294,7 +297,10 @@ impl Core {
     /// any setting, and a fill any order that allows it, so only that request shows whose they are.
     /// Most actions leave their first record just after it.
     fn seek_admission(&mut self, id: ActionId, gathering: &mut Gathering) -> bool {
-        let was_used = self.actions.get(&id).is_some_and(|pending| pending.was_used);
+        let was_used = self
+            .actions
+            .get(&id)
+            .is_some_and(|it| it.was_used || !it.is_new && gathering.root.height <= it.seen_height);
         if !was_used || std::mem::replace(&mut gathering.has_sought_admission, true) {
             return false;
         }
