@@ -87,8 +87,15 @@ impl Trading {
     fn change(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
         let (name, old) = (request.need(CL_ORD_ID)?, request.need(ORIG_CL_ORD_ID)?);
         request.need(SYMBOL)?;
-        if request.is_set(POSS_RESEND) && wire.state.named(name).is_some() {
-            return self.status(wire, request);
+        if request.is_set(POSS_RESEND) {
+            if wire.state.named(name).is_some() {
+                return self.status(wire, request);
+            }
+            if let Some(order) = wire.state.unchanged_by(name).cloned() {
+                let report = self.status_of(order);
+                wire.report(report.with(TEXT, format!("{name} was rejected")));
+                return Ok(());
+            }
         }
         let order = wire.state.named(old).cloned();
         if let Err(refusal) = self.begin_change(wire, name, order.clone(), request) {
@@ -163,12 +170,9 @@ impl Trading {
     fn status(&mut self, wire: &mut Wire, request: &Message) -> Result<(), Flaw> {
         let name = request.need(CL_ORD_ID)?;
         let report = match wire.state.named(name).cloned() {
-            Some(mut order) => {
-                order.cancel.iter_mut().for_each(|it| it.is_announced = true);
-                order.replacement.iter_mut().for_each(|it| it.is_announced = true);
+            Some(order) => {
                 let is_former = name != order.terms.name && order.live_names().all(|it| it != name);
-                let report = order.report(&self.genesis, 'I', "0", wall_clock());
-                report.with_any(ORIG_CL_ORD_ID, is_former.then_some(name))
+                self.status_of(order).with_any(ORIG_CL_ORD_ID, is_former.then_some(name))
             }
             None => (about_no_order(request, 'I', "0")?)
                 .with(ORD_REJ_REASON, Cause::UnknownOrder.ord_rej_reason())
@@ -176,6 +180,12 @@ impl Trading {
         };
         wire.report(report.with_any(ORD_STATUS_REQ_ID, request.get(ORD_STATUS_REQ_ID)));
         Ok(())
+    }
+
+    fn status_of(&self, mut order: Order) -> Message {
+        order.cancel.iter_mut().for_each(|it| it.is_announced = true);
+        order.replacement.iter_mut().for_each(|it| it.is_announced = true);
+        order.report(&self.genesis, 'I', "0", wall_clock())
     }
 
     /// Cancels the session's own orders, in the order in which they came.

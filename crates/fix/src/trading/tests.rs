@@ -827,12 +827,13 @@ fn the_name_of_a_rejected_replacement_names_no_order() {
 }
 
 #[test]
-#[should_panic(expected = "150=I")]
-fn known_issue_a_rejected_replacement_that_is_resent_gets_no_status() {
+fn a_rejected_replacement_that_is_resent_gets_the_status_of_its_order() {
     let (mut rig, _) = Rig::resting();
     let [refused] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
     rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds)).expect(&["35=9|11=b"]);
-    rig.ask(&with_header(&replace("b", "a", "2", 61), "97=Y")).expect(&["150=I"]);
+    rig.ask(&with_header(&replace("b", "a", "2", 61), "97=Y"))
+        .expect(&["150=I|11=a|39=0|58=b was rejected"]);
+    assert!(rig.wire.state.steps.is_empty(), "it ran again");
 }
 
 #[test]
