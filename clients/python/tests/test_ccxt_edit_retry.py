@@ -9,9 +9,7 @@ import pytest
 from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
 
-import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline.ccxt.named_edits import NamedEdits
 
 MARKET = "BTC/EUR"
 
@@ -58,29 +56,6 @@ async def test_an_edit_by_name_is_told_from_another_and_from_an_order_that_has_e
     assert await bot.fetch_open_orders(MARKET) == []
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(hl.OrderNotFound, match="another edit has replaced"),
-    strict=True,
-    reason="an edit that holds the id is taken to have run",
-)
-async def test_an_open_order_is_not_called_replaced_by_an_edit_that_is_then_refused(
-    trader: NewTrader,
-) -> None:
-    async def edit(_old: str, _own_id: str) -> hl.Order:
-        """The first call meets an edit that waits out the delay for cancels, and then fails."""
-        if rivals:
-            raise hl.DuplicateId(rivals.pop())
-        return old
-
-    owner = await trader()
-    old = await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
-    rivals = ["the refused edit"]
-    await NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
-
-
-@pytest.mark.xfail(
-    raises=ccxt.ExchangeNotAvailable, strict=True, reason="its probe clears the unknown try"
-)
 async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_its_probes(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
@@ -101,3 +76,7 @@ async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_its
         liar.lie = fail_after_the_probes
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
+        with pytest.raises(ccxt.RequestTimeout):
+            await edit()
+        liar.lie = lambda answer: answer
+        assert (await edit())["price"] == 1010

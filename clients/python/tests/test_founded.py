@@ -23,6 +23,7 @@ from liar import Liar, holding
 import harbourline as hl
 import harbourline.ccxt.pro
 from harbourline import wire
+from harbourline.ccxt.named_edits import NamedEdits
 from harbourline.lives import PublicLife
 from harbourline.postcard import encode
 from harbourline.records import Claimed, Record, Tape
@@ -105,6 +106,35 @@ async def test_an_edit_that_waited_keeps_its_client_id_and_its_size(exchange: An
     facts = ("id", "clientOrderId", "timeInForce", "amount", "remaining", "timestamp")
     wanted = [new["id"], "again", "PO", 1, 0.9, new["timestamp"]]
     assert [[order[name] for name in facts] for order in seen] == [wanted] * 5
+
+
+@pytest.mark.parametrize("rival_runs", [False, True])
+async def test_an_edit_by_name_waits_for_the_fate_of_one_that_holds_its_id(
+    trader: NewTrader, rival_runs: bool
+) -> None:
+    async def edit(old: str, own_id: str) -> hl.Order:
+        """The first call shares its request with a rival, which waits out the delay for cancels."""
+        ours = hl.OrderRequest(MARKET, "sell", 1, 1010, replaces=old, client_id=own_id)
+        rivals = [] if met else [replace(ours, amount=2 if rival_runs else 20_000)]
+        results = await owner.create_orders([*rivals, ours])
+        met.extend(results)
+        if isinstance(last := results[-1], Exception):
+            raise last
+        return last
+
+    owner, met = await trader(), list[hl.Order | hl.HarbourlineError]()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    editing = NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", edit)
+    (result,) = await asyncio.gather(editing, return_exceptions=True)
+    (resting,) = await owner.fetch_open_orders(MARKET)
+    assert isinstance(met[1], hl.DuplicateId)
+    if rival_runs:
+        assert isinstance(result, hl.OrderNotFound)
+        assert resting.id in str(result)
+    else:
+        assert isinstance(met[0], hl.InsufficientFunds)
+        assert isinstance(result, hl.Order)
+        assert (resting.id, resting.price) == (result.id, 1010)
 
 
 async def test_a_broker_answers_large_batches_of_retries_without_a_second_call(
@@ -292,6 +322,21 @@ async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTra
         assert await owner.revoke_key(key.public)
         with pytest.raises(hl.Private):
             await viewer.fetch_balance(["BTC"])
+
+
+async def test_a_viewer_of_two_makers_gets_each_share_at_the_place_that_it_lists(
+    dev: Founded, trader: NewTrader
+) -> None:
+    makers, taker, key = [await trader(), await trader()], await trader(), hl.Key.generate()
+    for maker in makers:
+        await maker.grant_viewing_key(key.public)
+        await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await taker.create_order(MARKET, "limit", "buy", 2, 1000, time_in_force="IOC")
+    async with hl.Reader(dev.network, dev.urls, key=key) as viewer:
+        for maker in makers:
+            (listed,) = await maker.fetch_my_trades(MARKET)
+            (shown,) = (await viewer.fetch_fill(listed.place)).terms.trades
+            assert shown.offer.owner.hex() == maker.account
 
 
 async def test_a_float_of_16_digits_is_paid_to_the_atom(dev: Founded, trader: NewTrader) -> None:

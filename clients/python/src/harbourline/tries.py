@@ -13,7 +13,16 @@ from typing import NamedTuple
 
 from . import wire
 from .answers import Answer, Outcome, action_id
-from .errors import CutOff, DuplicateId, Forgotten, NeverRan, OutcomeUnknown, Refused, Unavailable
+from .errors import (
+    AlreadyRan,
+    CutOff,
+    DuplicateId,
+    Forgotten,
+    NeverRan,
+    OutcomeUnknown,
+    Refused,
+    Unavailable,
+)
 from .wire import SignedRequest
 
 # As long as an order's client id holds.
@@ -113,9 +122,10 @@ class Tries:
             if it.is_unknown:
                 it.outcome = outcomes[it.position]
             line = self._unknown.get(it.name, [])
-            # While an action holds the client id, the ledger itself stops every other try.
-            is_held = isinstance(it.outcome, Answer | DuplicateId)
-            line[:] = [other for other in line if other.is_unknown and not is_held]
+            # The ledger stops every other try once one has run. A plain `DuplicateId` settles none:
+            # the id's holder may be one of them, or may yet be refused and let them run.
+            has_run = isinstance(it.outcome, Answer | AlreadyRan)
+            line[:] = [other for other in line if other.is_unknown and not has_run]
             if not line:
                 self._unknown.pop(it.name, None)
 

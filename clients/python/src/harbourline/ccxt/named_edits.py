@@ -3,18 +3,23 @@
 The caller has no second id for the edit itself, so that takes one from the order that it replaces.
 """
 
+import asyncio
 import re
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
+from ..brokers import EXPLAIN_AFTER, FIRST_PAUSE
 from ..client import Client
-from ..errors import DuplicateId, OrderNotFound, Refused
+from ..errors import DuplicateId, OrderNotFound, Refused, Unavailable
 from ..network import Market
+from ..records import Pending
 from ..results import Order
 
 # An order that expired then cannot run, and does not use up its client id.
 LONG_AGO = 1
+_MOST_RIVALS = 16
 _OWN_ID = re.compile(r"edit of [0-9]+-[0-9]+-[0-9a-f]{32}")
 
 
@@ -47,14 +52,41 @@ class NamedEdits:
             old = self._unanswered[key] = await self._find(name, market, side)
         own_id = _id_for_edit_of(old)
         try:
-            return await edit(old, own_id)
-        except DuplicateId as used:
-            if type(used) is not DuplicateId:
-                raise
-            raise OrderNotFound(f"another edit has replaced {name!r} with {used.first}") from None
+            return await self._after_rivals(name, key[0], own_id, partial(edit, old, own_id))
         finally:
-            if not self._client._sender.is_unknown(key[0], own_id):
+            if self._client._sender.is_unknown(key[0], own_id):
+                self._unanswered[key] = old
+            else:
                 self._unanswered.pop(key, None)
+
+    async def _after_rivals(
+        self, name: str, group: int, own_id: str, edit: Callable[[], Awaitable[Order]]
+    ) -> Order:
+        """An edit that holds the id may yet be refused. It ran if it still does once answered."""
+        answered = None
+        for _ in range(_MOST_RIVALS):
+            try:
+                return await edit()
+            except DuplicateId as used:
+                if type(used) is not DuplicateId:
+                    raise
+                rival = used.first
+            if rival == answered:
+                raise OrderNotFound(f"another edit has replaced {name!r} with {rival}")
+            with self._client._preparing(group, own_id):
+                await self._until_answered(answered := rival)
+        with self._client._preparing(group, own_id):
+            raise Unavailable(
+                f"other edits of {name!r} kept coming first, and this one did not run"
+            )
+
+    async def _until_answered(self, rival: str) -> None:
+        try:
+            async with asyncio.timeout(EXPLAIN_AFTER):
+                while isinstance(await self._client.fetch_fate(rival), Pending):  # noqa: ASYNC110
+                    await asyncio.sleep(FIRST_PAUSE)
+        except TimeoutError:
+            raise Unavailable(f"the edit {rival} has no answer yet; this one did not run") from None
 
     async def _find(self, name: str, market: Market, side: Any) -> str:
         """The order with that client id, if it is open or such an edit has replaced it."""
