@@ -4,13 +4,15 @@ import asyncio
 import json
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import aclosing, asynccontextmanager
+from dataclasses import replace
 from decimal import Decimal as D
+from functools import partial
 from typing import Any
 
 import pytest
 from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config
-from liar import Liar, extracts, holding
+from liar import Json, Liar, extracts, holding
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -261,3 +263,56 @@ async def test_a_fill_whose_other_group_lacks_its_history_is_not_called_forged(
     liar.instead[f"/fills/{place}"] = deny
     with pytest.raises(error):
         await maker.fetch_fill(trade.place)
+
+
+def prune_the_other_group(liar: Liar, place: str) -> None:
+    """Serves a fill as a broker does once only its own group keeps that time."""
+
+    def own_group_only(answer: Json) -> Json:
+        found, at = extracts(answer), wire.Ref.parse(place)
+        if any((it.header.group, it.header.height) == (at.group, at.height) for it in found):
+            return answer | holding([it for it in found if it.header.group == at.group])
+        return answer
+
+    async def deny(_: web.Request) -> web.Response:
+        return web.json_response({"error": {"code": "not_found"}})
+
+    liar.lie, liar.instead[f"/fills/{place}"] = own_group_only, deny
+
+
+async def test_paged_trades_whose_other_group_has_pruned_them_are_not_kept(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader(), await trader([liar.url])
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    order = await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    await taker.fetch_balance()
+    (trade,) = await taker.fetch_my_trades(MARKET)
+    totals = hl.Totals(1, trade.cost, D(0), "EUR", (trade.place,))
+    paged = replace(order, trades=(), totals=totals)
+    prune_the_other_group(liar, trade.place)
+    with pytest.raises(hl.NotKept):
+        await anext(taker.fetch_order_trades(paged))
+    liar.lie = lambda answer: answer
+    assert [it.id async for it in taker.fetch_order_trades(paged)] == [trade.id]
+
+
+async def test_a_retry_whose_fill_the_other_group_has_pruned_is_told_that_it_ran(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def leave_out_the_first_answer(request: web.Request) -> web.Response:
+        found = extracts(json.loads((await liar.relay(request)).body))
+        return web.json_response(holding([it for it in found if it.header.time > ran_by]))
+
+    maker, taker = await trader(), await trader([liar.url])
+    await maker.create_order(MARKET, "limit", "buy", 1, 1000)
+    sell = partial(taker.create_order, MARKET, "limit", "sell", 1, 1000, client_id="once")
+    first = await sell()
+    (trade,) = await taker.fetch_my_trades(MARKET)
+    ran_by = (await taker.fetch_balance())["BTC"].timestamp
+    await asyncio.sleep(0.05)
+    prune_the_other_group(liar, trade.place)
+    liar.instead["/requests"] = leave_out_the_first_answer
+    with pytest.raises(hl.AlreadyRan) as ran:
+        await sell()
+    assert ran.value.first == first.id

@@ -83,13 +83,13 @@ def first_uses(evidence: Evidence, ids: Collection[Id]) -> dict[Id, Id]:
 
 
 def unanswered_retries(evidence: Evidence, ids: Collection[Id]) -> dict[Id, r.Duplicate]:
-    """The retries among `ids` whose first try has an answer that `evidence` lacks."""
+    """Of `ids`, which `evidence` does not settle, the retries whose first try has an answer."""
     records = (record for at, record in evidence.records.items() if at.group == _group(record))
     return {
         retry.id: retry
         for retry in records
         if isinstance(retry, r.Duplicate) and retry.id in ids and retry.same
-        if isinstance(retry.fate, r.Answered) and retry.fate.answer not in evidence.records
+        if isinstance(retry.fate, r.Answered)
     }
 
 

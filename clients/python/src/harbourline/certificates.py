@@ -7,7 +7,7 @@ from . import records as r
 from .brokers import Brokers
 from .chains import AccountChain
 from .errors import BadRequest, Forged, Unavailable
-from .fills import certify, check_certificate
+from .fills import certify, check_certificate, lacks_proof
 from .proofs import fetch_life
 from .reading import Read
 from .results import Order, Trade
@@ -81,9 +81,7 @@ def _certificate_or_pair(at: Ref, read: Read) -> FillCertificate | tuple[r.Fille
         return None
     if record is not None and record.stage is Stage.PAIR_SETTLED:
         return record, read.evidence.time(at)
-    if record is not None and any(place not in read.evidence.records for place in record.proof):
-        return None
-    return certify(read.evidence, at)
+    return None if lacks_proof(read.evidence, at) else certify(read.evidence, at)
 
 
 def _certificate_of_share(at: Ref, account: bytes | None, read: Read) -> FillCertificate:
@@ -125,12 +123,15 @@ async def paged_trades(brokers: Brokers, owner: bytes, order: Order) -> AsyncGen
         1 if order.side == "buy" else -1,
     )
 
-    def use(at: Ref, read: Read) -> list[Trade]:
+    async def attempt(at: Ref, url: str) -> list[Trade]:
+        read = await brokers.ask(f"{url}/v1/records/{at}", {})
+        if lacks_proof(read.evidence, at):
+            read = await brokers.ask(f"{url}/v1/fills/{at}", {})
         fill, time = certify(read.evidence, at), read.evidence.time(at)
         return list(own_trades(network, owner, fill.terms, at, time, fill, rates))
 
     for at in map(Ref.parse, order.totals.places if order.totals else ()):
-        for trade in await brokers.read(f"/v1/records/{at}", {}, partial(use, at)):
+        for trade in await brokers.race(partial(attempt, at)):
             is_ours = (trade.order, trade.symbol, trade.side) == (
                 order.id,
                 order.symbol,

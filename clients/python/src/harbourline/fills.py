@@ -160,6 +160,12 @@ def certify(evidence: Evidence, at: Ref) -> FillCertificate:
     return FillCertificate(filled.terms, tuple({id(held): held for held, _ in said}.values()))
 
 
+def lacks_proof(evidence: Evidence, at: Ref) -> bool:
+    """`/v1/records` gives a fill with only the proof that is kept. `/v1/fills` then says why."""
+    filled = evidence.records.get(at)
+    return isinstance(filled, Filled) and not all(it in evidence.records for it in filled.proof)
+
+
 def check_certificate(verifier: Verifier, certificate: FillCertificate) -> None:
     """Checks that the signatures decide the terms, and not whether the signers have retired."""
     terms, evidence = certificate.terms, verifier.verify(certificate.evidence)

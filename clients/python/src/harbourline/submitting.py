@@ -25,6 +25,7 @@ from .chains import AccountChain
 from .clock import Instant
 from .errors import AlreadyRan, CutOff, HistoryEnds, NeverRan, NotKept, OutcomeUnknown, Unavailable
 from .evidence import Evidence
+from .fills import lacks_proof
 from .follow_ups import FollowUps
 from .kept import back_to
 from .postcard import encode
@@ -219,6 +220,10 @@ class Submission:
         async def attempt(url: str) -> None:
             read = await self._ask(f"{url}/v1/records/{at}", evidence)
             await self._take(url, read.evidence, [id])
+            for fill in [] if id in self._found else missing_records(read.evidence, [id]):
+                if lacks_proof(read.evidence, fill):
+                    await self._ask(f"{url}/v1/fills/{fill}", read.evidence)
+            self._found |= outcomes(self._signed, read.evidence)
             if id not in self._found:
                 raise BrokerError("it proved no outcome")
 
