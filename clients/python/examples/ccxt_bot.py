@@ -53,7 +53,9 @@ class Books:
                 sign = 1 if trade["side"] == "buy" else -1
                 held[self.market["base"]] += sign * trade["amount"]
                 held[self.market["quote"]] -= sign * trade["cost"]
-                held[trade["fee"]["currency"]] -= trade["fee"]["cost"]
+                # A fee that is no longer known shows when the books are checked, if there was one.
+                if trade["fee"]["cost"] is not None:
+                    held[trade["fee"]["currency"]] -= trade["fee"]["cost"]
                 print(f"booked {trade['side']} {trade['amount']} at {trade['price']}")
             since = new[-1]["timestamp"]
             seen = self.state["seen"] if since == self.state["since"] else []
@@ -83,9 +85,7 @@ def quote(exchange: Any, options: argparse.Namespace) -> None:
             print(f"quoting {side} {order['amount']} at {order['price']}")
 
 
-def main(options: argparse.Namespace) -> None:
-    exchange = connect(options)
-    exchange.number = Decimal
+def reconcile(exchange: Any, options: argparse.Namespace) -> Books:
     exchange.load_markets()
     exchange.cancel_all_orders(options.symbol)
     books = Books(exchange, options.symbol, options.books)
@@ -94,8 +94,15 @@ def main(options: argparse.Namespace) -> None:
     if books.held() != balances:
         raise SystemExit(f"the books say {books.held()}, but the exchange {balances}")
     print("reconciled", *(f"{amount} {code}" for code, amount in balances.items()))
+    return books
+
+
+def main(options: argparse.Namespace) -> None:
+    exchange, books = connect(options), None
+    exchange.number = Decimal
     while True:
         try:
+            books = books or reconcile(exchange, options)
             quote(exchange, options)
             books.catch_up()
         except (ccxt.NetworkError, ccxt.InvalidOrder) as error:

@@ -5,13 +5,15 @@ import importlib
 import subprocess
 import sys
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from decimal import Decimal as D
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import ccxt
 import pytest
+from aiohttp import web
 from ccxt.base import types
 from ccxt.test.exchange import base as checks
 from conftest import Dev, NewTrader, ccxt_config, secret
@@ -168,32 +170,67 @@ async def test_watches_miss_nothing_between_calls(exchange: Any, liar: Liar) -> 
             await left_waiting
 
 
+async def run_bot(
+    dev: Dev, owner: hl.Client, folder: Path, urls: list[str], *steps: str | Callable[[], Any]
+) -> str:
+    """Takes each step, or waits for the bot to print it. Gives the last line."""
+    (folder / "key").write_text(secret(owner))
+    bot = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-u", Path(__file__).parents[1] / "examples/ccxt_bot.py"),
+        *("--genesis", dev.genesis, "--key", folder / "key", "--books", folder / "books"),
+        *("--symbol", MARKET, "--price", "60000", "--size", "0.25", "--brokers", *urls),
+        stdout=subprocess.PIPE,
+    )
+    assert bot.stdout
+    try:
+        for step in steps:
+            if callable(step):
+                await step()
+            while isinstance(step, str) and step not in (
+                line := (await bot.stdout.readline()).decode()
+            ):
+                assert line, "the bot stopped"
+        return line
+    finally:
+        with suppress(ProcessLookupError):
+            bot.kill()
+        await bot.wait()
+
+
+async def test_a_stock_bot_that_starts_in_an_outage_waits_for_its_end(
+    dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
+) -> None:
+    async def heal() -> None:
+        liar.lie = lambda answer: answer
+
+    owner, liar.lie = await trader(), lambda _: None
+    async with asyncio.timeout(120):
+        await run_bot(dev, owner, tmp_path, [liar.url], "harbourline", heal, "reconciled")
+
+
+async def test_a_stock_bot_books_a_purchase_whose_fee_is_pruned(
+    dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
+) -> None:
+    async def lack_the_quote(request: web.Request) -> web.Response:
+        if request.query["asset"] == "EUR":
+            return web.json_response({"error": {"code": "not_found"}})
+        return await liar.relay(request)
+
+    owner, seller = await trader(), await trader()
+    async with asyncio.timeout(120):
+        await run_bot(dev, owner, tmp_path, dev.urls, "reconciled")
+        await owner.create_order(MARKET, "limit", "buy", 1, 59_990)
+        await seller.create_order(MARKET, "limit", "sell", 1, 59_990, time_in_force="IOC")
+        liar.instead["/history"] = lack_the_quote
+        line = await run_bot(dev, owner, tmp_path, [liar.url], "booked buy", "reconciled")
+    assert line == "reconciled 3.00000000 BTC 40010.00 EUR\n"
+
+
 async def test_a_stock_bot_is_killed_and_reconciles(
     dev: Dev, trader: NewTrader, tmp_path: Path
 ) -> None:
     owner, taker = await trader(), await trader()
-    (tmp_path / "key").write_text(secret(owner))
-    command = [
-        *(sys.executable, "-u", Path(__file__).parents[1] / "examples/ccxt_bot.py"),
-        *("--genesis", dev.genesis, "--key", tmp_path / "key", "--books", tmp_path / "books"),
-        *("--symbol", MARKET, "--price", "60000", "--size", "0.25", "--brokers", *dev.urls),
-    ]
-
-    async def run_until(*steps: str | Callable[[], Any]) -> str:
-        bot = await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE)
-        assert bot.stdout
-        try:
-            for step in steps:
-                if callable(step):
-                    await step()
-                while isinstance(step, str) and step not in (
-                    line := (await bot.stdout.readline()).decode()
-                ):
-                    assert line, "the bot stopped"
-            return line
-        finally:
-            bot.kill()
-            await bot.wait()
+    run_until = partial(run_bot, dev, owner, tmp_path, dev.urls)
 
     async def trade() -> None:
         orders = [hl.OrderRequest(MARKET, "buy", "0.001", 61_000, "IOC")] * 110
