@@ -2,16 +2,22 @@
 
 **Found by** reading the code, as a stated limit. An independent test had shown the same for FIX (`fix-orders-go-unsealed`).
 
-**How it showed.** A lying member of the paying group bought the only offer ahead of a limit order that was posted plain to another, honest broker. The page posts all its orders so.
+**How it showed.** A lying member of the paying group bought the only offer ahead of a limit order that was posted plain to another, honest broker. The page posted all its orders so, and its own broker read each twice before it had a place.
 
-**Cause.** A peer seals only what cannot rest. On the wire a plain gtc order means a marked quote, and the HTTP API passed every plain request on as it came.
+**Cause.** A peer seals only what cannot rest. On the wire a plain gtc order means a marked quote, and the HTTP API passed every plain request on as it came. The page had `/v1/prepare` encode its orders.
 
-**Fix.** The API's own client seals a request with a gtc order in it, as the FIX gateway's does. `?quote=true` is the mark that the libraries already have, and Python gives it with what it has chosen not to seal.
+**Fix.**
 
-**Cost.** Such an order takes a sealed order's time, and a slot for each 8 of them, so one address can post about 8,000 a second. Makers who post plain quotes, as Python's `quotes=True` did in format 3, pay that until they add the mark.
+- The API's own client seals a request with a gtc order in it, as the FIX gateway's does. `?quote=true` is the mark that the libraries already have, and Python gives it with what it has chosen not to seal.
+- The page encodes each order itself, and wraps it in a seal with a sealer's key of its own. It reads the locks and seals anew for each later try, so an order outlasts a handover. Cancels go plain, as in every client.
+  WebCrypto gives Ed25519, X25519, SHA-512 and HKDF. `ciphers.js` has the rest: BLAKE3 of one chunk, ChaCha20-Poly1305, and a lock's Montgomery form.
 
-**Test.** `a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote` in `crates/cli/tests/http_calls.rs`.
+**Cost.** A gtc order that is posted plain takes a sealed order's time, and a slot for each 8 of them, so one address can post about 8,000 a second. Makers who post plain quotes, as Python's `quotes=True` did in format 3, pay that until they add the mark.
+An order from the page takes four reads at once in place of `/v1/prepare`, and a browser with X25519.
 
-**Not chosen.** Sealing in the browser. The broker serves the page's code and prepares its bytes, so that would hide nothing from it.
+**Test.** `a_member_jumps_a_plain_gtc_order_only_if_it_is_marked_as_a_quote` in `crates/cli/tests/http_calls.rs`. In `crates/api/web/test`, `no call shows an order before its group has opened it` and the three tests after it,
+and `sealing.test.js`, which holds a seal against the shared vector.
 
-**Still open.** The page's own broker reads an order before it seals it. `expected to fail: an order that can take is sealed` in `crates/api/web/test/page.test.js` shows that.
+**Still open.** A broker that only reads what it is sent learns nothing, but one that serves locks of its own, or other code, can open the page's orders. `expected to fail: the page seals to no locks but its group's` shows the first.
+No code in the page can close this. The command line checks the locks against a genesis file, with a program that the trader got elsewhere. The page has both from the broker, which could remove any check.
+It would need to be served by someone else. It trades only on a test network, with keys that the broker itself hands out.

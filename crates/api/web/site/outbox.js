@@ -1,8 +1,9 @@
 // Sends signed actions, and follows each to its outcome, also across a reload.
 
-/** @import { Answer, DemoTrader, SignedRequest } from "./types.js" */
+/** @import { Action, Answer, DemoTrader, Locks, SignedOrder, SignedRequest } from "./types.js" */
 import { RETRY_MS, call, sleep } from "./broker.js";
 import { reason } from "./dom.js";
+import { seal } from "./sealing.js";
 import { sign } from "./signing.js";
 
 const WAIT_MS = "5000";
@@ -18,20 +19,27 @@ const HOPELESS = ["malformed", "bad_signature", "bad_amount", "wrong_group"];
  * @typedef {object} Letter
  * @property {string} what
  * @property {number} sentAt
- * @property {SignedRequest} signed Sending it again cannot run it twice.
+ * @property {SignedRequest | SignedOrder} signed Sending it again cannot run it twice.
  * @property {Answer} [answer] Its outcome, once that is known.
  * @property {number} [seenAt] When some tab was first touched with that answer on show.
  */
 
 /**
- * @param {SignedRequest} signed
+ * An order is sealed anew for each try, since a handover changes the locks.
+ * @param {string} network
+ * @param {Letter["signed"]} signed
+ * @param {Locks} [locks] If they have just been read.
  * @returns {Promise<Answer>}
  */
-const post = (signed) =>
-  call("requests", { wait_ms: WAIT_MS }, signed).then(
-    ({ answers }) => answers[0],
-    (error) => ({ status: "unknown", might_run: !HOPELESS.includes(error.cause), result: null, fills: [], error: { code: error.cause, message: error.message } }),
-  );
+async function post(network, signed, locks) {
+  try {
+    const body = "id" in signed ? await seal(network, signed, locks ?? (await call("locks", { asset: signed.asset }))) : signed;
+    return (await call("requests", { wait_ms: WAIT_MS }, body)).answers[0];
+  } catch (error) {
+    const code = String(error instanceof Error && error.cause);
+    return { status: "unknown", might_run: !HOPELESS.includes(code), result: null, fills: [], error: { code, message: reason(error) } };
+  }
+}
 
 /** @param {Answer | undefined} answer */
 const didNothing = (answer) =>
@@ -118,7 +126,7 @@ export class Outbox extends EventTarget {
    */
   async #askAgain(key, letter) {
     this.#busy.add(key);
-    const answer = await post(letter.signed);
+    const answer = await post(this.#network, letter.signed);
     const isWaiting = localStorage.getItem(key) === JSON.stringify(letter);
     if (isWaiting && !answer.might_run) this.#store(key, { ...letter, answer: { ...answer, fills: [] } });
     await sleep(RETRY_MS);
@@ -129,7 +137,7 @@ export class Outbox extends EventTarget {
    * Runs an action, unless an earlier one that asks the same is unanswered, or has an answer that is still on show.
    * That one is then given as `earlier`, with its answer, and nothing new is sent.
    * @param {DemoTrader} trader
-   * @param {object} action
+   * @param {Action} action
    * @param {string} what The action in words. Two with the same words ask the same.
    * @returns {Promise<{answer: Answer, earlier?: Letter}>}
    */
@@ -137,15 +145,16 @@ export class Outbox extends EventTarget {
     const label = `Trader ${trader.number}'s ${what}`;
     const [key = `${this.#network} ${Date.now()} ${label}`, earlier] =
       this.#current().find(([, letter]) => letter.what === label && !didNothing(letter.answer)) ?? [];
-    const signed =
-      earlier?.signed ??
+    /** @type {Awaited<ReturnType<typeof sign>>} */
+    const { signed, locks } =
+      earlier ??
       (await sign(this.#network, trader, action).catch((error) => {
         throw new Error(`Nothing was sent: ${reason(error)}`);
       }));
     if (!earlier) this.#new.add(key);
     try {
       if (!earlier) this.#store(key, { what: label, sentAt: Date.now(), signed });
-      const answer = earlier?.answer ?? (await post(signed));
+      const answer = earlier?.answer ?? (await post(this.#network, signed, locks));
       if (!answer.might_run && earlier) this.#showUntil(key, { ...earlier, answer: { ...answer, fills: [] } }, 0);
       else if (!answer.might_run) this.#store(key);
       return { answer, earlier };

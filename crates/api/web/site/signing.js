@@ -1,26 +1,48 @@
 // Signs a demo trader's action in the browser.
 
-/** @import { DemoTrader, SignedRequest } from "./types.js" */
+/** @import { Action, Balance, DemoTrader, Genesis, Locks, Network, NewOrder, SignedOrder, SignedRequest } from "./types.js" */
 import { call } from "./broker.js";
+import { base64, fromBase64, fromHex, hex } from "./bytes.js";
+import { message, secretKey, signature } from "./keys.js";
+import { place, request } from "./request.js";
 
-/** What comes before the seed in an Ed25519 key in PKCS #8 (RFC 8410). */
-const PKCS8_PREFIX = "302e020100300506032b657004220420";
-
-/** @param {Uint8Array} bytes */
-const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+/** As long as `/v1/prepare` allows. */
+const VALID_FOR_MS = 30_000;
+const NEW_NETWORK = "this broker now serves a new network";
 
 /**
  * @param {string} network The id of the network that the page shows. Nothing is signed for another.
  * @param {DemoTrader} trader
- * @param {object} action
- * @returns {Promise<SignedRequest>}
+ * @param {Action} action
+ * @returns {Promise<{signed: SignedRequest | SignedOrder, locks?: Locks}>} An order comes with the locks to seal it to.
  */
 export async function sign(network, trader, action) {
   if (!isSecureContext) throw new Error("A browser signs only on localhost or over HTTPS.");
-  const der = Uint8Array.from((PKCS8_PREFIX + trader.seed).match(/../g) ?? [], (pair) => parseInt(pair, 16));
-  const key = await crypto.subtle.importKey("pkcs8", der, "Ed25519", false, ["sign"]);
-  const { request, message } = await call("prepare", {}, { owner: trader.account, actions: [action] });
-  const bytes = Uint8Array.from(atob(message), (character) => character.charCodeAt(0));
-  if (!hex(bytes).includes(network)) throw new Error("this broker now serves a new network");
-  return { request, signature: hex(new Uint8Array(await crypto.subtle.sign("Ed25519", key, bytes))) };
+  const key = await secretKey("Ed25519", fromHex(trader.seed));
+  if (action.type === "place") return signOrder(network, trader.account, key, action);
+  const prepared = await call("prepare", {}, { owner: trader.account, actions: [action] });
+  const bytes = fromBase64(prepared.message);
+  if (!hex(bytes).includes(network)) throw new Error(NEW_NETWORK);
+  return { signed: { request: prepared.request, signature: hex(await signature(key, bytes)) } };
+}
+
+/**
+ * A read of the balance gives the time for the stamp, and the height to cite (O8).
+ * @type {(network: string, account: string, key: CryptoKey, order: NewOrder) => Promise<{signed: SignedOrder, locks: Locks}>}
+ */
+async function signOrder(network, account, key, order) {
+  const [action, asset] = [place(order), order.side === "buy" ? order.market.quote : order.market.base];
+  /** @type {[Network, Genesis, Locks, {balances: [Balance]}]} */
+  const [{ id: served }, { timings }, locks, { balances: [{ at, time }] }] = await Promise.all([
+    call("network"),
+    call("genesis"),
+    call("locks", { asset }),
+    call("balances", { accounts: account, assets: asset }),
+  ]);
+  if (served !== network) throw new Error(NEW_NETWORK);
+  const [group = "", height = ""] = at.split("-");
+  const admitBy = time + Math.min(VALID_FOR_MS, Math.floor(timings.admit_window_ms / 2));
+  const { encoded, id } = request(account, action, { group: Number(group), height: BigInt(height), time, admitBy });
+  const signed = { request: base64(encoded), signature: hex(await signature(key, message("request", network, encoded))), asset, id };
+  return { signed, locks };
 }

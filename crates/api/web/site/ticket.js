@@ -2,7 +2,7 @@
 
 /** @import { Streams } from "./broker.js" */
 /** @import { Outbox } from "./outbox.js" */
-/** @import { Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
+/** @import { Action, Answer, DemoTrader, Market, OpenOrder, Result } from "./types.js" */
 import { call, paced, sleep } from "./broker.js";
 import { byId, clock, el, field, onPress, reason, row, staleMarker, table } from "./dom.js";
 import { OrderList } from "./orders.js";
@@ -189,10 +189,11 @@ export function showTicket(broker, market, trader, until) {
   for (const side of ["buy", "sell"]) {
     onPress(byId(side), async () => {
       if (!field("ticket").reportValidity()) return;
-      const [price = "", size = "", tif] = ["price", "size", "tif"].map((id) => field(id).value.trim());
+      const [price = "", size = "", tif = ""] = ["price", "size", "tif"].map((id) => field(id).value.trim());
       const plain = (/** @type {string} */ decimal) => decimal.replace(/^\./, "0.").replace(/^0+(?=\d)/, "").replace(/(\.\d*?)0+$/, "$1").replace(/\.$/, "");
       const what = `${tif} order to ${side} ${plain(size)} ${market.name} at ${plain(price)}`;
-      const action = { type: "place", market: market.name, side, price, size, tif };
+      /** @type {Action} */
+      const action = { type: "place", market, side, price, size, tif };
       field("sides").disabled = true;
       await Promise.all([send(broker.outbox, [trader, action, what], until), sleep(DOUBLE_CLICK_MS)]);
       field("sides").disabled = false;

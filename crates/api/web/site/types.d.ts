@@ -1,7 +1,7 @@
 // The parts of openapi.yaml that the page reads.
 
 export type Side = "buy" | "sell";
-export interface Market { name: string; base: string; quote: string; size_step: string; price_step: string }
+export interface Market { id: number; name: string; base: string; quote: string; size_step: string; price_step: string }
 export interface Network { id: string; name: string; test_network: boolean; broker: number; markets: Market[] }
 export interface Level { price: string; size: string }
 export interface Print extends Level { id: string; at: string; fill: string; time: number; taker_side: Side }
@@ -15,9 +15,14 @@ export interface Step { at: string; time: number; asset: string; step: string; i
 export interface Fill { at: string; fill: string; held_ms: number; trades: Trade[] }
 export interface Certificate extends Fill { legs: Leg[]; steps: Step[] }
 export interface OpenOrder extends Level { id: string; market: string; side: Side; filled: string }
-export interface Balance { asset: string; free: string; escrowed: string }
+export interface Balance { asset: string; free: string; escrowed: string; at: string; time: number }
 export interface DemoTrader { number: number; account: string; seed: string }
 export interface SignedRequest { request: string; signature: string }
+export interface SignedOrder extends SignedRequest { asset: string; id: { group: number; admitBy: number; tag: string } }
+export interface NewOrder extends Level { type: "place"; market: Market; side: string; tif: string }
+export type Action = NewOrder | { type: "cancel"; order: string };
+export interface Locks { epoch: number; keys: string[] }
+export interface Genesis { timings: { admit_window_ms: number } }
 export interface Failure { code: string; message: string }
 
 export type Group = { asset: string; answering: number[]; reachable: false } | {

@@ -8,6 +8,7 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { act, call, dir, found, freeze, open, place, shows, textOf, url } from "./harness.js";
 
 /** @import { Page } from "playwright-core" */
@@ -325,14 +326,78 @@ test("a book whose snapshot was cut is not resumed", async (context) => {
   assert.deepEqual(asked.filter(({ channel }) => channel === "book").map(({ after }) => after), Array(4).fill(undefined));
 });
 
-test("expected to fail: an order that can take is sealed", async (context) => {
+test("no call shows an order before its group has opened it", async (context) => {
+  await clearBooks();
+  await act(0, [order("sell", 98_760, { size: "0.003" })]);
+  const [page, calls] = [await open(context), []];
+  page.on("request", (request) => calls.push(request));
+  for (const tif of ["gtc", "ioc", "fok"]) {
+    await page.selectOption("#tif", tif);
+    await place(page, 1, "buy", "0.001", "98770");
+    await shows(page, "#result", "Filled 0.001 at 98760");
+  }
+  const posted = calls.filter((request) => request.method() === "POST");
+  assert.deepEqual(posted.map((request) => Object.keys(request.postDataJSON())), Array(3).fill(["seal", "signature"]));
+  assert.deepEqual(calls.filter((request) => request.url().includes("98770")), []);
+  const { account } = (await call("demo-traders")).traders[1];
+  assert.ok(posted.every((request) => !Buffer.from(request.postDataJSON().seal, "base64").includes(account, "hex")));
+});
+
+test("an order that is sealed to old locks is sealed again", async (context) => {
   await clearBooks();
   const page = await open(context);
-  const posted = page.waitForRequest(/v1\/(requests|seals)/);
+  const changeEpoch = async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), epoch: 7 } });
+  await page.route(/v1\/locks/, changeEpoch, { times: 1 });
   await place(page, 1, "buy", "0.1", "100");
-  const body = (await posted).postDataJSON();
-  // A known issue: the page cannot seal, so this is expected to fail.
-  assert.throws(() => assert.ok(!body.request, "the broker can read it"), /the broker can read it/);
+  await shows(page, "#outbox", /got this answer: Escrowed/);
+  await shows(page, "#orders", "Open orders: 1");
+});
+
+test("sealed orders that the ledger has forgotten still get their outcomes", async (context) => {
+  await clearBooks();
+  await act(0, [order("sell", 200, { size: "0.1" })]);
+  const page = await open(context);
+  await page.route(/v1\/requests/, loseAnswer);
+  await place(page, 1, "buy", "0.1", "200");
+  await page.route(/v1\/requests/, (route) => route.abort());
+  await place(page, 1, "buy", "0.1", "100");
+  const ids = await page.evaluate("Object.values(localStorage).map((text) => JSON.parse(text).signed.id)");
+  for (const { group, admitBy, tag } of ids) {
+    while ((await call(`actions/${group}-${admitBy}-${tag}`)).fate.status !== "forgotten") await setTimeout(1000);
+  }
+  await page.unrouteAll({ behavior: "wait" });
+  await shows(page, "#outbox", "Filled 0.100 at 200");
+  await shows(page, "#outbox", /at 100, .* it placed, filled and moved nothing/);
+});
+
+test("expected to fail: the page seals to no locks but its group's", async (context) => {
+  const page = await open(context);
+  const keys = Array(4).fill((await call("demo-traders")).traders[0].account);
+  await page.route(/v1\/locks/, (route) => route.fulfill({ json: { epoch: 0, keys } }));
+  let isPosted = false;
+  await page.route(/v1\/requests/, (route) => {
+    isPosted = true;
+    return route.abort();
+  });
+  await place(page, 1, "buy", "0.1", "100");
+  // A known issue: the page has nothing to check its broker against, so this is expected to fail.
+  assert.throws(() => assert.ok(!isPosted, "the broker can open it"), /the broker can open it/);
+});
+
+test("an order is taken as it is typed, or not at all", async (context) => {
+  await clearBooks();
+  const page = await open(context);
+  for (const [size, price, answer] of [
+    ["1e3", "100", "is not a plain decimal"],
+    ["0.0015", "100", "is not a multiple of 0.001 BTC"],
+    ["1", "9".repeat(21) + "0", "is too large"],
+    ["0", "100", "Refused"],
+    ["1/4", "0110.", "resting in the book"],
+  ]) {
+    await place(page, 1, "buy", size, price);
+    await shows(page, "#result", answer);
+  }
+  assert.deepEqual((await call("depth?market=BTC/EUR")).bids.levels, [{ price: "110", size: "0.250" }]);
 });
 
 test("trades and candles are found behind pages of requotes", async (context) => {

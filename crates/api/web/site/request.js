@@ -1,0 +1,63 @@
+// Encodes the request for one order, which `/v1/prepare` would show to the broker.
+
+/** @import { Bytes } from "./bytes.js" */
+/** @import { NewOrder } from "./types.js" */
+import { fromHex, fromLittleEndian, hex, join, littleEndian, random, sized, utf8, varint } from "./bytes.js";
+import { blake3 } from "./ciphers.js";
+
+const MARK = [1, 3];
+const [NONE, PLACE] = [0, 0];
+const SIDES = ["buy", "sell"];
+const TIMES_IN_FORCE = ["gtc", "ioc", "fok"];
+const ID_KEY = utf8("harbourline/1 action id.........");
+
+/**
+ * Reads `12.5` or `25/2` as a numerator and a denominator.
+ * @type {(what: string, text: string) => [bigint, bigint]}
+ */
+function ratio(what, text) {
+  const [, above, below] = text.match(/^(\d+)\/(0*[1-9]\d*)$/) ?? [];
+  if (above && below) return [BigInt(above), BigInt(below)];
+  const [, whole = "", places = ""] = text.match(/^(\d*)(?:\.(\d*))?$/) ?? [];
+  if (whole || places) return [BigInt(whole + places), 10n ** BigInt(places.length)];
+  throw new Error(`the ${what} "${text.slice(0, 40)}" is not a plain decimal such as 1250.5 (no sign, exponent, comma or space)`);
+}
+
+/**
+ * The number of steps that `text` stands for. Nothing is rounded.
+ * @type {(what: string, text: string, step: string, unit: string) => bigint}
+ */
+function steps(what, text, step, unit) {
+  const [[above, below], [stepAbove, stepBelow]] = [ratio(what, text), ratio("step", step)];
+  const [amount, each] = [above * stepBelow, below * stepAbove];
+  if (amount % each !== 0n) throw new Error(`the ${what} ${text} is not a multiple of ${step} ${unit}`);
+  if (amount / each >= 2n ** 64n) throw new Error(`the ${what} ${text} is too large`);
+  return amount / each;
+}
+
+/**
+ * The encoded action.
+ * @param {NewOrder} order
+ */
+export function place({ market, side, price, size, tif }) {
+  const lots = steps("size", size, market.size_step, market.base);
+  const ticks = steps("price", price, market.price_step, `${market.quote} per ${market.base}`);
+  const limit = join(varint(market.id), [SIDES.indexOf(side)], varint(ticks), varint(lots));
+  return join([PLACE], limit, [TIMES_IN_FORCE.indexOf(tif)], [NONE, NONE, NONE]);
+}
+
+/**
+ * A request in a session of its own, and the id of its one action.
+ * @param {string} account
+ * @param {Bytes} action
+ * @param {{group: number, height: bigint, time: number, admitBy: number}} when The group's newest height and time.
+ */
+export function request(account, action, { group, height, time, admitBy }) {
+  const [owner, number, session] = [fromHex(account), fromLittleEndian(random(8)), fromLittleEndian(random(4))];
+  const actions = join(varint(1), varint(number), action);
+  const [stamp, extras] = [join(varint(time), varint(session), varint(0)), varint(0)];
+  const seen = join(varint(1), varint(group), varint(height));
+  const encoded = join(MARK, sized(owner), [NONE], varint(group), varint(admitBy), actions, stamp, extras, seen);
+  const tag = blake3(join(owner, littleEndian(number, 8)), ID_KEY).subarray(0, 16);
+  return { encoded, id: { group, admitBy, tag: hex(tag) } };
+}
