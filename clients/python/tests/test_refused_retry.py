@@ -73,20 +73,7 @@ async def test_a_ccxt_order_whose_retry_was_refused_never_trades(
     assert not await trades_late(liar, held[0], seller)
 
 
-@pytest.mark.parametrize(
-    "is_restarted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                raises=pytest.RaisesExc(AssertionError, match="traded after its retry was refused"),
-                strict=True,
-                reason="a refusal keeps no client id, and a new client knows of no earlier try",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_restarted", [False, True])
 async def test_an_order_whose_retry_was_refused_never_trades(
     dev: Dev, trader: NewTrader, liar: Liar, is_restarted: bool
 ) -> None:
@@ -112,11 +99,13 @@ def after_the_next_request(liar: Liar, then: Callable[[], Awaitable[Any]]) -> No
 
 @pytest.mark.parametrize("price", [1000, 1010])
 async def test_a_first_try_that_runs_after_its_retry_was_refused_is_the_answer(
-    trader: NewTrader, liar: Liar, price: int
+    trader: NewTrader, liar: Liar, price: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     seller, buyer = await trader(), await trader([liar.url], patience=30)
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
     await give_up(bid(buyer), hold_requests(liar))
+    # The ledger stops only a try with an earlier admit-by time than the refused one's.
+    monkeypatch.setattr("harbourline.sending._ADMIT_WITHIN_MS", 5000)
     after_the_next_request(liar, seller.cancel_all_orders)
     (result,) = await asyncio.gather(bid(buyer, price), return_exceptions=True)
     (resting,) = await buyer.fetch_open_orders(MARKET)

@@ -56,6 +56,7 @@ pub enum Section {
     Waiters,
     Salts,
     Graces,
+    Tries(Millis),
 }
 
 /// The chunks of a section that holds one value.

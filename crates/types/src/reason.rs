@@ -68,7 +68,7 @@ pub enum Reason {
     CatchingUp,
     #[error("the order would have traded with its owner's own")]
     SelfTrade,
-    #[error("a later request has already changed this setting")]
+    #[error("a later request has already changed this setting, or been tried under this client id")]
     Superseded,
     #[error("filling all of it would take more offers than one fill may")]
     TooManyOffers,

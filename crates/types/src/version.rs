@@ -150,6 +150,8 @@ pub enum Rule {
     PromptAppeals,
     /// A fill whose grant is unheard may pay anyone, however young it is here (S1).
     UnheardGrants,
+    /// A try is refused if a later one under its client id has been (O9).
+    OrderedTries,
     /// A revocation takes no bond, and is never refused for want of one (O13).
     FreeRevocations,
     /// A fok or sweep is too large only by the offers that it needs, not by those that others hold (C4).
@@ -189,6 +191,7 @@ impl Rule {
             | Rule::KnownFeePayees
             | Rule::PromptAppeals
             | Rule::UnheardGrants
+            | Rule::OrderedTries
             | Rule::FreeRevocations
             | Rule::NeededOffers
             | Rule::Shares => Rules(4),

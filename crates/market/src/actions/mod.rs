@@ -6,9 +6,11 @@
 
 mod horizon;
 pub mod names;
+mod tries;
 
 use crate::actions::horizon::Horizon;
 use crate::actions::names::Names;
+use crate::actions::tries::Tries;
 use crate::book::offer::Offer;
 use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::context::Context;
@@ -49,6 +51,7 @@ pub struct Actions {
     barred: Expiring<Party, 1024>,
     horizon: Horizon,
     pub names: Names,
+    pub tries: Tries,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -160,6 +163,7 @@ impl Actions {
         assert!(self.running.is_empty(), "an action has neither ended nor gone on");
         let horizon = self.remembers_from(cx);
         self.names.forget(cx.now);
+        self.tries.forget(cx);
         self.prompt.forget_before(horizon);
         self.late.forget_before(horizon);
         self.barred.forget_before(cx.now);
@@ -169,7 +173,8 @@ impl Actions {
         let tables = buckets(Section::Prompt, self.prompt.freeze())
             .chain(buckets(Section::Late, self.late.freeze()))
             .chain(buckets(Section::Barred, self.barred.freeze()))
-            .chain(self.names.save());
+            .chain(self.names.save())
+            .chain(buckets(Section::Tries, self.tries.0.freeze()));
         (SavedActions(self.under_way.clone(), self.horizon.clone()), tables)
     }
 
@@ -179,6 +184,7 @@ impl Actions {
             Section::Prompt(at) => read_bucket(bytes, at, &mut self.prompt),
             Section::Late(at) => read_bucket(bytes, at, &mut self.late),
             Section::Barred(at) => read_bucket(bytes, at, &mut self.barred),
+            Section::Tries(at) => read_bucket(bytes, at, &mut self.tries.0),
             _ => self.names.load(section, bytes),
         }
     }

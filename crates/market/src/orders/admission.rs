@@ -49,8 +49,9 @@ impl Exchange {
             }
             let party = Party { order: id, owner: request.owner };
             self.actions.admit(&id);
-            if self.take_client_id(party, (request, position), out) {
-                self.run_or_wait(party, (signed, position), out);
+            match request.extras_of(position).client_id() {
+                Some(text) => self.run_under_client_id(party, text, (signed, position), out),
+                None => self.run_or_wait(party, (signed, position), out),
             }
             self.follow_through(out);
         }

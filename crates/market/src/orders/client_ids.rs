@@ -4,7 +4,11 @@ use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
 use crate::actions::{Ended, Verdict};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule};
+use harbourline_types::{
+    Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule,
+    SignedRequest,
+};
+use std::sync::Arc;
 
 /// How far ahead of the group's time a signer's clock is taken to be, unless a date shows more.
 const DATED_AHEAD_MS: Millis = 15_000;
@@ -14,17 +18,50 @@ const UNDATED_TRANSFER_MS: Millis = 7 * ORDER_ID_MS;
 const MOST_AHEAD_MS: Millis = 3_600_000;
 
 impl Exchange {
-    /// Gives the action at `position` its client id, if it has one. If another action holds that, or
-    /// it cannot be given, answers this one and returns false.
-    pub(super) fn take_client_id(
+    /// Runs the action at `position`, now or after its wait, if it can have the client id `text`.
+    pub(super) fn run_under_client_id(
         &mut self,
         party: Party,
+        text: &ClientId,
+        (signed, position): (&Arc<SignedRequest>, usize),
+        out: &mut Output,
+    ) {
+        let (request, action) = (&signed.request, &signed.request.actions[position].1);
+        let name = Name::new(&request.namer(), text);
+        if self.take_client_id(party, (name, text), (request, position), out) {
+            self.run_or_wait(party, (signed, position), out);
+        }
+        if self.is_try(action) && !self.is_held_for_its_term(&name, action) {
+            self.actions.tries.note(name, request, (self.cx.now, out.height()));
+        }
+    }
+
+    /// Whether `action` supersedes older tries, and is superseded by newer ones. No safeguard is
+    /// refused for that. An order that has expired is how a client asks who holds an id.
+    fn is_try(&self, action: &Action) -> bool {
+        let has_expired = matches!(action, Action::Place(order) if order.expires_at.is_some_and(|time| time <= self.cx.now));
+        self.cx.has(Rule::OrderedTries) && !action.is_protective() && !has_expired
+    }
+
+    /// Whether an action holds `name` that can no longer be refused.
+    fn is_held_for_its_term(&self, name: &Name, action: &Action) -> bool {
+        let (names, now) = (&self.actions.names, self.cx.now);
+        match names.open(name) {
+            Some(open) => self.actions.stage(&open.key).is_none(),
+            None => names.lapsing(name, (Fingerprint::of(action), Term::of(action)), now).is_some(),
+        }
+    }
+
+    /// Gives the action at `position` its client id. If another action holds that, or it cannot be
+    /// given, answers this one and returns false.
+    fn take_client_id(
+        &mut self,
+        party: Party,
+        (name, text): (Name, &ClientId),
         (request, position): (&Request, usize),
         out: &mut Output,
     ) -> bool {
-        let Some(text) = request.extras_of(position).client_id() else { return true };
         let Party { order: id, owner } = party;
-        let name = Name::new(&request.namer(), text);
         let term = Term::of(&request.actions[position].1);
         let (action, names) = (Fingerprint::of(&request.actions[position].1), &self.actions.names);
         let (first, same, fate) = if let Some(open) = names.open(&name) {
@@ -34,6 +71,11 @@ impl Exchange {
             let Ended { key, answer, filled } = over.ended;
             let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
             (key.id(self.cx.group), over.action == action, fate)
+        } else if self.is_try(&request.actions[position].1)
+            && self.actions.tries.supersede(&name, request, out.height())
+        {
+            self.refuse(party, Reason::Superseded, out);
+            return false;
         } else {
             let (key, text) = ((&id).into(), text.as_str().into());
             match self.find_term(party, (request, position), out) {

@@ -39,6 +39,114 @@ fn quote(price: Ticks) -> Action {
     Action::Place(Order::new(sell(price, 1), Gtc))
 }
 
+/// A try under the client id "a", by a program that has just started.
+fn new_try(s: &mut Script, action: Action) -> Request {
+    s.run_for(10);
+    s.session = s.session.map(|it| it + 1);
+    let mut request = s.request(0, BASE, vec![action]);
+    request.extras.push((0, Extra::ClientId("a".parse().unwrap())));
+    request
+}
+
+fn outcome_of(s: &mut Script, request: &Request) -> Result<Lots, Reason> {
+    let id = s.submit(0, request);
+    s.outcome(id)
+}
+
+fn unfunded() -> Action {
+    Action::Place(Order::new(sell(9, FUNDS), Gtc))
+}
+
+#[test]
+fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused() {
+    for held_ms in [2_000, 230_000] {
+        let outcomes = before_and_now(|rules| {
+            let mut s = Script::under(rules, (2, 2), 0);
+            let mut held = new_try(&mut s, quote(9));
+            held.admit_by += held_ms - 2_000;
+            let retry = new_try(&mut s, unfunded());
+            assert_eq!(outcome_of(&mut s, &retry), Err(Reason::InsufficientFunds));
+            wait(&mut s, held_ms);
+            (0..5).for_each(|_| _ = s.read(BASE, Query::Health));
+            let late = outcome_of(&mut s, &held);
+            s.finish();
+            late
+        });
+        assert_eq!(outcomes, [Ok(0), Err(Reason::Superseded)]);
+    }
+}
+
+#[test]
+fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_told_anothers_refusal() {
+    for (first, held) in [(0, 1), (1, 0)] {
+        let mut s = Script::new(2, 2);
+        s.rest(1, buy(9, 1));
+        let tries = [(); 3].map(|()| new_try(&mut s, Action::Place(Order::new(sell(9, 2), Fok))));
+        s.conditions.delay_ms = (50, 50);
+        let first = s.submit(0, &tries[first]);
+        s.run_for(10);
+        let last = s.submit(0, &tries[2]);
+        assert!(matches!(duplicate(&mut s, last).unwrap().fate, Fate::Pending { .. }));
+        assert_eq!(s.outcome(first), Err(Reason::NotEnoughOffered));
+        s.rest(1, buy(9, 1));
+        assert_eq!(outcome_of(&mut s, &tries[held]), Err(Reason::Superseded));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused_by_another_group() {
+    let mut s = Script::new(2, 2);
+    let [held, retry] =
+        [(); 2].map(|()| new_try(&mut s, Action::Place(Order::new(sell(9, 1), Fok))));
+    assert_eq!(outcome_of(&mut s, &retry), Err(Reason::NotEnoughOffered));
+    s.rest(1, buy(9, 1));
+    assert_eq!(outcome_of(&mut s, &held), Err(Reason::Superseded));
+}
+
+/// The same request from a signer whose clock is a minute fast.
+fn from_a_fast_clock(request: Request) -> Request {
+    let stamp = request.stamp.map(|it| Stamp { time: it.time + 60_000, ..it });
+    Request { admit_by: request.admit_by + 60_000, stamp, ..request }
+}
+
+#[test]
+fn a_refusal_bars_no_try_that_is_signed_after_it() {
+    for is_fast in [false, true] {
+        let mut s = Script::new(2, 2);
+        let mut refused = new_try(&mut s, unfunded());
+        refused.admit_by += 20_000;
+        let refused = if is_fast { from_a_fast_clock(refused) } else { refused };
+        assert_eq!(outcome_of(&mut s, &refused), Err(Reason::InsufficientFunds));
+        let anew = new_try(&mut s, quote(9));
+        let seen = if is_fast { anew.seen.clone() } else { Seen::default() };
+        assert_eq!(outcome_of(&mut s, &Request { seen, ..anew }), Ok(0));
+        assert_eq!(s.holds(0, BASE).1, 10);
+    }
+}
+
+#[test]
+fn an_expired_order_bars_no_try_and_no_try_bars_a_safeguard() {
+    let expired = Order { expires_at: Some(1), ..Order::new(sell(9, 1), Gtc) };
+    let stop = Action::CancelAll { market: None };
+    for (first, second) in [(quote(9), Action::Place(expired)), (stop, unfunded())] {
+        let mut s = Script::new(2, 2);
+        let [held, refused] = [first, second].map(|action| new_try(&mut s, action));
+        assert!(outcome_of(&mut s, &refused).is_err());
+        assert_eq!(outcome_of(&mut s, &held), Ok(0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "ran after its retry was refused")]
+fn known_issue_a_try_from_a_fast_clock_runs_after_another_signers_retry_was_refused() {
+    let mut s = Script::new(2, 2);
+    let held = from_a_fast_clock(new_try(&mut s, quote(9)));
+    let retry = new_try(&mut s, unfunded());
+    assert_eq!(outcome_of(&mut s, &retry), Err(Reason::InsufficientFunds));
+    assert_ne!(outcome_of(&mut s, &held), Ok(0), "it ran after its retry was refused");
+}
+
 #[test]
 fn a_client_id_holds_while_its_order_is_open_and_for_a_day_after() {
     let mut s = Script::new(2, 2);
