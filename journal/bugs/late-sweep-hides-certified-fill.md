@@ -24,7 +24,7 @@ The highest figures before are of one run on a busy host. No read was provisiona
 It also let keys with no funds [fill the room for waiting](ledger-unfunded-key-fills-waiting-room.md).
 
 And a grant of a key that lacked its bond could end as `insufficient_funds` in place of `bond_needed`, after it had waited. The `cli` test `room` failed so in one run of three.
-That is fixed for actions that spend nothing (`market` `room::a_grant_that_lacks_its_bond_is_told_so_while_others_trade`). An order or transfer that lacks only its bond may get either reason.
+That is [fixed](ledger-bond-called-insufficient-funds.md).
 
 **Not chosen.** A shorter age, such as 1 s, would cost nothing in calm times and cover both scripts' clocks. But a group's time may leap by 2 s, and a late Open has no bound, so the wrong answer would only be rarer.
 Naming such fills at once, without the wait, would make nearly every read in a busy group provisional.

@@ -251,6 +251,7 @@ impl Parts {
             sealing: head.sealing,
             salts,
             exposures: None,
+            lacking: None,
             cx,
         }
     }

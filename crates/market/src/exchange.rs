@@ -16,7 +16,7 @@ use crate::settlement::Settlement;
 use crate::takers::Takers;
 use crate::waiting::exposure::Exposures;
 use harbourline_seal::Sealing;
-use harbourline_types::{Account, Genesis, GroupId, Opening, Party, PublicKey};
+use harbourline_types::{Account, Atoms, Genesis, GroupId, Opening, Party, PublicKey};
 use std::sync::Arc;
 
 /// What a group's ledger starts from.
@@ -44,6 +44,8 @@ pub struct Exchange {
     pub(crate) salts: Salts,
     /// As of when this commit first wanted them.
     pub(crate) exposures: Option<Exposures>,
+    /// What the running action has been found to lack, besides a bond that it has yet to post.
+    pub(crate) lacking: Option<Atoms>,
 }
 
 impl Exchange {

@@ -67,6 +67,10 @@ impl Accounts {
         }
     }
 
+    pub fn bond_posted(&self, action: &Key, until: Millis) -> Atoms {
+        self.bonds.get(until, action).map_or(0, |bond| bond.amount)
+    }
+
     fn return_bond(&mut self, cx: &Context, Bond { key, owner, amount }: Bond, out: &mut Output) {
         if amount > 0 {
             self.changed.bonds = self.changed.bonds.wrapping_sub(amount);

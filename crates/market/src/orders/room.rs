@@ -16,11 +16,18 @@ impl Exchange {
         bond: Atoms,
         spends: Atoms,
     ) -> Result<Atoms, Reason> {
-        match self.funded(owner, spends.saturating_add(bond)) {
-            Ok(_) => Ok(bond),
-            Err(Reason::InsufficientFunds) => Err(Reason::BondNeeded),
-            Err(other) => Err(other),
-        }
+        let Err(reason) = self.funded(owner, spends.saturating_add(bond)) else { return Ok(bond) };
+        self.lacking = Some(0);
+        Err(if reason == Reason::InsufficientFunds { Reason::BondNeeded } else { reason })
+    }
+
+    /// Whether the running action, which is short of funds, would have them if it needed no bond. That
+    /// of an order's client id is posted first.
+    pub(crate) fn lacks_only_bonds(&self, party: Party) -> bool {
+        let key = (&party.order).into();
+        let until = self.actions.names.of(&key).and_then(|named| named.bonded_until);
+        let posted = until.map_or(0, |until| self.accounts.bond_posted(&key, until));
+        self.cx.has(Rule::AwaitedBonds) && self.lacking.is_some_and(|lacking| lacking <= posted)
     }
 
     /// The bond that a new offer adds to its escrow. One that replaces another takes over its room.

@@ -50,6 +50,7 @@ impl Exchange {
     pub(crate) fn funded(&mut self, owner: &Account, amount: Atoms) -> Result<AccountNo, Reason> {
         self.accounts.funded(owner, amount).map_err(|reason| {
             let lacking = amount - self.accounts.balance(owner).free;
+            self.lacking = Some(lacking);
             if self.exposure_of_balance(owner).most >= lacking { Reason::InDoubt } else { reason }
         })
     }
@@ -149,6 +150,7 @@ impl Exchange {
         {
             return false;
         }
+        self.lacking = None;
         let Err(reason) = self.run(party, (signed, position), out) else { return true };
         let ruling = match (reason, action) {
             (Reason::InDoubt, _) => match self.rule_on_replacement(action) {
@@ -156,15 +158,7 @@ impl Exchange {
                 None if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
                     Ruling::Refuse(Reason::InDoubt)
                 }
-                None => match self.rule_on_funds(&party.owner, arrival) {
-                    // One that spends nothing can lack only its bond.
-                    Ruling::Refuse(Reason::InsufficientFunds)
-                        if !spends(action) && self.cx.has(Rule::UnheardGrants) =>
-                    {
-                        Ruling::Refuse(Reason::BondNeeded)
-                    }
-                    ruling => ruling,
-                },
+                None => self.rule_on_funds(&party.owner, arrival),
             },
             (Reason::WouldTake, Action::Place(order)) => {
                 self.rule_on_cross(party, order.limit.market, arrival, out)
@@ -172,7 +166,8 @@ impl Exchange {
             _ => Ruling::Refuse(reason),
         };
         if let Ruling::Refuse(reason) = ruling {
-            self.refuse(party, reason, out);
+            let is_bond = reason == Reason::InsufficientFunds && self.lacks_only_bonds(party);
+            self.refuse(party, if is_bond { Reason::BondNeeded } else { reason }, out);
         }
         ruling != Ruling::Wait
     }

@@ -104,6 +104,47 @@ fn a_grant_that_lacks_its_bond_is_told_so_while_others_trade() {
     }
 }
 
+/// Why the stranger's `action` is refused, in a quiet group and then again and again while others trade.
+fn refusals(room: Room, gift: Atoms, action: &Action, extras: &[Extra]) -> Vec<Reason> {
+    let mut s = small_group(gift);
+    s.rest(0, sell(1_000, 10_000));
+    s.set_room(room);
+    s.conditions.delay_ms = (100, 100);
+    let mut tries = Vec::new();
+    for turn in 0..12 {
+        let mut request = s.request(STRANGER, QUOTE, Vec::new());
+        request.push(1_000 + turn, action.clone(), extras.iter().cloned());
+        tries.push(s.submit(STRANGER, &request));
+        for _ in 0..10 {
+            s.run_for(50);
+            s.place(1, buy(1_000, 10), Ioc);
+        }
+    }
+    s.finish();
+    let mut reasons: Vec<_> = tries.into_iter().map(|id| s.outcome(id).unwrap_err()).collect();
+    reasons.dedup();
+    reasons
+}
+
+#[test]
+fn an_order_or_transfer_is_told_whether_it_lacks_its_funds_or_only_its_bond() {
+    let order = Action::Place(Order::new(buy(100, 1), Gtc));
+    let pay = |to| Action::Transfer { to: account(to), amount: 100 };
+    let id = [Extra::ClientId(7.into())];
+    let cases = [
+        (Room { free_orders: 0, ..ROOM }, order.clone(), &[][..]),
+        (Room { free_accounts: 0, ..ROOM }, pay(50), &[]),
+        (Room { free_transfer_ids: 0, ..ROOM }, pay(1), &id),
+        (Room { free_order_ids: 0, ..ROOM }, order, &id),
+    ];
+    let told = cases.map(|(room, action, extras)| {
+        [99, 100, 99 + BOND].map(|gift| refusals(room, gift, &action, extras))
+    });
+    let due =
+        [Reason::InsufficientFunds, Reason::BondNeeded, Reason::BondNeeded].map(|it| vec![it]);
+    assert_eq!(told, [(); 4].map(|()| due.clone()));
+}
+
 #[test]
 fn keys_with_no_funds_get_little_room_for_settings_and_leave_nothing_past_it() {
     let mut s = small_group(1);
