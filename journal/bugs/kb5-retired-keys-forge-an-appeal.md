@@ -26,6 +26,7 @@ Under `PinnedWitnesses` a witness is genuine, forged or *unknown* (P7). Unknown 
 A sweep that is in doubt across two handovers may wait until its participants hear from each other, though each reaches the panel. The model check `known_issue_a_sweep_with_retired_signers_needs_more_than_the_panel` shows it, and is expected to fail.
 
 A plain trade waits only if too few groups show the proposal to prove it, and the rest are no quorum. Either those few have forged it, or others hide that it was chosen, and nothing tells which.
+The model check `known_issue_a_trade_with_retired_signers_needs_more_than_a_bare_quorum` shows it, and is expected to fail.
 An over-faulted partner can make that last, if it shows each group another proposal and then replaces two members. Groups that have missed both handovers count among those that prove a proposal, though retired keys can deceive them (KB2).
 
 An over-faulted participant can keep a sweep in doubt for good, with a witness that cannot be checked and a pledge that never comes. That holds the legs between sound groups too.

@@ -15,3 +15,4 @@ A last look that needs no fault is worse.
 
 **Test.** `market` `matching::a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going`. The lost case moved, unchanged, from the earlier fix's test to
 `known_issue_a_new_order_takes_a_bid_whose_price_was_lost_just_before_a_partition_healed`, which is expected to fail.
+So is `known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_late`.

@@ -12,6 +12,6 @@ The rest has no fix. If the switch's group is cut off, the maker's group cannot 
 
 **Cost.** An appeal to every group for each such fill whose other group takes over half a second to concede.
 
-**Test.** `market` `switches::a_group_whose_switch_has_fired_is_the_first_to_ask_the_panel`. `known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off` is expected to fail. The script took a balance in escrow as its sign that the ioc was under way. That read now waits for the abort, so a copy looks at the offer's claims instead.
+**Test.** `market` `switches::a_group_whose_switch_has_fired_is_the_first_to_ask_the_panel`. `known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off` is expected to fail, as is `known_issue_a_fill_is_made_after_a_switch_if_the_other_group_has_already_asked_the_panel`. The script took a balance in escrow as its sign that the ioc was under way. That read now waits for the abort, so a copy looks at the offer's claims instead.
 
 **Not chosen.** Listing such fills in the `Stopped` record. Released clients reject a new field.

@@ -18,7 +18,7 @@ An answer thus names just the offers that its order ended, whenever a partition 
 and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes`.
 
 **Still open.** An ioc that has already changed something completes when its next fill aborts: it has replaced an order, or traded or cancelled 256 own offers in an earlier fill. All that its answer says is true, but it does not say why the rest was released.
-`known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted` is expected to fail. No fix keeps released clients working:
+`known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_aborted` is expected to fail, as are the same for one that `had_already_traded` and one that `had_cancelled_own_offers`. No fix keeps released clients working:
 
 | Way | Why not |
 |---|---|

@@ -206,6 +206,41 @@ fn known_issue_an_aborted_ioc_that_replaced_an_order_does_not_say_that_it_was_ab
     assert_ne!(answer(true), answer(false), "it is answered as if the book were empty");
 }
 
+/// An ioc finds `first` offers of `maker`'s and no others. Or there is one more, but its second fill
+/// is aborted. Asserts that the two answers differ in more than the own offers that they list.
+fn abort_the_second_fill(maker: u64, first: usize) {
+    let answer = |is_cut| {
+        let mut s = Script::new(5, 2);
+        (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
+        s.flood(maker, Order::new(sell(100, 1), Gtc), first);
+        s.rest(1, sell(if is_cut { 100 } else { 200 }, 1));
+        let ioc = s.place(0, buy(100, 2_000), Ioc);
+        let opened = |s: &Script| s.groups[1].exchange.engine().undecided_since(SECOND).is_some();
+        while is_cut && !opened(&s) {
+            assert!(!s.answers.contains_key(&ioc), "it needed no second fill");
+            s.run_for(1);
+        }
+        s.cut.extend(Some(BASE).filter(|_| is_cut));
+        let Record::Completed(completed) = s.answer(ioc) else { panic!("it was refused") };
+        s.finish();
+        (completed.filled, completed.resting, completed.fills.len())
+    };
+    const SECOND: FillId = FillId { home: QUOTE, sequence: 2 };
+    assert_ne!(answer(true), answer(false), "it is answered as if nothing more were offered");
+}
+
+#[test]
+#[should_panic(expected = "as if nothing more were offered")]
+fn known_issue_an_aborted_ioc_that_had_already_traded_does_not_say_that_it_was_aborted() {
+    abort_the_second_fill(1, 1_024);
+}
+
+#[test]
+#[should_panic(expected = "as if nothing more were offered")]
+fn known_issue_an_aborted_ioc_that_had_cancelled_own_offers_does_not_say_that_it_was_aborted() {
+    abort_the_second_fill(0, 300);
+}
+
 #[test]
 fn a_fok_does_not_name_an_own_offer_that_another_fill_takes_whole() {
     let is_true = before_and_now(|rules| {

@@ -288,6 +288,34 @@ fn a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going() {
 }
 
 #[test]
+#[should_panic(expected = "the cancel passed an ioc")]
+fn known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_late() {
+    for cut_ms in (1_100..1_900).step_by(100) {
+        let mut s = Script::under(Rules::NEWEST, (3, 3), 50);
+        let quote = s.rest(1, buy(50, 1));
+        s.run_for(700);
+        // The ask's price gets through, and that of the bid which crosses it is lost.
+        s.place(0, sell(100, 1), Gtc);
+        s.run_for(3);
+        s.place(1, buy(101, 1), Gtc);
+        s.run_for(4);
+        s.cut.insert(BASE);
+        s.run_for(cut_ms);
+        s.cut.clear();
+        let ioc = s.place(2, sell(50, 2), Ioc);
+        s.run_for(20);
+        s.cancel(1, quote);
+        s.finish();
+        let was_cancelled = matches!(s.closed(quote), Some((CloseCause::Cancel(_), 0, _)));
+        let has_traded_none = s.outcome(ioc) == Ok(0);
+        assert!(
+            !(was_cancelled && has_traded_none),
+            "the cancel passed an ioc after a cut of {cut_ms}"
+        );
+    }
+}
+
+#[test]
 fn a_new_order_in_the_home_does_not_pass_an_offer_whose_cross_the_home_has_yet_to_hear_of() {
     let sellers = before_and_now(|rules| {
         let mut s = Script::under(rules, (2, 4), 0);

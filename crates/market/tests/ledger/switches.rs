@@ -253,3 +253,23 @@ fn known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off() {
     let outcome = cut_off_after_the_grant(Rules::NEWEST, 800, |s| _ = s.cut.insert(QUOTE));
     assert_ne!(outcome, Ok(1), "the ioc traded after its switch had fired");
 }
+
+#[test]
+#[should_panic(expected = "traded after its switch had fired")]
+fn known_issue_a_fill_is_made_after_a_switch_if_the_other_group_has_already_asked_the_panel() {
+    // The groups are apart, and both reach the panel.
+    for after_ms in (2_500..3_200).step_by(50) {
+        let mut s = Script::new(5, 2);
+        s.rest(0, sell(100, 1));
+        s.act(1, QUOTE, switch(after_ms));
+        s.place(1, buy(100, 1), Ioc);
+        s.run_for(6);
+        s.apart.insert((BASE, QUOTE));
+        s.conditions.delay_ms = (100, 100);
+        s.run_for(6_000);
+        s.finish();
+        let mut later = s.records(QUOTE).skip_while(|it| !matches!(it, Record::Stopped { .. }));
+        let has_traded = later.any(|it| matches!(it, Record::Filled(_)));
+        assert!(!has_traded, "the ioc traded after its switch had fired, at {after_ms} ms");
+    }
+}
