@@ -1,6 +1,6 @@
 # An order traded after its retry was refused
 
-**It is fixed within one Python, CCXT or Rust client, and open for a program that has restarted.**
+**It is fixed, unless another signer made the first try on a fast clock.**
 
 **Found by** an independent test of the clients (`lead-ccxt-rejected-retry-then-trades`).
 
@@ -13,10 +13,15 @@ The plain Python client did the same. It also called a retry safe to sign anew i
 If one runs, the retry gets its answer, or `DuplicateId` if the terms differ. While one stays unknown, so does the retry. A retry that cannot be signed is `CutOff`.
 The Rust `Client` had the same fault. It keeps its named tries for five minutes, in `handle/tries.rs`, and a retry that fails waits for their fates: for up to 15 s, and then it is `Unresolved` if one is unknown.
 
-**Cost.** A failed retry takes a second round trip, and up to a second `timeout`. Sending a request again can run the other unknown actions of its batch. A try is kept for a day, or for five minutes past 65,536 client ids.
+A new process, the command line and HTTP know of no earlier try, so the ledger covers them, under `Rule::OrderedTries`. It notes the stamp and height of a named action that is refused or may yet be, and of one that is told `Duplicate` of such an action.
+A try with an earlier stamp is then `superseded`, unless it cites that height. So a signer that has seen the refusal is never barred, whatever the clocks say. An order that has expired notes nothing, and safeguards are never barred.
 
-**What is left.** A new process knows of no earlier try, and `first_tried` does not tell a retry from a first try. HTTP and the Rust `Core` keep no such list, and in Rust a retry that cannot be signed speaks only of itself. Only the ledger could cover them all, by keeping a refused action's
-client id against actions with no later admit-by time.
+**Cost.** In a client, a failed retry takes a second round trip, and up to a second `timeout`. Sending a request again can run the other unknown actions of its batch. A try is kept for a day, or for five minutes past 65,536 client ids.
+The ledger keeps 32 bytes and an index entry for about five minutes for each named action that is refused, waits or claims, and looks each new client id up in about five more tables. That has not been timed.
+A signer whose clock is behind, and that cites no height, is refused for that long under an id for which another signer has been refused.
+
+**What is left.** A first try from a clock that is ahead has the same bytes as a try that is signed after the refusal, by a signer who has not heard of it. The first rule showed what it costs to refuse those.
+A broker's refusal and `never_ran` still speak only of the one try, since no ledger has seen it.
 
 **Tried and undone.** `e6c2425` built that: the ledger refused any try with an earlier admit-by time than a refused one's, as `superseded`. An independent test of it found:
 
@@ -24,6 +29,7 @@ client id against actions with no later admit-by time.
 - CCXT's edit by name probes with an expired order under the user's id, which then barred the real order on its way (`ccxt-edit-by-name-kills-order-on-its-way`).
 - A retry that got `Duplicate` of a pending try barred nothing (`refused-retry-then-earlier-try-trades`).
 
-The first two need no fault, so it was reverted. Another attempt should order tries by their stamps' times, skip refusals for expiry, and note a `Duplicate` of an open action.
+The first two need no fault, so it was reverted.
 
-**Test.** `clients/python/tests/test_refused_retry.py`. Its `test_an_order_whose_retry_was_refused_never_trades[True]`, with a new client, is expected to fail. In Rust, `a_retry_is_not_called_refused_while_its_first_try_may_run`.
+**Test.** `clients/python/tests/test_refused_retry.py`, and in Rust `a_retry_is_not_called_refused_while_its_first_try_may_run`. In `market`, `client_ids::a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused` and the four after it.
+`client_ids::known_issue_a_try_from_a_fast_clock_runs_after_another_signers_retry_was_refused` is expected to fail.

@@ -101,11 +101,15 @@ def after_the_next_request(liar: Liar, then: Callable[[], Awaitable[Any]]) -> No
 async def test_a_first_try_that_runs_after_its_retry_was_refused_is_the_answer(
     trader: NewTrader, liar: Liar, price: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    async def lagging_time(group: int) -> int:
+        return await group_time(group) - 5000
+
     seller, buyer = await trader(), await trader([liar.url], patience=30)
     await seller.create_order(MARKET, "limit", "sell", 1, 1000)
     await give_up(bid(buyer), hold_requests(liar))
-    # The ledger stops only a try with an earlier admit-by time than the refused one's.
-    monkeypatch.setattr("harbourline.sending._ADMIT_WITHIN_MS", 5000)
+    # The ledger stops only a try whose stamp is older than the refused one's.
+    group_time = buyer._sender.group_time
+    monkeypatch.setattr(buyer._sender, "group_time", lagging_time)
     after_the_next_request(liar, seller.cancel_all_orders)
     (result,) = await asyncio.gather(bid(buyer, price), return_exceptions=True)
     (resting,) = await buyer.fetch_open_orders(MARKET)

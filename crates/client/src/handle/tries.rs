@@ -1,6 +1,6 @@
 //! Keeps a retry from being called failed while an earlier try under its client id may run.
 //!
-//! A refused action keeps no client id (O9), so the ledger runs a try that arrives after it. And a
+//! A refusal bars only the tries with an earlier stamp (O9), and only if it is the ledger's. A
 //! retry that is never admitted learns nothing of the first.
 
 use super::{Client, Error};
