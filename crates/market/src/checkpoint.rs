@@ -57,6 +57,7 @@ pub enum Section {
     Salts,
     Graces,
     Tries(Millis),
+    OldStops(Millis),
 }
 
 /// The chunks of a section that holds one value.

@@ -152,6 +152,8 @@ pub enum Rule {
     UnheardGrants,
     /// A try is refused if a later one under its client id has been (O9).
     OrderedTries,
+    /// A request that cites a height must cite its owner's stops and revocations, however old (O8).
+    OldStops,
     /// A revocation takes no bond, and is never refused for want of one (O13).
     FreeRevocations,
     /// A fok or sweep is too large only by the offers that it needs, not by those that others hold (C4).
@@ -192,6 +194,7 @@ impl Rule {
             | Rule::PromptAppeals
             | Rule::UnheardGrants
             | Rule::OrderedTries
+            | Rule::OldStops
             | Rule::FreeRevocations
             | Rule::NeededOffers
             | Rule::Shares => Rules(4),

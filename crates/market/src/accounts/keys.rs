@@ -1,7 +1,7 @@
 //! Who may act for an account: its trading keys, its stops and its dead man's switch (O5, O8).
 
 use crate::accounts::settings::{Change, Settings, SwitchSet};
-use crate::accounts::stops::{Serial, Signing};
+use crate::accounts::stops::{KEYS, Serial, Signing};
 use crate::accounts::{AccountNo, Accounts};
 use crate::actions::Verdict;
 use crate::bounds::MAX_KEYS;
@@ -67,7 +67,8 @@ impl Accounts {
             return Err(Reason::KeyMayTrade);
         } else if is_new
             && (is_remembered && known.bars_grant(key, signed)
-                || self.stops.bars_grant(owner, signed))
+                || self.stops.bars_grant(owner, signed)
+                || self.old_stops.bars(cx, owner, signed, |it| it == Some(KEYS)))
         {
             return Err(Reason::Superseded);
         } else if is_new && of_its_kind.len() >= MAX_KEYS {
@@ -127,6 +128,7 @@ impl Accounts {
             account,
             Change { key: *key, by: signed.serial, revoked_at: out.height() },
         );
+        self.keep_height(cx, out.height(), *self.key(account), Some(KEYS));
         Ok(was_granted)
     }
 
@@ -187,18 +189,34 @@ impl Accounts {
 
     pub fn note_stop(
         &mut self,
-        at: (Millis, Height),
+        cx: &Context,
+        height: Height,
         owner: Account,
         market: Option<MarketId>,
         by: Serial,
     ) {
-        self.stops.add(at, owner, market, by);
+        self.stops.add((cx.now, height), owner, market, by);
+        self.keep_height(cx, height, owner, market);
+    }
+
+    fn keep_height(&mut self, cx: &Context, height: Height, owner: Account, of: Option<MarketId>) {
+        if cx.has(Rule::OldStops) && self.has_funds(&owner) {
+            self.old_stops.add(cx, height, owner, of);
+        }
     }
 
     /// Refuses an order that may have been signed before a stop.
-    pub fn check_stops(&self, owner: &Account, order: &Action, signed: Signing) -> Verdict {
+    pub fn check_stops(
+        &self,
+        cx: &Context,
+        owner: &Account,
+        order: &Action,
+        signed: Signing,
+    ) -> Verdict {
         let is_in = |market| order.limits().any(|limit| limit.market == market);
-        if self.stops.bars(owner, signed, is_in) { Err(Reason::Stopped) } else { Ok(()) }
+        let is_barred = self.stops.bars(owner, signed, is_in)
+            || self.old_stops.bars(cx, owner, signed, |market| market.is_none_or(is_in));
+        if is_barred { Err(Reason::Stopped) } else { Ok(()) }
     }
 
     /// Puts an action that moved nothing in the history of its owner, if that has an account here.

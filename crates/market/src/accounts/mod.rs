@@ -5,6 +5,7 @@ mod conservation;
 pub mod directory;
 pub mod dust;
 mod keys;
+mod old_stops;
 mod opening;
 mod saving;
 mod settings;
@@ -15,6 +16,7 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::conservation::Changed;
 use crate::accounts::directory::{Directory, Entry, Name, Names};
 use crate::accounts::dust::Dust;
+use crate::accounts::old_stops::OldStops;
 use crate::accounts::settings::Settings;
 use crate::accounts::stops::Stops;
 use crate::accounts::usable::UsableKeys;
@@ -60,6 +62,7 @@ pub struct Accounts {
     /// The last account whose settings were cleared of stale changes.
     tidied: u32,
     stops: Stops,
+    old_stops: OldStops,
     /// Filed by when they come back.
     bonds: Expiring<Bond, 65_536>,
     dust: Dust,
@@ -91,6 +94,7 @@ impl Accounts {
             switches,
             tidied: 0,
             stops,
+            old_stops: OldStops::default(),
             bonds,
             dust,
             usable,

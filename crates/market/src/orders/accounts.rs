@@ -58,8 +58,7 @@ impl Exchange {
             self.cx.has(Rule::FreeRevocations) && !self.has_room_for_setting(&party.owner, false);
         let was_granted = if lacks_room {
             // With no settings it has no key, so only a grant that is on its way must be barred.
-            let at = (self.cx.now, out.height());
-            self.accounts.note_stop(at, party.owner, Some(KEYS), signed.serial);
+            self.accounts.note_stop(&self.cx, out.height(), party.owner, Some(KEYS), signed.serial);
             false
         } else {
             let account = self.enter_for_setting(party, false, out)?;

@@ -21,7 +21,7 @@ impl Exchange {
     pub(crate) fn stop(&mut self, owner: Account, purge: &Purge, out: &mut Output) {
         let Purge { id: by, market, signed, .. } = *purge;
         out.push(Record::Stopped { owner, market, by });
-        self.accounts.note_stop((self.cx.now, out.height()), owner, market, signed.serial);
+        self.accounts.note_stop(&self.cx, out.height(), owner, market, signed.serial);
         let is_meant = |id: ActionId, request: &Request, action: &Action| {
             let is_later = Serial::of(request.stamp).follows(signed.serial) == Some(true);
             action.limits().any(|limit| market.is_none_or(|market| market == limit.market))
@@ -45,7 +45,7 @@ impl Exchange {
         order: &Action,
         signed: Signing,
     ) -> Verdict {
-        self.accounts.check_stops(owner, order, signed)?;
+        self.accounts.check_stops(&self.cx, owner, order, signed)?;
         if self.accounts.find_overdue(&self.cx, owner).is_some() {
             return Err(Reason::Stopped);
         }

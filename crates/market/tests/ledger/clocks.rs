@@ -6,8 +6,9 @@ use harbourline_types::*;
 
 const FAST_MS: Millis = 1_000_000;
 
-/// A request by a signer whose clock is fast.
+/// A request by a signer whose clock is fast, and that has just read the group.
 fn ahead(s: &mut Script, action: Action) -> Request {
+    s.read(BASE, Query::Health);
     let request = s.request(0, BASE, vec![action]);
     let stamp = request.stamp.map(|it| Stamp { time: it.time + FAST_MS, ..it });
     Request { admit_by: request.admit_by + FAST_MS, stamp, ..request }
@@ -19,11 +20,65 @@ fn catch_up(s: &mut Script) {
     (0..5).for_each(|_| _ = s.read(BASE, Query::Health));
 }
 
+fn quote() -> Action {
+    Action::Place(Order::new(sell(9, 1), Gtc))
+}
+
+#[test]
+fn a_request_from_a_fast_clock_that_cites_a_height_outlives_no_stop_or_revocation() {
+    let (key, stop) = (account(1), |market| Action::CancelAll { market });
+    let cases = [
+        (quote(), stop(None), Reason::Stopped),
+        (quote(), stop(Some(MarketId(0))), Reason::Stopped),
+        (quote(), Action::CancelAllAfter { after_ms: Some(100) }, Reason::Stopped),
+        (Action::GrantKey { key }, Action::RevokeKey { key }, Reason::Superseded),
+    ];
+    for (action, safeguard, reason) in cases {
+        for is_followed in [false, true] {
+            let outcomes = before_and_now(|rules| {
+                let mut s = Script::under(rules, (3, 3), 0);
+                let held = ahead(&mut s, action.clone());
+                s.session = Some(2);
+                s.act(0, BASE, safeguard.clone());
+                catch_up(&mut s);
+                if is_followed {
+                    s.act(0, BASE, Action::RevokeKey { key: account(2) });
+                    s.act(0, BASE, stop(Some(MarketId(1))));
+                    s.run_for(20);
+                }
+                let (late, anew) = (s.submit(0, &held), s.act(0, BASE, action.clone()));
+                s.finish();
+                [late, anew].map(|id| s.outcome(id))
+            });
+            assert_eq!(outcomes[1], [Err(reason), Ok(0)], "{safeguard:?}");
+            assert!(is_followed || outcomes[0] == [Ok(0); 2], "{safeguard:?}");
+        }
+    }
+}
+
+#[test]
+fn an_old_stop_bars_no_order_in_another_market_and_a_new_revocation_no_grant_of_another_key() {
+    let mut s = Script::new(3, 3);
+    let held = ahead(&mut s, quote());
+    s.act(0, BASE, Action::CancelAll { market: Some(MarketId(1)) });
+    s.act(0, BASE, Action::RevokeKey { key: account(1) });
+    catch_up(&mut s);
+    let grant = s.request(0, BASE, vec![Action::GrantKey { key: account(1) }]);
+    s.act(0, BASE, Action::RevokeKey { key: account(2) });
+    s.run_for(20);
+    let ids = [held, grant].map(|request| s.submit(0, &request));
+    assert_eq!(ids.map(|id| s.outcome(id)), [Ok(0); 2]);
+    s.finish();
+}
+
 #[test]
 #[should_panic(expected = "outlived the stop")]
 fn known_issue_an_order_from_a_fast_clock_outlives_a_stop() {
     let mut s = Script::new(2, 1);
-    let held = ahead(&mut s, Action::Place(Order::new(sell(9, 1), Gtc)));
+    let held = Request {
+        seen: Seen::default(),
+        ..ahead(&mut s, Action::Place(Order::new(sell(9, 1), Gtc)))
+    };
     s.act(0, BASE, Action::CancelAll { market: None });
     catch_up(&mut s);
     let order = s.submit(0, &held);
@@ -34,7 +89,8 @@ fn known_issue_an_order_from_a_fast_clock_outlives_a_stop() {
 #[should_panic(expected = "outlived the revocation")]
 fn known_issue_a_grant_from_a_fast_clock_outlives_a_revocation() {
     let mut s = Script::new(2, 2);
-    let held = ahead(&mut s, Action::GrantKey { key: account(1) });
+    let held =
+        Request { seen: Seen::default(), ..ahead(&mut s, Action::GrantKey { key: account(1) }) };
     s.act(0, BASE, Action::RevokeKey { key: account(1) });
     catch_up(&mut s);
     let grant = s.submit(0, &held);
