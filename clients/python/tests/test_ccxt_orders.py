@@ -223,6 +223,16 @@ async def test_a_cost_is_cut_to_what_can_be_paid_and_not_to_a_tick(exchange: Any
     assert (await exchange()).cost_to_precision(MARKET, 1234.567) == "1234.56"
 
 
+@pytest.mark.parametrize("bad", [None, "", "1-17-oops", f"99-17-{'0' * 32}", 7, {}])
+async def test_a_bad_id_stops_no_other_cancel(exchange: Any, bad: object) -> None:
+    maker = await exchange()
+    order = await maker.create_order(MARKET, "limit", "sell", 0.1, 9000)
+    await maker.create_order(MARKET, "limit", "sell", 0.1, 9000, {"clientOrderId": "c"})
+    with pytest.raises(ccxt.BadRequest, match="2 of 4"):
+        await maker.cancel_orders([bad, order["id"]], MARKET, {"clientOrderIds": [None, "c"]})
+    assert await maker.fetch_open_orders(MARKET) == []
+
+
 async def test_a_cancel_needs_ids_of_one_kind(exchange: Any) -> None:
     maker = await exchange()
     order = await maker.create_order(MARKET, "limit", "sell", 0.1, 9000, {"clientOrderId": "c"})

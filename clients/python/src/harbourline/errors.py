@@ -107,7 +107,8 @@ class CancelFailed(HarbourlineError):
         self.results = list(results)
         self.failures = {id: each for id, each in paired if isinstance(each, HarbourlineError)}
         id, first = next(iter(self.failures.items()))
-        super().__init__(f"{len(self.failures)} of {len(ids)} cancels failed; for {id}: {first}")
+        count = sum(isinstance(each, HarbourlineError) for each in results)
+        super().__init__(f"{count} of {len(ids)} cancels failed; for {id}: {first}")
 
 
 class OutcomeUnknown(HarbourlineError):

@@ -11,6 +11,7 @@ import ccxt
 
 from ..errors import (
     AlreadyRan,
+    BadRequest,
     CancelFailed,
     DuplicateId,
     HarbourlineError,
@@ -331,14 +332,25 @@ class Calls(Connection):
         turns = asyncio.Semaphore(_LOOK_UPS_AT_ONCE)
 
         async def by_id(ids: Sequence[str]) -> list[Cancellation | HarbourlineError]:
+            """A bad id, such as the `None` of a rejected order, fails alone."""
+            bad = dict[str, BadRequest]()
+            for id in ids:
+                try:
+                    client._action_id(id)
+                except BadRequest as error:
+                    bad[id] = error
+            good = [id for id in ids if id not in bad]
             try:
-                await self._look_up(ids)
-                return await client.cancel_orders(ids, return_errors=True)
+                await self._look_up(good)
+                done = iter(await client.cancel_orders(good, return_errors=True))
             except HarbourlineError as error:
-                return [error] * len(ids)
+                done = iter([error] * len(good))
+            return [bad.get(id) or next(done) for id in ids]
 
         async def by_name(name: object) -> list[Cancellation | HarbourlineError]:
             """No cancel waits for another's look-up, or fails with it."""
+            if name is None:
+                return [BadRequest("None is not a client id")]
             try:
                 async with turns:
                     id = await self._id("", symbol, {"clientOrderId": name})
@@ -346,13 +358,14 @@ class Calls(Connection):
                 return [error]
             return await by_id([id])
 
-        if isinstance(names, str) or None in names:
+        if isinstance(names, str):
             raise ccxt.BadRequest("harbourline needs a list of client ids as clientOrderIds")
-        parts = await asyncio.gather(by_id(ids or ()), *map(by_name, names))
+        ids = [*map(str, ids or ())]
+        parts = await asyncio.gather(by_id(ids), *map(by_name, names))
         results = [result for part in parts for result in part]
         done = [self._cancelled(each) for each in results if isinstance(each, Cancellation)]
         if len(done) < len(results):
-            raise CancelFailed([*(ids or ()), *map(str, names)], results)
+            raise CancelFailed([*ids, *map(str, names)], results)
         return done
 
     async def _look_up(self, ids: Sequence[str]) -> None:
