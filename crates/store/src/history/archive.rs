@@ -4,12 +4,15 @@ use super::{ARCHIVE, DIRECTORY, EXTENSION, FILE_BYTES};
 use crate::error::{At, Result, StoreError};
 use crate::files;
 use harbourline_types::PublicKey;
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// An empty file in a part, named by this and a key, says whose the part is.
 const HELD_BY: &str = "held-by-";
+/// This file in a part lists the other parts' files that it has had.
+const INHERITED: &str = "inherited";
 
 /// Other storage, for older history.
 #[derive(Clone)]
@@ -89,10 +92,16 @@ impl Archive {
 
 /// Links the files of the seat's other parts into `own`. They may be the only copy of that history,
 /// and an outgoing key serves nothing. Either key can then delete its link without harm to the other.
+/// Each is linked once, so what the operator, the retention or the scrubber has deleted stays so.
 fn inherit(archive: &Path, owner: &str, own: &Path) -> Result<()> {
     let is_the_seats = |name: &str| {
         name.strip_prefix(owner).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
     };
+    let list = own.join(INHERITED);
+    // With no list that can be read, all are linked, which loses nothing.
+    let text = fs::read_to_string(&list).unwrap_or_default();
+    let mut had: BTreeSet<_> = text.lines().map(str::to_owned).collect();
+    let before = had.len();
     for entry in fs::read_dir(archive).at(archive)? {
         let entry = entry.at(archive)?;
         let part = entry.path();
@@ -101,14 +110,19 @@ fn inherit(archive: &Path, owner: &str, own: &Path) -> Result<()> {
         }
         for name in files::names(&part, EXTENSION)? {
             let link = name.path(own, EXTENSION);
-            if !link.exists() {
+            let is_new = had.insert(name.path(Path::new(""), EXTENSION).display().to_string());
+            if is_new && !link.exists() {
                 let linked = fs::hard_link(name.path(&part, EXTENSION), &link);
                 linked.or_else(files::unless_gone).at(&link)?;
             }
         }
-        files::sync_directory(own)?;
     }
-    Ok(())
+    if had.len() == before {
+        return Ok(());
+    }
+    // The list must not outlast a link that it names.
+    files::sync_directory(own)?;
+    files::replace(&list, [Ok(Vec::from_iter(had).join("\n"))])
 }
 
 fn is_held_by_another(part: &Path, key: PublicKey) -> bool {
@@ -131,6 +145,7 @@ fn take_in(copy: &Path, history: &Path) -> Result<()> {
         }
     }
     signs(copy).try_for_each(|name| fs::remove_file(copy.join(name))).at(copy)?;
+    fs::remove_file(copy.join(INHERITED)).or_else(files::unless_gone).at(copy)?;
     fs::remove_dir(copy).or_else(|_| files::set_aside(copy))
 }
 

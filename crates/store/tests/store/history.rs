@@ -465,6 +465,31 @@ fn a_seats_new_key_keeps_what_the_old_key_archived() {
 }
 
 #[test]
+fn an_inherited_file_that_was_deleted_stays_deleted() {
+    let [old, new, elsewhere] = [(); 3].map(|()| tempdir().unwrap());
+    let key = |number| Some(harbourline_types::fixture::trader_key(number).public());
+    let (first, part) = archived(old.path(), elsewhere.path());
+    let first = Options { key: key(0), ..first };
+    let archive = |ranges: &[Range<u64>], count| {
+        write_files(old.path(), ranges);
+        let disk = open_with(&first).unwrap().0;
+        eventually("its files move", || with_extension(&part, "history").len() == count);
+        disk.store.close();
+    };
+    let history_archive = first.history_archive.clone();
+    let second = Options { key: key(1), history_archive, ..options(new.path()) };
+    archive(&[1..4, 4..7], 2);
+    open_with(&second).unwrap().0.store.close();
+    shell(new.path(), "rm history/archive/*1-*.history");
+
+    archive(&[7..10, 10..13], 4);
+    for _ in 0..2 {
+        open_with(&second).unwrap().0.store.close();
+        assert_eq!(streamed(new.path()), Vec::from_iter((4..13).map(Some)));
+    }
+}
+
+#[test]
 fn a_seats_new_key_leaves_the_old_keys_archive_alone() {
     let [old, new, elsewhere] = [(); 3].map(|()| tempdir().unwrap());
     let key = |number| Some(harbourline_types::fixture::trader_key(number).public());
