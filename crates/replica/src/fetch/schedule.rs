@@ -1,12 +1,12 @@
 //! When to ask each member for what this one lacks. A request without an answer is always repeated.
 //!
 //! Answers are sized to what each link has carried, so that a slow one is not taken for a lossy one
-//! and filled with copies.
+//! and filled with copies. So are requests, whose lists of blocks could fill the way up.
 
 use harbourline_types::{Micros, SEATS};
 
 use crate::block::EpochRound;
-use crate::message::{Purpose, RESPONSE_BYTES};
+use crate::message::{MAX_HAVE, Purpose, RESPONSE_BYTES};
 
 /// How long a request may go unanswered, if answers have been quick. It doubles each time, up to
 /// [`LONGEST_TIMEOUT`].
@@ -22,6 +22,8 @@ const SECOND_OPINION: Micros = 1_000_000;
 const ANSWER_TIME: Micros = 1_000_000;
 const FIRST_BYTES: usize = 64 << 10;
 const LEAST_BYTES: usize = 16 << 10;
+/// The blocks that a request lists on a slow link.
+const LEAST_HAVE: usize = 128;
 
 /// What a fetch asks for, beside what the member lacks.
 #[derive(Clone, Copy)]
@@ -29,6 +31,8 @@ pub struct Asking {
     pub purpose: Purpose,
     pub number: u32,
     pub bytes: u32,
+    /// How many blocks it may list.
+    pub have: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +50,8 @@ struct Source {
     /// How long the last answer took, and how large the next may be.
     took: Micros,
     bytes: Option<usize>,
+    /// How many blocks a request may list, once an answer has been late.
+    have: Option<usize>,
     /// Where the page begins that it is to be asked for.
     page: EpochRound,
 }
@@ -76,8 +82,8 @@ impl Fetcher {
 
     /// A request on the old link may have been lost.
     pub fn link_up(&mut self, seat: usize) {
-        let Source { number, took, bytes, .. } = self.sources[seat];
-        self.sources[seat] = Source { number, took, bytes, ..Source::default() };
+        let Source { number, took, bytes, have, .. } = self.sources[seat];
+        self.sources[seat] = Source { number, took, bytes, have, ..Source::default() };
         self.want(seat, 0);
     }
 
@@ -105,6 +111,10 @@ impl Fetcher {
         if bytes >= limit / 2 || (bytes >= LEAST_BYTES && carried < bytes) {
             source.bytes = Some(carried.min(2 * limit).clamp(LEAST_BYTES, RESPONSE_BYTES));
         }
+        source.have = match took < FIRST_TIMEOUT {
+            true => source.have.map(|have| MAX_HAVE.min(2 * have)),
+            false => Some(LEAST_HAVE),
+        };
         if number != source.number {
             // The link has lost nothing, and the answer to the repeat follows this one.
             source.open_until = Some(now + source.timeout.max(source.patience()));
@@ -159,12 +169,14 @@ impl Fetcher {
         let repeated = source.open_until.map_or(Purpose::default(), |_| source.asked);
         let limit = source.bytes.unwrap_or(FIRST_BYTES);
         let bytes = if source.open_until.is_some() { LEAST_BYTES } else { limit };
+        source.have = source.open_until.map(|_| LEAST_HAVE).or(source.have);
+        let have = source.have.unwrap_or(MAX_HAVE);
         source.asked = std::mem::take(&mut source.wanted).max(repeated);
         source.timeout = (source.timeout * 2).clamp(source.patience(), LONGEST_TIMEOUT);
         source.open_until = Some(now + source.timeout);
         source.open_since.get_or_insert(now);
         (source.asked_at, source.wanted_at) = (now, None);
         source.number = source.number.wrapping_add(1);
-        Asking { purpose: source.asked, number: source.number, bytes: bytes as u32 }
+        Asking { purpose: source.asked, number: source.number, bytes: bytes as u32, have }
     }
 }

@@ -11,6 +11,9 @@ use crate::context::Context;
 use crate::fetch::Asking;
 use crate::message::{Fetch, MAX_HAVE, Page, Purpose, Standing};
 
+/// So many blocks are always listed whole. Pages would delay a member that is only a little behind.
+const NEVER_PAGED: usize = 512;
+
 impl Order {
     /// A request for all that this member lacks, beyond the certificate at `certified` and `from` a round on.
     pub fn fetch(
@@ -20,10 +23,10 @@ impl Order {
         certified: Height,
         from: EpochRound,
     ) -> Fetch {
-        let Asking { purpose, number, bytes } = asking;
+        let Asking { purpose, number, bytes, have } = asking;
         let (page, have) = match purpose {
             Purpose::Certificates => Default::default(),
-            _ => self.unsettled(if from.0 == self.position.epoch() { from.1 } else { 0 }),
+            _ => self.unsettled(if from.0 == self.position.epoch() { from.1 } else { 0 }, have),
         };
         let withholds = |&seat: &usize| self.members[seat].withheld.is_some();
         Fetch {
@@ -42,8 +45,8 @@ impl Order {
     }
 
     /// The page that begins at `from`, and the digests of its blocks that this member holds and may
-    /// still need, sorted.
-    fn unsettled(&self, from: Round) -> (Page, Vec<Digest>) {
+    /// still need, sorted. It ends before those are more than `most`.
+    fn unsettled(&self, from: Round, most: usize) -> (Page, Vec<Digest>) {
         let (epoch, frontier) = (&self.epoch, &self.position.frontier);
         let first = from.max(frontier.horizon());
         let is_needed = |id: &BlockRef| !frontier.is_obsolete(id);
@@ -52,7 +55,10 @@ impl Order {
         let mut held: Vec<_> = joined.take(MAX_HAVE + 1).collect();
         held.extend(waiting.filter(is_needed).take(MAX_HAVE + 1));
         held.sort_unstable();
-        let page = Page { from, until: held.get(MAX_HAVE).map(|id| id.round) };
+        let most = if held.len() <= NEVER_PAGED { NEVER_PAGED } else { most };
+        // A page has at least one round, which a liar's twins can make large.
+        let most = most.max(held.partition_point(|id| id.round == held[0].round)).min(MAX_HAVE);
+        let page = Page { from, until: held.get(most).map(|id| id.round) };
         held.retain(|id| page.contains(id.round));
         let mut have: Vec<_> = held.into_iter().map(|id| id.digest).collect();
         have.sort_unstable();
@@ -62,7 +68,7 @@ impl Order {
     /// Whether the sender of `theirs` has blocks that this member lacks.
     pub fn could_learn_from(&self, theirs: &Fetch) -> bool {
         let unknown = || {
-            let (_, ours) = self.unsettled(theirs.page.from);
+            let (_, ours) = self.unsettled(theirs.page.from, MAX_HAVE);
             theirs.have.iter().any(|digest| ours.binary_search(digest).is_err())
         };
         theirs.at() > self.position.at() || (theirs.at() == self.position.at() && unknown())

@@ -481,6 +481,21 @@ fn g3_a_member_that_catches_up_slowly_under_load_gets_the_certificates_that_it_m
     world.settle(&ALL, true);
 }
 
+/// A request lists the blocks that it holds, which are thousands.
+#[test]
+fn g3_a_member_does_not_fill_a_thin_uplink_with_its_requests() {
+    let mut world = healthy();
+    world.processes.iter_mut().for_each(|process| process.reads_in_full = true);
+    world.crash(1);
+    world.load(&[0], 80, 60 * SECOND);
+    (world.processes[1].line, world.processes[1].uplink) = (Some((250_000, 0)), Some((32_000, 0)));
+    world.start(1);
+    world.load(&[0], 80, 30 * SECOND);
+    world.run_for(90 * SECOND);
+    assert_eq!(world.replica(1).certified_height(), world.replica(0).certified_height());
+    assert!(world.replica(1).is_caught_up());
+}
+
 #[test]
 fn members_are_replaced_under_load_and_the_new_ones_carry_the_quorum() {
     let mut world = with_frequent_checkpoints();

@@ -76,6 +76,8 @@ pub struct Process {
     pub paused_until: Micros,
     /// The bytes a second that can reach it, if there is a limit, and when that link is free.
     pub line: Option<(u64, Micros)>,
+    /// The same for all that it sends.
+    pub uplink: Option<(u64, Micros)>,
     /// The members that it links with.
     linked: Option<Arc<Committee>>,
     run: u64,
@@ -192,6 +194,7 @@ impl World {
             bug: None,
             is_on_a_fork: false,
             line: None,
+            uplink: None,
             reads_in_full: false,
             may_halt: false,
             withholds_checkpoint_votes: false,
@@ -525,6 +528,10 @@ impl World {
                     self.conditions.delay + self.rng.random_range(0..=self.conditions.jitter);
                 link.free_at = link.free_at.max(self.now + delay + self.processes[from].slowness);
                 let bytes = codec::encode(message);
+                if let Some((rate, free_at)) = &mut self.processes[from].uplink {
+                    *free_at = self.now.max(*free_at) + bytes.len() as u64 * SECOND / *rate;
+                    link.free_at = link.free_at.max(*free_at + delay);
+                }
                 if let Some((rate, free_at)) = &mut self.processes[to].line {
                     link.free_at = link.free_at.max(*free_at) + bytes.len() as u64 * SECOND / *rate;
                     *free_at = link.free_at;
