@@ -7,11 +7,17 @@
 **Cause.** Below a hole no chain leads down from the newcomer's own history. Keys that may have retired are all that speaks for those commits, so a second member must send the same (K5). The one keeper is then noted as lacking them.
 
 **Fix.** The newcomer is not ready while one member alone offers such commits. `status` names that member and says what to do. Its operator can still approve a replacement.
+Signers that still hold their seats now count too. If all three of the top commit's do, one keeper passes on everything. If two do, it passes on all below that commit.
 Where a second member did send the same, the first was not asked again in that pass, though it might keep more. It is now.
 
 **Cost.** A liar that has old commits can keep a member from being `ready`, if that wants history which all others lack. The member trades and serves clients all the same, but its `/ready` fails.
 
-**Left.** The commits must be copied by hand. Taking them on one member's word would let a liar and two retired keys plant history, for which the newcomer would then be the second voucher.
+**Left.** What retired keys signed must be copied by hand: the top commit if one of its signers has been replaced, and all if two have.
 
-**Test.** `peer` `disks::a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_proves` and `below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has`.
-`known_issue_history_below_a_hole_is_not_taken_from_one_keeper_after_a_handover` is expected to fail.
+- With two, take one group whose keeper is honest, and one whose keeper lies and has both retired keys sign a history of its own. The newcomer gets a validly signed chain from one member in each, and nothing else that anybody holds depends on it.
+  So it takes both or neither, and it would be the second voucher for the false one.
+- With one, the honest signer may have signed a wrong guess (R5), which the liar and the retired key can complete. A guess follows a decided header, so it still proves all below.
+
+**Test.** `peer` `disks::below_a_hole_one_keeper_passes_on_what_present_members_signed`, `below_a_hole_two_present_signers_prove_all_but_the_top_commit`,
+`a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_proves` and `below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has`. The last two first replace two signers.
+`known_issue_history_below_a_hole_is_not_taken_from_one_keeper_once_its_signers_are_replaced` is expected to fail.

@@ -35,19 +35,24 @@ fn wipe(net: &mut Net, peer: PeerId) {
     start_empty(net, net.setup(peer, &frequent_checkpoints()));
 }
 
-/// Gives `peer`'s seat to a new key on an empty disk. It must be the group's first handover.
-fn replace(net: &mut Net, peer: PeerId) {
+/// Gives `peer`'s seat to a new key on an empty disk. The seats of `earlier` have each changed hands once.
+fn replace_after(net: &mut Net, earlier: &[PeerId], peer: PeerId) {
+    let epoch = earlier.len() as u32 + 1;
     let key = fixture::successor_key(peer, 1);
     let candidate = Some(Member { key: key.public(), ..net.genesis.member(peer).unwrap().clone() });
     for by in MEMBERS.into_iter().filter(|other| *other != peer) {
         let (group, seat, candidate) = (BASE, peer.seat(), candidate.clone());
-        let consent =
-            Consent { group, by: by.seat(), sequence: 1, seat, candidate, is_running: true };
-        let consent = consent.sign(net.genesis.id(), &fixture::peer_key(by));
+        let sequence = status(net, by).candidates.sequences[by.seat().index()] + 1;
+        let consent = Consent { group, by: by.seat(), sequence, seat, candidate, is_running: true };
+        let key = match earlier.contains(&by) {
+            true => fixture::successor_key(by, 1),
+            false => fixture::peer_key(by),
+        };
+        let consent = consent.sign(net.genesis.id(), &key);
         let session = net.connect(by);
         net.say(by, session, &[ClientMessage::Approve(consent)]);
     }
-    assert!(net.run_until(30_000, |net| status(net, MEMBERS[0]).epoch == 1));
+    assert!(net.run_until(30_000, |net| status(net, MEMBERS[0]).epoch == epoch));
     start_empty(net, Setup { key, ..net.setup(peer, &frequent_checkpoints()) });
 }
 
@@ -125,22 +130,51 @@ fn history_that_no_member_gives_is_shown_and_is_fetched_once_its_holder_is_back(
 }
 
 /// The first member alone keeps the commits below 100, but for a hole. Then the last is replaced.
-fn with_a_newcomer_above_a_hole(ail: impl FnOnce(&mut Net)) -> Net {
+/// The first three members signed those commits, and the `retired` ones were replaced before.
+fn with_a_newcomer_above_a_hole(retired: &[PeerId], ail: impl FnOnce(&mut Net)) -> Net {
     let mut net = with_a_past();
+    for (count, peer) in retired.iter().enumerate() {
+        replace_after(&mut net, &retired[..count], *peer);
+        await_ready(&mut net, *peer);
+    }
     ail(&mut net);
     prune(&mut net, &MEMBERS[2..], 100);
     lose(&mut net, MEMBERS[0], 40..50);
-    replace(&mut net, MEMBERS[3]);
+    replace_after(&mut net, retired, MEMBERS[3]);
     assert!(net.run_until(60_000, |net| !status(net, MEMBERS[3]).history.repairing));
     net
 }
 
 #[test]
+fn below_a_hole_one_keeper_passes_on_what_present_members_signed() {
+    let net = with_a_newcomer_above_a_hole(&[], |net| prune(net, &MEMBERS[1..2], 100));
+    let found = status(&net, MEMBERS[3]);
+    assert!(found.ready && found.history.missing == [(40, 49)], "{found:?}");
+}
+
+#[test]
+fn below_a_hole_two_present_signers_prove_all_but_the_top_commit() {
+    let mut net =
+        with_a_newcomer_above_a_hole(&MEMBERS[2..3], |net| prune(net, &MEMBERS[1..2], 100));
+    for _pass in 0..3 {
+        let found = status(&net, MEMBERS[3]);
+        assert_eq!(
+            (found.history.missing, found.history.unproven),
+            (vec![(39, 49)], Some((0, 39)))
+        );
+        assert!(!net.run_until(25_000, |net| status(net, MEMBERS[3]).ready));
+        assert!(net.run_until(5_000, |net| !status(net, MEMBERS[3]).history.repairing));
+    }
+}
+
+#[test]
 fn a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_proves() {
-    let mut net = with_a_newcomer_above_a_hole(|net| prune(net, &MEMBERS[1..2], 100));
+    let mut net =
+        with_a_newcomer_above_a_hole(&MEMBERS[1..3], |net| prune(net, &MEMBERS[1..2], 100));
     assert!(!net.run_until(50_000, |net| status(net, MEMBERS[3]).ready));
     let found = status(&net, MEMBERS[3]);
     assert!(found.working && found.history.unproven == Some((0, 39)), "{found:?}");
+    assert_eq!(found.history.missing, [(1, 49)]);
     assert!(found.problems[0].contains("/0 alone offers some, up to 39"), "{found:?}");
 
     let copied = net.disks[0].history.clone();
@@ -151,7 +185,7 @@ fn a_newcomer_is_not_ready_while_one_member_alone_offers_history_that_nothing_pr
 #[test]
 fn below_a_hole_a_newcomer_takes_all_that_either_of_two_members_has() {
     for shorter in [MEMBERS[0], MEMBERS[1]] {
-        let net = with_a_newcomer_above_a_hole(|net| {
+        let net = with_a_newcomer_above_a_hole(&MEMBERS[1..3], |net| {
             prune(net, &[shorter], 39);
             net.disks[1].history.retain(|height, _| !(40..50).contains(height));
         });

@@ -2,7 +2,8 @@
 
 use harbourline_types::codec::{self, Frame};
 use harbourline_types::{
-    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, StoredCommit, Verifier,
+    Bytes, Digest, Genesis, GroupId, Handover, Header, Height, PeerId, QUORUM, Roster,
+    SignedHeader, StoredCommit, Verifier,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,27 +24,47 @@ pub struct Page {
 pub enum Checked {
     /// The lowest header, and the commits from there up.
     Genuine(Header, Vec<Bytes>),
-    /// The top header's height and digest. Only keys that may have been retired speak for it, so a
-    /// second member must send the same.
-    Unanchored((Height, Digest)),
+    /// Retired keys are among the top header's signers, so a second member must send the same.
+    Unanchored {
+        /// Its height and digest.
+        top: (Height, Digest),
+        /// The digest of the header below, if two present members signed. One is honest, and though it
+        /// may have signed a wrong guess (R5), a guess follows a decided header.
+        below: Option<Digest>,
+    },
     Forged,
 }
 
 impl Page {
     pub fn check(self) -> Checked {
-        let Some((headers, commits)) = self.genuine() else { return Checked::Forged };
-        match (headers.first(), headers.last()) {
-            (Some(top), _) if self.top.is_none() && (top.epoch as usize) < self.lineage.len() => {
-                Checked::Unanchored((top.height, top.digest(self.genesis.id())))
-            }
-            (_, Some(lowest)) => Checked::Genuine(*lowest, commits),
-            _ => Checked::Forged,
+        let Some((signed, commits)) = self.genuine() else { return Checked::Forged };
+        let (Some(top), Some(lowest)) = (signed.first(), signed.last()) else {
+            return Checked::Forged;
+        };
+        let (present, header) = (self.present_signers(top), top.header);
+        if self.top.is_some() || present == QUORUM {
+            return Checked::Genuine(lowest.header, commits);
         }
+        Checked::Unanchored {
+            top: (header.height, header.digest(self.genesis.id())),
+            below: (present == QUORUM - 1).then_some(header.previous),
+        }
+    }
+
+    /// How many of a valid header's signers still hold their seats.
+    fn present_signers(&self, signed: &SignedHeader) -> usize {
+        let [then, now] = [&signed.lineage[..], &self.lineage].map(|lineage| {
+            let mut roster = Roster::default();
+            roster.set(lineage);
+            let key = |seat| Some(roster.member(&self.genesis, PeerId::new(self.group, seat))?.key);
+            signed.signatures.map(|(seat, _)| key(seat))
+        });
+        then.iter().zip(&now).filter(|(then, now)| then == now).count()
     }
 
     /// The chain shows that the records are the group's. The signatures are checked too, since clients
     /// will be given them.
-    fn genuine(&self) -> Option<(Vec<Header>, Vec<Bytes>)> {
+    fn genuine(&self) -> Option<(Vec<Arc<SignedHeader>>, Vec<Bytes>)> {
         let (mut signed, mut encoded) = (Vec::new(), Vec::new());
         let (mut heights, mut expected) = (self.heights.clone(), self.top);
         for bytes in &self.commits {
@@ -58,8 +79,7 @@ impl Page {
             signed.push(commit.header);
         }
         encoded.reverse();
-        let headers = signed.iter().map(|signed| signed.header).collect();
-        Verifier::new(self.genesis.clone()).all_valid(&signed).then_some((headers, encoded))
+        Verifier::new(self.genesis.clone()).all_valid(&signed).then_some((signed, encoded))
     }
 }
 
@@ -97,11 +117,12 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "its one keeper cannot pass it on")]
-    fn known_issue_history_below_a_hole_is_not_taken_from_one_keeper_after_a_handover() {
+    fn known_issue_history_below_a_hole_is_not_taken_from_one_keeper_once_its_signers_are_replaced()
+    {
         let (genesis, group) = (fixture::small_network(2, 1, 1).0, GroupId(1));
         let mut members = fixture::Succession::new(&genesis, group);
         let first = members.certify((1, 5), Digest::ZERO, &[Record::Gone(Vec::new())]).stored;
-        members.replace(harbourline_types::Seat(0), 1);
+        [0, 1].into_iter().for_each(|seat| members.replace(harbourline_types::Seat(seat), 1));
         let (lineage, commits) = (members.lineage().to_vec(), vec![codec::encode(&first).into()]);
         let checked = Page { genesis, group, lineage, heights: 1..2, top: None, commits }.check();
         assert!(!matches!(checked, Checked::Forged));

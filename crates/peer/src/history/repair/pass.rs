@@ -78,6 +78,10 @@ struct Source {
     lacks_from: Option<Height>,
     /// The height and digest of a header that it sent where there was no anchor.
     sent: Option<(Height, Digest)>,
+    /// The header below that, if its signers prove it.
+    proved: Option<(Height, Digest)>,
+    /// The heights of such commits that were passed over to take what lay below.
+    passed_over: Vec<Height>,
     /// What it has sent of a large commit at the top of the gap.
     parts: Vec<u8>,
     /// When it first said that it cannot read a commit, since it last gave one.
@@ -294,7 +298,10 @@ impl Pass {
     }
 
     fn highest_unproven(&self) -> Option<(u8, Height)> {
-        let sent = self.others().filter_map(|(seat, source)| Some((seat.0, source.sent?.0)));
+        let sent = self.others().flat_map(|(seat, source)| {
+            let heights = source.passed_over.iter().copied().chain(source.sent.map(|top| top.0));
+            heights.map(move |height| (seat.0, height))
+        });
         sent.filter(|(_, height)| self.holdings.gaps.iter().any(|gap| gap.contains(height)))
             .max_by_key(|(_, height)| *height)
     }
@@ -365,7 +372,14 @@ impl Pass {
     fn give_up_top(&mut self, cx: &mut Context) {
         let Some(Range { start, end }) = self.holdings.gaps.last().cloned() else { return };
         let claims = self.others().filter_map(|(_, source)| source.lacks_from);
-        let from = claims.filter(|from| *from < end).fold(start, Height::max);
+        let mut from = claims.filter(|from| *from < end).fold(start, Height::max);
+        // No second member has the top commit, but its one keeper may pass on those below.
+        for source in &mut self.sources {
+            if let Some(anchor) = source.proved.take_if(|(height, _)| *height + 2 == end) {
+                (self.anchor, source.lacks_from, from) = (Some(anchor), None, end - 1);
+                source.passed_over.push(from);
+            }
+        }
         self.given_up.push(from..end);
         self.lower_top(from, cx);
     }
@@ -485,7 +499,7 @@ impl Pass {
                 (self.step, self.is_settled) = (Step::Mending, false);
                 cx.disk(DiskOp::MendHistory { first: lowest.height, commits });
             }
-            Checked::Unanchored(top)
+            Checked::Unanchored { top, .. }
                 if self.sources.iter().any(|other| other.sent == Some(top)) =>
             {
                 self.anchor = Some(top);
@@ -493,9 +507,10 @@ impl Pass {
                 let first = self.sources.iter_mut().filter(|other| other.sent == Some(top));
                 first.for_each(|source| source.lacks_from = None);
             }
-            Checked::Unanchored(top) => {
+            Checked::Unanchored { top, below } => {
                 let source = &mut self.sources[seat.index()];
                 (source.sent, source.lacks_from) = (Some(top), Some(0));
+                source.proved = below.map(|digest| (top.0 - 1, digest));
             }
             Checked::Forged => {
                 tracing::warn!(%seat, "a member sent history that is not the group's");
