@@ -1,6 +1,6 @@
 # Some restored backups were not taken to be old
 
-REC3. **It is still open for backups of format 1, and for hard links that were made under format 3.**
+REC3. **It is still open for a backup of format 1 that is restored without its files' times.**
 
 **Found by** an independent test of leads from reading the code (`lead-restored-backup-is-not-doubted`).
 
@@ -11,18 +11,22 @@ REC3. **It is still open for backups of format 1, and for hard links that were m
 **Fix.** A directory cannot be linked, so the fingerprint also covers the birth of `log/`. Making a backup, renaming, and changing owners, modes or times leave that as it is.
 A fingerprint of format 3 still holds, and the upgrade writes a new one.
 
-**Cost.** Moving the files of `log/` one by one into a new directory counts as a copy. Where a file system keeps no birth times nothing changes: a link changes the status time of `identity`, which already counts.
+Older backups are judged by their times, at the upgrade alone. A log of format 1 or 3 is a copy if each of its files was born before `log/`, as links are. So is one of format 1 if each was last written before it was born, as after `cp -a` or `tar`.
+Every start makes a file, so a copy that has run since does not count.
 
-**What stays.** Those older backups hold nothing that tells them from the peer's own disk at its upgrade. These ways were considered, and not run:
+**Cost.** Moving the files of `log/` one by one into a new directory counts as a copy. Where a file system keeps no birth times nothing changes: a link changes the status time of `identity`, which already counts.
+A sound older disk is doubted once, at its upgrade, if its clock has stayed behind the birth of `log/`, or if the times of all its log files of format 1 were set back. That peer then needs all three others to start.
+
+**What stays.** After `cp -r`, a file of format 1 was born and then written, as the peer's own are. These ways were considered, and not run:
 
 | Way | Why not |
 |---|---|
 | Doubt every disk of format 1 | No group could upgrade with a member away. |
-| A file that was born after its last write, or before its directory, is a copy | A clock that was set back, or a changed file time, would make a sound disk look like one. |
 | The count of links, or the status time | Making a backup changes them, which [once cost peers their logs](ops-upgrade-discards-own-log.md). |
 
 An operator closes the case by creating the file `doubt`.
 
-**Tests.** In `store`: `a_backup_of_hard_links_casts_doubt_only_once_it_is_restored`, and `a_restored_backup_of_disk_version_1_casts_doubt`, which is expected to fail.
+**Tests.** In `store`: `a_backup_of_hard_links_casts_doubt_only_once_it_is_restored`, `a_restored_backup_of_disk_version_1_casts_doubt` and `a_restored_backup_of_disk_version_3_that_is_made_of_hard_links_casts_doubt`.
+`a_backup_of_disk_version_1_that_is_restored_without_its_times_casts_doubt` is expected to fail.
 
 `sickness::a_backup_a_stray_log_and_a_snapshot_each_get_their_due` stood in for a snapshot with links in a new directory, which is now seen as a copy. It now puts the links back into the old directories, as a snapshot would, and asserts the same.

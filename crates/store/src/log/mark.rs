@@ -72,6 +72,8 @@ pub struct Mark {
     /// The number of batches that had been synced, and the file's fingerprint.
     pub name: Name,
     pub is_copy: bool,
+    /// Whether the fingerprint holds without the directory's birth, as disk version 3 made it.
+    pub omits_home: bool,
 }
 
 impl Mark {
@@ -84,14 +86,13 @@ impl Mark {
             let whole = bytes.split_first_chunk().filter(|(sum, body)| Digest::of(body).0 == **sum);
             if let Some(label) = whole.and_then(|(_, body)| Label::decode(body)) {
                 // An upgrade that was cut short may have made it, under the new `identity`.
-                let mut is_copy = true;
-                for labelled_at in [claim.first_labelled_at, claim.labelled_at] {
-                    // Disk version 3 left out the directory's birth.
-                    for home in [birth(directory)?, None] {
-                        is_copy &= name.1 != Some(own_fingerprint(&path, home, labelled_at)?);
-                    }
-                }
-                marks.push(Mark { label, name, is_copy });
+                let holds = |home| -> Result<bool> {
+                    let made = |at| own_fingerprint(&path, home, at).map(Some);
+                    Ok([made(claim.first_labelled_at)?, made(claim.labelled_at)?].contains(&name.1))
+                };
+                let omits_home = holds(None)?;
+                let is_copy = !omits_home && !holds(birth(directory)?)?;
+                marks.push(Mark { label, name, is_copy, omits_home });
             }
         }
         Ok(marks)
@@ -127,6 +128,24 @@ fn own_fingerprint(path: &Path, home: Option<Duration>, labelled_at: (i64, i64))
     let has_birth = fs::metadata(path).at(path)?.created().is_ok();
     let home = home.map_or((0, 0), |born| (born.as_secs() as i64, born.subsec_nanos().into()));
     fingerprint(path, if has_birth { home } else { labelled_at })
+}
+
+/// Whether `files` came to `directory` from elsewhere and have not been written since, by their times
+/// alone: each is older than the directory, as a link is, or was last written before it was born, as a
+/// copy is. A clock that was set back can give the same, so this is only for logs with nothing better.
+pub fn were_brought(directory: &Path, files: &[FileName]) -> Result<bool> {
+    let home = fs::metadata(directory).at(directory)?.created().ok();
+    for file in files {
+        let path = file.path(directory);
+        let found = fs::metadata(&path).at(&path)?;
+        let (Ok(born), Ok(written)) = (found.created(), found.modified()) else { return Ok(false) };
+        // Later disk versions tell a copy by its fingerprint, so their times may be changed.
+        let is_copy = file.name.1.is_none() && written < born;
+        if !is_copy && home.is_none_or(|home| home <= born) {
+            return Ok(false);
+        }
+    }
+    Ok(!files.is_empty())
 }
 
 fn birth(path: &Path) -> Result<Option<Duration>> {

@@ -33,7 +33,11 @@ impl Origin {
         let all = FileName::all(directory)?;
         let is_covered = |marks: &[Mark], file| marks.iter().any(|mark| mark.label.covers(file));
         let was_cut_short = drop_unused_successor(&mut own, &all);
-        let mut origin = match take_newest(directory, &mut own, &all)? {
+        let newest = take_newest(directory, &mut own, &all)?;
+        // Disk version 1 had no fingerprint, and that of version 3 lasts in a link.
+        let has_only_times = (newest.as_ref())
+            .map_or_else(|| all.iter().all(|file| file.name.1.is_none()), |mark| mark.omits_home);
+        let mut origin = match newest {
             Some(mark) => Origin {
                 files: all.iter().copied().filter(|file| mark.label.covers(*file)).collect(),
                 is_restored: mark.is_copy || own.iter().any(|other| !other.is_twin_of(&mark)),
@@ -46,6 +50,7 @@ impl Origin {
             }
         };
         origin.is_restored |= was_cut_short || origin.mark.is_none() && !foreign.is_empty();
+        origin.is_restored |= has_only_times && mark::were_brought(directory, &origin.files)?;
         let (claimed, unclaimed): (Vec<_>, Vec<_>) = (all.into_iter())
             .filter(|file| !origin.files.contains(file))
             .partition(|file| is_covered(&foreign, *file) || is_covered(&own, *file));

@@ -298,11 +298,8 @@ fn an_upgrade_that_is_cut_short_casts_no_doubt() {
     assert!(!run(&data, 3..4));
 }
 
-#[test]
-fn an_upgrade_that_is_cut_short_between_its_two_marks_casts_no_doubt() {
-    let root = tempdir().unwrap();
-    let data = root.path().join("data");
-    run(&data, 0..3);
+/// Copies the log's mark under the name that disk version 3 gave it. Returns the original.
+fn add_mark_of_version_3(data: &Path) -> PathBuf {
     let (old, new) = (with_extension(&data.join("log"), "mark").remove(0), data.join("log/new"));
     fs::copy(&old, &new).unwrap();
     let changed =
@@ -313,6 +310,19 @@ fn an_upgrade_that_is_cut_short_between_its_two_marks_casts_no_doubt() {
     let fingerprint = u64::from_be_bytes(*Digest::of(&facts).0.first_chunk().unwrap());
     let reached = &old.file_name().unwrap().to_str().unwrap()[..20];
     fs::rename(new, data.join(format!("log/{reached}-{fingerprint:020}.mark"))).unwrap();
+    old
+}
+
+fn make_version_3(data: &Path) {
+    fs::remove_file(add_mark_of_version_3(data)).unwrap();
+}
+
+#[test]
+fn an_upgrade_that_is_cut_short_between_its_two_marks_casts_no_doubt() {
+    let root = tempdir().unwrap();
+    let data = root.path().join("data");
+    run(&data, 0..3);
+    add_mark_of_version_3(&data);
     fs::write(data.join("earlier-identity"), codec::encode(&(1i64, 1i64))).unwrap();
     assert!(!run(&data, 3..4) && !run(&data, 4..5));
     assert_eq!(entries(&data), 5);
@@ -392,19 +402,54 @@ fn a_backup_of_hard_links_casts_doubt_only_once_it_is_restored() {
     assert!(!is_doubted(), "the copy is now its own");
 }
 
-#[test]
-#[should_panic(expected = "the copy is not doubted")]
-fn a_restored_backup_of_disk_version_1_casts_doubt() {
-    let root = tempdir().unwrap();
-    let backup = root.path().join("backup");
-    fill(&backup, 0, 0, 3);
-    make_version_2(&backup, 0);
-    for path in with_extension(&backup.join("log"), "log") {
+/// Lays a directory out as disk version 1 did.
+fn make_version_1(data: &Path) {
+    make_version_2(data, 0);
+    for path in with_extension(&data.join("log"), "log") {
         let tag = path.file_name().unwrap().to_str().unwrap().split('-').next().unwrap();
         fs::rename(&path, path.with_file_name(format!("{tag}.log"))).unwrap();
     }
-    shell(root.path(), "cp -a backup data");
-    let found = try_open(&root.path().join("data"), 0).unwrap().1;
+    with_extension(&data.join("log"), "tail").iter().for_each(|it| fs::remove_file(it).unwrap());
+}
+
+/// Whether a directory that `age` has laid out is doubted after `commands`.
+fn is_doubted_after(age: fn(&Path), commands: &str) -> bool {
+    let root = tempdir().unwrap();
+    let data = root.path().join("data");
+    fill(&data, 0, 0, 3);
+    age(&data);
+    // Birth times are as coarse as the kernel's tick.
+    std::thread::sleep(Duration::from_millis(20));
+    shell(root.path(), commands);
+    let found = try_open(&data, 0).unwrap().1;
     assert_eq!(found.log, [(2, 1), (3, 1)]);
-    assert!(found.damaged, "the copy is not doubted");
+    found.damaged
+}
+
+const KEPT: &str = "cp -a data copy; cp -al data links; chmod -R go= data; mv data x; mv x data";
+
+#[test]
+fn a_restored_backup_of_disk_version_1_casts_doubt() {
+    assert!(!is_doubted_after(make_version_1, KEPT));
+    for restore in
+        ["cp -a backup data", "cp -al backup data", "mkdir data; tar cC backup . | tar xC data"]
+    {
+        assert!(
+            is_doubted_after(make_version_1, &format!("mv data backup; {restore}")),
+            "{restore}"
+        );
+    }
+}
+
+#[test]
+fn a_restored_backup_of_disk_version_3_that_is_made_of_hard_links_casts_doubt() {
+    assert!(!is_doubted_after(make_version_3, &format!("{KEPT}; touch -d 2001-01-01 data/log/*")));
+    assert!(is_doubted_after(make_version_3, "mv data backup; cp -al backup data"));
+}
+
+#[test]
+#[should_panic(expected = "the copy is not doubted")]
+fn a_backup_of_disk_version_1_that_is_restored_without_its_times_casts_doubt() {
+    let is_doubted = is_doubted_after(make_version_1, "mv data backup; cp -r backup data");
+    assert!(is_doubted, "the copy is not doubted");
 }
