@@ -14,19 +14,19 @@ Each claim names the one before, and a read of an open offer names the last. No 
 
 ## Fix
 
-`prove` and `claims` ask every member for claims after the last one found, so one honest member is enough to have them all. What a file cannot prove is printed under `not shown`: later claims, and in a public proof the owner's signature.
+`prove` and `claims` ask every member for claims after the last one found, so one honest member is enough to have them all. `verify` asks them too, unless it is offline, and fails if one shows a claim that the file leaves out. What a file cannot prove is printed under `not shown`: later claims, and in a public proof the owner's signature.
 
 ## Cost
 
-Four more fetches for the claims on an ended offer.
+Four more fetches for the claims on an ended offer. `verify` waits up to 3 s longer for such a file while a member is down.
 
 ## Test
 
-`a_last_claim_that_one_broker_leaves_out_is_in_the_proof` in `crates/client/tests/liars.rs`.
+`a_last_claim_that_one_broker_leaves_out_is_in_the_proof` in `crates/client/tests/liars.rs`, and `verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out` in `crates/cli/tests/trading.rs`.
 
 ## Tried, and left
 
-Whoever makes a file can still leave those claims out. None of them traded, so no jump that settled can be hidden. No verifier can close this with the records that released clients read:
+Whoever makes a file can still hide those claims from a verifier that is offline, or once they are pruned. None of them traded, so no jump that settled can be hidden. No offline verifier can close this with the records that released clients read:
 
 - Take two histories that differ only in one refused claim between an offer's last trade and its end. Its receipt, earlier claims, trades and end say the same in both, since none of them counts or names a later claim.
 - Only the hidden leaves of the commits in between differ. So the whole proof from one history and the thinned proof from the other look alike, and a verifier must pass both or neither.

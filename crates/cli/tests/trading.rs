@@ -534,6 +534,34 @@ fn limits_claims_and_cancels_are_proved_after_the_fact_and_checked_offline() {
     assert_eq!((broken.status.code(), &said["holds"]), (Some(3), &json!(false)));
 }
 
+#[test]
+fn verify_asks_the_network_for_a_last_claim_that_a_proof_leaves_out() {
+    use base64::prelude::*;
+    use harbourline_types::{Claimed, Extract, Record, codec};
+    let dev = Dev::start();
+    let offer = dev.id("alice", "sell BTC/EUR 1 60000");
+    dev.text("bob", &format!("take {offer} 0.4"));
+    // The owner's own claim trades nothing, and ends the offer.
+    dev.text("alice", &format!("take {offer} 0.1"));
+    eventually(0, || dev.open_orders("alice"));
+    let is_last = |record: &Record| matches!(record, Record::Claimed(Claimed { place: 2, .. }));
+    for (file, option) in [("own", ""), ("public", " --public")] {
+        let made = dev.json("alice", &format!("prove claims {offer} --save {file}{option}"));
+        assert_eq!(calling::column(&made["claims"], "place"), json!(["1", "2"]));
+        dev.text("nobody", &format!("verify {file}"));
+        dev.edit(file, "thin", |text| {
+            let mut proof: Value = serde_json::from_str(&text).unwrap();
+            proof["records"].as_array_mut().unwrap().retain(|text| {
+                let bytes = BASE64_STANDARD.decode(text.as_str().unwrap()).unwrap();
+                !codec::decode::<Extract>(&bytes).unwrap().decoded().any(|it| is_last(&it.1))
+            });
+            proof.to_string()
+        });
+        assert!(dev.text("nobody", "verify thin --offline").contains("not shown: any claims"));
+        dev.fails("nobody", "verify thin", "it leaves out a claim");
+    }
+}
+
 /// A proof's file, had its group signed each trade at twice the price.
 fn at_twice_the_price(genesis: &harbourline_types::Genesis, proof: &str) -> String {
     use base64::prelude::*;

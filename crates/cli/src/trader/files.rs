@@ -3,8 +3,8 @@
 use super::options::{Assets, Online, time};
 use super::report::Report;
 use super::show;
-use super::signers::{self, Vouch};
-use anyhow::{Context, Result, ensure};
+use super::signers::{self, REACH_WITHIN, Vouch};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use harbourline_client::{Answer, CheckedFile, Client, Contents, Form, SavedCertificate};
 use harbourline_replica::{Accusation, Evidence};
@@ -223,6 +223,11 @@ impl Verify {
         let vouch = if self.save.is_some() { Vouch::Afresh } else { Vouch::Retired };
         let signers =
             signers::check(&mut file, (&self.online.offline, client.as_ref()), vouch).await?;
+        if let (Some(client), Contents::Proof(_, finding)) = (&client, &file.contents)
+            && let Some(at) = client.with_timeout(REACH_WITHIN).claim_left_out(finding).await
+        {
+            bail!("it leaves out a claim (record {at}); `harbourline prove claims` shows them all");
+        }
         let unchecked = (form == Form::ServedFill)
             .then_some("the file's other fields, which only a broker vouches for");
         Ok((report(genesis, &file, Vec::from_iter(unchecked)).with("signers", signers), Some(file)))

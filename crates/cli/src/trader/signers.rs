@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long the network has to show itself, before the check goes on without it.
-const REACH_WITHIN: Duration = Duration::from_secs(3);
+pub const REACH_WITHIN: Duration = Duration::from_secs(3);
 
 /// What the present members are asked to vouch for.
 #[derive(Clone, Copy, PartialEq, Eq)]

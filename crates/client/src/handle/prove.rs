@@ -4,7 +4,7 @@ use super::past::if_served;
 use super::{Client, Error};
 use crate::proof::{Detail, Finding, ProofError, Question, SavedProof, attempts};
 use crate::{Evidence, Proven, Reply, SubmitError, Unserved};
-use harbourline_types::{Fate, Fetch, GroupId, Height, Mention, Seat, Select};
+use harbourline_types::{Fate, Fetch, GroupId, Height, Mention, Record, RecordRef, Seat, Select};
 use std::sync::Arc;
 
 /// The records found so far, and who is asked for more.
@@ -19,7 +19,23 @@ struct Inquiry<'a> {
     has_met_away: bool,
 }
 
+/// Where the last of the offer's own claims is that `finding` lists. A claimant's answer may be later.
+fn last_claim(finding: &Finding) -> Option<RecordRef> {
+    let Detail::Claims(claims) = &finding.detail else { return None };
+    claims.iter().rfind(|claim| claim.value.place.is_some()).map(|claim| claim.at)
+}
+
 impl Inquiry<'_> {
+    fn new(client: &Client, is_public: bool) -> Inquiry<'_> {
+        Inquiry {
+            client,
+            evidence: Evidence::default(),
+            seat: None,
+            is_public,
+            has_met_away: false,
+        }
+    }
+
     /// Adds `group`'s records with `mention`, a page at a time, until there are `enough`.
     async fn gather(
         &mut self,
@@ -55,16 +71,18 @@ impl Inquiry<'_> {
     /// Nothing signed names an ended offer's last claim, so every member is asked for any later one.
     /// The finding says that such claims are not shown, so a member that does not answer is left out.
     async fn add_last_claims(&mut self, finding: &Finding) {
-        let (Detail::Claims(claims), true) = (&finding.detail, finding.may_lack_claims()) else {
-            return;
-        };
-        let offer = finding.question.order;
         for seat in Seat::ALL {
-            let mut next = Some(claims.last().map_or(1, |last| last.at.height));
-            while let Some(height) = next.filter(|height| *height <= finding.end.at.height) {
-                let page = self.add_page((offer.group, Mention::Order(offer)), height, Some(seat));
-                next = page.await.ok().flatten();
-            }
+            self.add_last_claims_of(seat, finding).await;
+        }
+    }
+
+    async fn add_last_claims_of(&mut self, seat: Seat, finding: &Finding) {
+        let (offer, first) =
+            (finding.question.order, last_claim(finding).map_or(1, |at| at.height));
+        let mut next = Some(first).filter(|_| finding.may_lack_claims());
+        while let Some(height) = next.filter(|height| *height <= finding.end.at.height) {
+            let page = self.add_page((offer.group, Mention::Order(offer)), height, Some(seat));
+            next = page.await.ok().flatten();
         }
     }
 
@@ -117,6 +135,26 @@ impl Client {
         self.inquire(question, true).await
     }
 
+    /// A last claim that a saved proof leaves out, if any member shows one within the time for a read.
+    /// `None` does not prove that there is none.
+    pub async fn claim_left_out(&self, finding: &Finding) -> Option<RecordRef> {
+        let (offer, last) = (finding.question.order, last_claim(finding));
+        let ask = async |seat| {
+            let mut inquiry = Inquiry::new(self, true);
+            let search = inquiry.add_last_claims_of(seat, finding);
+            tokio::time::timeout(self.read_timeout, search).await.ok();
+            let records = inquiry.evidence.extracts().iter().flat_map(|proven| proven.records());
+            let claims =
+                records.filter(|it| matches!(&it.1, Record::Claimed(c) if c.offer == offer));
+            claims.map(|it| it.0).find(|at| {
+                at.group == offer.group && Some(*at) > last && at.height <= finding.end.at.height
+            })
+        };
+        let [a, b, c, d] = Seat::ALL.map(ask);
+        let (a, b, c, d) = tokio::join!(a, b, c, d);
+        a.or(b).or(c).or(d)
+    }
+
     async fn inquire(&self, question: Question, is_public: bool) -> Result<SavedProof, Error> {
         if question.claimant.is_some_and(|it| self.genesis.asset(it.group).is_none()) {
             return Err(SubmitError::UnknownGroup.into());
@@ -127,13 +165,7 @@ impl Client {
             Fate::Pending { .. } => return Err(Error::Unresolved(question.order)),
             Fate::Answered { .. } | Fate::Forgotten => {}
         }
-        let mut inquiry = Inquiry {
-            client: self,
-            evidence: Evidence::default(),
-            seat: None,
-            is_public,
-            has_met_away: false,
-        };
+        let mut inquiry = Inquiry::new(self, is_public);
         inquiry.evidence.add(fate.proof);
         let mut result = inquiry.pursue(question).await;
         for seat in Seat::ALL {
