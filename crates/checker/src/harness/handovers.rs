@@ -42,7 +42,7 @@ impl Peers {
             let mut approve = self.command(*approver);
             approve.args(["member", "approve"]).arg(layout.folder_of(next).join("member.json"));
             approve
-                .args(["--allow-pause", "--seat", &seat, "--config"])
+                .args(["--seat", &seat, "--config"])
                 .arg(layout.folder(*approver).join("node.toml"));
             persist(PATIENCE_S, || {
                 let is_ready = || http.text(&format!("{url}/ready"), None, 3).is_ok();
