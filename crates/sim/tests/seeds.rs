@@ -50,13 +50,6 @@ fn trust_in_a_group_outlives_all_its_keys() {
     }
 }
 
-/// A member comes back on an empty disk and delays its blocks, on links with 20 ms of jitter.
-#[test]
-#[should_panic(expected = "stalled for")]
-fn known_issue_one_faulty_member_keeps_inputs_waiting_for_over_250_ms() {
-    simulate(32_004_605, &[], false).unwrap();
-}
-
 /// In this seed the home refuses a take of the taker's own offer before the offer's group sees it (C9).
 #[test]
 fn a_take_that_is_refused_early_cancels_no_own_offer() {

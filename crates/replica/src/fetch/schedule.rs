@@ -24,6 +24,8 @@ const FIRST_BYTES: usize = 64 << 10;
 const LEAST_BYTES: usize = 16 << 10;
 /// The blocks that a request lists on a slow link.
 const LEAST_HAVE: usize = 128;
+/// An answer for which the group waits may hold a few full blocks.
+const URGENT_BYTES: usize = 512 << 10;
 
 /// What a fetch asks for, beside what the member lacks.
 #[derive(Clone, Copy)]
@@ -78,6 +80,16 @@ impl Fetcher {
         let source = &mut self.sources[seat];
         source.wanted_at = Some(source.wanted_at.map_or(at, |earlier| earlier.min(at)));
         source.wanted = source.wanted.max(purpose);
+    }
+
+    /// The group stands still until this member has caught up. Answers that start small and double
+    /// would cost it a round trip for each step.
+    pub fn want_urgently(&mut self, seat: usize, now: Micros) {
+        let source = &mut self.sources[seat];
+        if source.took < FIRST_TIMEOUT {
+            source.bytes = source.bytes.max(Some(URGENT_BYTES));
+        }
+        self.want(seat, now);
     }
 
     /// A request on the old link may have been lost.

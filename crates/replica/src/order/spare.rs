@@ -217,7 +217,7 @@ impl Order {
         self.rest.awake_since = Some(now);
         if cx.is_spare() {
             self.rest.drowsy_until = now + self.slot_wait(cx);
-            cx.fetcher.want(self.rest.polled, now);
+            cx.fetcher.want_urgently(self.rest.polled, now);
         } else if let Some((block, since)) = self.rest.held.take() {
             let missed = self.few_blocks_since(cx, since).unwrap_or_default();
             let missed: Vec<_> = missed.into_iter().filter(|other| *other != block).collect();

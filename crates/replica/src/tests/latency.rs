@@ -6,7 +6,7 @@ use harbourline_types::io::Lie;
 use super::random::LIES;
 use super::world::{Conditions, World};
 use super::{MS, SECOND};
-use crate::{Pacing, Settings};
+use crate::{Pacing, Settings, Urgency};
 
 const SOUND: [usize; 2] = [0, 1];
 const RATE: u64 = 1_000;
@@ -81,6 +81,27 @@ fn no_single_fault_costs_more_than_a_few_short_waits() {
             assert!(figures.max < 100 * MS, "seat {victim}, {fault:?}: {figures:?}");
         }
     }
+}
+
+/// The longest wait when seat 2 fills its last `blocks` and stops. The spare polls too seldom to have them.
+fn failover_after(blocks: usize) -> Micros {
+    const INPUTS_IN_A_BLOCK: usize = 5_000;
+    let mut conditions = Conditions { delay: 30 * MS, jitter: 0, ..Conditions::default() };
+    conditions.settings.pacing.rest_flush = 60 * SECOND;
+    let mut world = World::running(1, conditions);
+    world.load(&SOUND, 100, 5 * SECOND);
+    (0..blocks * INPUTS_IN_A_BLOCK).for_each(|_| _ = world.submit(2, Urgency::Urgent));
+    world.load(&SOUND, 100, 300 * MS);
+    let first = world.submitted.len();
+    world.crash(2);
+    world.load(&SOUND, 100, 2 * SECOND);
+    *world.waits(first).last().unwrap()
+}
+
+#[test]
+fn g7_a_waking_spare_gets_a_few_full_blocks_in_one_round_trip() {
+    let [light, full] = [0, 3].map(failover_after);
+    assert!(full < light + 30 * MS, "{full} µs, against {light}");
 }
 
 #[test]
