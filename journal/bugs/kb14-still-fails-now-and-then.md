@@ -1,12 +1,30 @@
-# A failover between sites still fails takers now and then (KB14)
-
-**It is open, and not traced.**
+# A failover between sites still failed takers now and then (KB14)
 
 **Found by** running `stress-kb14-pause-refuses` again, and its drill with other seeds.
 
-**How it shows.** In seven runs at `e6c2425` and `d1de8f1`, on a shared machine, 0, 0, 0, 0, 1, 217 and 394 of about 97,000 takers failed. The one was `fill_aborted`. The reasons of the two larger counts were not kept, and the seed of the largest then gave 0, 0, 0 and 1.
-Two runs of that seed at `355c9a9` failed none, which is too few to say whether this is new. Their median taker took 719 and 731 ms, against 807 to 827 ms at `d1de8f1`. Which fix costs that is not known.
+**How it showed.** In seven runs, 0, 0, 0, 0, 1, 217 and 394 of about 97,000 takers failed. On a busier machine 552 and 991 did, all as `fill_aborted`. The drill aborted one to seven fills with 8 of 24 seeds.
 
-The drill `failovers_on_long_links_abort_no_fill_that_waits_for_rivals` passes with its own seed. With 8 of 24 others, one to seven fills are aborted.
+## Cause
 
-**Test.** `sim` `known_issue_failovers_on_long_links_abort_a_few_fills_that_wait_for_rivals`, which is expected to fail.
+Both causes lie where a commit's budget for claims (B2) meets a fill's time (C10). A fok walks past the offers that other fills hold. A failover leaves many of those, and makes commits few, so the budget runs out.
+
+- **The drill.** A fok waited 1.5 s in a shelter. The commit that ended the wait had no room for it, so the next judged it as new and gave it 1.5 s more. Its fill has 3.5 s.
+- **Real peers.** Claims stood in line for room for 1 to 2 s, with up to 700 in one market. No time was allowed for that, so their homes gave up after 2 s.
+  When such a claim was a resting order's, its home [also gave up every later one](record-kb11-new-order-passes-resting.md) in the market. One late claim so aborted up to 1,300 fills.
+
+## Fix
+
+Both are part of `Rule::TimeToWait`.
+
+- A wait in a shelter ends 1.5 s after the claim arrived. One that has waited does not go back in behind later claims.
+- A claim that has stood in line for 250 ms gets the 1.5 s that any other wait adds.
+
+A claim that had been given more time also waited for up to 1 s for a cross (M3). The line would then have kept itself long, so that now has a mark of its own, which a checkpoint keeps.
+
+## Cost
+
+A claim that stands in line costs one more message. If a partition meets it, its locks last 3.5 s in place of 2.
+
+## Test
+
+`sim` `failovers_on_long_links_abort_no_fill_that_waits_for_rivals` now runs twelve loads, and `market` has `a_wait_for_room_in_slow_commits_does_not_use_up_a_fills_time`.

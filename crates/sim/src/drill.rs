@@ -11,6 +11,7 @@ use harbourline_types::{
     remembering_signatures,
 };
 use rand::{Rng as _, SeedableRng};
+use rayon::prelude::*;
 use std::ops::Range;
 
 const GROUPS: u16 = 6;
@@ -167,14 +168,8 @@ fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
 /// A claim may wait for its rivals for 1.5 s of the 2 s that its fill has (C10).
 #[test]
 fn failovers_on_long_links_abort_no_fill_that_waits_for_rivals() {
-    contend_through_failovers(0);
-}
-
-/// About one load in three has such a fill.
-#[test]
-#[should_panic(expected = "ran out of time")]
-fn known_issue_failovers_on_long_links_abort_a_few_fills_that_wait_for_rivals() {
-    (1..25).for_each(contend_through_failovers);
+    // In about one load of three, a claim's wait ends in a commit that has no room for it.
+    (0..12).into_par_iter().for_each(contend_through_failovers);
 }
 
 fn contend_through_failovers(seed: u64) {

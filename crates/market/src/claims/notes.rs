@@ -3,6 +3,7 @@
 use crate::claims::hold::Hold;
 use crate::claims::{Claims, Desk};
 use crate::takers::{Takers, list_own_offers};
+use crate::waits::ForRoom;
 use harbourline_types::{FillId, FillKind, GroupId, Note, Output, Rule};
 
 impl Desk<'_> {
@@ -22,6 +23,20 @@ impl Desk<'_> {
     pub(super) fn allow_for_wait(&mut self, fill: FillId, out: &mut Output) {
         if self.cx.has(Rule::TimeToWait) && !self.cx.is_spanning(&self.claims.holds[&fill].open) {
             self.cx.engine.allow_for_wait(fill, out);
+        }
+    }
+
+    /// The same for the claims that have stood long in `line`. A commit has room for only so many, so
+    /// the line grows whenever commits are few, as in a failover.
+    pub fn allow_for_line(&mut self, line: ForRoom, out: &mut Output) {
+        let (cx, holds) = (&self.cx, &self.claims.holds);
+        let long = cx.genesis.timings.claim_wait_ms / 4;
+        let has_stood = |fill: &FillId| {
+            holds.get(fill).is_some_and(|hold| hold.owes_grant)
+                && cx.engine.undecided_since(*fill).is_some_and(|since| since + long <= cx.now)
+        };
+        for fill in cx.waits.waiters(line).copied().filter(has_stood).collect::<Vec<_>>() {
+            self.allow_for_wait(fill, out);
         }
     }
 

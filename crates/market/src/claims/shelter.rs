@@ -111,7 +111,7 @@ impl Desk<'_> {
         let tied = (is_short() && !self.cx.is_spanning(&hold.open))
             .then(|| self.cx.made_here(&hold.open).find(is_tied));
         let Some(market) = tied.flatten().map(|leg| leg.limit.market) else { return false };
-        let until = self.cx.now.saturating_add(self.cx.genesis.timings.longest_wait_ms());
+        let Some(until) = self.end_of_shelter(fill, market) else { return false };
         self.cx.waits.set_timer(until, Timer::Market(market));
         let turn = self.claims.shelter_mut(market).next_turn();
         self.cx.waits.push(ForTies(market), Sheltered { turn, fill, until });
@@ -120,6 +120,18 @@ impl Desk<'_> {
             self.claims.work.waiters_limit.insert(market, limit);
         }
         true
+    }
+
+    /// `None` if the claim has had its time to wait (C10). One is judged again if the commit that ended
+    /// its wait had no room for it, and must not then go behind claims that came after it.
+    fn end_of_shelter(&self, fill: FillId, market: MarketId) -> Option<Millis> {
+        let (cx, longest) = (&self.cx, self.cx.genesis.timings.longest_wait_ms());
+        let since = cx.engine.undecided_since(fill).filter(|_| cx.has(Rule::TimeToWait));
+        let Some(since) = since else { return Some(cx.now.saturating_add(longest)) };
+        let until = since.saturating_add(longest);
+        let last = cx.waits.waiters(ForTies(market)).next_back();
+        let is_passed = cx.engine.has_waited(fill) && last.is_some_and(|it| it.until > until);
+        (cx.now < until && !is_passed).then_some(until)
     }
 
     /// The rank of the worst price that a claim accepts in `market`.

@@ -24,7 +24,7 @@ impl Desk<'_> {
         let long = self.cx.genesis.timings.claim_wait_ms;
         // The claim has brought an acknowledgement of all that its group had heard. A shorter lag
         // is normal for a busy stream, which any trader can make.
-        let is_held_up = engine.has_waited(fill)
+        let is_held_up = engine.is_held_up(fill)
             || !engine.has_acked_up_to(self.cx.half(market).1, since.saturating_sub(long));
         let wait = if is_held_up { long } else { self.patience(market) };
         (self.cx.now < since.saturating_add(wait)).then_some(Yield { market, is_held_up })
@@ -52,7 +52,7 @@ impl Desk<'_> {
     pub(super) fn yield_to_cross(&mut self, fill: FillId, out: &mut Output) -> Option<MarketId> {
         let Yield { market, is_held_up } = self.must_yield(fill)?;
         if is_held_up {
-            self.cx.engine.allow_for_wait(fill, out);
+            self.cx.engine.hold_up(fill, out);
         }
         Some(market)
     }

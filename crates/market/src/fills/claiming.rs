@@ -61,6 +61,7 @@ impl Exchange {
                 self.cx.waits.pop(line);
                 self.follow_through(out);
             }
+            self.desk().allow_for_line(line, out);
         }
     }
 

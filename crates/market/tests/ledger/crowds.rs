@@ -80,6 +80,22 @@ fn a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_
     assert_eq!(outcomes, [Err(Reason::FillAborted), Ok(1)]);
 }
 
+/// C10. A commit has room for three of the foks, so the ioc stands in line for 2.2 s.
+#[test]
+fn a_wait_for_room_in_slow_commits_does_not_use_up_a_fills_time() {
+    const FOKS: u64 = 33;
+    let outcomes = before_and_now(|rules| {
+        let mut s = Script::under(rules, (2, FOKS as u32 + 2), 0);
+        s.flood(0, Order::new(sell(1, 1), Gtc), 900 * FOKS as usize + 1);
+        s.run_for(1_000);
+        (s.conditions.commit_ms, s.conditions.restores) = (200, 0.2);
+        (1..=FOKS).for_each(|trader| _ = s.place(trader, buy(1, 900), Fok));
+        let ioc = s.place(FOKS + 1, buy(1, 1), Ioc);
+        s.outcome(ioc)
+    });
+    assert_eq!(outcomes, [Err(Reason::FillAborted), Ok(1)]);
+}
+
 #[test]
 fn a_cross_behind_many_offers_that_give_way_is_matched_at_once() {
     let [before, now] = before_and_now(|rules| {
