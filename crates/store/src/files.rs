@@ -164,6 +164,10 @@ pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// The `length` bytes at `offset`, or `None` if the file ends first.
 pub fn read_surely_at(file: &File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
     if offset + length as u64 > file.metadata()?.len() {

@@ -8,7 +8,7 @@ use crate::history::{Archive, IsGenuine, Lookup, Scrubber};
 use crate::log::{self, Log, Reading, SharedLog};
 use crate::priority::Background;
 use crate::worker::{Notify, QUEUE, Worker};
-use crate::{History, Index, StoreError, directory, doubt, evidence, lock, unread};
+use crate::{History, Index, StoreError, directory, doubt, evidence, files, lock, unread};
 use harbourline_types::io::{DiskOp, DiskReply, Recovered};
 use harbourline_types::{Height, NetworkId, PeerId, PublicKey};
 use std::path::{Path, PathBuf};
@@ -200,9 +200,18 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
         checkpoints.remove_others()?;
     }
     let owner = format!("{}-{}", options.network, options.peer);
-    Archive::link(options.history_archive.as_ref(), data, &owner, options.key)?;
-    // On a full disk, the retention makes room for the log's new files.
+    let archive = options.history_archive.as_ref();
+    let link = || Archive::link(archive, data, &owner, options.key);
+    match link() {
+        // Even a link can take a block.
+        Err(StoreError::Io(path, error)) if path.starts_with(data) && files::is_full(&error) => {
+            Index::discard(data).and_then(|()| link())?
+        }
+        linked => linked?,
+    }
+    // On a full disk, the retention and the archive make room for the log's new files.
     let history = History::open(data, options.history_retention)?;
+    let history = Scrubber::make_room(history, options.is_genuine.clone(), archive);
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));

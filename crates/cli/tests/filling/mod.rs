@@ -110,6 +110,30 @@ fn nothing_is_written_under_an_archive_that_is_not_mounted() {
 }
 
 #[test]
+fn an_archive_brings_back_a_member_whose_disk_is_full() {
+    let mut network = Network::found(17474);
+    // A link to so long a name takes a page of its own.
+    let archive = "archive".repeat(10);
+    let mounts = Mounts::new(&network, &["BTC-0/data".into(), archive.clone()], "size=16m");
+    mounts.start(&mut network, "BTC-0");
+    founders().skip(1).for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    network.trade("before");
+    network.stop("BTC-0", "TERM");
+    // Space that is allocated past a file's end stands for a long history.
+    mounts.shell(
+        &network,
+        "cd BTC-0/data; mkdir -p index; head -c 64k /dev/zero > index/pad; \
+         for file in history/*.history; do fallocate --keep-size -l 8m $file; done; \
+         cat /dev/zero > other 2>/dev/null || true",
+    );
+    let archive = network.path(&archive);
+    network.configure("BTC-0", |c| (c.history_archive, c.history_local_mb) = (Some(archive), 0));
+    mounts.start(&mut network, "BTC-0");
+    network.await_ready([4, 4]);
+}
+
+#[test]
 fn status_names_an_archive_that_has_become_read_only() {
     let mut network = Network::found(17473);
     let mounts = Mounts::new(&network, &["archive".into()], "size=16m");

@@ -9,7 +9,6 @@ use crate::files::{self, Name, ReadAt};
 use crate::unread::patiently;
 use harbourline_types::Height;
 use std::fs::{self, File};
-use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -53,14 +52,12 @@ pub fn close_if_readable(path: &Path) -> Result<Vec<ClosedFile>> {
             Err(StoreError::Corrupt { path: path.into(), offset })
         }
         None => match (replace(path, &mut reader, &blocks), Block::span(&blocks)) {
-            (Err(StoreError::Io(_, error)), Some(span)) if is_full(&error) => cut(path, span),
+            (Err(StoreError::Io(_, error)), Some(span)) if files::is_full(&error) => {
+                cut(path, span)
+            }
             (replaced, _) => replaced,
         },
     }
-}
-
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Cuts off a torn end where there is no room for a copy. That writes its last page again (K4).

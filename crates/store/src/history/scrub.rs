@@ -104,6 +104,33 @@ impl Scrubber {
         (scrubber, move || shared.announce(|catalog| catalog.stopping = true))
     }
 
+    /// Moves files to the archive until the disk has room, before a start writes to it. A failure is
+    /// left for [`Scrubber::run`] to meet again.
+    pub fn make_room(
+        history: History,
+        is_genuine: IsGenuine,
+        archive: Option<&Archive>,
+    ) -> History {
+        let history = Arc::new(Mutex::new(history));
+        // The first search for gaps finds what is lost now.
+        let scrubber = Scrubber::new(history.clone(), is_genuine, archive, Box::new(|| ())).0;
+        let is_short = |_: &&ClosedFile| {
+            let disk = rustix::fs::statvfs(&scrubber.directory);
+            disk.is_ok_and(|it| {
+                it.f_blocks > 0 && it.f_bavail.saturating_mul(it.f_frsize) < Archive::ROOM
+            })
+        };
+        let due = scrubber.past_share();
+        if let Err(error) =
+            due.iter().take_while(is_short).try_for_each(|it| scrubber.move_file(it))
+        {
+            tracing::warn!(%error, "could not make room by moving history to the archive");
+        }
+        drop(scrubber);
+        let history = Arc::into_inner(history).expect("only the scrubber shared it");
+        history.into_inner().expect("nothing has panicked")
+    }
+
     /// It fails only if the open file cannot be synced.
     pub fn run(self) -> Result<()> {
         let mut due = Instant::now() + TICK;
@@ -322,23 +349,30 @@ impl Scrubber {
     /// Deletes what has expired there, and moves the files that are past the data directory's share,
     /// oldest first.
     fn archive(&self) -> Result<()> {
-        let local_bytes = self.local_bytes.filter(|_| !archive::is_absent(&self.directory));
-        let Some(local_bytes) = local_bytes else { return Ok(()) };
+        if self.local_bytes.is_none() || archive::is_absent(&self.directory) {
+            return Ok(());
+        }
         let expired = self.catalog.lock().to_delete.clone();
         expired.iter().try_for_each(|path| delete(path))?;
         self.catalog.lock().to_delete.drain(..expired.len());
-        let (mut total, mut catalog) = (0, self.catalog.lock());
-        if !std::mem::take(&mut catalog.has_grown) {
+        if !std::mem::take(&mut self.catalog.lock().has_grown) {
             return Ok(());
         }
+        let due = self.past_share();
+        due.iter().take_while(|_| !self.is_stopping()).try_for_each(|file| self.move_file(file))
+    }
+
+    /// The files that belong in the archive and are not there, oldest first.
+    fn past_share(&self) -> Vec<ClosedFile> {
+        let (mut total, catalog) = (0, self.catalog.lock());
         let local = catalog.closed_files().filter(|file| !file.is_archived());
         let is_past = |file: &&ClosedFile| {
             total += file.bytes;
-            total > local_bytes
+            self.local_bytes.is_some_and(|share| total > share)
         };
-        let due: Vec<_> = local.rev().filter(is_past).cloned().collect();
-        drop(catalog);
-        due.iter().rev().take_while(|_| !self.is_stopping()).try_for_each(|f| self.move_file(f))
+        let mut due: Vec<_> = local.rev().filter(is_past).cloned().collect();
+        due.reverse();
+        due
     }
 
     /// The original goes only once the copy has been read back whole.

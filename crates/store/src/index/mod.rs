@@ -6,7 +6,7 @@
 
 mod run;
 
-use crate::error::{Result, StoreError};
+use crate::error::{At, Result, StoreError};
 use crate::files;
 use crate::history::{IsGenuine, Lookup};
 use bytes::Bytes;
@@ -41,6 +41,12 @@ pub struct Index {
 }
 
 impl Index {
+    /// Deletes the index in the data directory `data`, to make room. It is made again.
+    pub(crate) fn discard(data: &Path) -> Result<()> {
+        let directory = data.join(DIRECTORY);
+        std::fs::remove_dir_all(&directory).or_else(files::unless_gone).at(&directory)
+    }
+
     /// Opens the index in the data directory `data`.
     pub fn open(data: &Path, lookup: Lookup) -> Index {
         let directory = data.join(DIRECTORY);
