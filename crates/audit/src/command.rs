@@ -129,7 +129,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report.groups.iter().for_each(|group| print_totals(&network.genesis, group));
     }
     for peer in &report.damaged {
-        eprintln!("warning: part of peer {peer}'s history is damaged");
+        eprintln!(
+            "warning: part of peer {peer}'s history is damaged, or in an archive that is not there"
+        );
     }
     if !report.violations.is_empty() {
         let lines: Vec<_> = report.violations.iter().map(ToString::to_string).collect();

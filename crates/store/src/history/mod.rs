@@ -57,12 +57,17 @@ pub struct History {
 
 /// The files in `directory`, and then those in its archive.
 fn list(directory: &Path) -> Result<Vec<(Name, PathBuf)>> {
-    let (archive, mut found) = (directory.join(ARCHIVE), Vec::new());
-    for place in [directory].into_iter().chain(archive.is_symlink().then_some(&*archive)) {
-        let names = files::names(place, EXTENSION)?.into_iter();
-        found.extend(names.map(|name| (name, name.path(place, EXTENSION))));
-    }
-    Ok(found)
+    Ok([list_in(directory)?, list_archive(directory)?].concat())
+}
+
+fn list_archive(directory: &Path) -> Result<Vec<(Name, PathBuf)>> {
+    let archive = directory.join(ARCHIVE);
+    if archive.is_symlink() { list_in(&archive) } else { Ok(Vec::new()) }
+}
+
+fn list_in(place: &Path) -> Result<Vec<(Name, PathBuf)>> {
+    let names = files::names(place, EXTENSION)?.into_iter();
+    Ok(names.map(|name| (name, name.path(place, EXTENSION))).collect())
 }
 
 impl History {

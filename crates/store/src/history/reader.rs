@@ -17,7 +17,9 @@ use std::path::{Path, PathBuf};
 pub struct HistoryReader {
     directory: PathBuf,
     /// Highest first.
-    files: Vec<(Name, PathBuf)>,
+    files: Files,
+    /// Why the archive could not be listed, until that has been yielded.
+    unlisted: Option<StoreError>,
     current: Option<Current>,
     /// The height of the next of `commits`.
     height: Height,
@@ -34,11 +36,11 @@ struct Current {
 }
 
 impl HistoryReader {
-    /// Opens the history in the data directory `data`, and its archive.
+    /// Opens the history in the data directory `data`, and its archive. One that is not there counts as damage.
     pub fn open(data: &Path) -> std::result::Result<HistoryReader, StoreError> {
         let (directory, commits) = (data.join(DIRECTORY), Default::default());
-        let files = highest_first(&directory)?;
-        Ok(HistoryReader { directory, files, current: None, height: 0, commits })
+        let (files, unlisted) = highest_first(&directory)?;
+        Ok(HistoryReader { directory, files, unlisted, current: None, height: 0, commits })
     }
 
     /// Returns whether there was another file.
@@ -47,7 +49,7 @@ impl HistoryReader {
         match File::open(&path) {
             // A running peer has closed or moved it.
             Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {
-                self.files = highest_first(&self.directory)?;
+                (self.files, self.unlisted) = highest_first(&self.directory)?;
                 self.files.retain(|(other, _)| other.0 >= name.0);
             }
             file => {
@@ -61,6 +63,7 @@ impl HistoryReader {
 
     /// Takes a step toward the next block; `false` at the end.
     fn advance(&mut self) -> Result<bool> {
+        self.unlisted.take().map_or(Ok(()), Err)?;
         let Some(mut current) = self.current.take() else { return self.open_next() };
         let (path, (offset, height)) = (current.path.clone(), current.end);
         let corrupt = |offset| StoreError::Corrupt { path: path.clone(), offset };
@@ -90,10 +93,14 @@ impl HistoryReader {
     }
 }
 
-fn highest_first(directory: &Path) -> Result<Vec<(Name, PathBuf)>> {
-    let mut files = super::list(directory)?;
+type Files = Vec<(Name, PathBuf)>;
+
+/// Also gives why the archive's files are not among them, if they are not.
+fn highest_first(directory: &Path) -> Result<(Files, Option<StoreError>)> {
+    let mut files = super::list_in(directory)?;
+    let unlisted = super::list_archive(directory).map(|archived| files.extend(archived)).err();
     files.sort_unstable_by(|a, b| b.cmp(a));
-    Ok(files)
+    Ok((files, unlisted))
 }
 
 impl Iterator for HistoryReader {

@@ -19,7 +19,10 @@ const DRAFT: &str = "salvaged";
 /// Closes a file that an earlier run left open. Its last writes may be torn, or be only in the page
 /// cache. A file of disk version 1 may also have gaps.
 pub fn close(path: &Path, first: Height) -> Result<Vec<ClosedFile>> {
-    File::open(path).and_then(|file| file.sync_data()).at(path)?;
+    if let Err(error) = patiently(|| File::open(path), |opened| opened.is_err()) {
+        tracing::warn!(file = %path.display(), %error, "a history file cannot be opened, and has been renamed to .unread");
+        return files::rename(path, &unread_name(path, first)).map(|()| Vec::new());
+    }
     let is_unread = |result: &Result<_>| matches!(result, Err(StoreError::Corrupt { .. }));
     let closed = patiently(|| close_if_readable(path), is_unread);
     if !is_unread(&closed) {
@@ -41,6 +44,7 @@ fn unread_name(path: &Path, first: Height) -> PathBuf {
 
 /// Gives [`StoreError::Corrupt`], and leaves the file, if a page that matters cannot be read.
 pub fn close_if_readable(path: &Path) -> Result<Vec<ClosedFile>> {
+    File::open(path).and_then(|file| file.sync_data()).at(path)?;
     let (mut reader, blocks) = whole_blocks(path)?;
     match Block::span(&blocks).filter(|(_, bytes)| reader.length().is_ok_and(|all| all == *bytes)) {
         Some((heights, bytes)) => {

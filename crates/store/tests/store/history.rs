@@ -417,6 +417,33 @@ fn with_an_unread_file(data: &Path) -> PathBuf {
 }
 
 #[test]
+fn a_file_that_was_left_open_and_cannot_be_opened_stops_no_start() {
+    let directory = tempdir().unwrap();
+    let data = directory.path();
+    let (aside, away, gate) = (with_an_unread_file(data), data.join("away"), data.join("gate"));
+    fs::rename(&aside, &away).unwrap();
+    // A link to itself cannot be opened.
+    for link in [&gate, &aside.with_extension("history")] {
+        std::os::unix::fs::symlink(&gate, link).unwrap();
+    }
+    let (mut disk, _) = open_with(&options(data)).unwrap();
+    assert!(disk.is_busy(3));
+    fs::rename(&away, &gate).unwrap();
+    eventually("it is read again", || !disk.is_busy(3));
+    assert!(disk.read(1) == commits(1..5));
+    disk.store.close();
+}
+
+#[test]
+fn a_reader_reports_an_archive_that_is_not_there_and_gives_the_local_files() {
+    let directory = tempdir().unwrap();
+    let data = directory.path();
+    write_files(data, &[1..3, 3..5]);
+    std::os::unix::fs::symlink(data.join("unmounted"), data.join("history/archive")).unwrap();
+    assert_eq!(streamed(data), [None, Some(1), Some(2), Some(3), Some(4)]);
+}
+
+#[test]
 fn a_file_that_a_start_could_not_read_is_not_denied_and_is_taken_back_once_it_can_be() {
     let directory = tempdir().unwrap();
     let (aside, away) = (with_an_unread_file(directory.path()), directory.path().join("away"));
