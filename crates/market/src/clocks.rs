@@ -36,6 +36,10 @@ impl Clocks {
         theirs.clamp(now, now.saturating_add(MOST_SKEW_MS))
     }
 
+    pub fn has_reached(&self, other: GroupId, time: Millis) -> bool {
+        self.heard.get(&other).is_some_and(|heard| *heard >= time)
+    }
+
     /// Whether `other` has yet to reach a `deadline` that has passed here, for a request that cites
     /// the height `seen`. One from before `since` may have run under rules that have forgotten it.
     pub fn is_behind(

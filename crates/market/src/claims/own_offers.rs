@@ -9,6 +9,8 @@ use harbourline_types::{CloseCause, FillId, FillKind, Leg, Note, Output, Rule};
 
 /// The most offers that a claim sets aside. One that takes what there is goes on in another fill.
 pub const MAX_ASIDE: usize = MAX_DEAD / 2;
+/// How far into the book such a claim looks for others' offers before it waits (B2).
+const MAX_SEARCHED: usize = 4 * MAX_ASIDE;
 
 #[derive(PartialEq)]
 enum Eviction {
@@ -66,9 +68,27 @@ impl Desk<'_> {
         let delay = self.cx.genesis.cancel_delay(hold.first_leg().limit.market);
         let until = self.cx.engine.undecided_since(fill).map(|since| since + delay);
         let Some(until) = until.filter(|until| self.cx.now < *until) else { return false };
+        // An order that goes on in further fills waits once. Its age is by its own group's time.
+        let due = hold.first_leg().escrowed_at.saturating_add(delay);
+        if self.cx.clocks.has_reached(fill.home, due) || plan.is_cut && self.finds_others(fill) {
+            return false;
+        }
         self.cx.waits.set_timer(until, Timer::Serve(fill));
         self.allow_for_wait(fill, out);
         true
+    }
+
+    /// Whether a claim that is cut short among its owner's offers will soon come to someone else's.
+    fn finds_others(&mut self, fill: FillId) -> bool {
+        let Leg { claimant, limit, .. } = *self.claims.holds[&fill].first_leg();
+        let mut searched = 0;
+        let is_found = (self.offers.free(limit.market).take(MAX_SEARCHED))
+            .map(|slot| &self.offers[slot])
+            .take_while(|offer| limit.side.accepts(limit.price, offer.price))
+            .inspect(|_| searched += 1)
+            .any(|offer| *self.accounts.key(offer.owner) != claimant.owner && self.is_live(offer));
+        self.charge_claim(claimant.owner, searched);
+        is_found
     }
 
     /// Tells a claim's home of the offers that give way to it. Leaves in the plan those to close now.

@@ -231,6 +231,36 @@ fn nor_by_having_more_offers_than_one_fill_sets_aside() {
     assert_eq!(s.outcome(early), Ok(1), "the offer was pulled before its delay");
 }
 
+/// An ioc meets so many of its owner's offers and then another's, whose cancel is sent `after_ms` later.
+fn cancel_behind_own_offers(count: usize, after_ms: Millis) {
+    let mut s = script();
+    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
+    s.flood(0, Order::new(sell(100, 1), Gtc), count);
+    let offer = s.rest(1, sell(101, 1));
+    let ioc = s.place(0, buy(101, 1), Ioc);
+    s.run_for(after_ms);
+    s.cancel(1, offer);
+    assert_eq!(s.outcome(ioc), Ok(1), "the cancel passed an ioc behind {count} own offers");
+    s.finish();
+}
+
+#[test]
+fn no_later_cancel_passes_an_order_behind_more_own_offers_than_one_fill_sets_aside() {
+    cancel_behind_own_offers(600, 5);
+    cancel_behind_own_offers(1_023, 5);
+}
+
+#[test]
+fn an_order_waits_out_the_delay_once_however_many_own_offers_it_meets() {
+    cancel_behind_own_offers(2_000, DELAY - 10);
+}
+
+#[test]
+#[should_panic(expected = "the cancel passed an ioc")]
+fn known_issue_a_cancel_passes_an_order_behind_a_thousand_own_offers() {
+    cancel_behind_own_offers(1_024, 5);
+}
+
 fn pull_by_trading_with_another(tif: TimeInForce) {
     let mut s = script();
     let offer = s.rest(0, sell(100, 2));
