@@ -141,6 +141,10 @@ impl Acceptor {
         Ok(docket)
     }
 
+    pub fn has_promised(&self, case: &Case, ballot: Ballot) -> bool {
+        self.dockets.get(case).is_some_and(|docket| docket.promised == Some(ballot))
+    }
+
     fn has_room(&self, share: Share, more: usize) -> bool {
         let shares = self.charged.range((share.0, None)..=(share.0, Some(GroupId(u16::MAX))));
         self.charged.get(&share).unwrap_or(&0) + more <= PANEL_SHARE_BYTES

@@ -154,6 +154,8 @@ pub enum Rule {
     OrderedTries,
     /// A request that cites a height must cite its owner's stops and revocations, however old (O8).
     OldStops,
+    /// Of three or more participants, one that has promised a rival's ballot lets it finish (P4).
+    PatientRivals,
     /// A revocation takes no bond, and is never refused for want of one (O13).
     FreeRevocations,
     /// A fok or sweep is too large only by the offers that it needs, not by those that others hold (C4).
@@ -195,6 +197,7 @@ impl Rule {
             | Rule::UnheardGrants
             | Rule::OrderedTries
             | Rule::OldStops
+            | Rule::PatientRivals
             | Rule::FreeRevocations
             | Rule::NeededOffers
             | Rule::Shares => Rules(4),
