@@ -15,7 +15,7 @@
 **Still open.** A maker can void a delayed action by making it fail: by revoking its key, by moving its funds, or by stopping the undelayed market that it moves to. With several on their way, it leaves by letting the next one run.
 `known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail` is expected to fail.
 
-A fix must keep the action from failing, have its failure close the offer, or hold up the next one. Each breaks a promise that matters more, so none was built:
+A fix must keep the action from failing, have its failure close the offer, or hold up the next one. Each breaks a promise that matters more:
 
 | Way | What it breaks |
 |---|---|
@@ -23,6 +23,11 @@ A fix must keep the action from failing, have its failure close the offer, or ho
 | A failed replacement closes the old offer | A refusal changes nothing (O10) |
 | A failure refuses the offer's other replacements | Nothing, but it stops nothing either: cancels by 16 keys are withdrawn the same way, by revoking each |
 | A failure restarts the delay of the owner's other actions | An honest maker's post-only replacements often fail, and its cancels would never run. Restarting only once just makes a cheat start earlier |
+
+**Tried.** The first two were built, and dropped.
+
+- A revocation waited for its key's delayed actions. The replacement then ran, and the revoked key's new order was left in the book. It also left the way round open: a replacement that lacked funds, and was given them from another account just before its delay ended, still pulled the offer at once. That takes no action by the offer's owner, so no wait of its actions can stop it.
+- A failed replacement closed the old offer. The audit then failed the history: the order "is refused, but has closed the order that it replaces". Released clients would tell their users that the old order still rests.
 
 Nor would it bind a maker to stay. One that quotes with an expiry of 100 ms, again and again, is out within 100 ms, and expiries are exact. Withdrawing gains only a kept place in the queue.
 No fill that has been granted is undone by any of this.

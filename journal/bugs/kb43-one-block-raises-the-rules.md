@@ -26,6 +26,9 @@ Three other things had to hold before any fix could go under rules 4:
 one of dd38be1, which did raise the rules. That member halts, and says so. `known_issue_a_liars_block_in_a_log_of_format_2_raises_the_rules_of_its_replay` is expected to fail.
 
 The blocks that vote for such a block would mostly tell the two apart, since sound ones state their own rules. But not in the last rounds before an upgrade, which either program may have executed,
-so a log that dd38be1 certified could then replay otherwise. That would put real logs at risk for one that nobody is known to hold. Not built.
+so a log that dd38be1 certified could then replay otherwise. That would put real logs at risk for one that nobody is known to hold.
+
+Demanding two authors for rules 3 as well was built, and dropped. The stored logs of dd38be1's faulty run still replay under it. But it gives rules 2 for any commit in which one block states 3 and the others 2,
+where dd38be1 took up 3 and certified that. An upgrade from format 2 makes such a commit whenever two members had signed a round before they were stopped, and a third signs it afterwards. It is the same input as the liar's, so no rule of the blocks alone can serve both.
 
 **Tried.** Storing each member's history beside its log made the archive 4.3 MB. The log's own certificates already prove the headers, so it holds logs only.

@@ -19,6 +19,6 @@ Such an order is served at once or it is not, and its owner's offer then ends at
 | It waits with the others' offers reserved | Its owner can hold the book for the delay, and then back out by a stop |
 | It is served, and the own offer closes later | Its answer must list an offer that may still fill, or omit one that it has ended |
 | It is served, and a second fill with no trades closes the own offer after the delay | A filled order's answer waits for that fill. If a partition aborts it, the quote is left live and the answer cannot say so |
-| It is served, and the own offer stays | Programs that rely on O6 are left with a live quote |
+| It is served, and the own offer stays (built, and dropped) | Programs that rely on O6 are left with a live quote. The three expected failures passed, but a later ioc traded with the offer that the order should have ended, and the audit failed the history for passing a better offer |
 
 **Test.** `market` `delays::a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`. `known_issue_an_ioc_that_trades_with_another_ends_its_owners_offer_at_once` is expected to fail, as are the same for a fok and a gtc.

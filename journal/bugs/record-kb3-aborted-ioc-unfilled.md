@@ -27,3 +27,6 @@ and `a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a
 | A special value in a field that they read | They would report it as a fact, such as an own offer that was cancelled |
 | The broker adds the `Aborted` record unlisted | A broker could leave it out, so its absence would prove nothing |
 | Close a replaced order only if the fill commits | It mends one case of three, and leaves a maker's old quote live just when its group is cut off |
+
+**Tried.** The first two were built, and dropped. Refusing an ioc that had not traded said `fill_aborted` of orders that had closed others, and left those unnamed.
+Listing the `Aborted` record told all three cases apart, and passed the audit. But on a real network the answer was then rejected as not fitting what was signed, and the order's status became `unknown`. Released clients make the same check.

@@ -12,9 +12,12 @@
 
 **Test.** `market` `crowds::a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_slow`.
 
-**Still open.** Messages from other groups have no budget, so a partition's backlog can arrive in one commit. Holding some back would let a deadline pass before the grant that it waits for, and a group must apply all that it acknowledges (R2). No budget was built.
+**Still open.** Messages from other groups have no budget, so a partition's backlog can arrive in one commit. Holding some back would let a deadline pass before the grant that it waits for, and a group must apply all that it acknowledges (R2).
 `crowds::known_issue_one_commit_applies_all_the_messages_that_it_is_given` is expected to fail. It shows 10,240 claims in one commit, and no stall.
 
 Such a commit is bounded. A stream says at most 8,192 messages again at a time, a block takes no further extract once it has twice `block_bytes`, and a home has at most 16,384 fills open with a group.
 Granting all 16,384 in one commit took 0.35 s, and 10,240 took 0.2 to 0.3 s, in the ledger's test with a debug build on a busy machine. Smaller batches would work against
 [the release of escrow after a split](core-healed-split-holds-escrow-on-few-cores.md), which was slower with them.
+
+**Tried.** A budget of 8,192 records a commit, past which further extracts were left unacknowledged, to be said again. The expected failure then passed. But what is left out waits for its sender's next repeat, 500 ms or more, and it may be another group's grant
+or Ready with a deadline. One large extract still had to be applied whole. That trades a commit of 0.35 s, in which no fill is known to have been lost, for a longer wait, so it was dropped.
