@@ -103,3 +103,23 @@ fn an_appeal_that_was_paused_goes_on_if_the_partner_is_lost_again() {
     assert_eq!(network.ledgers[0].engine.open_fills(), 0);
     network.heal_and_check();
 }
+
+#[test]
+#[should_panic(expected = "still in doubt")]
+fn known_issue_a_partner_whose_link_flaps_pauses_appeals_again() {
+    let mut network = split_with_grants(WINDOW as usize);
+    network.delay = 100;
+    network.cuts.clear();
+    // Only the way back from the partner flaps, so whole batches are acknowledged.
+    for _ in 0..2 {
+        let acked = network.ledgers[0].engine.acked(GroupId(1));
+        network.cuts.clear();
+        while network.ledgers[0].engine.acked(GroupId(1)) == acked {
+            network.tick();
+        }
+        network.cuts.extend([(1, 0), (1, 2), (1, 3)]);
+        network.run(4_400);
+    }
+    network.run(500);
+    assert_eq!(network.ledgers[0].engine.open_fills(), 0, "still in doubt");
+}
