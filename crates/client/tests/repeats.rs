@@ -228,3 +228,19 @@ async fn a_retry_is_not_called_refused_while_its_first_try_may_run() {
         "{outcome:?}"
     );
 }
+
+#[test]
+fn a_large_repeat_needs_few_fetches() {
+    let mut world = World::new(&[0], 10 * MS);
+    let trader = world.trader.clone();
+    let send_all = |world: &mut World| {
+        (0..150).for_each(|number| _ = world.send(&trader, order(Ioc), fixed(number)));
+    };
+    send_all(&mut world);
+    world.run(1000);
+    assert_eq!(world.outcomes.drain().count(), 150);
+    world.brokers.fetch_room = 2;
+    send_all(&mut world);
+    world.run(500);
+    assert_eq!(world.outcomes.len(), 150);
+}

@@ -21,6 +21,8 @@ pub enum Purpose {
     Locks,
     /// The records that back this action's answer.
     Answer(ActionId),
+    /// Those of many actions at once, whose own fetches follow this one.
+    Merged,
     /// The proof of a late fill.
     LateFill(u64),
     /// A search of an account's history.
@@ -272,6 +274,16 @@ impl Jobs {
         self.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
         self.timers.push(Reverse((due, number)));
         self.followers.entry(earlier).or_default().push(number);
+    }
+
+    /// Ends the fetches that follow the merged fetch `number`, and says what each was for.
+    pub fn take_merged(&mut self, number: u64) -> Vec<Purpose> {
+        let parts = self.followers.remove(&number).unwrap_or_default().into_iter();
+        let purpose = |job: Job| match job.work {
+            Work::Fetch(_, purpose) => Some(purpose),
+            _ => None,
+        };
+        parts.filter_map(|part| self.remove(part).and_then(purpose)).collect()
     }
 
     pub fn remove(&mut self, number: u64) -> Option<Job> {

@@ -11,6 +11,7 @@ mod jobs;
 mod judge;
 mod late;
 mod members;
+mod merging;
 mod pace;
 mod pool;
 mod random;

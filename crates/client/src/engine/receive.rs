@@ -137,6 +137,7 @@ impl Core {
             }
             at_hand.0.extend(proven.records().iter().map(|(at, _)| (*at, proven.clone())));
         }
+        let first_new = self.jobs.next_number();
         for delivery in &deliveries {
             delivery
                 .extracts
@@ -150,6 +151,7 @@ impl Core {
                     .for_each(|proven| self.read_news(delivery.peer, proven, &at_hand)),
             }
         }
+        self.merge_fetches(first_new);
         for (peer, mut ids, reason) in rejections {
             ids.retain(|id| reason != Reason::OfferGone || !self.learn_gone(peer, *id));
             self.rejected(peer, &ids, reason);
@@ -288,6 +290,9 @@ impl Core {
         };
         match reply_to(fetch, &delivery.extracts).filter(|reply| !is_early(reply)) {
             Some(reply) => {
+                for part in self.jobs.take_merged(token) {
+                    self.deliver((token, group), part, reply.clone(), peer, at_hand);
+                }
                 self.answered(token, peer, Subject::Token(token));
                 self.deliver((token, group), purpose, reply, peer, at_hand);
             }
@@ -334,6 +339,7 @@ impl Core {
                 Purpose::Answer(_)
                 | Purpose::LateFill(_)
                 | Purpose::Locks
+                | Purpose::Merged
                 | Purpose::Trace(_)
                 | Purpose::Survey
                 | Purpose::Vouch(_),

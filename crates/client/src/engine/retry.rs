@@ -253,6 +253,12 @@ impl Core {
         if job.sends == 0 || job.insists_on.is_some() {
             return self.resend(number);
         }
+        // Its parts have gone by themselves.
+        if matches!(job.work, Work::Fetch(_, Purpose::Merged))
+            && self.now.monotonic >= job.first_sent + LONGEST_GAP
+        {
+            return drop(self.jobs.remove(number));
+        }
         if self.awaits_admit_by(number) || self.wait_on(number) || self.accept_excuses(number) {
             return;
         }

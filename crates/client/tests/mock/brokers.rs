@@ -54,6 +54,9 @@ pub struct Brokers {
     pub bars: fn(&Select) -> bool,
     /// The inputs that the groups can take in one round.
     pub capacity: usize,
+    /// The fetches that they serve between them in one round. They are too busy for more.
+    pub fetch_room: usize,
+    fetches: usize,
     /// Every copy of a request that each broker was sent.
     pub submitted: BTreeMap<PeerId, usize>,
     queue: VecDeque<(PeerId, ClientMessage)>,
@@ -72,6 +75,8 @@ impl Brokers {
             keeper_is_away: false,
             bars: |_| false,
             capacity: usize::MAX,
+            fetch_room: usize::MAX,
+            fetches: 0,
             submitted,
             queue,
             topics,
@@ -126,7 +131,11 @@ impl Brokers {
                 (_, ClientMessage::Fetch { token, fetch }) if (self.bars)(&fetch.select) => {
                     self.out.push((peer, BrokerMessage::Denied { token, reason: Reason::Private }));
                 }
+                (_, ClientMessage::Fetch { token, .. }) if self.fetches >= self.fetch_room => {
+                    self.out.push((peer, BrokerMessage::Busy { token }));
+                }
                 (manner, ClientMessage::Fetch { token, fetch }) => {
+                    self.fetches += 1;
                     let (group, top) = (fetch.group, fetch.height);
                     let mut places = self
                         .ledger
@@ -172,6 +181,7 @@ impl Brokers {
 
     /// Runs one commit in each group with input. Returns what the brokers then say.
     pub fn round(&mut self) -> Vec<(PeerId, BrokerMessage)> {
+        self.fetches = 0;
         let mut awaited = BTreeMap::<PeerId, Vec<RecordRef>>::new();
         for (peer, input) in self.queue.drain(..self.capacity.min(self.queue.len())) {
             awaited.entry(peer).or_default().extend(match input {
