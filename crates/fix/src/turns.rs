@@ -5,6 +5,9 @@
 //! price (S1, S3). Groups share no order, and go side by side, unless an earlier step in one could change
 //! what a later order does in another, or be changed by it.
 //!
+//! An order that waits for a group which has stalled is passed by those in other markets, if the funds
+//! are enough for all. Otherwise one asset's outage would close every market of the other.
+//!
 //! Cancels have requests of their own, which members serve when they refuse orders. They pass every
 //! order but those that they cancel, and wait for those only until they are in haste.
 //!
@@ -287,6 +290,37 @@ impl Mix {
     }
 }
 
+/// The orders that are set aside until a stalled group answers.
+#[derive(Default)]
+struct Aside {
+    /// The groups that have yet to admit an old step, and have got no orders lately.
+    stalled: HashSet<GroupId>,
+    /// The paying groups of those orders, and their markets.
+    groups: HashSet<GroupId>,
+    markets: HashSet<(GroupId, MarketId)>,
+}
+
+impl Aside {
+    /// The turn of an order, unless it is free to go. It `is_held` by an earlier one in its market.
+    fn turn(
+        &mut self,
+        genesis: &Genesis,
+        (group, limit): (GroupId, &Limit),
+        is_held: bool,
+        is_funded: bool,
+    ) -> Option<Turn> {
+        if !is_held && !self.markets.contains(&(group, limit.market)) {
+            return (!is_funded && self.groups.contains(&group)).then_some(Turn::Later);
+        }
+        if !is_funded || !self.stalled.contains(&other_group(genesis, limit)) {
+            return Some(Turn::Later);
+        }
+        self.groups.insert(group);
+        self.markets.insert((group, limit.market));
+        Some(Turn::IsPassed)
+    }
+}
+
 /// The lanes of orders and of cancels, closed to the groups that have enough on their way.
 fn lanes(state: &State, now: Millis) -> (Lane, Lane) {
     let (mut orders, mut cancels, mut counts) = (Lane::default(), Lane::default(), HashMap::new());
@@ -316,12 +350,13 @@ fn last_unsent(genesis: &Genesis, state: &State) -> (Option<u64>, Vec<(GroupId, 
 }
 
 /// For each group that may have a request now, the steps to put in it. Cancels are in haste if their
-/// numbers are below `hasty`.
+/// numbers are below `hasty`. A group `is_moving` if it has got orders lately.
 pub fn ready(
     genesis: &Genesis,
     state: &State,
     funds: &Funds,
     (hasty, now): (u64, Millis),
+    is_moving: impl Fn(GroupId) -> bool,
 ) -> BTreeMap<GroupId, Vec<u64>> {
     let (mut left, mut overdrawn) = (funds.free.clone(), HashSet::new());
     for (id, cost) in &funds.promised {
@@ -330,7 +365,7 @@ pub fn ready(
         *left = left.saturating_sub(*cost);
     }
     let ((mut orders, mut cancels), mut earlier) = (lanes(state, now), Earlier::default());
-    let mut mix = Mix::default();
+    let (mut mix, mut aside) = (Mix::default(), Aside::default());
     let (last_cancel, mut last_orders) = last_unsent(genesis, state);
     for (&number, step) in &state.steps {
         // Weighing the rest of a long backlog would take the time that is needed to clear it.
@@ -360,14 +395,14 @@ pub fn ready(
                 left.extend(after.flatten().map(|after| (group, after)));
                 let may_get_funds = earlier.proceeds.contains(&group);
                 let turn = terms_of(state, step).map_or(Turn::Now, |terms| {
-                    let must_wait = earlier.unrun.contains(&group)
-                        || earlier.meet(genesis, state, terms)
-                        || earlier.could_be_changed_by(genesis, state, step, terms)
-                        || (after == Some(None) && may_get_funds);
-                    match must_wait {
-                        true => Turn::Later,
-                        false => mix.turn(group, terms, replaces, after.flatten().is_some()),
+                    if earlier.unrun.contains(&group) || (after == Some(None) && may_get_funds) {
+                        return Turn::Later;
                     }
+                    let is_held = earlier.meet(genesis, state, terms)
+                        || earlier.could_be_changed_by(genesis, state, step, terms);
+                    let is_funded = after.flatten().is_some();
+                    (aside.turn(genesis, (group, &terms.limit), is_held, is_funded))
+                        .unwrap_or_else(|| mix.turn(group, terms, replaces, is_funded))
                 });
                 earlier.short.extend(after.flatten().is_none().then_some(group));
                 // One that goes now though it is short will be refused, and give nothing back.
@@ -385,6 +420,9 @@ pub fn ready(
             _ => cancels.add(number, step),
         }
         earlier.add(genesis, state, step, !is_short);
+        if number < hasty && !is_admitted(state, step) && !is_moving(group) {
+            aside.stalled.insert(group);
+        }
     }
     // The other lane gets the next stamp.
     for (group, batch) in cancels.batches {

@@ -143,7 +143,13 @@ impl Trading {
     }
 
     pub(crate) fn ready(&self, state: &State) -> BTreeMap<GroupId, Vec<u64>> {
-        turns::ready(&self.genesis, state, &self.funds, (self.haste.below, wall_clock()))
+        let now = wall_clock();
+        let is_moving = |group| self.is_moving(group, now);
+        turns::ready(&self.genesis, state, &self.funds, (self.haste.below, now), is_moving)
+    }
+
+    fn is_moving(&self, group: GroupId, now: Millis) -> bool {
+        self.signed_at.get(&group).is_some_and(|at| now < at + MOVING_WITHIN_MS)
     }
 
     /// Asks for a stamp from each group whose turn it is. The steps are signed when that comes.
@@ -175,11 +181,9 @@ impl Trading {
     fn reject_overdue(&self, wire: &mut Wire, now: Millis) {
         let refusal = |group: GroupId| {
             let asset = &self.genesis.assets[group.index()].symbol;
-            let why = match self.signed_at.get(&group) {
-                Some(at) if now < at + MOVING_WITHIN_MS => {
-                    "has too many of the session's orders before it"
-                }
-                _ => "is out of reach, or an earlier request is held up",
+            let why = match self.is_moving(group, now) {
+                true => "has too many of the session's orders before it",
+                false => "is out of reach, or an earlier request is held up",
             };
             Cause::Stale.because(format!("it was not sent in time: {asset} {why}"))
         };

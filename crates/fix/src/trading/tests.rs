@@ -876,3 +876,28 @@ fn an_order_does_not_bring_the_funds_that_an_earlier_one_lacks() {
         let [_] = rig.sign(BASE);
     }
 }
+
+#[test]
+fn an_order_that_waits_for_a_stalled_group_holds_up_only_its_own_market() {
+    let bid = |name, market| order(name, 1, "1", 50).replace("A0/A1", market);
+    for (free, passes) in [(1 << 40, true), (7_000, false)] {
+        let (mut rig, _) = Rig::resting();
+        rig.trading.funds.free.extend([(GroupId(2), free)]);
+        // The mass cancel in A0/A2 gets no answer, so a post-only bid there must wait.
+        let [stop] = rig.ask("35=q|11=x|530=1|55=A0/A2|54=2").sign(BASE);
+        rig.trading.signed_at.clear();
+        rig.ask(&(bid("held", "A0/A2") + "|18=6")).ask(&bid("behind", "A0/A2"));
+        rig.ask(&bid("apart", "A1/A2"));
+        let [] = rig.wait(0).sign(GroupId(2));
+        rig.wait(2);
+        if !passes {
+            let [] = rig.sign(GroupId(2));
+            continue;
+        }
+        let apart = rig.admit(GroupId(2));
+        assert!(matches!(&apart.2, Action::Place(it) if it.limit.market.index() == 2));
+        let [] = rig.answer(&apart, 0).sign(GroupId(2));
+        let [held, _] = rig.answer(&stop, 0).sign(GroupId(2));
+        assert!(matches!(&held.2, Action::Place(it) if it.tif == types::TimeInForce::PostOnly));
+    }
+}
