@@ -119,7 +119,7 @@ async fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Deposit(args) => args.run(true).await,
         Command::Withdraw(args) => args.run().await,
         Command::Prepare(args) => args.run().await,
-        Command::Pass(args) => args.run(),
+        Command::Pass(args) => args.run().await,
         Command::Balances(args) => args.balances().await,
         Command::Orders(args) => args.orders().await,
         Command::Trades(args) => args.run().await,

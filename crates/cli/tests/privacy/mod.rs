@@ -358,3 +358,26 @@ fn an_action_under_a_used_id_is_not_given_the_first_ones_answer() {
         assert_eq!(said["error"]["code"], "conflict", "{said}");
     }
 }
+
+#[test]
+fn a_pass_goes_by_the_networks_time_or_says_that_it_does_not() {
+    let mut network = Network::found(17510);
+    let pass = |network: &Network, skew| {
+        let mut command = Command::new("faketime");
+        command.args(["--exclude-monotonic", "-f", skew, BINARY]);
+        command.args("pass BTC/0 --for 1h --key buyer --json".split(' '));
+        let output = command.current_dir(&network.root).output().unwrap();
+        let printed: Value = serde_json::from_slice(&output.stdout).unwrap();
+        (printed["until"].as_str().unwrap().to_owned(), String::from_utf8(output.stderr).unwrap())
+    };
+    assert!(pass(&network, "+0").1.contains("goes by this machine's clock"));
+
+    founders().for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let in_minutes = |minutes: u64| harbourline_client::time_text(now + minutes * 60_000);
+    for skew in ["-2h", "+2h"] {
+        let until = pass(&network, skew).0;
+        assert!((in_minutes(55)..in_minutes(65)).contains(&until), "{skew}: {until}");
+    }
+}
