@@ -11,6 +11,8 @@ The same happened behind an ask that waited for a bid whose balance could not be
 if the known balance is enough for all. Neither can then change what the other does. It uses the two clocks that the gateway had, for cancels in haste and for the text of a rejection.
 
 **Cost.** In an outage, orders of different markets can reach the ledger in another order than they were sent. If the funds are not enough for all, the later ones still wait, since the earlier has the first right to them.
+The second script's order in the sound market now rests after 1.1 s. Its ask in the dead market is still rejected after 15 s, so the script's verdict, which waits for both, still fails.
+That ask could fund the bid before it, and nothing is known of that balance.
 
 **Test.** `fix` `an_order_that_waits_for_a_stalled_group_holds_up_only_its_own_market`.
 
