@@ -91,7 +91,11 @@ impl Trading {
             if wire.state.named(name).is_some() {
                 return self.status(wire, request);
             }
-            if let Some(order) = wire.state.unchanged_by(name).cloned() {
+            let meant = match wire.state.use_of(name) {
+                Some(Named::Refused) => wire.state.named(old),
+                _ => wire.state.unchanged_by(name),
+            };
+            if let Some(order) = meant.cloned() {
                 let report = self.status_of(order);
                 wire.report(report.with(TEXT, format!("{name} was rejected")));
                 return Ok(());

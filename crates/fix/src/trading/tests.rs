@@ -833,6 +833,9 @@ fn a_rejected_replacement_that_is_resent_gets_the_status_of_its_order() {
     rig.fail(&refused, FailureKind::Refused(Reason::InsufficientFunds)).expect(&["35=9|11=b"]);
     rig.ask(&with_header(&replace("b", "a", "2", 61), "97=Y"))
         .expect(&["150=I|11=a|39=0|58=b was rejected"]);
+    let too_fine = replace("c", "a", "0.01", 61);
+    rig.ask(&too_fine).expect(&["35=9|11=c"]);
+    rig.ask(&with_header(&too_fine, "97=Y")).expect(&["150=I|11=a|39=0|58=c was rejected"]);
     assert!(rig.wire.state.steps.is_empty(), "it ran again");
 }
 
