@@ -1,5 +1,7 @@
 # A failover between sites still failed takers now and then (KB14)
 
+**The aborted fills are fixed. Refusals as `overloaded` are open.**
+
 **Found by** running `stress-kb14-pause-refuses` again, and its drill with other seeds.
 
 **How it showed.** In seven runs, 0, 0, 0, 0, 1, 217 and 394 of about 97,000 takers failed. On a busier machine 552 and 991 did, all as `fill_aborted`. The drill aborted one to seven fills with 8 of 24 seeds.
@@ -28,3 +30,25 @@ A claim that stands in line costs one more message. If a partition meets it, its
 ## Test
 
 `sim` `failovers_on_long_links_abort_no_fill_that_waits_for_rivals` now runs twelve loads, and `market` has `a_wait_for_room_in_slow_commits_does_not_use_up_a_fills_time`.
+
+## On real peers
+
+These are `quick` builds on ten cores of a busy machine, at 18,600 actions a second.
+
+| | Takers aborted, in each run | Refused as `overloaded` |
+|---|---|---|
+| Before | 552, 991 | None |
+| With one wait in a shelter | 527, 68, 845 | 751, 0, 1,413 |
+| With both fixes | None in ten runs | 1,195 and 881, and none in eight |
+
+The middle row's build also wrote a trace. `stress-kb13-surge` still passes, with a longest lock of 6.6 s. Its slowest refusal took 92 s, so the wait to learn that an order never ran is as it was.
+
+## Still open
+
+One run with such refusals was traced, before the second fix. A broker believes two routes that say `overloaded`, and both did:
+
+- The member that had paused before took 4 s to catch up. Its queue was seconds old meanwhile, so it limited itself to 1,400 actions a second. It kept that limit when the next pause moved routes to it, and refused orders with 30 inputs waiting.
+- The other working member took nearly all the load through a stall of 1.1 s. Its queue passed the 4,700 inputs that the group had ordered in a calm second, and so counted as a surge.
+
+No fix was tried. The limit should not count the waits of a member that is catching up, but it is also what ends [a real overload](kb13-overload.md), where starved members fall behind too.
+`peer` `known_issue_a_member_that_has_caught_up_after_a_pause_refuses_what_it_could_order` shows the first, and is expected to fail.

@@ -136,6 +136,21 @@ mod tests {
         assert_eq!(model.throttle.rate, None);
     }
 
+    /// It replays its group's commits for 3 s and makes no block. The next failover then gives it
+    /// the routes of another.
+    #[test]
+    #[should_panic(expected = "limited by its own pause")]
+    fn known_issue_a_member_that_has_caught_up_after_a_pause_refuses_what_it_could_order() {
+        let mut model = Model { now: 3 * SECOND, ..Model::default() };
+        for _ in 0..3_000 {
+            (model.now, model.height) = (model.now + 1_000, model.height + 1);
+            model.throttle.pressure(model.now, model.height, model.now, LIMIT);
+            model.throttle.admit(model.now, 1);
+        }
+        model.block_at = model.now;
+        assert_eq!(model.second(3_000).0, 3_000, "limited by its own pause");
+    }
+
     #[test]
     fn a_group_that_waits_out_a_fault_is_not_throttled() {
         let mut model = Model { free_at: 5 * SECOND, ..Model::default() };
