@@ -162,3 +162,25 @@ async def test_a_retry_that_cannot_be_sent_does_not_say_that_nothing_was(
             await attempt("sent")
         with pytest.raises(ccxt.ExchangeNotAvailable):
             await attempt("new")
+
+
+@pytest.mark.parametrize("time_in_force", ["IOC", "FOK"])
+async def test_a_market_order_never_trades_once_its_retry_has_met_an_empty_book(
+    dev: Dev, trader: NewTrader, liar: Liar, time_in_force: str
+) -> None:
+    def buy(bot: Any) -> Any:
+        params = {"clientOrderId": "m", "timeInForce": time_in_force}
+        return bot.create_order(MARKET, "market", "buy", 1, None, params)
+
+    seller, buyer = await trader(), await trader()
+    await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, buyer, brokers=[liar.url])) as bot:
+        await give_up(buy(bot), held := hold_requests(liar))
+    await seller.cancel_all_orders()
+    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, buyer)) as restarted:
+        with pytest.raises(ccxt.OrderNotFillable, match="not_enough_offered"):
+            await buy(restarted)
+        await seller.create_order(MARKET, "limit", "sell", 1, 1000)
+        await deliver(liar, held[0])
+        assert (await buyer.fetch_balance())["EUR"].free == 100_000, "the first try has run"
+        assert (await buy(restarted))["filled"] == 1

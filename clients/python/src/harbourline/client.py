@@ -40,6 +40,7 @@ from .results import (
     SideName,
     Swept,
     TimeInForceName,
+    Unpriced,
 )
 from .sending import Item, Sender
 from .stops import Stop
@@ -406,7 +407,10 @@ class Client(Reader):
         if tif is None:
             raise BadRequest(f"time_in_force must be one of {', '.join(_TIME_IN_FORCE)}")
         replaces = None if order.replaces is None else self._action_id(order.replaces)
-        return wire.Place(self._limit(order), tif, order.expires_at, replaces, _fee(order.fee))
+        limit = self._limit(order)
+        if isinstance(order, Unpriced):
+            limit = replace(limit, price=0)
+        return wire.Place(limit, tif, order.expires_at, replaces, _fee(order.fee))
 
 
 async def _any_found(reads: Sequence[Awaitable[list[Order]]]) -> list[Order]:

@@ -47,6 +47,11 @@ class OrderRequest:
     first_tried: int | None = None
 
 
+@struct
+class Unpriced(OrderRequest):
+    """Signed with a price of zero, so it cannot run, and does not use up its client id."""
+
+
 class OrderChanges(TypedDict, total=False):
     """What an edit may change besides the amount and the price."""
 

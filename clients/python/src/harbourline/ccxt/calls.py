@@ -24,12 +24,12 @@ from ..errors import (
 )
 from ..keys import parse_key
 from ..network import Market
-from ..results import BareOrder, Cancellation, Listed, Order, OrderRequest, PublicTrade
+from ..results import BareOrder, Cancellation, Listed, Order, OrderRequest, PublicTrade, Unpriced
 from ..wire import Reason
 from .arguments import ORDER_PARAMS, Params, accept, decimal, meant, order_options, rounded
 from .connection import Connection
 from .errors import translated
-from .named_edits import LONG_AGO, NamedEdits, payer
+from .named_edits import NamedEdits, payer
 from .settings import Settings
 from .structures import Json
 
@@ -231,8 +231,8 @@ class Calls(Connection):
         for n, (order, request, result) in enumerate(zip(orders, requests, results, strict=True)):
             if order["type"] == "market" and isinstance(result, DuplicateId):
                 results[n] = await self._first_try(request, result)
-            elif request.expires_at == LONG_AGO and isinstance(result, Refused):
-                is_new = order["type"] == "market" and result.reason is Reason.EXPIRED
+            elif isinstance(request, Unpriced) and isinstance(result, Refused):
+                is_new = result.reason is Reason.ZERO_AMOUNT
                 results[n] = Refused(result.id, Reason.NOT_ENOUGH_OFFERED) if is_new else result
         dated = iter(await client.fetch_trade_times([o for o in results if isinstance(o, Order)]))
         return [next(dated) if isinstance(result, Order) else result for result in results]
@@ -265,13 +265,14 @@ class Calls(Connection):
     ) -> OrderRequest:
         market, given = self._market(symbol), accept(params, *ORDER_PARAMS, "slippage")
         options = order_options({"timeInForce": "IOC" if type == "market" else "GTC"} | given)
+        kind = OrderRequest
         if type == "market" and options["time_in_force"] in ("IOC", "FOK"):
             with self._signer._preparing(payer(market, side), options.get("client_id")):
                 price = await self._bound(market, side, price, given.get("slippage"))
             if price is None:
-                # Its own first try may have emptied the book. Only the group knows, so it gets an
-                # order that has expired: that cannot run, and does not use up the client id.
-                price, options["expires_at"] = market.price.step, LONG_AGO
+                # Its own first try may have emptied the book, or be on its way. So the group gets
+                # an order that it must refuse. One that has expired would not bar that try (O9).
+                kind, price, options["expires_at"] = Unpriced, market.price.step, None
         elif type != "limit":
             raise ccxt.InvalidOrder(
                 "harbourline takes limit orders, and market orders that do not rest"
@@ -279,7 +280,7 @@ class Calls(Connection):
         elif "slippage" in given:
             raise ccxt.NotSupported("harbourline takes slippage only for a market order")
         size, limit = rounded(market.size, amount), rounded(market.price, price, up=side == "sell")
-        request = OrderRequest(market.symbol, side, size, limit, fee=self.settings.fee)
+        request = kind(market.symbol, side, size, limit, fee=self.settings.fee)
         return replace(request, **options)
 
     async def _bound(self, market: Market, side: Any, price: Any, slippage: Any) -> Fraction | None:
