@@ -184,3 +184,29 @@ async def test_a_market_order_never_trades_once_its_retry_has_met_an_empty_book(
         await deliver(liar, held[0])
         assert (await buyer.fetch_balance())["EUR"].free == 100_000, "the first try has run"
         assert (await buy(restarted))["filled"] == 1
+
+
+async def test_an_edit_by_name_runs_after_a_later_one_has_overtaken_it_and_been_refused(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    def edit(bot: Any, amount: int, price: int) -> Any:
+        return bot.edit_order_with_client_order_id("ask", MARKET, "limit", "sell", amount, price)
+
+    async def overtake(request: web.Request) -> web.Response:
+        liar.instead.clear()
+        await owner.fetch_balance()
+        rivals.extend(await asyncio.gather(edit(near, 9, 1020), return_exceptions=True))
+        return await liar.relay(request)
+
+    owner, rivals = await trader(), list[Any]()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    async with (
+        harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner, brokers=[liar.url])) as far,
+        harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as near,
+    ):
+        liar.instead["/requests"] = overtake
+        new = await edit(far, 1, 1010)
+    assert [type(it) for it in rivals] == [ccxt.InsufficientFunds]
+    assert [(it.id, it.price) for it in await owner.fetch_open_orders(MARKET)] == [
+        (new["id"], 1010)
+    ]

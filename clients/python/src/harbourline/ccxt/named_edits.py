@@ -16,9 +16,10 @@ from ..errors import DuplicateId, OrderNotFound, Refused, Unavailable
 from ..network import Market
 from ..records import Pending
 from ..results import Order
+from ..wire import Reason
 
 # An order that expired then cannot run, and does not use up its client id.
-LONG_AGO = 1
+_LONG_AGO = 1
 _MOST_RIVALS = 16
 _OWN_ID = re.compile(r"edit of [0-9]+-[0-9]+-[0-9a-f]{32}")
 
@@ -67,6 +68,11 @@ class NamedEdits:
         for _ in range(_MOST_RIVALS):
             try:
                 return await edit()
+            except Refused as refusal:
+                # A later edit came first, and was refused. The next try cites that refusal (O9).
+                if refusal.reason is Reason.SUPERSEDED:
+                    continue
+                raise
             except DuplicateId as used:
                 if type(used) is not DuplicateId:
                     raise
@@ -105,7 +111,7 @@ class NamedEdits:
         least = market.size.step, market.price.step
         try:
             await self._client.create_order(
-                market.symbol, "limit", side, *least, expires_at=LONG_AGO, client_id=name
+                market.symbol, "limit", side, *least, expires_at=_LONG_AGO, client_id=name
             )
         except DuplicateId as used:
             return used.first
