@@ -210,3 +210,27 @@ async def test_an_edit_by_name_runs_after_a_later_one_has_overtaken_it_and_been_
     assert [(it.id, it.price) for it in await owner.fetch_open_orders(MARKET)] == [
         (new["id"], 1010)
     ]
+
+
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(hl.Refused, match="superseded"),
+    strict=True,
+    reason="its stamp lags, and it cites no height from after the refusal",
+)
+async def test_an_order_that_is_signed_just_after_another_programs_refusal_runs(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    async def answer_late(request: web.Request) -> web.Response:
+        answer = await liar.relay(request)
+        await asyncio.sleep(6)
+        return answer
+
+    far = await trader([liar.url], patience=30)
+    async with hl.Client(dev.network, dev.urls, far._sender._key) as near:
+        await near.create_order(MARKET, "limit", "buy", 1, 10)
+        liar.instead[""] = answer_late
+        await far.fetch_balance(["EUR"])
+        liar.instead.clear()
+        with pytest.raises(hl.InsufficientFunds):
+            await bid(near, 200_000)
+    assert (await bid(far)).status == "open"

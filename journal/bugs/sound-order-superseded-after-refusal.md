@@ -1,0 +1,20 @@
+# A sound order is refused as `superseded` just after another program's refusal
+
+**It is open.** Nothing runs and the answer says so. Signing again under the same id is enough.
+
+**Found by** an independent test of the fixes to the clients (`sound-order-superseded-after-refusal`). It came with [the fix](lead-ccxt-rejected-retry-then-trades.md) that was being tested.
+
+**How it shows.** One program's order is refused. 50 ms later a Python client whose answers take 150 ms signs a funded order or transfer under that client id. It was refused in 6 tries of 6, and passed when signed again.
+With `prepare --time`, no `--seen` and a clock 5 s slow, every try is refused for 5 s.
+
+**Cause.** The ledger orders two signers' tries by their stamps, unless one cites the other's commit. A running client's stamp lags by the return trip of its last answer, and it cites the height of that answer.
+
+**Why it stays.** Such a try has the same stamp and height as one that was signed before the refusal and held up, which the ledger must bar.
+
+- An allowance in the ledger lets a held try of that age trade after its retry was refused.
+- A client that signs again by itself does the same. The refusal does not say when the other try was made, so the client cannot tell whether its own call came first. If its program was paused and another took over, that one has been told that nothing ran, and may have placed the order under another id.
+- A read before every named action would close the gap for the libraries, but adds a round trip to each, and does nothing for an offline signer.
+
+Only the program knows whether it still wants the action, so [the manual](../../docs/trading.md#running-a-command-again) leaves the retry to it.
+
+**Test.** `test_refused_retry.py` `test_an_order_that_is_signed_just_after_another_programs_refusal_runs` is expected to fail.
