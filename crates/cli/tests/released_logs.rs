@@ -13,7 +13,7 @@ use std::sync::{Arc, mpsc};
 use std::{fs, path::Path, process::Command};
 
 /// The height up to which the first member's log gives headers that their certificates hold for.
-fn replay(root: &Path, genesis: &Arc<Genesis>, group: GroupId) -> Height {
+fn replay(root: &Path, genesis: &Arc<Genesis>, group: GroupId, rules: Rules) -> Height {
     let opening = OpeningFile::read(&fs::read(root.join("opening.bin")).unwrap(), genesis).unwrap();
     let opening = Arc::new(opening.for_ledger(genesis, group).unwrap());
     let peer = PeerId::new(group, Seat(0));
@@ -49,7 +49,7 @@ fn replay(root: &Path, genesis: &Arc<Genesis>, group: GroupId) -> Height {
                 Event::Halt(why) => panic!("{group:?}: {why}"),
                 // It turns to the others once it has replayed all.
                 Event::Send { .. } => {
-                    assert_eq!(replica.rules(), Rules(3));
+                    assert_eq!(replica.rules(), rules);
                     return height;
                 }
                 _ => {}
@@ -58,14 +58,22 @@ fn replay(root: &Path, genesis: &Arc<Genesis>, group: GroupId) -> Height {
     }
 }
 
-#[test]
-fn the_logs_of_a_faulty_run_of_dd38be1_give_the_headers_that_it_certified() {
+fn replay_all(commit: &str, rules: Rules) -> Vec<Height> {
     let root = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/dd38be1-faulty.tar.xz");
-    let unpacked = Command::new("tar").args(["-xJf", archive]).current_dir(&root).status();
+    let archive = format!("{}/tests/released/{commit}-faulty.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let unpacked = Command::new("tar").args(["-xJf", &archive]).current_dir(&root).status();
     assert!(unpacked.unwrap().success());
     let genesis = fs::read_to_string(root.path().join("genesis.json")).unwrap();
     let genesis = Arc::new(Genesis::from_json(&genesis).unwrap());
-    let heights: Vec<_> = genesis.groups().map(|it| replay(root.path(), &genesis, it)).collect();
-    assert_eq!(heights, [492, 246, 258, 142, 157, 107, 100, 86]);
+    genesis.groups().map(|it| replay(root.path(), &genesis, it, rules)).collect()
+}
+
+#[test]
+fn the_logs_of_a_faulty_run_of_dd38be1_give_the_headers_that_it_certified() {
+    assert_eq!(replay_all("dd38be1", Rules(3)), [492, 246, 258, 142, 157, 107, 100, 86]);
+}
+
+#[test]
+fn the_logs_of_a_faulty_run_of_format_4_give_the_headers_that_it_certified() {
+    assert_eq!(replay_all("abeacd3", Rules(4)), [476, 246, 231, 138, 151, 92, 93, 75]);
 }

@@ -138,6 +138,11 @@ fn what_dd38be1_stored_opens_whole_and_trading_goes_on() {
     trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("dd38be1", 17409) });
 }
 
+#[test]
+fn what_format_4_stored_opens_whole_and_trading_goes_on() {
+    trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("abeacd3", 17410) });
+}
+
 fn trade_on_with_three_assets(stored: Stored) {
     let has_filled = the_open_fills_end_on_all_legs_or_none(&stored);
     keys_switches_and_client_ids_hold(&stored);
