@@ -11,11 +11,11 @@ REC3. **It is still open for a backup of format 1 that is restored without its f
 **Fix.** A directory cannot be linked, so the fingerprint also covers the birth of `log/`. Making a backup, renaming, and changing owners, modes or times leave that as it is.
 A fingerprint of format 3 still holds, and the upgrade writes a new one.
 
-Older backups are judged by their times, at the upgrade alone. A log of format 1 or 3 is a copy if each of its files was born before `log/`, as links are. So is one of format 1 if each was last written before it was born, as after `cp -a` or `tar`.
+Older backups are judged by their times, at the upgrade alone. A log of format 1 or 3 is a copy if each of its files was born before `log/`, as links are. So is one of format 1 if some file was born after the last write to any, as after `cp -a`, `tar` or [`rsync`](ofix-rsync-restore-is-not-doubted.md).
 Every start makes a file, so a copy that has run since does not count.
 
 **Cost.** Moving the files of `log/` one by one into a new directory counts as a copy. Where a file system keeps no birth times nothing changes: a link changes the status time of `identity`, which already counts.
-A sound older disk is doubted once, at its upgrade, if its clock has stayed behind the birth of `log/`, or if the times of all its log files of format 1 were set back. That peer then needs all three others to start.
+A sound older disk is doubted once, at its upgrade, if its clock has stayed behind the birth of `log/`, or if the times of all its log files of format 1 were set back, by hand or by its clock. That peer then needs all three others to start.
 
 **What stays.** After `cp -r`, a file of format 1 was born and then written, as the peer's own are. These ways were considered, and not run:
 

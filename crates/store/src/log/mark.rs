@@ -131,21 +131,20 @@ fn own_fingerprint(path: &Path, home: Option<Duration>, labelled_at: (i64, i64))
 }
 
 /// Whether `files` came to `directory` from elsewhere and have not been written since, by their times
-/// alone: each is older than the directory, as a link is, or was last written before it was born, as a
+/// alone: each is older than the directory, as links are, or one was born after the last write to any, as a
 /// copy is. A clock that was set back can give the same, so this is only for logs with nothing better.
 pub fn were_brought(directory: &Path, files: &[FileName]) -> Result<bool> {
     let home = fs::metadata(directory).at(directory)?.created().ok();
+    let (mut last_born, mut last_written) = (None, None);
     for file in files {
         let path = file.path(directory);
         let found = fs::metadata(&path).at(&path)?;
         let (Ok(born), Ok(written)) = (found.created(), found.modified()) else { return Ok(false) };
-        // Later disk versions tell a copy by its fingerprint, so their times may be changed.
-        let is_copy = file.name.1.is_none() && written < born;
-        if !is_copy && home.is_none_or(|home| home <= born) {
-            return Ok(false);
-        }
+        (last_born, last_written) = (last_born.max(Some(born)), last_written.max(Some(written)));
     }
-    Ok(!files.is_empty())
+    // Later disk versions tell a copy by its fingerprint, so their times may be changed.
+    let has_copy = files.iter().all(|file| file.name.1.is_none()) && last_written < last_born;
+    Ok(has_copy || last_born.is_some() && last_born < home)
 }
 
 fn birth(path: &Path) -> Result<Option<Duration>> {

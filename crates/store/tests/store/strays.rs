@@ -441,6 +441,18 @@ fn a_restored_backup_of_disk_version_1_casts_doubt() {
     }
 }
 
+/// As `rsync` does, which leaves alone the files that have not changed.
+#[test]
+fn a_backup_of_disk_version_1_that_replaces_only_some_files_casts_doubt() {
+    let with_spare_file = |data: &Path| {
+        make_version_1(data);
+        fs::write(data.join(format!("log/{}.log", u64::MAX)), [0; 4096]).unwrap();
+    };
+    assert!(!is_doubted_after(with_spare_file, KEPT));
+    let restore = r#"set -- data/log/*.log; cp -a "$1" part; mv part "$1""#;
+    assert!(is_doubted_after(with_spare_file, restore));
+}
+
 #[test]
 fn a_restored_backup_of_disk_version_3_that_is_made_of_hard_links_casts_doubt() {
     assert!(!is_doubted_after(make_version_3, &format!("{KEPT}; touch -d 2001-01-01 data/log/*")));
