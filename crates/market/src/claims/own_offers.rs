@@ -37,9 +37,12 @@ impl Desk<'_> {
     pub fn cause_of_aside(&self, fill: FillId, slot: Slot) -> CloseCause {
         let (open, offer) = (&self.claims.holds[&fill].open, &self.offers[slot]);
         let owner = *self.accounts.key(offer.owner);
-        let is_own_and_newer =
-            |leg: &Leg| leg.claimant.owner == owner && leg.escrowed_at > offer.escrowed_at;
-        if open.kind != FillKind::Match || open.legs.iter().any(is_own_and_newer) {
+        let displaces = |Leg { claimant, limit, escrowed_at, .. }: &Leg| {
+            claimant.owner == owner
+                && *escrowed_at > offer.escrowed_at
+                && limit.side.accepts(limit.price, offer.price)
+        };
+        if open.kind != FillKind::Match || open.legs.iter().any(displaces) {
             CloseCause::SelfTrade
         } else {
             CloseCause::WouldTake

@@ -184,6 +184,29 @@ fn post_only_offers_that_prove_to_cross_are_cancelled_together() {
 }
 
 #[test]
+fn a_post_only_offer_is_no_self_trade_for_an_own_order_that_does_not_cross_it() {
+    for is_bid in [false, true] {
+        let mut s = Script::new(2, 3);
+        let ours =
+            |away: u64, lots| if is_bid { buy(100 - away, lots) } else { sell(100 + away, lots) };
+        let theirs =
+            |far: u64, lots| if is_bid { sell(100 - far, lots) } else { buy(100 + far, lots) };
+        s.cut.insert(BASE);
+        s.rest(2, ours(1, 1));
+        s.rest(1, theirs(5, 5));
+        s.run_for(10);
+        let quote = s.order(0, Order::new(ours(4, 1), PostOnly));
+        s.run_for(40);
+        // This crosses the first order, and so is in the same match.
+        s.rest(0, theirs(2, 1));
+        s.cut.clear();
+        s.run_for(5_000);
+        assert_eq!(s.closed(quote), Some((CloseCause::WouldTake, 0, 1)));
+        s.finish();
+    }
+}
+
+#[test]
 fn a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses() {
     // The bid and the ioc are in one commit, or the bid's price reaches the home with the claim.
     for is_apart in [false, true] {
