@@ -58,7 +58,7 @@ impl Trading {
         };
         let reason = refusal.cause.ord_rej_reason();
         wire.report(rejection.with(ORD_REJ_REASON, reason).with(TEXT, refusal.text));
-        note_refused(wire, name);
+        note_refused(wire, name, Named::Refused);
         Ok(())
     }
 
@@ -91,11 +91,7 @@ impl Trading {
             if wire.state.named(name).is_some() {
                 return self.status(wire, request);
             }
-            let meant = match wire.state.use_of(name) {
-                Some(Named::Refused) => wire.state.named(old),
-                _ => wire.state.unchanged_by(name),
-            };
-            if let Some(order) = meant.cloned() {
+            if let Some(order) = wire.state.unchanged_by(name).cloned() {
                 let report = self.status_of(order);
                 wire.report(report.with(TEXT, format!("{name} was rejected")));
                 return Ok(());
@@ -114,8 +110,9 @@ impl Trading {
                 }
                 None => cancel_reject(order.as_ref(), (name, old), is_cancel, &refusal),
             };
+            let meant = order.as_ref().or(wire.state.unchanged_by(old)).map(|it| it.number);
             wire.report(reject);
-            note_refused(wire, name);
+            note_refused(wire, name, meant.map_or(Named::Refused, Named::RefusedChange));
         }
         Ok(())
     }
@@ -221,15 +218,20 @@ pub fn check_new(state: &State, name: &str, request: &Message) -> Result<(), Ref
             Err(Cause::Stale.at(POSS_RESEND, "it is too old to tell whether it has run before"))
         }
         None => Ok(()),
-        Some(Named::Refused) if !is_resent => Ok(()),
+        Some(Named::Refused | Named::RefusedChange(_)) if !is_resent => Ok(()),
         Some(_) => Err(Cause::Duplicate.at(CL_ORD_ID, "that ClOrdID has been used")),
     }
 }
 
 /// So that a request which has been rejected does not run when it is sent again with PossResend.
-pub fn note_refused(wire: &mut Wire, name: &str) {
-    if name.len() <= LONGEST_NAME && wire.state.use_of(name).is_none() {
-        wire.change(Change::Name(name.into(), Named::Refused, wall_clock()));
+pub fn note_refused(wire: &mut Wire, name: &str, refused: Named) {
+    let is_news = match (wire.state.use_of(name), &refused) {
+        (None, _) | (Some(Named::Refused), Named::RefusedChange(_)) => true,
+        (Some(Named::RefusedChange(before)), Named::RefusedChange(now)) => before != now,
+        _ => false,
+    };
+    if name.len() <= LONGEST_NAME && is_news {
+        wire.change(Change::Name(name.into(), refused, wall_clock()));
     }
 }
 

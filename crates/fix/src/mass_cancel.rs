@@ -58,7 +58,7 @@ impl Trading {
             }
             Err(refusal) => {
                 wire.report(report(name, &echo, 0, Some(refusal.cause)).with(TEXT, refusal.text));
-                note_refused(wire, name);
+                note_refused(wire, name, Named::Refused);
             }
         }
         Ok(())

@@ -74,6 +74,8 @@ pub enum Named {
     Refused,
     /// A change to this order that was taken on, and then rejected. The order never had the name.
     Rejected(u64),
+    /// A change to this order that the gateway itself turned down.
+    RefusedChange(u64),
 }
 
 /// One action for the ledger.
@@ -185,7 +187,9 @@ impl State {
 
     /// The order that a rejected change with this ClOrdID was meant for.
     pub fn unchanged_by(&self, name: &str) -> Option<&Order> {
-        let Named::Rejected(number) = self.use_of(name)? else { return None };
+        let (Named::Rejected(number) | Named::RefusedChange(number)) = self.use_of(name)? else {
+            return None;
+        };
         self.orders.get(number)
     }
 
@@ -247,7 +251,7 @@ impl State {
                 let is_over = match &of {
                     Named::Order(_) => false,
                     Named::MassCancel(all) => all.groups_left == 0,
-                    Named::Refused | Named::Rejected(_) => true,
+                    Named::Refused | Named::Rejected(_) | Named::RefusedChange(_) => true,
                 };
                 let serial = self.serial;
                 self.names.insert(name.clone(), Name { of, came_at, serial, placed: None });

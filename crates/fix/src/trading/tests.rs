@@ -840,6 +840,18 @@ fn a_rejected_replacement_that_is_resent_gets_the_status_of_its_order() {
 }
 
 #[test]
+fn a_cancel_behind_a_change_that_was_turned_down_on_sight_is_told_that_its_order_is_open() {
+    let (mut rig, first) = Rig::resting();
+    let still_open = format!("41=a|39=0|37={}", first.1);
+    rig.ask(&replace("b", "a", "0.01", 61)).expect(&[&format!("35=9|11=b|{still_open}")]);
+    for (name, old) in [("x", "b"), ("y", "x")] {
+        rig.ask(&cancel(name, old)).expect(&[&format!("35=9|11={name}|102=99|{still_open}")]);
+        rig.ask(&with_header(&cancel(name, old), "97=Y")).expect(&["150=I|11=a|39=0"]);
+    }
+    let [_] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
+}
+
+#[test]
 fn a_cancel_behind_a_replacement_that_is_then_rejected_ends_the_order() {
     let (mut rig, first) = Rig::resting();
     let [refused] = rig.ask(&replace("b", "a", "2", 61)).sign(BASE);
