@@ -169,7 +169,7 @@ fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {
 #[test]
 fn failovers_on_long_links_abort_no_fill_that_waits_for_rivals() {
     // In about one load of three, a claim's wait ends in a commit that has no room for it.
-    (0..12).into_par_iter().for_each(contend_through_failovers);
+    (0..25).into_par_iter().for_each(contend_through_failovers);
 }
 
 fn contend_through_failovers(seed: u64) {

@@ -107,3 +107,9 @@ fn no_member_that_trades_takes_a_fill_from_another_trader() {
     }
     assert!(sum.unfair().is_empty(), "{sum}");
 }
+
+/// In this seed a waking spare needed a second round trip for one large block.
+#[test]
+fn one_faulty_member_keeps_no_input_waiting_long_on_links_with_much_jitter() {
+    simulate(32_004_605, &[], false).unwrap();
+}

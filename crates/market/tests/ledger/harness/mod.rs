@@ -83,6 +83,8 @@ pub struct Net {
     pub conditions: Conditions,
     /// Groups that neither hear nor reach any other.
     pub cut: BTreeSet<GroupId>,
+    /// Groups that hear no other.
+    pub deaf: BTreeSet<GroupId>,
     /// Pairs of groups, the lower first, that do not hear each other.
     pub apart: BTreeSet<(GroupId, GroupId)>,
     pub rng: ChaCha8Rng,
@@ -126,6 +128,7 @@ impl Net {
             groups: genesis.groups().map(group).collect(),
             now: START,
             cut: BTreeSet::new(),
+            deaf: BTreeSet::new(),
             apart: BTreeSet::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             answers: HashMap::default(),
@@ -227,6 +230,7 @@ impl Net {
         for (to, indices) in streams {
             let is_cut = self.cut.contains(&id)
                 || self.cut.contains(&to)
+                || self.deaf.contains(&to)
                 || self.apart.contains(&(id.min(to), id.max(to)));
             if to != id && !is_cut && !self.rng.random_bool(self.conditions.losses) {
                 self.send(to, Input::Stream(commit.extract(&indices)));
