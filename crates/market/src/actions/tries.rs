@@ -43,8 +43,9 @@ impl Tries {
         })
     }
 
+    /// One that was itself superseded counts too, since its signer is also told that nothing ran.
     pub fn note(&mut self, name: Name, request: &Request, (now, height): (Millis, Height)) {
-        if let Some(time) = signed_at(request).filter(|_| !self.supersede(&name, request, height)) {
+        if let Some(time) = signed_at(request) {
             let signed_at = self.0.search(&name).map_or(time, |known| time.max(known.signed_at));
             self.0.put(now.max(signed_at), Try { name, signed_at, height });
         }

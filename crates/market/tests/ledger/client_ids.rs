@@ -126,6 +126,20 @@ fn a_refusal_bars_no_try_that_is_signed_after_it() {
 }
 
 #[test]
+fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_superseded() {
+    let mut s = Script::new(2, 2);
+    let refused = from_a_fast_clock(new_try(&mut s, unfunded()));
+    assert_eq!(outcome_of(&mut s, &refused), Err(Reason::InsufficientFunds));
+    let held = new_try(&mut s, quote(9));
+    let retry = Request { seen: Seen::default(), ..new_try(&mut s, quote(9)) };
+    assert_eq!(outcome_of(&mut s, &retry), Err(Reason::Superseded));
+    assert_eq!(outcome_of(&mut s, &held), Err(Reason::Superseded));
+    let anew = new_try(&mut s, quote(9));
+    assert_eq!(outcome_of(&mut s, &anew), Ok(0));
+    assert_eq!(s.holds(0, BASE).1, 10);
+}
+
+#[test]
 fn an_expired_order_bars_no_try_and_no_try_bars_a_safeguard() {
     let expired = Order { expires_at: Some(1), ..Order::new(sell(9, 1), Gtc) };
     let stop = Action::CancelAll { market: None };
