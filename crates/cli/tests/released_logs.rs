@@ -75,5 +75,5 @@ fn the_logs_of_a_faulty_run_of_dd38be1_give_the_headers_that_it_certified() {
 
 #[test]
 fn the_logs_of_a_faulty_run_of_format_4_give_the_headers_that_it_certified() {
-    assert_eq!(replay_all("abeacd3", Rules(4)), [476, 246, 231, 138, 151, 92, 93, 75]);
+    assert_eq!(replay_all("1993558", Rules(4)), [556, 255, 303, 153, 162, 117, 107, 86]);
 }

@@ -140,7 +140,7 @@ fn what_dd38be1_stored_opens_whole_and_trading_goes_on() {
 
 #[test]
 fn what_format_4_stored_opens_whole_and_trading_goes_on() {
-    trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("abeacd3", 17410) });
+    trade_on_with_three_assets(Stored { has_tape: true, ..Stored::start("1993558", 17410) });
 }
 
 fn trade_on_with_three_assets(stored: Stored) {
