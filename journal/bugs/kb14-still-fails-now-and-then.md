@@ -50,5 +50,16 @@ One run with such refusals was traced, before the second fix. A broker believes 
 - The member that had paused before took 4 s to catch up. Its queue was seconds old meanwhile, so it limited itself to 1,400 actions a second. It kept that limit when the next pause moved routes to it, and refused orders with 30 inputs waiting.
 - The other working member took nearly all the load through a stall of 1.1 s. Its queue passed the 4,700 inputs that the group had ordered in a calm second, and so counted as a surge.
 
-No fix was tried. The limit should not count the waits of a member that is catching up, but it is also what ends [a real overload](kb13-overload.md), where starved members fall behind too.
+The limit should not count the waits of a member that is catching up, but it is also what ends [a real overload](kb13-overload.md), where starved members fall behind too.
+
+**Tried, and not kept.** Waits were counted only from the last moment at which the member was behind. Four alternating rounds on a quiet 32-core machine each ran the script three times at once, on eight cores each. The script chooses its rate by what it finds that the cores hold.
+
+| Takers that failed, in each run | At 14,901 actions a second, of 78,000 | At 18,626, of 97,000 |
+|---|---|---|
+| As it is | 596, and none in six | 507, 512, 2,166, 28,852, 39,052 |
+| With the change | None in seven | 51, 389, 751, 2,998, 18,249 |
+
+It failed every run at the higher rate either way, and the spread is too wide to call it better. The reasons of these failures were not read. In the three worst runs the median wait was 13 to 23 s, so there the pauses set off a real overload.
+`stress-kb13-surge` passed all eight runs, with no lock over 6.7 s. On ten cores of a busy machine, at `300ef26`, the script passed two runs of three, and 5,094 of 62,000 takers failed in the other.
+
 `peer` `known_issue_a_member_that_has_caught_up_after_a_pause_refuses_what_it_could_order` shows the first, and is expected to fail.
