@@ -246,6 +246,33 @@ fn a_post_only_order_that_cannot_be_checked_says_so() {
     s.finish();
 }
 
+/// The outcome of a post-only ask whose funds are held up for over `ms`. Meanwhile a bid at its price comes,
+/// in a group that is in reach throughout.
+fn post_only_after_waiting(ms: Millis) -> Result<Lots, Reason> {
+    let (mut s, _) = bought(3);
+    s.cut = [QUOTE].into();
+    let market = market_of(&s, [0, 2]);
+    let ask = s.place(BUYER, on(market, sell(100, 1)), PostOnly);
+    s.rest(SINK, on(market, buy(100, 1)));
+    s.run_for(ms);
+    assert!(!s.answers.contains_key(&ask));
+    s.cut.clear();
+    s.outcome(ask)
+}
+
+#[test]
+fn a_post_only_order_that_has_waited_for_funds_asks_for_the_price() {
+    assert_eq!(post_only_after_waiting(1_000), Err(Reason::WouldTake));
+}
+
+#[test]
+#[should_panic(expected = "a group in reach was called unreachable")]
+fn known_issue_a_post_only_order_that_has_waited_two_seconds_is_refused_unasked() {
+    // With the wait for a resend, its funds come after 2 s, and before their fill is in doubt.
+    let outcome = post_only_after_waiting(1_750);
+    assert_ne!(outcome, Err(Reason::GroupUnreachable), "a group in reach was called unreachable");
+}
+
 #[test]
 fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
     for seed in 0..20 {

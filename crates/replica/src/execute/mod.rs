@@ -84,6 +84,13 @@ impl<M: Machine> Executor<M> {
         self.speculation.signed.as_ref().map(|signed| signed.header.height)
     }
 
+    /// The header whose early signature has gone to the other members, if any.
+    #[cfg(test)]
+    pub fn sent_guess(&self) -> Option<(Header, Signature)> {
+        let sent = self.speculation.signed.as_ref().filter(|signed| signed.is_sent);
+        sent.map(|signed| (signed.header, signed.signature))
+    }
+
     pub fn is_full(&self) -> bool {
         self.execution.is_full()
     }

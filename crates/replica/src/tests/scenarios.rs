@@ -117,6 +117,46 @@ fn r5_a_liars_twins_spoil_a_guess_but_no_certificate() {
     assert!(wrong > 0 && signed > 0, "{wrong} {signed}");
 }
 
+/// Seat 0's early signature on a header that the twins of seat 2 kept from being decided, if there is one.
+fn wrong_guess(world: &mut World) -> Option<(Header, Signature)> {
+    world.load(&SOUND, 1_000, 100 * MS);
+    world.set_lie(2, Some(Lie::Equivocate));
+    let mut guesses = Vec::new();
+    for step in 0..3_000 {
+        if step % 10 == 0 {
+            world.submit(step % 3, Urgency::Urgent);
+        }
+        world.run_for(MS / 10);
+        guesses.extend(world.replica(0).sent_guess());
+    }
+    world.set_lie(2, None);
+    world.settle(&ALL, true);
+    let decided = &world.checker.headers;
+    guesses.into_iter().find(|(guess, _)| decided.get(&guess.height).is_some_and(|it| it != guess))
+}
+
+/// The liar is replaced, and then seat 1 is the group's one fault.
+#[test]
+#[should_panic(expected = "a header that never committed counts")]
+fn known_issue_a_liar_and_a_retired_key_certify_a_wrong_guess() {
+    let mut worlds = (0..20).map(|seed| World::running(seed, Conditions::default()));
+    let ((header, honest), world) =
+        worlds.find_map(|mut world| Some((wrong_guess(&mut world)?, world))).unwrap();
+    let message = header.message(world.genesis.id());
+    let [liar, retired] = [1, 2].map(|p| world.processes[p].key.sign(&message));
+    let signatures = [(Seat(0), honest), (Seat(1), liar), (Seat(2), retired)];
+    let forged = std::sync::Arc::new(SignedHeader { header, signatures, lineage: Vec::new() });
+    let mut verifier = Verifier::new(world.genesis.clone());
+    assert!(verifier.all_valid([&forged]));
+
+    let mut group = fixture::Succession::new(&world.genesis, GroupId(0));
+    group.replace(Seat(2), 1);
+    let mut roster = Roster::default();
+    assert_eq!(roster.learn(&mut verifier, group.lineage()), Some(Kinship::Later));
+    let warrant = roster.warrant(&world.genesis, &forged);
+    assert_ne!(warrant, Warrant::Present, "a header that never committed counts");
+}
+
 #[test]
 fn g7_a_dead_spare_is_reported() {
     let mut world = healthy();
