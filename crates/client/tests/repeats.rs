@@ -244,3 +244,13 @@ fn a_large_repeat_needs_few_fetches() {
     world.run(500);
     assert_eq!(world.outcomes.len(), 150);
 }
+
+#[tokio::test]
+#[should_panic(expected = "may still run")]
+async fn known_issue_a_retry_whose_first_try_is_forgotten_is_told_that_it_may_still_run() {
+    let served = Served::start(Manner::Honest).await;
+    let trader = Trader::new(fixture::trader_key(0));
+    let first = served.client.place(&trader, Order::new(LIMIT, PostOnly)).await.unwrap().id;
+    let told = served.client.first_answer(first, Fate::Forgotten).await;
+    assert!(!matches!(told, Err(Error::Unresolved(_))), "it may still run");
+}
