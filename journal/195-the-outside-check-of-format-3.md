@@ -55,3 +55,87 @@ The pass did not find the stall that c28b403 mends, though it had 243 spells of 
 ## A check in the simulator
 
 Its liveness check had come to excuse any action of a key other than the owner's that ended as `private`. Peers that refused a granted key would have passed. It now excuses only a key with no standing grant, in a private network.
+
+## The results, as the manual gave them
+
+These are 20 runs of `harbourline-check run` on format 3, at the commits below, with 569,953 actions and 212,036 fills. **Eighteen passed, and seeds 8201 and 8223 each failed one check.** Both checks were
+[then changed](195-the-outside-check-of-format-3.md#two-checks-that-were-wrong), and the records passed. Seed 8201 had shown a real fault, which format 4 [fixes](bugs/record-kb3-aborted-ioc-unfilled.md), and that check is strict again. None was repeated. They ran up to three at a time on one
+shared machine with 32 cores, built with `--profile quick`.
+**Formats 3 and 4 have not been checked from outside on separate machines, with power cuts or packet loss, or at peak load.** [An earlier one was](141-runs-from-outside.md#the-last-release).
+
+| Commit | Seed | Options | Peers | Actions | Fills |
+|---|---|---|---|---|---|
+| 54c8d72 | 8201 | `--operators --one-liar --seconds 100 --rate 30` | 20 | 21,346 | 3,779 |
+| 54c8d72 | 8202 | `--operators --seconds 100 --rate 20 --delay-ms 30 --spread --checkpoint-kib 256` | 20 | 16,223 | 2,472 |
+| 54c8d72 | 8203 | `--private --operators --seconds 130 --rate 20 --checkpoint-kib 256` | 20 | 22,904 | 3,836 |
+| 54c8d72 | 8204 | `--operators --seconds 100 --rate 15 --assets 10` | 40 | 16,598 | 2,764 |
+| 54c8d72 | 8205 | `--calm --seconds 80 --rate 40 --delay-ms 40` | 20 | 21,305 | 3,562 |
+| 54c8d72 | 8206 | `--one-liar --seconds 160 --rate 30 --checkpoint-kib 64` | 20 | 35,098 | 6,335 |
+| 54c8d72 | 8207 | `--seconds 80 --rate 6 --group-fault group-clocks-back --spread` | 20 | 57,456 | 37,526 |
+| 54c8d72 | 8208 | `--seconds 80 --rate 6 --assets 4 --group-fault all-clocks-back` | 16 | 40,761 | 23,773 |
+| 54c8d72 | 8209 | `--seconds 80 --rate 6 --assets 4 --group-fault all-clocks-ahead` | 16 | 52,206 | 33,162 |
+| 54c8d72 | 8210 | `--one-liar --seconds 60 --rate 150 --nibblers 40 --assets 4 --checkpoint-kib 512` | 16 | 37,797 | 11,044 |
+| 54c8d72 | 8211 | `--operators --one-liar --seconds 80 --rate 20 --delay-ms 10 --group-fault group-cut` | 20 | 14,228 | 2,386 |
+| 54c8d72 | 8212 | `--private --seconds 80 --rate 40 --spread` | 20 | 21,991 | 3,989 |
+| 54c8d72 | 8213 | `--seconds 80 --rate 6 --assets 4 --group-fault group-clocks-ahead` | 16 | 47,501 | 28,872 |
+| 54c8d72 | 8214 | `--seconds 80 --rate 6 --assets 4 --group-fault all-clocks-ahead-for-good` | 16 | 43,656 | 26,318 |
+| 421c4e9 | 8221 | `--operators --one-liar --seconds 100 --rate 30` | 20 | 24,065 | 4,342 |
+| 421c4e9 | 8222 | `--private --operators --seconds 100 --rate 20 --checkpoint-kib 256` | 20 | 19,740 | 3,500 |
+| 421c4e9 | 8223 | `--operators --seconds 80 --rate 20 --delay-ms 10 --spread --checkpoint-kib 256` | 20 | 14,145 | 2,406 |
+| 421c4e9 | 8224 | `--calm --seconds 60 --rate 40` | 20 | 24,745 | 5,154 |
+| 78cf9ef | 8231 | `--one-liar --seconds 90 --rate 30 --checkpoint-kib 256` | 20 | 22,527 | 4,123 |
+| 78cf9ef | 8232 | `--operators --seconds 90 --rate 20 --delay-ms 10 --spread` | 20 | 15,661 | 2,693 |
+
+Single members were killed 116 times, paused 59 times and cut off 177 times. They had 307 spells of lying and 39 clock jumps, and came back on 59 empty and 58 old disks.
+Whole groups failed 58 times, and there was one step of the clocks of each kind. There were 185 handovers, and 73 times each disk of a group was emptied in turn.
+Of 9 groups that were replaced whole, in 8 the retired members gave a certified read before the command line was tried against them.
+
+| Check | Operations checked |
+|---|---|
+| answers are proven | 2,134,362 |
+| one history | 4,173,836 |
+| once, as signed | 3,272,248 |
+| answers outlive restarts | 1,234 |
+| a retry runs once | 24,107 |
+| refusals change nothing | 147,066 |
+| answers tell all | 10,050 |
+| nobody pays nobody | 11,982 |
+| true at once | 48,218 |
+| whole means whole | 8,705 |
+| no receipt lost | 514,896 |
+| offers stay fillable | 27,417 |
+| gone means gone | 70,866 |
+| markets are sheltered | 98 |
+| assets conserved | 1,385,130 |
+| no double spend | 1,379,630 |
+| no overfill | 529,939 |
+| all legs or none | 655,315 |
+| no fill undone | 773,398 |
+| nothing after a cancel | 64,925 |
+| cancel-all closes all | 190,930 |
+| stop means stop | 557,918 |
+| offers expire | 1,395 |
+| revoked means revoked | 723 |
+| the switch fires | 722 |
+| claims in order | 569,787 |
+| queues end | 40,813 |
+| best offer first | 19,368 |
+| one rival wins | 5,980 |
+| dead heats are even | 2,306 |
+| sweeps are retried | 10 |
+| groups are in reach | 197,768 |
+| no deadlock | 3,967 |
+| limits kept | 758,200 |
+| no barred trade | 467,068 |
+| no stale read | 120,130 |
+| accounts are private | 48,779 |
+| pending at most 10 s | 840,528 |
+| no lasting doubt | 18,719 |
+| crossed books clear | 108,976 |
+| time is not ahead | 1,073,317 |
+| history is whole | 3,318,786 |
+| disputes can be proved | 380 |
+| handovers as approved | 45 |
+| retired keys mislead none | 36 |
+| groups keep working | 261,948 |
+| the network recovers | 6,574 |
