@@ -56,3 +56,16 @@ With both fixes the script passed four times of four, with none of 97,000 takers
 | The same, twice | 2,000 | 3.6; 6.8 | 3,576 of 15,336, until 5 s after healing; 5,193 of 15,442, until 12 s after |
 
 The host held back the machine's processors for 72 s in all in the last run, and for 13 s in the one before. The refusals after healing were counted by reason and second, and not traced one by one.
+
+## The brief's cases on format 4
+
+Each ran once with `trials/brief-cases.sh`, on 240 peers of one quiet 32-core machine, `dd38be1` and then `1993558` on the same seed. Every action was answered, and every audit passed.
+
+| Case | Actions a second | Takers | Failed by the network, format 3 | Format 4 | Longest lock, format 3 | Format 4 |
+|---|---|---|---|---|---|---|
+| 2% paused for 30 s | 3,000 | 28,055 | None | None | 0.2 s | 0.3 s |
+| 60 peers killed | 3,000 | 16,266 | None | None | 0.9 s | 1.7 s |
+| Races, sweeps and stale claims | 1,000 | 3,239 | None | None | 0.2 s | 0.2 s |
+| 27 groups cut off for 20 s | 1,000 | 7,982 | 1,562 | 1,604 | 3.6 s | 3.6 s |
+
+In the cut, orders for the groups that are cut off must fail. But both formats still refused about 100 takers as `group_unreachable` just after it, and gave some orders `overloaded` during it: 119 and 438.
