@@ -8,7 +8,7 @@ use crate::wire;
 use harbourline_types::{NetworkId, PublicKey, SecretKey, Signature};
 use rustls::client::ResolvesClientCert;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -24,17 +24,18 @@ use std::sync::{Arc, LazyLock};
 const KEY_INFO: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 /// Every cipher suite of the one TLS provider, for HTTPS to servers that we do not choose.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; aws-lc is a far larger build")]
 pub fn web_provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    Arc::new(aws_lc_rs::default_provider())
 }
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
-        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
-        ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..Arc::unwrap_or_clone(web_provider()) })
+    // If P-384 is offered at all, rustls prefers it, and it costs six times as much.
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..Arc::unwrap_or_clone(web_provider()) })
 });
 
 /// The name to give rustls when dialling. It is neither sent nor checked.
