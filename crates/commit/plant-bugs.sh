@@ -42,8 +42,6 @@ plant 'F9: a group yields to a lower proposal' commit/src/proposed.rs \
 plant 'F9: a proposer forgets its own last proposal' commit/src/proposer.rs \
     'Phase::Preparing(self.proposed.last())' 'Phase::Preparing(self.proposed.last().filter(|_| false))' \
     --ignored --exact model::large_two_groups
-plant 'N1: a home gives up whatever its members have signed' commit/src/fill.rs \
-    'self.past_deadline && !self.guarded' 'self.past_deadline'
 plant 'P1: quorums share one group' types/src/panel.rs \
     'size.div_ceil(2) + 1' 'size.div_ceil(2)'
 plant 'P1: a group that gave up does not appeal' commit/src/round.rs \

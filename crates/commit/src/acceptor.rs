@@ -3,10 +3,10 @@
 use crate::{
     limits::{MESSAGE_BYTES, PANEL_BYTES, PANEL_SHARE_BYTES, weight},
     proposer::send,
-    world::{Origin, World, sole_message},
+    world::{Origin, World},
 };
 use harbourline_types::{
-    Ballot, Case, GroupId, Millis, PanelStep, Report, Rule, codec, limits::MAX_LEGS,
+    Ballot, Case, GroupId, Millis, PanelStep, Report, codec, limits::MAX_LEGS,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -53,10 +53,9 @@ fn share(proposer: GroupId, case: &Case) -> Share {
 }
 
 /// What `report` counts against its proposer's storage, which is the same at any epoch (P7).
-fn charge(world: &impl World, report: &Report, commits: bool) -> usize {
+fn charge(report: &Report, commits: bool) -> usize {
     let bytes = weight(report);
     match report {
-        _ if !world.has(Rule::PinnedWitnesses) => bytes,
         // No promise could show it, so there is never room for it.
         _ if bytes > MESSAGE_BYTES => PANEL_BYTES,
         Report::Own(..) => bytes,
@@ -97,7 +96,7 @@ impl Acceptor {
                 let terms = commitment.as_ref().map(|commitment| commitment.terms);
                 let report =
                     origin.witness().map_or(Report::Own(ballot, commitment), Report::Signed);
-                let charge = charge(world, &report, terms.is_some());
+                let charge = charge(&report, terms.is_some());
                 self.promise(world, &case, ballot, charge).map(|docket| {
                     docket.accepted = Some(report);
                     PanelStep::Accepted(ballot, terms)
@@ -162,22 +161,6 @@ impl Acceptor {
         match self.charged.remove(&share).map(|charged| charged - paid) {
             None | Some(0) => {}
             Some(left) => drop(self.charged.insert(share, left)),
-        }
-    }
-
-    /// Abridges what earlier rules stored, and frees what they charged for it (P7).
-    pub fn abridge(&mut self, world: &impl World) {
-        for (case, Docket { accepted, callers, .. }) in &mut self.dockets {
-            let Some(Report::Signed(witness)) = accepted else { continue };
-            witness.abridge();
-            let author = witness.header.header.group;
-            let step = sole_message(witness).and_then(|(_, it)| it.panel_step().cloned());
-            let commits = matches!(step, Some(PanelStep::Propose(_, Some(_))));
-            let due = 2 * weight(case) + charge(world, &Report::Signed(witness.clone()), commits);
-            if let Some(paid) = callers.get_mut(&author).filter(|paid| **paid > due) {
-                let freed = std::mem::replace(paid, due) - due;
-                self.charged.entry(share(author, case)).and_modify(|bytes| *bytes -= freed);
-            }
         }
     }
 

@@ -1,7 +1,6 @@
 //! The witnesses that a message encloses: how they are kept small, and what they are worth (P7).
 
 use crate::limits::{ENCLOSED_BYTES, weight};
-use crate::world::sole_message;
 use harbourline_types::{
     Extract, Message, PanelStep, Report, Roster, SignedHeader, Step, Verifier, Warrant,
     limits::MAX_LEGS,
@@ -38,19 +37,6 @@ pub(crate) fn judge(verifier: &mut Verifier, pins: &Roster, witness: &Extract) -
 /// Whether `witness` only marks the place of one for which there was no room.
 pub(crate) fn is_left_out(witness: &Extract) -> bool {
     witness.records.is_empty()
-}
-
-/// Whether `message` has a witness that [`fit`] has cut, which earlier rules would take for forged.
-pub(crate) fn is_cut(message: &Message) -> bool {
-    fn within(message: &Message, depth: u8) -> bool {
-        message.witnesses().iter().any(|witness| {
-            is_left_out(witness)
-                || witness.unabridged(&[]).is_none()
-                || depth > 0 && sole_message(witness).is_some_and(|it| within(&it.1, depth - 1))
-        })
-    }
-    // A promise shows a proposal, whose pledges are read two levels further down.
-    within(message, 3)
 }
 
 /// The pledges that `message` passes on.

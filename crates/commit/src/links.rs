@@ -10,7 +10,7 @@ use crate::{
 };
 use harbourline_types::{
     Appeal, Bench, Envelope, Extract, Genesis, GroupId, MarketId, Message, Millis, Output, Panel,
-    RecordRef, Roster, Rule, SignedRequest, Ticks, Verifier,
+    RecordRef, Roster, SignedRequest, Ticks, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -43,11 +43,7 @@ impl Link {
                 self.send(to, message, out);
             }
         }
-        for (sequence, mut message) in self.outbox.overdue(now, out.rules()) {
-            // Earlier rules may have left one that is too large to be ordered.
-            if out.rules().has(Rule::PinnedWitnesses) {
-                enclosures::fit(&mut message);
-            }
+        for (sequence, message) in self.outbox.overdue(now) {
             self.say(to, sequence, message, out);
         }
         while self.outbox.flows(now)
@@ -146,10 +142,6 @@ impl World for Live<'_> {
         self.out.time()
     }
 
-    fn has(&self, rule: Rule) -> bool {
-        self.out.rules().has(rule)
-    }
-
     fn genesis(&self) -> &Genesis {
         self.verifier.genesis()
     }
@@ -167,9 +159,7 @@ impl World for Live<'_> {
     }
 
     fn send(&mut self, to: GroupId, mut message: Message) -> RecordRef {
-        if self.has(Rule::PinnedWitnesses) {
-            enclosures::fit(&mut message);
-        }
+        enclosures::fit(&mut message);
         if to != self.me {
             return self.links.with(to).send(to, message, self.out);
         }
@@ -185,7 +175,7 @@ impl World for Live<'_> {
 
     fn is_crowded(&self, to: GroupId) -> bool {
         let link = self.links.each.get(&to);
-        self.has(Rule::DrainingStreams) && link.is_some_and(|link| link.outbox.is_crowded())
+        link.is_some_and(|link| link.outbox.is_crowded())
     }
 
     fn emit(&mut self, event: Event) {
@@ -193,13 +183,7 @@ impl World for Live<'_> {
     }
 
     fn judge(&mut self, witness: &Extract) -> Worth {
-        if self.has(Rule::PinnedWitnesses) {
-            enclosures::judge(self.verifier, self.pins, witness)
-        } else if self.verifier.all_valid([witness]) {
-            Worth::Genuine
-        } else {
-            Worth::Forged
-        }
+        enclosures::judge(self.verifier, self.pins, witness)
     }
 
     fn signed(&mut self, request: &SignedRequest) -> bool {

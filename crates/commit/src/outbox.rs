@@ -4,7 +4,7 @@ use crate::limits::{
     BACKLOG_BYTES, CROWDED_BYTES, LARGE_BACKLOG, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES,
     RESEND_MS, UNREACHABLE_MS, weight,
 };
-use harbourline_types::{Message, Millis, PanelStep, Rule, Rules, Step};
+use harbourline_types::{Message, Millis, PanelStep, Step};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -70,12 +70,7 @@ impl Outbox {
     }
 
     /// Drops the messages up to `ack`, and shows each to `delivered`.
-    pub fn acknowledge(
-        &mut self,
-        ack: u64,
-        (now, rules): (Millis, Rules),
-        mut delivered: impl FnMut(Message),
-    ) {
+    pub fn acknowledge(&mut self, ack: u64, now: Millis, mut delivered: impl FnMut(Message)) {
         let count = ack.saturating_sub(self.acked).min(self.unacked.len() as u64);
         if count == 0 {
             return;
@@ -98,7 +93,7 @@ impl Outbox {
         // past it is of messages that were only slow, and the next may be too.
         let mut is_needed = self.repair.is_some_and(|repair| repair.last == self.acked);
         let flows = self.flows(now);
-        if let Some(repair) = self.repair.as_mut().filter(|_| rules.has(Rule::DrainingStreams)) {
+        if let Some(repair) = self.repair.as_mut() {
             if !is_needed {
                 // If only a probe got through, the batch before it was lost.
                 is_needed = self.acked < repair.last && count == PROBE_MESSAGES as u64;
@@ -135,11 +130,9 @@ impl Outbox {
 
     /// Whether the destination may ask for no more until it takes our answers. All else that we
     /// send is bounded by our open fills. Were that counted, two groups could wait for each other.
-    pub fn is_full(&mut self, rules: Rules) -> bool {
+    pub fn is_full(&mut self) -> bool {
         let count = || self.unacked.iter().map(Unacked::as_answer).sum();
-        self.bytes >= BACKLOG_BYTES
-            && (!rules.has(Rule::DrainingStreams)
-                || *self.answers.get_or_insert_with(count) >= BACKLOG_BYTES)
+        self.bytes >= BACKLOG_BYTES && *self.answers.get_or_insert_with(count) >= BACKLOG_BYTES
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
@@ -147,7 +140,7 @@ impl Outbox {
     }
 
     /// The messages to say again now, with their sequence numbers.
-    pub fn overdue(&mut self, now: Millis, rules: Rules) -> Vec<(u64, Message)> {
+    pub fn overdue(&mut self, now: Millis) -> Vec<(u64, Message)> {
         if self.resend_at.is_none_or(|at| now < at) {
             return Vec::new();
         }
@@ -162,7 +155,7 @@ impl Outbox {
         }
         // The answer to a batch may take longer than a probe waits, and still counts when it comes.
         let is_awaited = self.repair.is_some_and(|repair| repair.last > self.acked);
-        if !(is_awaited && rules.has(Rule::DrainingStreams)) {
+        if !is_awaited {
             self.repair = batch.last().map(|(last, _)| Repair { last: *last, size });
         }
         self.resend_at = Some(now + RESEND_MS);
@@ -180,14 +173,14 @@ mod tests {
     fn probing(now: Millis) -> Outbox {
         let mut outbox = Outbox::default();
         (0..4 * REPAIR_MESSAGES).for_each(|_| _ = outbox.push(Message::Ack, 0));
-        assert_eq!(outbox.overdue(now, Rules::NEWEST).len(), PROBE_MESSAGES);
+        assert_eq!(outbox.overdue(now).len(), PROBE_MESSAGES);
         outbox
     }
 
     /// How many messages are said again at once after `ack`.
     fn said_after(outbox: &mut Outbox, ack: u64, now: Millis) -> usize {
-        outbox.acknowledge(ack, (now, Rules::NEWEST), drop);
-        outbox.overdue(now, Rules::NEWEST).len()
+        outbox.acknowledge(ack, now, drop);
+        outbox.overdue(now).len()
     }
 
     #[test]
@@ -203,7 +196,7 @@ mod tests {
         {
             let mut outbox = probing(5_000);
             assert_eq!(said_after(&mut outbox, PROBE, 5_100), REPAIR_MESSAGES);
-            assert_eq!(outbox.overdue(5_600, Rules::NEWEST).len(), PROBE_MESSAGES);
+            assert_eq!(outbox.overdue(5_600).len(), PROBE_MESSAGES);
             assert_eq!(said_after(&mut outbox, PROBE + more, 6_000), next);
         }
     }
@@ -214,7 +207,7 @@ mod tests {
             let mut outbox = probing(5_000);
             let pauses = (1..100).filter(|turn| {
                 let (ack, now) = (turn * step, 5_000 + turn * 600);
-                outbox.overdue(now, Rules::NEWEST);
+                outbox.overdue(now);
                 let drains = outbox.drains(ack, now);
                 said_after(&mut outbox, ack, now);
                 drains.is_some()

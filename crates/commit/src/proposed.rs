@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Proposed {
-    /// This and the next are all that is kept where F9 does not hold. They encode as rules 3's flag.
+    /// This and the next are all that is kept where F9 does not hold.
     NoCommit,
     Commit,
     Each {

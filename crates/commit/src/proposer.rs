@@ -9,7 +9,7 @@ use crate::{
     world::{Origin, World},
 };
 use harbourline_types::{
-    Appeal, Ballot, Case, Digest, Extract, GroupId, Millis, Panel, PanelStep, RecordRef, Rule,
+    Appeal, Ballot, Case, Digest, Extract, GroupId, Millis, Panel, PanelStep, RecordRef,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -61,7 +61,7 @@ impl Proposer {
             asked: Places::default(),
             agreed: Places::default(),
             outbid: Default::default(),
-            proposed: Proposed::new(world.has(Rule::PartnersAgree) && !pledges.is_wide()),
+            proposed: Proposed::new(!pledges.is_wide()),
             acceptances: Vec::new(),
         }
     }

@@ -6,9 +6,7 @@ use crate::{
     proposer::Value,
     world::{World, sole_message},
 };
-use harbourline_types::{
-    Ballot, Case, Digest, GroupId, Message, Panel, PanelStep, Report, Rule, codec,
-};
+use harbourline_types::{Ballot, Case, Digest, GroupId, Message, Panel, PanelStep, Report, codec};
 use serde::{Deserialize, Serialize};
 
 pub(crate) type Proposal = (Ballot, Value);
@@ -58,7 +56,6 @@ pub(crate) fn read(
     let Some(commitment) = commitment else { return Some(shown((ballot, None))) };
     // In a wider fill the witness is passed on, so this copy of it would have to be true as well.
     if let Report::Signed(witness) = &report
-        && world.has(Rule::PinnedWitnesses)
         && !pledges.is_wide()
         && (worth == Worth::Genuine || is_echoed(word))
     {

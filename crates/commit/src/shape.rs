@@ -2,7 +2,7 @@
 
 use crate::world::World;
 use harbourline_types::{
-    Action, FillKind, Genesis, GroupId, Leg, Open, Party, Reason, Rule, SignedRequest, Trade,
+    Action, FillKind, Genesis, GroupId, Leg, Open, Party, Reason, SignedRequest, Trade,
     limits::{MAX_LEGS, MAX_NAMED_OFFERS, MAX_TRADES},
 };
 
@@ -70,7 +70,7 @@ fn is_sweep_of(signed: &SignedRequest, home: GroupId, legs: &[Leg]) -> bool {
 
 /// Whether `maker` may grant `trades` under `open`. A grant of none only closes offers (O6).
 pub(crate) fn is_grant(world: &impl World, open: &Open, maker: GroupId, trades: &[Trade]) -> bool {
-    let (genesis, least) = (world.genesis(), usize::from(!world.has(Rule::OwnOffersAside)));
+    let genesis = world.genesis();
     let sound = |trade: &Trade| {
         let Trade { side, price, lots, .. } = *trade;
         let costs = |side| genesis.market(trade.market)?.cost(side, price, lots);
@@ -83,7 +83,7 @@ pub(crate) fn is_grant(world: &impl World, open: &Open, maker: GroupId, trades: 
         let taken = trades.iter().filter(|trade| usize::from(trade.leg) == position);
         ends.maker != maker || taken.map(|trade| trade.lots).sum::<u64>() == leg.limit.lots
     };
-    (least..=MAX_TRADES).contains(&trades.len())
+    trades.len() <= MAX_TRADES
         && trades.iter().all(sound)
         && open.covers(trades)
         && (matches!(open.kind, FillKind::Partial | FillKind::Match)

@@ -9,8 +9,7 @@ pub struct Undecided<'a> {
     pub pledged_at: Height,
     /// From this time on it is in doubt (P1).
     pub doubt_at: Millis,
-    /// Whether members may have countersigned its answer.
-    is_guarded: bool,
+
     pledges: &'a Pledges,
 }
 
@@ -22,15 +21,9 @@ impl<'a> Undecided<'a> {
             fill: pledges.fill,
             pledged_at: own.record()?.height,
             doubt_at: fill.opened_at.saturating_add(genesis.timings.appeal_after_ms),
-            is_guarded: fill.is_guarded(),
+
             pledges,
         })
-    }
-
-    /// Whether rules 3 took it that it may have a certificate while this group has yet to hear of a
-    /// grant. The panel can give it one, and so could this group's own members (N1).
-    pub fn may_commit_unheard(&self, now: Millis) -> bool {
-        self.is_guarded || self.doubt_at <= now
     }
 
     /// The trades that `maker` has granted, if this group has heard.

@@ -3,15 +3,14 @@
 use crate::{Event, enclosures::Worth};
 use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
-    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, Rule,
-    SignedRequest,
+    Appeal, Bench, Extract, Genesis, GroupId, Message, Millis, Panel, RecordRef, SignedRequest,
 };
 use std::cell::OnceCell;
 
 pub(crate) trait World {
     fn me(&self) -> GroupId;
     fn now(&self) -> Millis;
-    fn has(&self, rule: Rule) -> bool;
+
     fn genesis(&self) -> &Genesis;
     fn panel(&self, bench: Bench, parties: &[GroupId]) -> Panel;
     /// Puts `message` on the stream to a group, which may be this one.

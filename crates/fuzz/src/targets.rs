@@ -12,7 +12,7 @@ use harbourline_types::{
     Bytes, CertifiedCommit, Digest, Extract, Fetch, FillCertificate, Genesis, GroupId, Machine,
     Opening, PeerId, Query, Reading, Record, Select, StoredCommit, Verifier, codec, fixture,
 };
-use harbourline_upgrade::Ledger;
+
 use std::{cell::RefCell, fs, path::Path, rc::Rc};
 
 const GROUP: GroupId = GroupId(0);
@@ -229,7 +229,7 @@ impl Rig {
             }
             Target::Snapshot => {
                 let chunks: Vec<Bytes> = codec::decode(bytes).ok()?;
-                Ledger::restore(&self.origin(), &chunks).ok()?.snapshot().for_each(drop);
+                Exchange::restore(&self.origin(), &chunks).ok()?.snapshot().for_each(drop);
                 Some(())
             }
             Target::Recovered => self.restart(codec::decode(bytes).ok()?),

@@ -52,7 +52,6 @@ pub enum Section {
     IdsKnownFrom,
     Hasty,
     Tidings,
-    Clocks,
     Waiters,
     Salts,
     Graces,
@@ -126,7 +125,8 @@ pub(crate) fn read_bucket<T: Keyed + DeserializeOwned, const SPAN: Millis>(
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
     now: Millis,
-    rules: Rules,
+    rules: Option<Rules>,
+    clocks: Clocks,
     engine: State,
     waits: SavedWaits,
     tidied: u32,
@@ -148,6 +148,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
     let head = Head {
         now: ledger.cx.now,
         rules: ledger.cx.rules,
+        clocks: ledger.cx.clocks.clone(),
         engine: ledger.cx.engine.state().clone(),
         waits: ledger.cx.waits.save(),
         tidied,
@@ -172,8 +173,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
             .chain(account_tables)
             .chain(offer_tables)
             .chain(action_tables)
-            .chain(ledger.purges.haste.save())
-            .chain(ledger.cx.clocks.save()),
+            .chain(ledger.purges.haste.save()),
     )
 }
 
@@ -183,7 +183,6 @@ pub(crate) struct Parts {
     accounts: Accounts,
     actions: Actions,
     offers: Stored,
-    clocks: Clocks,
     salts: Salts,
 }
 
@@ -191,8 +190,8 @@ impl Parts {
     /// The state at genesis.
     pub fn new(origin: &Origin) -> Parts {
         let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
-        let (head, actions, offers, clocks, salts) = Default::default();
-        Parts { head, accounts, actions, offers, clocks, salts }
+        let (head, actions, offers, salts) = Default::default();
+        Parts { head, accounts, actions, offers, salts }
     }
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
@@ -211,7 +210,7 @@ impl Parts {
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
             parts.offers.load(section, bytes)?;
-            parts.clocks.load(section, bytes)?;
+
             haste.load(section, bytes)?;
         }
         parts.head = codec::decode(&head)?;
@@ -225,17 +224,15 @@ impl Parts {
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
-        let (
-            Parts { head, accounts, actions, offers, clocks, salts },
-            Origin { genesis, group, .. },
-        ) = (self, origin);
+        let (Parts { head, accounts, actions, offers, salts }, Origin { genesis, group, .. }) =
+            (self, origin);
         let cx = Context {
             genesis: genesis.clone(),
             group: *group,
             room: Room::of(genesis),
             now: head.now,
             rules: head.rules,
-            clocks,
+            clocks: head.clocks,
             engine: Engine::restore(genesis.clone(), *group, head.engine),
             waits: Waits::restore(head.waits),
         };

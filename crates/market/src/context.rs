@@ -10,7 +10,7 @@ use crate::waits::Waits;
 use harbourline_commit::Engine;
 use harbourline_types::{
     Action, ActionId, Atoms, Fee, Genesis, GroupId, Input, Leg, Limit, Lots, Market, MarketId,
-    Millis, Open, Output, Party, Reason, Request, Rule, Rules, Side, participants,
+    Millis, Open, Output, Party, Reason, Request, Rules, Side, participants,
 };
 use std::sync::Arc;
 
@@ -23,18 +23,14 @@ pub struct Context {
     pub room: Room,
     /// The time of the last commit.
     pub now: Millis,
-    /// The rules of the last commit.
-    pub rules: Rules,
+    /// The rules that history last named. A new or imported ledger has yet to name these (V1).
+    pub rules: Option<Rules>,
     pub clocks: Clocks,
     pub engine: Engine,
     pub waits: Waits,
 }
 
 impl Context {
-    pub fn has(&self, rule: Rule) -> bool {
-        self.rules.has(rule)
-    }
-
     /// A market that has already been checked against the genesis file.
     pub fn market(&self, market: MarketId) -> &Market {
         crate::money::known(&self.genesis, market)

@@ -54,9 +54,10 @@ impl Exchange {
         self.cx.room = room;
     }
 
-    /// Whether `account` has granted `key`, to trade or only to view (A2).
-    pub fn has_granted(&self, account: &Account, key: &PublicKey) -> bool {
-        self.accounts.settings_of(account).is_some_and(|settings| settings.has_granted(key))
+    /// Whether `key` is the owner's, or `account` has granted it, to trade or only to view (A2).
+    pub fn may_read(&self, account: &Account, key: &PublicKey) -> bool {
+        account == key
+            || self.accounts.settings_of(account).is_some_and(|settings| settings.has_granted(key))
     }
 
     pub(crate) fn desk(&mut self) -> Desk<'_> {

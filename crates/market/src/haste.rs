@@ -7,7 +7,7 @@ use crate::actions::Verdict;
 use crate::checkpoint::{Section, read_rows, table};
 use crate::context::Context;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Account, Bytes, Millis, Reason, Rule};
+use harbourline_types::{Account, Bytes, Millis, Reason};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -37,15 +37,11 @@ struct Grace {
 }
 
 impl Haste {
-    pub fn is_spent(&self, now: Millis) -> bool {
-        self.debt_until >= now + LIMIT_MS
-    }
-
     /// An account that has used the ration of late leaves half of it to the others.
     pub fn allows(&self, cx: &Context, owner: Option<AccountNo>) -> bool {
         let is_user = owner.and_then(|it| self.users.get(&it)).is_some_and(|until| *until > cx.now);
         let limit = if is_user { LIMIT_MS / 2 } else { LIMIT_MS };
-        !cx.has(Rule::SharedHaste) || self.debt_until < cx.now + limit
+        self.debt_until < cx.now + limit
     }
 
     pub fn begin_commit(&mut self, now: Millis) {
@@ -87,10 +83,8 @@ impl Haste {
             return;
         }
         self.debt_until = self.debt_until.clamp(cx.now, cx.now + LIMIT_MS) + COST_MS;
-        if cx.has(Rule::SharedHaste) {
-            self.users.retain(|_, until| *until > cx.now);
-            self.users.extend(owners.into_iter().map(|owner| (owner, cx.now + LIMIT_MS)));
-        }
+        self.users.retain(|_, until| *until > cx.now);
+        self.users.extend(owners.into_iter().map(|owner| (owner, cx.now + LIMIT_MS)));
     }
 
     pub fn save(&self) -> impl Iterator<Item = Bytes> + use<> {

@@ -9,7 +9,7 @@ use crate::orders::prefetch::Ahead;
 use crate::waits::{ForClaims, Timer};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rule, Rules, Seat};
+use harbourline_types::{Bytes, Input, Machine, Millis, Output, Reason, Record, Rules, Seat};
 use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
@@ -45,25 +45,16 @@ impl Exchange {
         &self.sealing
     }
 
-    /// The rules of the last commit.
-    pub fn rules(&self) -> Rules {
-        self.cx.rules
-    }
-
     /// The inputs that run in this commit, in their order (J4).
     fn sequence<'a>(&mut self, inputs: Vec<(Seat, &'a Input)>) -> Vec<(Seat, Cow<'a, Input>)> {
         let committee = self.members.succession.committee(&self.cx.genesis, self.cx.group);
         self.sealing.sequence(self.cx.engine.verifier(), committee, &inputs)
     }
 
-    /// Marks in the history where newer rules start (V1).
-    fn adopt_rules(&mut self, out: &mut Output) {
-        if std::mem::replace(&mut self.cx.rules, out.rules()) != out.rules() {
-            out.push(Record::Rules(out.rules()));
-            self.cx.engine.adopt_rules(out);
-            // As a member does that starts from a checkpoint.
-            let followers = self.claims.holds().iter().filter(|(_, it)| it.needs_note_heard());
-            followers.for_each(|(fill, _)| self.cx.engine.follow_home(*fill));
+    /// Marks in the history where this program's rules start (V1).
+    fn name_rules(&mut self, out: &mut Output) {
+        if self.cx.rules.replace(Rules::NEWEST) != Some(Rules::NEWEST) {
+            out.push(Record::Rules(Rules::NEWEST));
         }
     }
 
@@ -102,11 +93,10 @@ impl Exchange {
         self.cx.now = out.time();
         let is_private =
             self.cx.genesis.guards_accounts() && !self.members.disclosures().is_public();
-        if is_private && out.rules().has(Rule::Shares) {
+        if is_private {
             out.keep_private(self.salts.next(inputs.iter().map(|(_, input)| *input), out.height()));
         }
-        self.adopt_rules(out);
-        self.cx.clocks.begin_commit(out);
+        self.name_rules(out);
         self.members.begin_commit(&mut self.cx, out);
         self.actions.begin_commit(&self.cx);
         self.claims.begin_commit();

@@ -10,7 +10,7 @@ use crate::haste::Haste;
 use crate::tables::{Key, Mark};
 use crate::takers::{Taker, Takers};
 use harbourline_types::limits::MAX_FINISHED;
-use harbourline_types::{ActionId, CloseCause, FillId, Lots, MarketId, Output, Rule, Terms};
+use harbourline_types::{ActionId, CloseCause, FillId, Lots, MarketId, Output, Terms};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -91,9 +91,8 @@ impl Purge {
     }
 
     /// The offers that it visits in order to withdraw them.
-    pub fn pick(&self, cx: &Context) -> Pick {
-        let pick = Pick { market: self.market, skips_stopped: true };
-        if cx.has(Rule::MarketPurges) { pick } else { Pick::default() }
+    pub fn pick(&self) -> Pick {
+        Pick { market: self.market, skips_stopped: true }
     }
 
     /// None of its offers up to this one is in a book.
@@ -188,9 +187,6 @@ impl Purges {
         offers: &Offers,
         market: MarketId,
     ) -> bool {
-        if !cx.has(Rule::MarketPurges) {
-            return self.leave_dead_offers(cx, accounts, offers);
-        }
         let pick = Pick { market: Some(market), skips_stopped: true };
         let has_more = |(owner, own): (&AccountNo, &Vec<Purge>)| {
             let its =
@@ -259,20 +255,18 @@ impl Purges {
         }
     }
 
-    /// Notes which purges must wait for an order that never rests. Under rules 3, those that
-    /// began in this commit count what they find.
-    pub fn note_stopped_takers(&mut self, cx: &Context, takers: &Takers, out: &Output) {
+    /// Notes which purges must wait for an order that never rests.
+    pub fn note_stopped_takers(&mut self, takers: &Takers) {
         if self.is_empty() {
             return;
         }
-        let counts = !cx.has(Rule::CountedStops);
+
         self.by_owner.values_mut().flatten().for_each(|purge| purge.takers = 0);
         for taker in takers.iter().map(|(_, taker)| taker).filter(|taker| !taker.answered) {
             let purges = self.by_owner.get_mut(&taker.owner).into_iter().flatten();
             for purge in purges.filter(|it| it.covers(taker.placed(), |market| taker.is_in(market)))
             {
                 purge.takers += 1;
-                purge.closed += u32::from(counts && purge.began.height() == out.height());
             }
         }
     }

@@ -187,11 +187,6 @@ impl Takers {
         self.effects.get(order).is_some_and(SideEffects::is_change)
     }
 
-    /// Whether the order is from the first rules, which kept no list of its effects.
-    pub fn has_unknown_effects(&self, order: &ActionId) -> bool {
-        !self.effects.contains_key(order)
-    }
-
     /// Records the order's effects, if it had any that its request does not imply.
     pub fn tell_effects(&mut self, party: Party, out: &mut Output) -> Option<RecordRef> {
         self.effects.remove(&party.order)?.tell(party, out)

@@ -28,7 +28,7 @@ impl Rules {
     /// Every group starts under these. They are kept only to replay stored logs.
     pub const FIRST: Rules = Rules(1);
     /// The rules that this build states in its blocks.
-    pub const NEWEST: Rules = Rules(4);
+    pub const NEWEST: Rules = Rules(5);
     /// The last that a group takes up on the word of one block (V1).
     pub const LAST_BY_ONE_BLOCK: Rules = Rules(3);
 

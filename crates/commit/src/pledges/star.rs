@@ -8,7 +8,7 @@ use crate::{
     shape,
     world::{Origin, World},
 };
-use harbourline_types::{FillKind, Gathered, Genesis, GroupId, Open, Relayed, Rule, Taken, Trade};
+use harbourline_types::{FillKind, Gathered, Genesis, GroupId, Open, Relayed, Taken, Trade};
 use std::sync::Arc;
 
 impl Pledges {
@@ -42,8 +42,7 @@ impl Pledges {
     /// once the home owes nothing, if its proposal came first and had a witness that was unknown (P7).
     pub(super) fn lacks_relayed(&self, world: &impl World) -> bool {
         let is_far = |it: &Pledge| !self.are_neighbours(world.genesis(), it.group, world.me());
-        world.has(Rule::PinnedWitnesses)
-            && self.all.iter().any(|it| it.group != world.me() && it.owes() && is_far(it))
+        self.all.iter().any(|it| it.group != world.me() && it.owes() && is_far(it))
     }
 
     /// Takes the home's word for the pledges of groups that are not our neighbours. That bears only

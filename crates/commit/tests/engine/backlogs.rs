@@ -7,7 +7,7 @@ use harbourline_commit::{
     samples,
 };
 use harbourline_types::{
-    Decision, GroupId, Message, Open, Reason, RecordRef, Rules, Step, limits::MAX_NAMED_OFFERS,
+    Decision, GroupId, Message, Open, Reason, RecordRef, Step, limits::MAX_NAMED_OFFERS,
 };
 
 /// Has `payer` open orders that each name many offers, of about so many bytes in all.
@@ -20,21 +20,17 @@ fn burst(network: &mut Network, (payer, maker): (u16, u16), bytes: usize) {
 }
 
 #[test]
-fn two_groups_that_rules_3_left_with_full_streams_drain_them() {
+fn two_groups_with_full_streams_drain_them() {
     let mut network = Network::new(2, 0);
-    network.set_rules(Rules(3));
     network.cut_off(0);
     [(0, 1), (1, 0)].into_iter().for_each(|ends| burst(&mut network, ends, BACKLOG_BYTES));
     network.run(1_000);
-    network.cuts.clear();
-    network.run(10_000);
-    assert!(network.ledgers.iter().all(|it| it.engine.acked(GroupId(1 - it.id.0)) == 0));
     network.ledgers.iter_mut().for_each(|ledger| ledger.restart());
-    network.set_rules(Rules::NEWEST);
     network.heal_and_check();
+    let before = network.tally(0).0;
     network.order(0, 1);
     network.run(100);
-    assert_eq!(network.tally(0).0, 1);
+    assert_eq!(network.tally(0).0, before + 1);
 }
 
 #[test]

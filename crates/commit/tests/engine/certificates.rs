@@ -2,13 +2,13 @@
 
 use crate::network::Network;
 use harbourline_types::{
-    CertificateError, Digest, FillCertificate, GroupId, Message, PanelStep, Record, Verifier,
-    fixture, version::Rules,
+    Bench, CertificateError, Digest, FillCertificate, GroupId, Message, PanelStep, Record,
+    Verifier, fixture,
 };
 
-fn certificate(by_panel: bool, rules: Rules) -> (Network, FillCertificate) {
+fn certificate(by_panel: bool, bench: Bench) -> (Network, FillCertificate) {
     let mut network = Network::new(12, 0);
-    network.set_rules(rules);
+    network.set_bench(bench);
     network.sweep(&[(0, 1), (1, 0)]);
     network.run(if by_panel { 50 } else { 1_000 });
     network.cut_off(1);
@@ -25,9 +25,9 @@ fn verify(network: &Network, certificate: &FillCertificate) -> Result<(), Certif
 #[test]
 fn every_part_is_needed() {
     // By the panel: Open, Funded, two Granted, Decided, and five Accepted of 8 or eight of 12.
-    let (first, newest) = (Rules::FIRST, Rules::NEWEST);
-    for (by_panel, rules, parts) in [(false, newest, 2), (true, first, 10), (true, newest, 13)] {
-        let (network, whole) = certificate(by_panel, rules);
+    let (drawn, full) = (Bench::Drawn, Bench::Full);
+    for (by_panel, bench, parts) in [(false, full, 2), (true, drawn, 10), (true, full, 13)] {
+        let (network, whole) = certificate(by_panel, bench);
         assert_eq!((verify(&network, &whole), whole.evidence.len()), (Ok(()), parts));
         for part in 0..parts {
             let mut short = whole.clone();
@@ -42,14 +42,14 @@ fn every_part_is_needed() {
 
 #[test]
 fn acceptances_count_only_from_the_panel_and_in_one_ballot() {
-    [Rules::FIRST, Rules::NEWEST].into_iter().for_each(change_an_acceptance);
+    [Bench::Drawn, Bench::Full].into_iter().for_each(change_an_acceptance);
 }
 
-fn change_an_acceptance(rules: Rules) {
-    let (network, whole) = certificate(true, rules);
+fn change_an_acceptance(bench: Bench) {
+    let (network, whole) = certificate(true, bench);
     // Every group is in the full panel, but none counts twice.
     let other = whole.evidence[1].header.header.group;
-    let stranger = if rules == Rules::FIRST { GroupId(0) } else { other };
+    let stranger = if bench == Bench::Drawn { GroupId(0) } else { other };
     let (at, Record::Sent(accepted)) = whole.evidence[0].decoded().next().unwrap() else {
         panic!()
     };

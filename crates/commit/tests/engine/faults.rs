@@ -1,7 +1,7 @@
 //! Partitions at each step of a fill, and how long it then takes to end (P).
 
 use crate::network::{Network, TICK};
-use harbourline_types::{Bench, Envelope, GroupId, Panel, Reason, version::Rules};
+use harbourline_types::{Envelope, Reason};
 
 const SWEEP: [(u16, u16); 4] = [(0, 1), (0, 2), (2, 3), (1, 0)];
 
@@ -28,25 +28,6 @@ fn the_others_end_within_ten_seconds_whenever_a_group_is_cut_off() {
             network.heal_and_check();
         }
     }
-}
-
-#[test]
-fn a_fill_of_the_first_rules_keeps_its_panel_of_which_three_may_be_away() {
-    let mut network = Network::new(12, 0);
-    let panel = Panel::of(&network.genesis, Bench::Drawn, &[GroupId(0), GroupId(1)]).groups;
-    network.set_rules(Rules::FIRST);
-    network.order(0, 1);
-    network.tick();
-    network.set_rules(Rules::NEWEST);
-    network.cut_off(0);
-    panel[..4].iter().for_each(|group| network.cut_off(group.0));
-    network.run(20_000);
-    assert_eq!(network.ledgers[1].engine.in_doubt().len(), 1);
-    network.cuts.retain(|cut| *cut != (1, panel[0].0) && *cut != (panel[0].0, 1));
-    network.run(3_000);
-    assert_eq!(network.ledgers[1].engine.open_fills(), 0);
-    network.heal_and_check();
-    assert_eq!(network.tally(0), (1, 0), "the maker was Ready, and so the panel committed");
 }
 
 #[test]

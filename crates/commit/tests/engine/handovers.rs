@@ -8,8 +8,7 @@ use harbourline_commit::{
 };
 use harbourline_types::{
     Appeal, Ballot, Case, Commitment, Decision, Digest, Envelope, Extract, Gathered, GroupId,
-    MarketId, Message, Output, PanelStep, Record, Report, Rules, Step, Terms, codec, fixture,
-    limits::MAX_EPOCHS,
+    MarketId, Message, PanelStep, Record, Report, Step, Terms, fixture, limits::MAX_EPOCHS,
 };
 use std::sync::Arc;
 
@@ -18,9 +17,9 @@ const MAKER: u16 = 9;
 
 /// A sweep in which eight old groups each pay and make. Its home is cut off once it has gathered,
 /// and another maker just before. The home hears that one give up, and concedes.
-fn sweep_without_its_home(rules: Rules) -> Network {
+fn sweep_without_its_home() -> Network {
     let mut network = Network::new(10, 0);
-    network.set_rules(rules);
+
     (0..8).for_each(|group| network.hand_over(group, MAX_EPOCHS as u16));
     network.pin_all();
     let pairs =
@@ -52,21 +51,11 @@ fn heal_one_way_at_a_time(network: &mut Network) {
 
 #[test]
 fn a_sweep_settles_whole_at_the_last_epoch_and_no_message_passes_its_limit() {
-    let mut network = sweep_without_its_home(Rules::NEWEST);
+    let mut network = sweep_without_its_home();
     heal_one_way_at_a_time(&mut network);
     assert_eq!(network.tally(HOME), (1, 0));
     let records = network.history.values().flat_map(|commit| &commit.stored.records);
     assert!(records.into_iter().all(|record| record.len() < MESSAGE_BYTES / 16));
-}
-
-#[test]
-fn a_decision_that_rules_3_made_too_large_arrives_after_the_upgrade() {
-    let mut network = sweep_without_its_home(Rules(3));
-    let is_large = |message: &Message| codec::encode(message).len() > MESSAGE_BYTES;
-    assert!((0..HOME).any(|group| network.said(group).iter().any(is_large)));
-    network.set_rules(Rules::NEWEST);
-    heal_one_way_at_a_time(&mut network);
-    assert_eq!(network.tally(HOME), (1, 0));
 }
 
 #[test]
@@ -82,25 +71,6 @@ fn the_panel_holds_a_full_window_in_each_direction_at_the_last_epoch() {
     assert_eq!(network.ledgers[0].engine.open_fills(), 2 * WINDOW as usize);
     network.run(10_000 - 2 * TICK);
     assert_eq!(network.ledgers[0].engine.open_fills(), 0);
-}
-
-#[test]
-fn a_panel_that_rules_3_have_filled_has_room_after_the_upgrade() {
-    let mut network = Network::new(4, 0);
-    network.set_rules(Rules(3));
-    network.hand_over(0, MAX_EPOCHS as u16);
-    network.pin_all();
-    network.cut_off(1);
-    (0..1_000).for_each(|_| network.order(0, 1));
-    network.run(5_000);
-    assert!(network.ledgers[0].engine.open_fills() > 300);
-    network.set_rules(Rules::NEWEST);
-    for ledger in &mut network.ledgers {
-        ledger.engine.adopt_rules(&mut Output::new(ledger.id, ledger.height, network.now));
-    }
-    network.run(2_000);
-    assert_eq!(network.ledgers[0].engine.open_fills(), 0);
-    network.heal_and_check();
 }
 
 /// Group 0 misses the pledges, and comes back when the others have committed and replaced members.
@@ -160,9 +130,9 @@ fn by_founders(network: &Network, group: u16, message: Message) -> Extract {
 }
 
 /// The over-faulted home 2 tells group 0 that group 1 has granted, which knows nothing of the sweep.
-fn forge_a_grant(rules: Rules) -> Network {
+fn forge_a_grant() -> Network {
     let mut network = Network::new(5, 0);
-    network.set_rules(rules);
+
     network.hand_over(1, 3);
     network.pin_all();
     network.cut_off(2);
@@ -188,12 +158,9 @@ fn forge_a_grant(rules: Rules) -> Network {
 
 #[test]
 fn retired_keys_cannot_pledge_for_their_group() {
-    let pays = |rules| {
-        let network = forge_a_grant(rules);
-        let outcome = network.ledgers[0].stories[&fill(2, 1)].outcomes.get(&GroupId(1));
-        outcome.is_some_and(Option::is_some)
-    };
-    assert_eq!([Rules(3), Rules::NEWEST].map(pays), [true, false]);
+    let network = forge_a_grant();
+    let outcome = network.ledgers[0].stories[&fill(2, 1)].outcomes.get(&GroupId(1));
+    assert!(!outcome.is_some_and(Option::is_some));
 }
 
 /// Group 0 cannot tell this from a true grant whose own stream is cut (journal/bugs/kb5-*).
@@ -201,7 +168,7 @@ fn retired_keys_cannot_pledge_for_their_group() {
 #[should_panic(expected = "stays in doubt")]
 fn known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_with_a_pledge_that_cannot_be_checked()
 {
-    let network = forge_a_grant(Rules::NEWEST);
+    let network = forge_a_grant();
     assert_eq!(network.ledgers[0].engine.in_doubt(), [], "the sweep stays in doubt");
 }
 
@@ -237,30 +204,27 @@ fn show_a_forged_abort(network: &mut Network, sequence: u64) {
 
 #[test]
 fn retired_keys_cannot_propose_for_their_group() {
-    let outcome = |rules| {
-        let mut network = Network::new(12, 0);
-        network.set_rules(rules);
-        network.hand_over(1, 3);
-        network.pin_all();
-        network.order(0, 1);
+    let mut network = Network::new(12, 0);
+
+    network.hand_over(1, 3);
+    network.pin_all();
+    network.order(0, 1);
+    network.tick();
+    network.cut_off(0);
+    network.run(10_000);
+    network.cuts.clear();
+    [1, 2].into_iter().for_each(|group| network.cut_off(group));
+    let mut shown = 0;
+    for _ in 0..10_000 / TICK {
         network.tick();
-        network.cut_off(0);
-        network.run(10_000);
-        network.cuts.clear();
-        [1, 2].into_iter().for_each(|group| network.cut_off(group));
-        let mut shown = 0;
-        for _ in 0..10_000 / TICK {
-            network.tick();
-            let number = |message: &Message| match message.panel_step()? {
-                PanelStep::Prepare(ballot) => Some(ballot.number),
-                _ => None,
-            };
-            while Some(shown) < network.said(0).iter().filter_map(number).max() {
-                shown += 1;
-                show_a_forged_abort(&mut network, shown);
-            }
+        let number = |message: &Message| match message.panel_step()? {
+            PanelStep::Prepare(ballot) => Some(ballot.number),
+            _ => None,
+        };
+        while Some(shown) < network.said(0).iter().filter_map(number).max() {
+            shown += 1;
+            show_a_forged_abort(&mut network, shown);
         }
-        network.tally(0)
-    };
-    assert_eq!([Rules(3), Rules::NEWEST].map(outcome), [(0, 1), (1, 0)]);
+    }
+    assert_eq!(network.tally(0), (1, 0));
 }

@@ -3,10 +3,9 @@
 use crate::ledger::Ledger;
 use harbourline_commit::samples;
 use harbourline_types::{
-    CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId, Height,
-    Message, Millis, PanelStep, Record, Seat, Verifier,
+    Bench, CertifiedCommit, Digest, Envelope, Extract, FillCertificate, Filled, Genesis, GroupId,
+    Height, Message, Millis, PanelStep, Record, Seat, Verifier,
     fixture::{self, Succession},
-    version::Rules,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -76,8 +75,8 @@ impl Network {
         self.ledgers[usize::from(legs[0].0)].to_open.push(open);
     }
 
-    pub fn set_rules(&mut self, rules: Rules) {
-        self.ledgers.iter_mut().for_each(|ledger| ledger.rules = rules);
+    pub fn set_bench(&mut self, bench: Bench) {
+        self.ledgers.iter_mut().for_each(|ledger| ledger.bench = bench);
     }
 
     /// Replaces so many of `group`'s members, one seat after the other. No ledger pins that yet.

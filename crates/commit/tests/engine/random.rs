@@ -3,7 +3,7 @@
 
 use crate::hostile;
 use crate::network::{Network, TICK};
-use harbourline_types::{Digest, GroupId, Rules};
+use harbourline_types::{Digest, GroupId};
 use rand::{Rng, seq::SliceRandom};
 
 fn seeds() -> std::ops::Range<u64> {
@@ -71,11 +71,11 @@ fn legs_between_sound_groups_end_whole_beside_an_over_faulted_group() {
 }
 
 /// Two groups fall away among sweeps of every shape, and the others end those through the panel.
-/// Members are replaced. The two then hear the others again one at a time, at first under `rules`.
-fn return_after_handovers(seed: u64, rules: Rules) {
+/// Members are replaced. The two then hear the others again one at a time.
+fn return_after_handovers(seed: u64) {
     println!("seed {seed}");
     let mut network = Network::new(7, seed);
-    network.set_rules(rules);
+
     let mut traders = [0, 1, 2, 3];
     for tick in 0..8 {
         for _ in 0..6 {
@@ -105,12 +105,9 @@ fn return_after_handovers(seed: u64, rules: Rules) {
         }
         network.pin_all();
     };
-    if rules < Rules::NEWEST {
-        hand_over(&mut network);
-    }
     network.run(10_000);
     hand_over(&mut network);
-    network.ledgers[2..].iter_mut().for_each(|ledger| ledger.rules = Rules::NEWEST);
+
     let mut links: Vec<_> =
         (0..2).flat_map(|away| (away + 1..7).map(move |it| (away, it))).collect();
     links.shuffle(&mut network.random);
@@ -119,18 +116,13 @@ fn return_after_handovers(seed: u64, rules: Rules) {
         let ticks = network.random.random_range(1..120);
         network.run(ticks * TICK);
     }
-    network.set_rules(Rules::NEWEST);
+
     network.heal_and_check();
 }
 
 #[test]
 fn every_sweep_ends_whole_in_groups_that_come_back_after_handovers() {
-    seeds().for_each(|it| return_after_handovers(it, Rules::NEWEST));
-}
-
-#[test]
-fn every_sweep_ends_whole_in_groups_that_come_back_before_they_take_up_the_newest_rules() {
-    seeds().for_each(|it| return_after_handovers(it, Rules(3)));
+    seeds().for_each(return_after_handovers);
 }
 
 #[test]

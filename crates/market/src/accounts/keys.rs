@@ -8,7 +8,6 @@ use crate::bounds::MAX_KEYS;
 use crate::context::Context;
 use harbourline_types::{
     Account, Action, Height, MarketId, Millis, Output, Party, PublicKey, Reason, Record, Request,
-    Rule,
 };
 
 impl Accounts {
@@ -167,7 +166,7 @@ impl Accounts {
 
     /// Whether some switches are due that no commit has had room to fire. They count as fired.
     pub fn has_overdue_switches(&self, cx: &Context) -> bool {
-        cx.has(Rule::PromptSwitches) && self.first_due_switch(cx).is_some()
+        self.first_due_switch(cx).is_some()
     }
 
     pub fn is_overdue(&self, cx: &Context, account: AccountNo) -> bool {
@@ -200,7 +199,7 @@ impl Accounts {
     }
 
     fn keep_height(&mut self, cx: &Context, height: Height, owner: Account, of: Option<MarketId>) {
-        if cx.has(Rule::OldStops) && self.has_funds(&owner) {
+        if self.has_funds(&owner) {
             self.old_stops.add(cx, height, owner, of);
         }
     }

@@ -8,7 +8,7 @@ use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::context::Context;
-use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason, Rule};
+use harbourline_types::{Account, FillId, GroupId, Lots, Millis, Reason};
 
 /// A trader owes this many times what it kept another claim waiting.
 const COST: Millis = 10;
@@ -63,7 +63,7 @@ impl Desk<'_> {
     /// A sweep that stops queueing has kept nobody from offers which are gone, or all held by others.
     pub(super) fn acquit_if_harmless(&mut self, fill: FillId, places: &[(Slot, u32)]) {
         let is_spoken_for = |(slot, _): &(Slot, u32)| self.offers[*slot].unreserved() == 0;
-        if self.cx.has(Rule::RivalsYield) && places.iter().all(is_spoken_for) {
+        if places.iter().all(is_spoken_for) {
             self.claims.hold_mut(fill).in_the_way_since = None;
         }
     }

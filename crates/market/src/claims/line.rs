@@ -5,7 +5,7 @@
 
 use crate::claims::rivals::Turn;
 use crate::claims::{Claims, Desk};
-use crate::waits::{ForEnd, Timer};
+use crate::waits::Timer;
 use harbourline_types::limits::MAX_NAMED_OFFERS;
 use harbourline_types::{
     ActionId, FillId, FillKind, Filled, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason,
@@ -72,18 +72,6 @@ impl Desk<'_> {
             self.cx.waits.set_timer(now, Timer::Retry(sweep));
         }
         true
-    }
-
-    /// Under rules 3, a stop or a cancel ends at once only a sweep that is in line.
-    pub fn wake_ended_sweeps(&mut self) {
-        if self.purges.is_empty() && !self.cx.waits.has_any::<ForEnd>() {
-            return;
-        }
-        let is_ended =
-            |id: &&ActionId| self.purges.stop(self.takers, id) || self.cx.waits.has(ForEnd(**id));
-        for sweep in self.claims.rivals.turns.keys().filter(is_ended).copied().collect::<Vec<_>>() {
-            self.wake_sweep(sweep);
-        }
     }
 
     fn learn_size(&mut self, offer: ActionId, lots: Lots) -> Lots {

@@ -7,8 +7,7 @@ use crate::claims::plan::MAX_DEAD;
 use crate::feeds::tops::Cross;
 use crate::waits::Timer;
 use harbourline_types::{
-    FillId, FillKind, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Rule, Side,
-    limits,
+    FillId, FillKind, MarketId, Match, Millis, Output, Query, Reading, Reason, Record, Side, limits,
 };
 
 /// The least time between a match that failed and one that a hint opens.
@@ -63,8 +62,7 @@ impl Desk<'_> {
     /// Whether a match would fail at once. Its pause could outlast a partition, and let the first
     /// new claims pass.
     fn is_held_off(&self, market: MarketId) -> bool {
-        self.cx.has(Rule::OlderFirst)
-            && self.cx.engine.admits(self.cx.half(market).1, self.cx.now).is_err()
+        self.cx.engine.admits(self.cx.half(market).1, self.cx.now).is_err()
     }
 
     /// M3: resting offers that cross are older than an order which is about to claim, so they go
@@ -73,10 +71,8 @@ impl Desk<'_> {
         if self.cx.group < self.cx.half(market).1 {
             self.match_if_due(market, out);
         }
-        if self.cx.has(Rule::OlderFirst) {
-            let best = self.best_live(market);
-            self.tops.tell_first(self.cx, market, best, out);
-        }
+        let best = self.best_live(market);
+        self.tops.tell_first(self.cx, market, best, out);
     }
 
     fn open_match(&mut self, market: MarketId, out: &mut Output) -> bool {
@@ -86,7 +82,7 @@ impl Desk<'_> {
         if fill.is_none() {
             self.tops.back_off(self.cx, market);
             self.match_if_due(market, out);
-        } else if self.cx.has(Rule::OlderFirst) {
+        } else {
             // Claims there wait for as long as the old price stands.
             self.tops.note_claim(market);
         }
@@ -98,10 +94,10 @@ impl Desk<'_> {
         self.offers.touch(market);
         let is_latest = self.tops.cross_mut(market).open.take_if(|open| *open == fill).is_some();
         // An offer that gave way is still in the table, closing, until this match has let it go.
-        let is_first_open =
-            self.offers.slot_of(&hold.first_leg().claimant.order).is_some_and(|slot| {
-                !self.cx.has(Rule::SteadyMatching) || self.offers[slot].activity().closing.is_none()
-            });
+        let is_first_open = self
+            .offers
+            .slot_of(&hold.first_leg().claimant.order)
+            .is_some_and(|slot| self.offers[slot].activity().closing.is_none());
         if aborted.is_some() && is_latest && is_first_open {
             self.tops.back_off(self.cx, market);
         }

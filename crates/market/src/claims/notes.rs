@@ -4,7 +4,7 @@ use crate::claims::hold::Hold;
 use crate::claims::{Claims, Desk};
 use crate::takers::{Takers, list_own_offers};
 use crate::waits::ForRoom;
-use harbourline_types::{FillId, FillKind, GroupId, Note, Output, Rule};
+use harbourline_types::{FillId, FillKind, GroupId, Note, Output};
 
 impl Desk<'_> {
     /// Tells a claim's home what its trades will not show.
@@ -21,7 +21,7 @@ impl Desk<'_> {
     /// Gives more time to a claim that waits for rivals. One that several groups grant would keep
     /// its other offers tied for that long, so it is tried again instead (C5, C10).
     pub(super) fn allow_for_wait(&mut self, fill: FillId, out: &mut Output) {
-        if self.cx.has(Rule::TimeToWait) && !self.cx.is_spanning(&self.claims.holds[&fill].open) {
+        if !self.cx.is_spanning(&self.claims.holds[&fill].open) {
             self.cx.engine.allow_for_wait(fill, out);
         }
     }
@@ -42,7 +42,7 @@ impl Desk<'_> {
 
     /// Tells a sweep's home that no older rival is in its way here, so that it is the one to try again (C5).
     pub(super) fn tell_rank(&mut self, fill: FillId, out: &mut Output) {
-        if self.cx.has(Rule::RivalsYield) && self.cx.is_spanning(&self.claims.holds[&fill].open) {
+        if self.cx.is_spanning(&self.claims.holds[&fill].open) {
             self.send_note(fill, Note { more: true, ..Note::default() }, out);
         }
     }
@@ -62,9 +62,8 @@ impl Desk<'_> {
                 &mut noted.own_offers,
                 note.own_offers.into_iter().filter(|id| id.group == from),
             );
-        } else if self.cx.has(Rule::StakedSweeps)
-            && hold
-                .is_some_and(|it| it.open.legs.iter().any(|l| self.cx.payer_of(&l.limit) == from))
+        } else if hold
+            .is_some_and(|it| it.open.legs.iter().any(|l| self.cx.payer_of(&l.limit) == from))
         {
             self.claims.hold_mut(fill).noted.more |= note.more;
         }

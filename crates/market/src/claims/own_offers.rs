@@ -2,37 +2,16 @@
 
 use crate::book::offer::Slot;
 use crate::claims::Desk;
-use crate::claims::hold::Hold;
 use crate::claims::plan::{Decision, MAX_DEAD, Plan};
 use crate::waits::Timer;
-use harbourline_types::{CloseCause, FillId, FillKind, Leg, Note, Output, Rule};
+use harbourline_types::{CloseCause, FillId, FillKind, Leg, Note, Output};
 
 /// The most offers that a claim sets aside. One that takes what there is goes on in another fill.
 pub const MAX_ASIDE: usize = MAX_DEAD / 2;
 /// How far into the book such a claim looks for others' offers before it waits (B2).
 const MAX_SEARCHED: usize = 4 * MAX_ASIDE;
 
-#[derive(PartialEq)]
-enum Eviction {
-    None,
-    /// They are reserved, and close if the fill settles.
-    Aside,
-    /// Only under rules 3.
-    Now,
-}
-
 impl Desk<'_> {
-    /// A claim that may yet be aborted must change nothing, so that its order can be refused.
-    fn eviction(&self, hold: &Hold, decision: Decision, plan: &Plan) -> Eviction {
-        let sets_aside = hold.is_all_or_none() || self.cx.has(Rule::OwnOffersAside);
-        match decision {
-            _ if plan.evicted.is_empty() && !hold.is_all_or_none() => Eviction::None,
-            Decision::Grant if sets_aside => Eviction::Aside,
-            _ if sets_aside => Eviction::None,
-            _ => Eviction::Now,
-        }
-    }
-
     /// Why an offer that `fill` has set aside closes.
     pub fn cause_of_aside(&self, fill: FillId, slot: Slot) -> CloseCause {
         let (open, offer) = (&self.claims.holds[&fill].open, &self.offers[slot]);
@@ -62,10 +41,7 @@ impl Desk<'_> {
         let only_closes =
             decision == Decision::Grant && plan.trades.is_empty() && !plan.evicted.is_empty();
         let hold = &self.claims.holds[&fill];
-        if !(only_closes
-            && hold.open.kind == FillKind::Partial
-            && self.cx.has(Rule::DelayedSelfTrades))
-        {
+        if !only_closes || hold.open.kind != FillKind::Partial {
             return false;
         }
         let delay = self.cx.genesis.cancel_delay(hold.first_leg().limit.market);
@@ -94,7 +70,7 @@ impl Desk<'_> {
         is_found
     }
 
-    /// Tells a claim's home of the offers that give way to it. Leaves in the plan those to close now.
+    /// Tells a claim's home of the offers that give way to it. They close if the fill settles.
     pub(super) fn evict(
         &mut self,
         fill: FillId,
@@ -102,17 +78,17 @@ impl Desk<'_> {
         plan: &mut Plan,
         out: &mut Output,
     ) {
-        let eviction = self.eviction(&self.claims.holds[&fill], decision, plan);
-        if eviction == Eviction::None {
+        // A claim that may yet be aborted must change nothing, so that its order can be refused.
+        let is_needless = plan.evicted.is_empty() && !self.claims.holds[&fill].is_all_or_none();
+        if decision != Decision::Grant || is_needless {
             return plan.evicted.clear();
-        } else if eviction == Eviction::Aside && self.cx.has(Rule::OwnOffersAside) {
-            // One that cannot be reserved may be filled whole before this claim settles.
-            plan.evicted.retain(|(slot, _)| self.offers[*slot].standing().free);
         }
+        // One that cannot be reserved may be filled whole before this claim settles.
+        plan.evicted.retain(|(slot, _)| self.offers[*slot].standing().free);
         let own_offers: Vec<_> =
             plan.evicted.iter().map(|(slot, _)| self.party(*slot).order).collect();
         let is_partial = self.claims.holds[&fill].open.kind == FillKind::Partial;
-        let counting_from = (eviction == Eviction::Aside && is_partial).then_some(fill.sequence);
+        let counting_from = is_partial.then_some(fill.sequence);
         if !own_offers.is_empty() {
             self.send_note(fill, Note { own_offers, counting_from, ..Note::default() }, out);
         }
@@ -120,9 +96,7 @@ impl Desk<'_> {
         if let ([_], [(slot, _)]) = (&leg.offers[..], &plan.evicted[..]) {
             self.feeds.note_evicted_by_name(self.offers[*slot].key, leg.claimant.order);
         }
-        if eviction == Eviction::Aside {
-            self.set_aside(fill, plan);
-        }
+        self.set_aside(fill, plan);
     }
 
     fn set_aside(&mut self, fill: FillId, plan: &mut Plan) {

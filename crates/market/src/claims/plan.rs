@@ -6,7 +6,7 @@ use crate::claims::hold::Hold;
 use crate::claims::own_offers::MAX_ASIDE;
 use crate::tables::Lookup;
 use harbourline_types::{
-    CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Rule, Trade,
+    CloseCause, FillId, FillKind, GiveWay, Leg, Lots, MarketId, Reason, Trade,
 };
 
 /// Dead offers that one claim may pass over before it waits for them to be cleared.
@@ -103,8 +103,7 @@ impl<'a> Planner<'a> {
         }
         // Offers that give way need a fill to close them, even one with no trade (O6).
         let is_free = |(slot, _): &(Slot, _)| self.desk.offers[*slot].standing().free;
-        let closes =
-            self.desk.cx.has(Rule::OwnOffersAside) && self.plan.evicted.iter().any(is_free);
+        let closes = self.plan.evicted.iter().any(is_free);
         if closes || !self.plan.trades.is_empty() { Decision::Grant } else { otherwise }
     }
 
@@ -182,7 +181,7 @@ impl<'a> Planner<'a> {
 
     /// A claim that rivals have kept short is not too large. It dies, and is retried (C5).
     fn out_of_reach(&self) -> Decision {
-        let is_contended = self.has_spares && self.desk.cx.has(Rule::NeededOffers);
+        let is_contended = self.has_spares;
         match self.reach.past_it {
             Decision::Refuse(_) if is_contended && self.hold.is_all_or_none() => {
                 Decision::Refuse(Reason::Contended)
@@ -220,7 +219,7 @@ impl<'a> Planner<'a> {
             return Err(Decision::Refuse(Reason::NotEnoughOffered));
         }
         if let Some(cause) = cause {
-            let may_be_cut = !self.hold.is_all_or_none() && self.desk.cx.has(Rule::OwnOffersAside);
+            let may_be_cut = !self.hold.is_all_or_none();
             if may_be_cut && self.plan.evicted.len() >= MAX_ASIDE {
                 self.plan.is_cut = true;
                 return Err(Decision::Refuse(Reason::TooManyOffers));

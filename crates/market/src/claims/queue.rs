@@ -5,7 +5,7 @@ use crate::bounds::{MAX_PLACES, MAX_QUEUE};
 use crate::claims::Desk;
 use crate::claims::plan::{Decision, Plan};
 use crate::waits::Timer;
-use harbourline_types::{ClaimResult, FillId, Millis, Output, Reason, Rule};
+use harbourline_types::{ClaimResult, FillId, Millis, Output, Reason};
 
 impl Desk<'_> {
     /// Puts a claim in the queue of every offer in its plan, unless it must die.
@@ -42,8 +42,7 @@ impl Desk<'_> {
     /// A wait in a shelter and one in a queue must together fit the time that is allowed for them (C10).
     fn end_of_queueing(&self, fill: FillId) -> Millis {
         let until = self.cx.now.saturating_add(self.cx.genesis.timings.claim_wait_ms);
-        let is_bound =
-            self.cx.has(Rule::TimeToWait) && !self.cx.is_spanning(&self.claims.holds[&fill].open);
+        let is_bound = !self.cx.is_spanning(&self.claims.holds[&fill].open);
         let since = self.cx.engine.undecided_since(fill).filter(|_| is_bound);
         since.map_or(until, |since| {
             until.min(since.saturating_add(self.cx.genesis.timings.longest_wait_ms()))

@@ -4,7 +4,7 @@ use crate::book::offer::Slot;
 use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use harbourline_types::{
-    ClaimResult, Claimed, FillId, GiveWay, MarketId, Note, Open, Output, Reason, Record, Rule,
+    ClaimResult, Claimed, FillId, GiveWay, MarketId, Note, Open, Output, Reason, Record,
 };
 use std::sync::Arc;
 
@@ -95,7 +95,7 @@ impl Desk<'_> {
         }
         self.give_up_places(fill, places, Reason::NotEnoughOffered, out);
         self.send_note(fill, Note { more: plan.is_cut, ..self.sizes_named(fill) }, out);
-        if self.cx.has(Rule::OwnOffersAside) && self.claims.holds[&fill].needs_note_heard() {
+        if self.claims.holds[&fill].needs_note_heard() {
             self.cx.engine.follow_home(fill);
         }
         self.cx.engine.grant(fill, plan.trades, out);

@@ -11,7 +11,7 @@ use crate::claims::plan::{Decision, Plan};
 use crate::claims::{Claims, Desk};
 use crate::tables::Key;
 use crate::waits::{ForTies, Timer};
-use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis, Rule};
+use harbourline_types::{FillId, GroupId, Leg, Lots, MarketId, Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -126,7 +126,7 @@ impl Desk<'_> {
     /// its wait had no room for it, and must not then go behind claims that came after it.
     fn end_of_shelter(&self, fill: FillId, market: MarketId) -> Option<Millis> {
         let (cx, longest) = (&self.cx, self.cx.genesis.timings.longest_wait_ms());
-        let since = cx.engine.undecided_since(fill).filter(|_| cx.has(Rule::TimeToWait));
+        let since = cx.engine.undecided_since(fill);
         let Some(since) = since else { return Some(cx.now.saturating_add(longest)) };
         let until = since.saturating_add(longest);
         let last = cx.waits.waiters(ForTies(market)).next_back();
@@ -144,7 +144,7 @@ impl Desk<'_> {
 
     /// Goes through a long line of waiters once in a commit, and not for each claim.
     pub(super) fn survey_waiters(&mut self, plan: &Plan) {
-        if !self.cx.has(Rule::RivalsYield) || !self.cx.waits.has_any::<ForTies>() {
+        if !self.cx.waits.has_any::<ForTies>() {
             return;
         }
         for market in plan.offers.iter().map(|(slot, _)| self.offers[*slot].market) {

@@ -2,7 +2,7 @@
 
 use crate::book::offer::rank;
 use crate::claims::Desk;
-use harbourline_types::{FillId, FillKind, Leg, Limit, MarketId, Millis, Output, Rule};
+use harbourline_types::{FillId, FillKind, Leg, Limit, MarketId, Millis, Output};
 use std::collections::BTreeSet;
 
 /// A claim's wait for a match.
@@ -16,7 +16,7 @@ impl Desk<'_> {
     /// `None` unless the claim would take a free offer that crosses the other group's best price,
     /// and may still wait for a match to clear that.
     pub fn must_yield(&self, fill: FillId) -> Option<Yield> {
-        let hold = self.claims.holds.get(&fill).filter(|_| self.cx.has(Rule::OlderFirst))?;
+        let hold = self.claims.holds.get(&fill)?;
         let is_new = hold.open.kind != FillKind::Match && hold.wait_until.is_none();
         let leg = self.cx.made_here(&hold.open).find(|leg| is_new && self.would_pass(leg))?;
         let (market, engine) = (leg.limit.market, &self.cx.engine);
@@ -63,7 +63,7 @@ impl Desk<'_> {
         let (cx, mut late, mut behind) = (&self.cx, BTreeSet::new(), Vec::new());
         let first = FillId { home: cx.group, sequence: 0 };
         let own = self.claims.holds.range(first..).take_while(|(fill, _)| fill.home == cx.group);
-        for (fill, hold) in own.take_while(|_| cx.has(Rule::OlderFirst)) {
+        for (fill, hold) in own {
             let Some(since) = cx.engine.undecided_since(*fill) else { continue };
             let timings = &cx.genesis.timings;
             let deadline = since + timings.fill_deadline_ms;

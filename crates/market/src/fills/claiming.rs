@@ -2,9 +2,7 @@
 
 use crate::exchange::Exchange;
 use crate::waits::{ForRoom, ForTies};
-use harbourline_types::{
-    CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output, Rule,
-};
+use harbourline_types::{CloseCause, FillId, FillKind, GiveWay, GroupId, MarketId, Open, Output};
 use std::sync::Arc;
 
 impl Exchange {
@@ -12,7 +10,7 @@ impl Exchange {
     pub(super) fn take_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
         // M3: the other group's resting offers that cross are older than this claim.
         for leg in open.legs.iter().filter(|leg| leg.offers.is_empty()) {
-            if self.cx.has(Rule::OlderFirst) && self.cx.maker_of(leg) == self.cx.group {
+            if self.cx.maker_of(leg) == self.cx.group {
                 self.desk().match_if_due(leg.limit.market, out);
             }
         }

@@ -11,8 +11,8 @@ pub use disclosure::Disclosures;
 use election::Election;
 use harbourline_types::{
     Approval, Candidates, Digest, Genesis, GroupId, Handover, Height, Kinship, Membership, Millis,
-    Output, Reading, Replacement, Roster, Rule, SEATS, Seat, SignedHeader, Warrant, codec,
-    group_of, lineage_digest,
+    Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant, codec, group_of,
+    lineage_digest,
 };
 use inquiries::Inquiries;
 use serde::{Deserialize, Serialize};
@@ -89,7 +89,7 @@ impl Members {
     /// Pins the handovers of a header that is believed, before anything under it is acknowledged.
     pub(crate) fn follow(&mut self, cx: &Context, header: &SignedHeader) {
         let is_news = header.header.epoch > self.pinned.epoch(header.header.group);
-        if is_news && cx.has(Rule::HeardHandovers) {
+        if is_news {
             self.pin(cx.group, &header.lineage);
         }
     }
@@ -105,7 +105,7 @@ impl Members {
     pub(crate) fn begin_commit(&mut self, cx: &mut Context, out: &mut Output) {
         let own = self.succession.lineage();
         self.pinned.lineages().chain([own]).for_each(|lineage| cx.engine.pin(lineage));
-        if cx.has(Rule::HeardHandovers) && !own.is_empty() {
+        if !own.is_empty() {
             let send = || Tidings::send(&mut cx.engine, cx.group, out);
             self.awaits_others = !self.tidings.get_or_insert_with(send).are_heard(&cx.engine);
         }

@@ -8,7 +8,7 @@ use crate::accounts::stops::{KEYS, Signing};
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request, Rule,
+    Account, Action, Atoms, Millis, Output, Party, PublicKey, Reason, Record, Request,
 };
 
 impl Exchange {
@@ -54,8 +54,7 @@ impl Exchange {
         out: &mut Output,
     ) -> Verdict {
         self.accounts.check_trading_key(party, key)?;
-        let lacks_room =
-            self.cx.has(Rule::FreeRevocations) && !self.has_room_for_setting(&party.owner, false);
+        let lacks_room = !self.has_room_for_setting(&party.owner, false);
         let was_granted = if lacks_room {
             // With no settings it has no key, so only a grant that is on its way must be barred.
             self.accounts.note_stop(&self.cx, out.height(), party.owner, Some(KEYS), signed.serial);
@@ -78,7 +77,7 @@ impl Exchange {
     ) -> Verdict {
         let due = after_ms.map(|after| out.time().checked_add(after).ok_or(Reason::Overflow));
         let due = due.transpose()?;
-        self.check_haste(|| after_ms)?;
+
         let account = self.enter_for_setting(party, false, out)?;
         self.accounts.arm_switch(&self.cx, account, due, request, out)?;
         self.acknowledge(party, 0, out);

@@ -6,7 +6,7 @@ use crate::orders::placing::Manner;
 use crate::orders::prefetch::Ahead;
 use crate::tables::{Key, Lookup};
 use harbourline_types::{
-    Action, ActionId, Fate, Millis, Output, Party, Reason, Record, Request, Rule, SignedRequest,
+    Action, ActionId, Fate, Millis, Output, Party, Reason, Record, Request, SignedRequest,
 };
 use std::sync::Arc;
 
@@ -181,10 +181,8 @@ impl Exchange {
     /// Whether an audit will need `request` if it is acknowledged. It must know that an account
     /// uses its switch, but not how that was set while there were no funds.
     fn sets_lasting_switch(&self, request: &Request) -> bool {
-        let is_renewal = || {
-            self.cx.has(Rule::PassingSwitches)
-                && self.accounts.settings_of(&request.owner).is_some_and(|it| it.has_set_switch())
-        };
+        let is_renewal =
+            || self.accounts.settings_of(&request.owner).is_some_and(|it| it.has_set_switch());
         request.actions.iter().any(|(_, it)| matches!(it, Action::CancelAllAfter { .. }))
             && !is_renewal()
     }

@@ -8,12 +8,10 @@ use crate::bounds::MAX_WAITING;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::tables::Mark;
-use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Request, Rule};
+use harbourline_types::{Finished, MarketId, Output, Party, Reason, Record, Request};
 
 /// Steps that a purge gets in each commit however many others are under way.
 const LEAST_STEPS: usize = 4;
-/// Offers in other markets that a purge of rules 3 may pass over for the price of one step.
-const SKIPS_PER_STEP: usize = 64;
 
 impl Exchange {
     pub(super) fn cancel_all(
@@ -45,9 +43,7 @@ impl Exchange {
     }
 
     pub(super) fn start_purge(&mut self, owner: AccountNo, mut purge: Purge, out: &mut Output) {
-        if self.cx.has(Rule::CountedStops) {
-            purge.count_takers(self.takers.of_owner(owner));
-        }
+        purge.count_takers(self.takers.of_owner(owner));
         let at = self.purges.start(owner, purge);
         self.advance_purge(owner, at, (self.purges.closes_left, 0), out);
     }
@@ -55,16 +51,12 @@ impl Exchange {
     /// Shares what is left of the commit's allowance among the accounts, and then among their purges.
     pub(crate) fn continue_purges(&mut self, out: &mut Output) {
         self.give_up_stopped_fills(out);
-        self.purges.note_stopped_takers(&self.cx, &self.takers, out);
+        self.purges.note_stopped_takers(&self.takers);
         let owners = self.purges.owners();
         let (closes, withdrawals) = (self.purges.closes_left, self.withdrawals());
-        let shares: Vec<_> = if self.cx.has(Rule::MarketPurges) {
-            let closes = self.purges.shares(closes, |purge| purge.scanning);
-            closes.zip(self.purges.shares(withdrawals, |purge| purge.withdrawing)).collect()
-        } else {
-            let scanning = self.purges.all().filter(|purge| purge.scanning).count().max(1);
-            vec![(closes / scanning, withdrawals / scanning); owners.len()]
-        };
+        let closes = self.purges.shares(closes, |purge| purge.scanning);
+        let shares: Vec<_> =
+            closes.zip(self.purges.shares(withdrawals, |purge| purge.withdrawing)).collect();
         for (owner, (closes, withdrawals)) in owners.into_iter().zip(shares) {
             let shares = (closes, withdrawals.max(LEAST_STEPS));
             (0..self.purges.of(owner).len())
@@ -74,7 +66,7 @@ impl Exchange {
 
     /// Catches up with the purges that have begun at `since` or later, after the others had their turn.
     pub(crate) fn follow_late_purges(&mut self, since: Mark, out: &mut Output) {
-        if self.cx.has(Rule::CountedStops) && self.purges.all().any(|purge| purge.began >= since) {
+        if self.purges.all().any(|purge| purge.began >= since) {
             self.continue_purges(out);
             self.cx.waits.wake_by(self.cx.now);
         }
@@ -120,13 +112,10 @@ impl Exchange {
     }
 
     fn purge_next(&mut self, owner: AccountNo, purge: &mut Purge, out: &mut Output) {
-        purge.scanning = false;
-        let pick = Pick { skips_stopped: false, ..purge.pick(&self.cx) };
-        let found =
-            self.offers.owned(owner, pick, purge.cursor).take(SKIPS_PER_STEP).find(|next| {
-                (purge.scanning, purge.cursor) = (true, Some(next.0));
-                purge.market.is_none_or(|market| market == next.2)
-            });
+        let pick = Pick { skips_stopped: false, ..purge.pick() };
+        let found = self.offers.owned(owner, pick, purge.cursor).next();
+        purge.scanning = found.is_some();
+        purge.cursor = found.map(|it| it.0).or(purge.cursor);
         let Some((key, slot, _)) =
             found.filter(|f| purge.covers(self.offers[f.1].placed(), |_| true))
         else {
@@ -152,8 +141,7 @@ impl Exchange {
             return;
         }
         let after = purge.withdrawn_to();
-        let next: Vec<_> =
-            self.offers.owned(owner, purge.pick(&self.cx), after).take(count).collect();
+        let next: Vec<_> = self.offers.owned(owner, purge.pick(), after).take(count).collect();
         purge.withdrawing = next.len() == count;
         for (key, slot, market) in next {
             purge.withdrawn_through = Some(key);

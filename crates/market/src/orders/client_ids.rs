@@ -5,7 +5,7 @@ use crate::actions::{Ended, Verdict};
 use crate::exchange::Exchange;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request, Rule,
+    Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request,
     SignedRequest,
 };
 use std::sync::Arc;
@@ -40,7 +40,7 @@ impl Exchange {
     /// refused for that. An order that has expired is how a client asks who holds an id.
     fn is_try(&self, action: &Action) -> bool {
         let has_expired = matches!(action, Action::Place(order) if order.expires_at.is_some_and(|time| time <= self.cx.now));
-        self.cx.has(Rule::OrderedTries) && !action.is_protective() && !has_expired
+        !action.is_protective() && !has_expired
     }
 
     /// Whether an action holds `name` that can no longer be refused.
@@ -129,7 +129,7 @@ impl Exchange {
             return Ok((Term::Minute, None));
         }
         match self.post_id_bond(party, out) {
-            Err(Reason::InDoubt) if self.cx.has(Rule::AwaitedBonds) => Ok((term, Some(BOND_OWED))),
+            Err(Reason::InDoubt) => Ok((term, Some(BOND_OWED))),
             until => Ok((term, Some(until?))),
         }
     }
@@ -153,7 +153,7 @@ impl Exchange {
     }
 
     fn is_ahead(&self, time: Millis, by: Millis) -> bool {
-        self.cx.has(Rule::PastTries) && time.saturating_sub(by) > self.cx.now
+        time.saturating_sub(by) > self.cx.now
     }
 
     /// Whether an action that was first tried at `time` could have run, and lost its id since.
@@ -173,8 +173,7 @@ impl Exchange {
             Term::Ever => return false,
             _ if self.is_ahead(time, MOST_AHEAD_MS) => return true,
             Term::Day if is_cut_short => OTHER_ID_MS,
-            Term::Day if self.cx.has(Rule::PastTries) => ORDER_ID_MS - MOST_AHEAD_MS,
-            Term::Day => ORDER_ID_MS,
+            Term::Day => ORDER_ID_MS - MOST_AHEAD_MS,
             Term::Minute => OTHER_ID_MS,
         };
         self.cx.now > earliest.saturating_add(held_for)

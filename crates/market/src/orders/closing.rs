@@ -9,7 +9,7 @@ use crate::exchange::Exchange;
 use crate::money;
 use crate::waits::{ForEnd, ForRoom};
 use harbourline_types::{
-    Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record, Rule,
+    Action, ActionId, Atoms, CloseCause, Closed, Fate, Output, Party, Reason, Record,
 };
 
 impl Exchange {
@@ -162,7 +162,7 @@ impl Exchange {
     /// How many dead offers this commit withdraws for expiry, and again for stops. A claim that
     /// waits has a deadline, and commits may be far apart.
     pub(super) fn withdrawals(&self) -> usize {
-        let is_urgent = self.cx.has(Rule::UrgentWithdrawals) && self.cx.waits.has_any::<ForRoom>();
+        let is_urgent = self.cx.waits.has_any::<ForRoom>();
         if is_urgent { URGENT_WITHDRAWALS_PER_COMMIT } else { WITHDRAWALS_PER_COMMIT }
     }
 
@@ -178,7 +178,7 @@ impl Exchange {
     pub(super) fn withdraw_offer(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
         if self.offers[slot].standing().held {
             self.close(slot, cause, out);
-        } else if cause != CloseCause::Expired && self.cx.has(Rule::MarketPurges) {
+        } else if cause != CloseCause::Expired {
             self.offers.stop(slot);
         } else {
             self.offers.update(slot, |offer| offer.flags.withdraw());

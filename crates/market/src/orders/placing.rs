@@ -9,7 +9,7 @@ use crate::money;
 use crate::tables::Mark;
 use harbourline_types::{
     ActionId, Atoms, CloseCause, Completed, Escrowed, Fee, FillId, FillKind, Limit, Lots, Open,
-    Order, Output, Party, Reason, Record, Replaced, Rule, TimeInForce,
+    Order, Output, Party, Reason, Record, Replaced, TimeInForce,
 };
 
 /// What the request says of how to place an order.
@@ -118,7 +118,7 @@ impl Exchange {
     /// The fill that holds `order` only to close it (O6). None of that size will trade, so a
     /// replacement cannot count it, and waits.
     pub(crate) fn set_aside_for(&self, order: &ActionId) -> Option<FillId> {
-        let slot = self.offers.slot_of(order).filter(|_| self.cx.has(Rule::OwnOffersAside))?;
+        let slot = self.offers.slot_of(order)?;
         let (offer, holds) = (&self.offers[slot], self.claims.holds());
         let is_aside =
             |fill: &FillId| holds.get(fill).is_some_and(|it| it.own.contains(&offer.key));

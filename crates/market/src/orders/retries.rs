@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::takers::Taker;
-use harbourline_types::{Millis, Reason, Rule, Timings};
+use harbourline_types::{Millis, Reason, Timings};
 
 /// The least pause: this, times the attempts so far.
 const STEP_MS: Millis = 10;
@@ -24,7 +24,7 @@ pub fn retry_at(
     // Its other payers fund none long after its admit-by time.
     let after = |ms| leg.escrowed_at.saturating_add(ms).min(leg.claimant.order.admit_by).max(until);
     let soonest = now + STEP_MS * taker.attempts;
-    let is_sweep = cx.has(Rule::RivalsYield) && taker.open.kind.sweep().is_some();
+    let is_sweep = taker.open.kind.sweep().is_some();
     let (again, until) = if is_sweep && has_outranked {
         // Its other payers need over a hop to let the last attempt go. Besides its wait, that took
         // two hops or more, or all of a deadline that has room for three.

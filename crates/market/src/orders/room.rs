@@ -6,7 +6,7 @@ use crate::actions::Verdict;
 use crate::book::offer::Slot;
 use crate::bounds::MAX_ORDERS_PER_ACCOUNT;
 use crate::exchange::Exchange;
-use harbourline_types::{Account, Atoms, Fee, Party, Reason, Rule};
+use harbourline_types::{Account, Atoms, Fee, Party, Reason};
 
 impl Exchange {
     /// Checks that `owner` has a bond free, besides what it is about to spend.
@@ -27,7 +27,7 @@ impl Exchange {
         let key = (&party.order).into();
         let until = self.actions.names.of(&key).and_then(|named| named.bonded_until);
         let posted = until.map_or(0, |until| self.accounts.bond_posted(&key, until));
-        self.cx.has(Rule::AwaitedBonds) && self.lacking.is_some_and(|lacking| lacking <= posted)
+        self.lacking.is_some_and(|lacking| lacking <= posted)
     }
 
     /// The bond that a new offer adds to its escrow. One that replaces another takes over its room.
@@ -79,7 +79,7 @@ impl Exchange {
     pub(super) fn check_fee_payee(&mut self, fee: Option<&Fee>) -> Verdict {
         self.accounts.check_usable(fee.map(|fee| &fee.to))?;
         let lacks_room = |fee: &Fee| fee.ppm > 0 && !self.has_room_for(&fee.to);
-        if self.cx.has(Rule::KnownFeePayees) && fee.is_some_and(lacks_room) {
+        if fee.is_some_and(lacks_room) {
             return Err(Reason::BondNeeded);
         }
         Ok(())

@@ -11,8 +11,8 @@ use crate::haste::GRACE_MS;
 use crate::purges::Purge;
 use crate::waits::Timer;
 use harbourline_types::{
-    Account, Action, ActionId, CloseCause, FillId, Leg, Millis, Output, Reason, Record, Request,
-    Rule, TimeInForce,
+    Account, Action, ActionId, CloseCause, FillId, Leg, Output, Reason, Record, Request,
+    TimeInForce,
 };
 use std::iter::repeat;
 
@@ -30,14 +30,6 @@ impl Exchange {
         self.end_waiting(&owner, is_meant, Reason::Stopped, out);
     }
 
-    /// Rules 3 refuse a switch that would fire `after_ms` from now, or an order that it would then
-    /// end, if that is within the grace and the group can afford no more of those.
-    pub(super) fn check_haste(&self, after_ms: impl FnOnce() -> Option<Millis>) -> Verdict {
-        let is_spent = !self.cx.has(Rule::SharedHaste) && self.purges.haste.is_spent(self.cx.now);
-        let is_hasty = is_spent && after_ms().is_some_and(|after| after < GRACE_MS);
-        if is_hasty { Err(Reason::Overloaded) } else { Ok(()) }
-    }
-
     /// Refuses an order that a stop has ended, or that its owner's switch is about to.
     pub(super) fn check_stops(
         &mut self,
@@ -49,9 +41,7 @@ impl Exchange {
         if self.accounts.find_overdue(&self.cx, owner).is_some() {
             return Err(Reason::Stopped);
         }
-        self.check_haste(|| {
-            Some(self.accounts.settings_of(owner)?.switch?.saturating_sub(self.cx.now))
-        })?;
+
         let claims = match order {
             Action::Place(it) if it.tif == TimeInForce::Gtc => self.tops.crosses(&it.limit),
             _ => order.only_takes(),
@@ -90,8 +80,8 @@ impl Exchange {
                 purges.filter(|(_, it)| it.id.is_none()).map(|(owner, _)| owner).peekable();
             let by_switch = switches.peek().is_some();
             // One that is past its deadline has been given up, but may yet be appealed too late.
-            let is_pressed = by_switch && self.cx.has(Rule::PromptAppeals);
-            let due = since.map(|since| since + GRACE_MS).or(is_pressed.then_some(0))?;
+
+            let due = since.map(|since| since + GRACE_MS).or(by_switch.then_some(0))?;
             let hasty = switches.find(|owner| self.purges.haste.allows(&self.cx, Some(*owner)));
             Some((*fill, due, by_switch, hasty))
         };
@@ -101,7 +91,6 @@ impl Exchange {
         let mut users: Vec<_> = young.filter_map(|(.., hasty)| *hasty).collect();
         for (fill, due, by_switch, _) in fills {
             if now < due && by_switch {
-                // Under rules 3, what follows from this fill's end may be refused for the debt.
                 self.purges.haste.charge(&self.cx, std::mem::take(&mut users));
             } else if now < due {
                 self.cx.waits.set_timer(due, Timer::Stop);
@@ -109,7 +98,7 @@ impl Exchange {
             }
             self.cx.engine.give_up(fill, out);
             // A cancel-all's answer waits for the fill. Nothing tells a switch's owner to wait.
-            if by_switch && self.cx.has(Rule::PromptAppeals) {
+            if by_switch {
                 self.cx.engine.appeal_soon(fill, out);
             }
             self.follow_through(out);

@@ -7,7 +7,7 @@ use crate::clocks::MOST_SKEW_MS;
 use crate::exchange::Exchange;
 use crate::money;
 use harbourline_types::{
-    Action, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record, Rule,
+    Action, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason, Record,
     SignedRequest, SweepLeg, participants,
 };
 use std::sync::Arc;
@@ -70,7 +70,7 @@ impl Exchange {
         self.accounts.authorise(&signed.request, action)?;
         if party.order.group != fill.home {
             return Err(Reason::WrongGroup);
-        } else if !self.may_fund(party, signing) {
+        } else if !self.may_fund(party) {
             return Err(Reason::TooLate);
         } else if self.takers.get(&party.order).is_some() {
             return Err(Reason::Contended);
@@ -85,17 +85,16 @@ impl Exchange {
     }
 
     /// Whether another home's sweep is in time, by this group's clock or by its home's, and has yet to fill.
-    fn may_fund(&self, sweep: Party, signed: Signing) -> bool {
+    fn may_fund(&self, sweep: Party) -> bool {
         let (until, now) = (self.cx.fundable_until(&sweep.order), self.cx.now);
         let has_filled = |until| self.actions.is_barred(until, &sweep);
-        (now <= until || self.cx.clocks.is_behind(sweep.order.group, (until, signed.seen), now))
+        (now <= until || self.cx.clocks.is_behind(sweep.order.group, until, now))
             && !has_filled(until)
             && !has_filled(self.barred_until(&sweep))
     }
 
     fn barred_until(&self, sweep: &Party) -> Millis {
-        let skew = if self.cx.has(Rule::HeardClocks) { MOST_SKEW_MS } else { 0 };
-        self.cx.fundable_until(&sweep.order).saturating_add(skew)
+        self.cx.fundable_until(&sweep.order).saturating_add(MOST_SKEW_MS)
     }
 
     /// Ends this group's part in an attempt at another group's sweep.

@@ -8,7 +8,7 @@ use crate::bounds::CLOSES_PER_COMMIT;
 use crate::exchange::Exchange;
 use crate::purges::Purge;
 use crate::waits::ForOwner;
-use harbourline_types::{Account, Output, Rule};
+use harbourline_types::{Account, Output};
 
 impl Exchange {
     pub(crate) fn fire_switches(&mut self, out: &mut Output) {
@@ -43,9 +43,7 @@ impl Exchange {
     fn fire_apart(&mut self, account: AccountNo, out: &mut Output) {
         let first = out.records().len();
         self.fire(account, out);
-        if self.cx.has(Rule::PassingSwitches)
-            && out.records().len() == first + 1
-            && !self.accounts.has_funds(self.accounts.key(account))
+        if out.records().len() == first + 1 && !self.accounts.has_funds(self.accounts.key(account))
         {
             self.let_pass(first, self.cx.now, out);
         }

@@ -10,7 +10,7 @@ use crate::takers::Taker;
 use crate::waiting::exposure::note_stake;
 use crate::waits::{ForEnd, ForOwnTurn, Timer};
 use harbourline_types::{
-    ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record, Rule,
+    ActionId, Completed, Escrowed, Fee, FillKind, Millis, Open, Output, Party, Reason, Record,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -85,9 +85,6 @@ impl Exchange {
 
     /// Ends the takers that have been stopped or cancelled and are in no fill, whatever they wait for.
     pub(crate) fn end_idle_takers(&mut self, out: &mut Output) {
-        if !self.cx.has(Rule::RivalsYield) {
-            return self.desk().wake_ended_sweeps();
-        }
         let stopped = self.purges.owners().into_iter().flat_map(|it| self.takers.of_owner(it));
         let stopped = stopped.filter(|it| self.purges.of_taker(Some(it)).next().is_some());
         let cancelled = self.cx.waits.causes().filter_map(|ForEnd(order)| self.takers.get(&order));
@@ -137,10 +134,8 @@ impl Exchange {
         let is_partial = taker.open.kind == FillKind::Partial;
         let is_ioc = is_partial && taker.open.legs[0].offers.is_empty();
         let found_nothing = is_ioc && failure == Some(Reason::NotEnoughOffered);
-        let may_have_replaced =
-            is_ioc && self.cx.has(Rule::OwnOffersAside) && self.takers.has_unknown_effects(order);
-        let changed_nothing =
-            taker.fills.is_empty() && !self.takers.has_effects(order) && !may_have_replaced;
+
+        let changed_nothing = taker.fills.is_empty() && !self.takers.has_effects(order);
         let refusal = failure.filter(|_| changed_nothing && !found_nothing);
         if refusal.is_none() && !taker.answered {
             self.feeds.tape.taker_ended(taker);

@@ -11,7 +11,7 @@ use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
 use crate::waits::{Arrival, ForOwner, Ticket, WaitingRequest};
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, MarketId, Output, Party, Reason, Request, Rule, SignedRequest,
+    Account, Action, ActionId, Atoms, MarketId, Output, Party, Reason, Request, SignedRequest,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -67,10 +67,7 @@ impl Exchange {
         }
         let action = &signed.request.actions[position].1;
         // The bar lasts only until the admit-by time, and the order's wait could outlast that.
-        if self.cx.has(Rule::EarlyBars)
-            && is_order(action)
-            && self.actions.is_barred(signed.request.admit_by, &party)
-        {
+        if is_order(action) && self.actions.is_barred(signed.request.admit_by, &party) {
             return self.refuse(party, Reason::CancelledFirst, out);
         }
         let is_delayed = self.delay_of(&party.owner, action, false) > 0;
@@ -110,7 +107,7 @@ impl Exchange {
         action: &Action,
     ) -> Option<(Ticket, usize)> {
         let is_setting = set_the_same(action, action);
-        if !is_setting || !self.cx.has(Rule::OwnDelays) {
+        if !is_setting {
             return None;
         }
         let is_rival = |at: usize| set_the_same(&signed.request.actions[at].1, action);
@@ -123,9 +120,6 @@ impl Exchange {
     /// A delay is short and certain to end, so what waits for one is bounded only for each account.
     fn has_room_to_wait(&self, request: &Request, is_delayed: bool) -> bool {
         let (load, size) = (self.cx.waits.owners_load(), request.actions.len());
-        if !self.cx.has(Rule::OwnDelays) {
-            return load.all() + size <= MAX_WAITING_ACTIONS;
-        }
         load.has_room_for(request) && (is_delayed || load.shared() + size <= MAX_WAITING_ACTIONS)
     }
 
@@ -138,8 +132,7 @@ impl Exchange {
         out: &mut Output,
     ) -> bool {
         let action = &signed.request.actions[position].1;
-        let may_wait = !self.cx.has(Rule::OwnDelays)
-            || self.accounts.authorise(&signed.request, action).is_ok();
+        let may_wait = self.accounts.authorise(&signed.request, action).is_ok();
         if may_wait && self.is_delayed(&party.owner, action, (arrival, ticket != Ticket::MAX)) {
             return false;
         }
@@ -189,7 +182,7 @@ impl Exchange {
     /// half of the room.
     fn is_crowded_out(&mut self, owner: &Account) -> bool {
         let is_crowded = self.cx.waits.owners_load().shared() >= MAX_WAITING_ACTIONS / 2;
-        if !is_crowded || !self.cx.has(Rule::UnheardGrants) {
+        if !is_crowded {
             return false;
         }
         let own = self.exposure([Subject::Balance(*owner), Subject::Stakes(*owner)]);
@@ -237,7 +230,7 @@ impl Exchange {
     /// in its way. The answer to a claim brings the next price. An order of its own request may have
     /// waited, and so have claimed only after the request arrived.
     fn follows_own_claim(&mut self, party: Party, market: MarketId, arrival: Arrival) -> bool {
-        if !self.cx.has(Rule::AwaitedSelfTrades) || self.cx.genesis.cancel_delay(market) == 0 {
+        if self.cx.genesis.cancel_delay(market) == 0 {
             return false;
         }
         let [any, of_request] = [None, Some(party.order.admit_by)]

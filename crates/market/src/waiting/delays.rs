@@ -3,7 +3,7 @@
 use crate::actions::Stage;
 use crate::exchange::Exchange;
 use crate::waits::{Arrival, ForOwner, WaitingRequest};
-use harbourline_types::{Account, Action, ActionId, MarketId, Millis, Order, Rule};
+use harbourline_types::{Account, Action, ActionId, MarketId, Millis, Order};
 
 impl Exchange {
     /// How long `action` must wait, as the books now stand. It `has_waited` if it is in its owner's line.
@@ -38,16 +38,14 @@ impl Exchange {
                 matches!(action, Action::Place(_)) && self.delay_of(owner, action, true) > 0
             })
         };
-        self.cx.has(Rule::OwnDelays)
-            && self.actions.stage(&order.into()) == Some(Stage::Waiting)
+        self.actions.stage(&order.into()) == Some(Stage::Waiting)
             && (has_waited || self.cx.waits.waiters(ForOwner(*owner)).any(is_delayed))
     }
 
     /// An action on another's offer will be refused, so it has nothing to wait for.
     fn delay_of_offer(&self, owner: &Account, order: &ActionId) -> Millis {
         let offer = self.offers.slot_of(order).map(|slot| &self.offers[slot]);
-        let own = offer
-            .filter(|it| !self.cx.has(Rule::OwnDelays) || self.accounts.key(it.owner) == owner);
+        let own = offer.filter(|it| self.accounts.key(it.owner) == owner);
         own.map_or(0, |offer| self.cx.genesis.cancel_delay(offer.market))
     }
 

@@ -8,8 +8,7 @@ use crate::tables::Lookup;
 use crate::takers::Taker;
 use harbourline_commit::Undecided;
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, FillId, FillKind, Height, Limit, MarketId, Millis, Party, Rule,
-    Side,
+    Account, ActionId, Atoms, Fee, FillId, FillKind, Height, Limit, MarketId, Millis, Party, Side,
 };
 use std::collections::BTreeSet;
 
@@ -69,7 +68,7 @@ pub type Undecideds = Lookup<Subject, Vec<(Height, FillId)>>;
 /// A broker may refuse a sweep or a take before this group does (M5), and so may a sweep's home.
 pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
     let is_refusable = taker.open.kind.sweep().is_some() || !taker.open.legs[0].offers.is_empty();
-    if cx.has(Rule::StakedSweeps) && is_refusable && !taker.answered {
+    if is_refusable && !taker.answered {
         let (most, staked_at) = (taker.escrow(cx), Some(taker.receipt.height()));
         let (legs, order) = (&taker.open.legs, taker.party().order);
         let is_shared = legs.iter().any(|leg| cx.payer_of(&leg.limit) != cx.group);
@@ -129,8 +128,7 @@ impl Exchange {
     /// The sweeps that hold funds here for a first attempt in which this group has yet to pledge all.
     /// None has a certificate, but its owner may have had its refusal.
     fn unpledged_sweeps(&self) -> impl Iterator<Item = (Account, (Height, FillId))> {
-        let takers = self.cx.has(Rule::StakedSweeps).then(|| self.takers.iter());
-        let sweeps = takers.into_iter().flatten().filter(|(_, it)| it.open.kind.sweep().is_some());
+        let sweeps = self.takers.iter().filter(|(_, it)| it.open.kind.sweep().is_some());
         sweeps.filter_map(|(_, it)| {
             let fill =
                 it.fill.filter(|fill| it.attempts <= 1 && !self.cx.engine.has_pledged(*fill))?;
@@ -213,12 +211,6 @@ impl Exchange {
                 continue;
             }
             let granted = fill.granted_by(maker);
-            if granted.is_none()
-                && !self.cx.has(Rule::UnheardGrants)
-                && !fill.may_commit_unheard(self.cx.now)
-            {
-                continue;
-            }
             // A book's reading also leads to the market's trades, which its base group lists.
             if self.cx.half(leg.limit.market).0 == Side::Sell {
                 note(Subject::Book(leg.limit.market), 0);

@@ -34,10 +34,6 @@ pub fn taking_back(waiting: &WaitingRequest) -> usize {
 }
 
 impl Load {
-    pub fn all(&self) -> usize {
-        self.all
-    }
-
     /// What counts toward the limit that the whole group shares.
     pub fn shared(&self) -> usize {
         self.all - self.taking_back

@@ -5,7 +5,7 @@ use crate::exchange::Exchange;
 use crate::waiting::actions::Ruling;
 use crate::waiting::arrival;
 use crate::waits::{ForFunds, UnfundedSweep};
-use harbourline_types::{FillId, Note, Open, Output, Reason, Rule};
+use harbourline_types::{FillId, Note, Open, Output, Reason};
 use std::sync::Arc;
 
 impl Exchange {
@@ -36,7 +36,7 @@ impl Exchange {
                 }
                 ruling => ruling,
             },
-            Reason::Contended if self.cx.has(Rule::RivalsYield) => Ruling::Wait,
+            Reason::Contended => Ruling::Wait,
             _ => Ruling::Refuse(cause),
         };
         match ruling {

@@ -164,18 +164,16 @@ fn nothing_is_paid_to_an_account_that_nobody_can_sign_for() {
 fn an_ioc_whose_fill_is_aborted_says_so_and_leaves_its_owners_offer() {
     // The maker group's grant is lost for good, or comes after the deadline.
     for groups in [5, 2] {
-        let [before, now] = before_and_now(|rules| {
-            let mut s = Script::under(rules, (groups, 2), 0);
-            let own = s.rest(0, sell(100, 1));
-            s.rest(1, sell(101, 1));
-            let ioc = s.place(0, buy(101, 1), Ioc);
-            s.run_for(6);
-            s.cut.insert(BASE);
-            s.run_for(if groups == 2 { 2_200 } else { 4_000 });
-            s.finish();
-            (s.outcome(ioc), s.closed(own).is_some())
-        });
-        assert_eq!(before, (if groups == 2 { Ok(0) } else { Err(Reason::FillAborted) }, true));
+        let mut s = Script::new(groups, 2);
+        let own = s.rest(0, sell(100, 1));
+        s.rest(1, sell(101, 1));
+        let ioc = s.place(0, buy(101, 1), Ioc);
+        s.run_for(6);
+        s.cut.insert(BASE);
+        s.run_for(if groups == 2 { 2_200 } else { 4_000 });
+        s.finish();
+        let now = (s.outcome(ioc), s.closed(own).is_some());
+
         assert_eq!(now, (Err(Reason::FillAborted), false));
     }
 }
@@ -243,19 +241,17 @@ fn known_issue_an_aborted_ioc_that_had_cancelled_own_offers_does_not_say_that_it
 
 #[test]
 fn a_fok_does_not_name_an_own_offer_that_another_fill_takes_whole() {
-    let is_true = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 3), 0);
-        let own = s.rest(0, sell(100, 1));
-        let other = s.rest(1, sell(101, 1));
-        s.place(2, buy(100, 1), Ioc);
-        s.run_for(3);
-        let sweep = s.sweep(0, &[(buy(101, 1), &[own, other])]);
-        assert_eq!(s.outcome(sweep), Ok(1));
-        s.finish();
-        let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
-        s.records(QUOTE).any(lists) == s.closed(own).is_some()
-    });
-    assert_eq!(is_true, [false, true]);
+    let mut s = Script::new(2, 3);
+    let own = s.rest(0, sell(100, 1));
+    let other = s.rest(1, sell(101, 1));
+    s.place(2, buy(100, 1), Ioc);
+    s.run_for(3);
+    let sweep = s.sweep(0, &[(buy(101, 1), &[own, other])]);
+    assert_eq!(s.outcome(sweep), Ok(1));
+    s.finish();
+    let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
+    let is_true = s.records(QUOTE).any(lists) == s.closed(own).is_some();
+    assert!(is_true);
 }
 
 #[test]
@@ -301,39 +297,35 @@ fn bury_give_up(s: &mut Script, limit: Limit) {
 
 #[test]
 fn a_refused_ioc_does_not_cancel_a_later_offer_when_a_partition_heals() {
-    let rests = before_and_now(|rules| {
-        let mut s = Script::under(rules, (5, 2), 0);
-        s.apart.insert((BASE, QUOTE));
-        let ioc = s.place(0, buy(100, 1), Ioc);
-        bury_give_up(&mut s, buy(1, 1));
-        assert_eq!(s.outcome(ioc), Err(Reason::FillAborted));
-        let ask = s.rest(0, sell(100, 1));
-        s.finish();
-        s.closed(ask).is_none()
-    });
-    assert_eq!(rests, [false, true]);
+    let mut s = Script::new(5, 2);
+    s.apart.insert((BASE, QUOTE));
+    let ioc = s.place(0, buy(100, 1), Ioc);
+    bury_give_up(&mut s, buy(1, 1));
+    assert_eq!(s.outcome(ioc), Err(Reason::FillAborted));
+    let ask = s.rest(0, sell(100, 1));
+    s.finish();
+    let rests = s.closed(ask).is_none();
+    assert!(rests);
 }
 
 #[test]
 fn an_aborted_match_does_not_cancel_a_later_post_only_offer_when_a_partition_heals() {
-    let rests = before_and_now(|rules| {
-        let mut s = Script::under(rules, (5, 3), 0);
-        // The bid's price reaches the home, and nothing comes back.
-        s.place(2, buy(100, 1), Gtc);
-        s.run_for(2);
-        let ask = s.place(0, sell(100, 2), Gtc);
-        s.run_for(4);
-        s.apart.insert((BASE, QUOTE));
-        s.run_for(20);
-        s.cancel(0, ask);
-        bury_give_up(&mut s, sell(900, 1));
-        assert!(s.closed(ask).is_some());
-        let later = s.place(2, buy(100, 1), PostOnly);
-        assert_eq!(s.outcome(later), Ok(0));
-        s.finish();
-        s.closed(later).is_none()
-    });
-    assert_eq!(rests, [false, true]);
+    let mut s = Script::new(5, 3);
+    // The bid's price reaches the home, and nothing comes back.
+    s.place(2, buy(100, 1), Gtc);
+    s.run_for(2);
+    let ask = s.place(0, sell(100, 2), Gtc);
+    s.run_for(4);
+    s.apart.insert((BASE, QUOTE));
+    s.run_for(20);
+    s.cancel(0, ask);
+    bury_give_up(&mut s, sell(900, 1));
+    assert!(s.closed(ask).is_some());
+    let later = s.place(2, buy(100, 1), PostOnly);
+    assert_eq!(s.outcome(later), Ok(0));
+    s.finish();
+    let rests = s.closed(later).is_none();
+    assert!(rests);
 }
 
 #[test]

@@ -159,18 +159,16 @@ fn a_take_of_a_live_offer_on_the_wrong_side_or_market_is_not_told_that_it_is_gon
 #[test]
 fn a_small_fok_behind_very_many_reserved_offers_is_retried_and_not_called_too_large() {
     for (lots, now) in [(1, Ok(1)), (1_100, Err(Reason::TooManyOffers))] {
-        let outcomes = before_and_now(|rules| {
-            let mut s = Script::under(rules, (2, 4), 0);
-            s.flood(0, Order::new(sell(100, 1), Gtc), 1_200);
-            s.conditions.delay_ms = (100, 100);
-            let rivals = [1, 2].map(|trader| s.place(trader, buy(100, 600), Ioc));
-            s.run_for(10);
-            let fok = s.place(3, buy(100, lots), Fok);
-            s.act(1, QUOTE, Action::CancelAllAfter { after_ms: Some(0) });
-            s.finish();
-            assert_eq!(rivals.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped), Ok(600)]);
-            s.outcome(fok)
-        });
-        assert_eq!(outcomes, [Err(Reason::TooManyOffers), now]);
+        let mut s = Script::new(2, 4);
+        s.flood(0, Order::new(sell(100, 1), Gtc), 1_200);
+        s.conditions.delay_ms = (100, 100);
+        let rivals = [1, 2].map(|trader| s.place(trader, buy(100, 600), Ioc));
+        s.run_for(10);
+        let fok = s.place(3, buy(100, lots), Fok);
+        s.act(1, QUOTE, Action::CancelAllAfter { after_ms: Some(0) });
+        s.finish();
+        assert_eq!(rivals.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped), Ok(600)]);
+        let outcome = s.outcome(fok);
+        assert_eq!(outcome, now);
     }
 }

@@ -1,6 +1,5 @@
 //! O1 and O9: a retry runs once, and no record vouches for an action that did not run.
 
-use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_market::bounds::Room;
 use harbourline_types::*;
@@ -60,19 +59,17 @@ fn unfunded() -> Action {
 #[test]
 fn a_try_that_was_held_up_does_not_run_once_its_retry_has_been_refused() {
     for held_ms in [2_000, 230_000] {
-        let outcomes = before_and_now(|rules| {
-            let mut s = Script::under(rules, (2, 2), 0);
-            let mut held = new_try(&mut s, quote(9));
-            held.admit_by += held_ms - 2_000;
-            let retry = new_try(&mut s, unfunded());
-            assert_eq!(outcome_of(&mut s, &retry), Err(Reason::InsufficientFunds));
-            wait(&mut s, held_ms);
-            (0..5).for_each(|_| _ = s.read(BASE, Query::Health));
-            let late = outcome_of(&mut s, &held);
-            s.finish();
-            late
-        });
-        assert_eq!(outcomes, [Ok(0), Err(Reason::Superseded)]);
+        let mut s = Script::new(2, 2);
+        let mut held = new_try(&mut s, quote(9));
+        held.admit_by += held_ms - 2_000;
+        let retry = new_try(&mut s, unfunded());
+        assert_eq!(outcome_of(&mut s, &retry), Err(Reason::InsufficientFunds));
+        wait(&mut s, held_ms);
+        (0..5).for_each(|_| _ = s.read(BASE, Query::Health));
+        let late = outcome_of(&mut s, &held);
+        s.finish();
+        let outcome = late;
+        assert_eq!(outcome, Err(Reason::Superseded));
     }
 }
 
@@ -261,55 +258,19 @@ fn a_retried_ioc_trades_once_and_is_refused_once_its_first_try_may_be_forgotten(
 }
 
 #[test]
-fn an_action_from_just_before_an_upgrade_runs_once_however_long_the_upgrade_takes() {
-    let conditions = Conditions { rules: Rules(2), restores: 0.2, ..Conditions::CALM };
-    let mut s = Script::with(2, 2, conditions, 1);
-    s.rest(1, buy(9, 5));
-    let pay = Action::Transfer { to: account(1), amount: 5 };
-    let (ioc, stop) =
-        (Action::Place(Order::new(sell(9, 1), Ioc)), Action::CancelAll { market: None });
-    let long_ago = Some(s.now);
-    named(&mut s, 0, "old pay", &pay);
-    named(&mut s, 0, "old ioc", &ioc);
-    wait(&mut s, 200_000);
-    let first = [("pay", &pay), ("ioc", &ioc), ("stop", &stop), ("other", &pay)]
-        .map(|(name, action)| named(&mut s, 0, name, action));
-    wait(&mut s, 600_000);
-    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-    (0..20).for_each(|_| _ = s.read(BASE, Query::Health));
-
-    let holder = |s: &mut Script, name, action| {
-        let again = named(s, 0, name, action);
-        duplicate(s, again).map(|it| it.first)
-    };
-    let holders = [("pay", &pay), ("ioc", &ioc), ("stop", &stop), ("other", &ioc)]
-        .map(|(name, action)| holder(&mut s, name, action));
-    assert_eq!(holders, [Some(first[0]), Some(first[1]), None, None]);
-    for (name, action) in [("old pay", &pay), ("old ioc", &ioc)] {
-        let late = dated(&mut s, 0, (name, long_ago), action);
-        assert_eq!(s.outcome(late), Err(Reason::RetryTooOld), "{name}");
-    }
-    wait(&mut s, 2 * limits::ORDER_ID_MS);
-    assert_eq!([holder(&mut s, "pay", &pay), holder(&mut s, "ioc", &ioc)], [Some(first[0]), None]);
-    s.finish();
-}
-
-#[test]
 fn a_first_try_that_is_dated_in_the_future_is_not_taken_for_a_recent_one() {
-    let trades = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 2), 0);
-        s.rest(1, buy(9, 5));
-        let ioc = Action::Place(Order::new(sell(9, 1), Ioc));
-        let (slightly, far) = (s.now + 10_000, s.now + 2 * limits::ORDER_ID_MS);
-        let sound = dated(&mut s, 0, ("sound", Some(slightly)), &ioc);
-        assert_eq!(s.outcome(sound), Ok(1));
-        let first = dated(&mut s, 0, ("fast", Some(far)), &ioc);
-        wait(&mut s, limits::ORDER_ID_MS + 60_000);
-        let retry = dated(&mut s, 0, ("fast", Some(far)), &ioc);
-        s.finish();
-        [first, retry].map(|order| s.outcome(order))
-    });
-    assert_eq!(trades, [[Ok(1); 2], [Err(Reason::RetryTooOld); 2]]);
+    let mut s = Script::new(2, 2);
+    s.rest(1, buy(9, 5));
+    let ioc = Action::Place(Order::new(sell(9, 1), Ioc));
+    let (slightly, far) = (s.now + 10_000, s.now + 2 * limits::ORDER_ID_MS);
+    let sound = dated(&mut s, 0, ("sound", Some(slightly)), &ioc);
+    assert_eq!(s.outcome(sound), Ok(1));
+    let first = dated(&mut s, 0, ("fast", Some(far)), &ioc);
+    wait(&mut s, limits::ORDER_ID_MS + 60_000);
+    let retry = dated(&mut s, 0, ("fast", Some(far)), &ioc);
+    s.finish();
+    let trades = [first, retry].map(|order| s.outcome(order));
+    assert_eq!(trades, [Err(Reason::RetryTooOld); 2]);
 }
 
 #[test]
@@ -332,26 +293,4 @@ fn an_order_from_a_fast_clock_trades_once_however_late_it_is_retried() {
             assert_eq!(s.trades, 1, "{ahead} ms ahead, {late} ms later");
         }
     }
-}
-
-#[test]
-fn a_transfer_from_a_fast_clock_is_paid_once_also_if_format_2_forgot_it() {
-    let mut s = Script::under(Rules(2), (2, 2), 0);
-    let (pay, day) = (Action::Transfer { to: account(1), amount: 5 }, limits::ORDER_ID_MS);
-    let date = Some(s.now + 30 * day);
-    named(&mut s, 0, "old", &pay);
-    wait(&mut s, 200_000);
-    named(&mut s, 0, "other", &pay);
-    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-    (0..20).for_each(|_| _ = s.read(BASE, Query::Health));
-    let retry = dated(&mut s, 0, ("old", date), &pay);
-    assert_eq!(s.outcome(retry), Err(Reason::RetryTooOld));
-
-    wait(&mut s, 8 * day);
-    let first = dated(&mut s, 0, ("new", date), &pay);
-    assert_eq!(s.outcome(first), Ok(0));
-    wait(&mut s, 2 * day);
-    let again = dated(&mut s, 0, ("new", date), &pay);
-    assert_eq!(duplicate(&mut s, again).map(|it| it.first), Some(first));
-    s.finish();
 }

@@ -35,23 +35,20 @@ fn a_request_from_a_fast_clock_that_cites_a_height_outlives_no_stop_or_revocatio
     ];
     for (action, safeguard, reason) in cases {
         for is_followed in [false, true] {
-            let outcomes = before_and_now(|rules| {
-                let mut s = Script::under(rules, (3, 3), 0);
-                let held = ahead(&mut s, action.clone());
-                s.session = Some(2);
-                s.act(0, BASE, safeguard.clone());
-                catch_up(&mut s);
-                if is_followed {
-                    s.act(0, BASE, Action::RevokeKey { key: account(2) });
-                    s.act(0, BASE, stop(Some(MarketId(1))));
-                    s.run_for(20);
-                }
-                let (late, anew) = (s.submit(0, &held), s.act(0, BASE, action.clone()));
-                s.finish();
-                [late, anew].map(|id| s.outcome(id))
-            });
-            assert_eq!(outcomes[1], [Err(reason), Ok(0)], "{safeguard:?}");
-            assert!(is_followed || outcomes[0] == [Ok(0); 2], "{safeguard:?}");
+            let mut s = Script::new(3, 3);
+            let held = ahead(&mut s, action.clone());
+            s.session = Some(2);
+            s.act(0, BASE, safeguard.clone());
+            catch_up(&mut s);
+            if is_followed {
+                s.act(0, BASE, Action::RevokeKey { key: account(2) });
+                s.act(0, BASE, stop(Some(MarketId(1))));
+                s.run_for(20);
+            }
+            let (late, anew) = (s.submit(0, &held), s.act(0, BASE, action.clone()));
+            s.finish();
+            let outcome = [late, anew].map(|id| s.outcome(id));
+            assert_eq!(outcome, [Err(reason), Ok(0)], "{safeguard:?}");
         }
     }
 }
@@ -116,35 +113,31 @@ fn an_old_stop_or_revocation_bars_no_signer_that_cites_nothing() {
 #[test]
 fn an_offer_that_crosses_a_known_price_is_the_newer_whichever_clock_is_ahead() {
     for (first, second) in [(sell(100, 1), buy(120, 1)), (buy(120, 1), sell(100, 1))] {
-        let prices = before_and_now(|rules| {
-            let mut s = Script::under(rules, (2, 2), 0);
-            let (fast, slow) = (s.payer(&first), s.payer(&second));
-            s.groups[fast.index()].ahead = 8_000;
-            s.rest(0, first);
-            s.cut.insert(slow);
-            s.rest(1, Limit { price: if slow == BASE { 900 } else { 1 }, ..second });
-            s.run_for(3_000);
-            s.rest(1, second);
-            s.finish();
-            s.settled(BASE)[0].price
-        });
-        assert_eq!(prices, [second.price, first.price]);
+        let mut s = Script::new(2, 2);
+        let (fast, slow) = (s.payer(&first), s.payer(&second));
+        s.groups[fast.index()].ahead = 8_000;
+        s.rest(0, first);
+        s.cut.insert(slow);
+        s.rest(1, Limit { price: if slow == BASE { 900 } else { 1 }, ..second });
+        s.run_for(3_000);
+        s.rest(1, second);
+        s.finish();
+        let prices = s.settled(BASE)[0].price;
+        assert_eq!(prices, first.price);
     }
 }
 
 #[test]
 fn a_sweep_fills_though_a_group_that_pays_is_minutes_ahead_of_its_home() {
     for (ahead, now) in [(300_000, Ok(2)), (700_000, Err(Reason::TooLate))] {
-        let outcomes = before_and_now(|rules| {
-            let mut s = Script::under(rules, (3, 2), 0);
-            s.rest(0, sell(100, 1));
-            s.rest(0, on(1, buy(100, 1)));
-            s.groups[BASE.index()].ahead = ahead;
-            let sweep = s.sweep(1, &[(buy(100, 1), &[]), (on(1, sell(100, 1)), &[])]);
-            s.finish();
-            s.outcome(sweep)
-        });
-        assert_eq!(outcomes, [Err(Reason::TooLate), now]);
+        let mut s = Script::new(3, 2);
+        s.rest(0, sell(100, 1));
+        s.rest(0, on(1, buy(100, 1)));
+        s.groups[BASE.index()].ahead = ahead;
+        let sweep = s.sweep(1, &[(buy(100, 1), &[]), (on(1, sell(100, 1)), &[])]);
+        s.finish();
+        let outcome = s.outcome(sweep);
+        assert_eq!(outcome, now);
     }
 }
 

@@ -6,8 +6,8 @@ use harbourline_types::*;
 const MANY: usize = 150_000;
 
 /// Trader 0 has `count` asks at 9 in market 0, and trader 1 one at 10 there and one in market 1.
-fn crowded(rules: Rules, expires_at: impl Fn(Millis) -> Option<Millis>, count: usize) -> Script {
-    let mut s = Script::under(rules, (3, 3), 0);
+fn crowded(expires_at: impl Fn(Millis) -> Option<Millis>, count: usize) -> Script {
+    let mut s = Script::new(3, 3);
     (s.conditions.repeats, s.conditions.restores, s.conditions.history) = (0.0, 0.0, false);
     let order = Order { expires_at: expires_at(s.now), ..Order::new(sell(9, 1), Gtc) };
     (0..count / 50_000).for_each(|_| s.flood(0, order.clone(), 50_000));
@@ -34,18 +34,16 @@ fn stop(s: &mut Script, markets: &[Option<u16>]) {
 
 #[test]
 fn stops_in_one_market_do_not_visit_the_offers_of_another() {
-    let [before, now] = before_and_now(|rules| {
-        let mut s = crowded(rules, |_| None, MANY);
-        stop(&mut s, &[Some(1); 8]);
-        commits_to_read(&mut s, 1)
-    });
-    assert!(before > 10 && now == 1, "{before}, {now}");
+    let mut s = crowded(|_| None, MANY);
+    stop(&mut s, &[Some(1); 8]);
+    let now = commits_to_read(&mut s, 1);
+    assert_eq!(now, 1);
 }
 
 #[test]
 fn a_read_waits_only_for_dead_offers_in_its_own_book() {
     for market in [None, Some(0)] {
-        let mut s = crowded(Rules::NEWEST, |_| None, MANY);
+        let mut s = crowded(|_| None, MANY);
         stop(&mut s, &[market]);
         assert_eq!(commits_to_read(&mut s, 1), 1);
         s.groups[0].renew_twin();
@@ -55,72 +53,64 @@ fn a_read_waits_only_for_dead_offers_in_its_own_book() {
 
 #[test]
 fn many_stops_withdraw_the_same_offers_once() {
-    let [before, now] = before_and_now(|rules| {
-        let mut s = crowded(rules, |_| None, MANY);
-        stop(&mut s, &[None, Some(0)].repeat(10));
-        let first = commits_to_read(&mut s, 0);
-        s.groups[0].renew_twin();
-        stop(&mut s, &[None]);
-        let commits = [first, commits_to_read(&mut s, 0)];
-        s.groups[0].renew_twin();
-        commits
-    });
-    assert!(before[0] > 20 && now == [3, 1], "{before:?}, {now:?}");
+    let mut s = crowded(|_| None, MANY);
+    stop(&mut s, &[None, Some(0)].repeat(10));
+    let first = commits_to_read(&mut s, 0);
+    s.groups[0].renew_twin();
+    stop(&mut s, &[None]);
+    let commits = [first, commits_to_read(&mut s, 0)];
+    s.groups[0].renew_twin();
+    let now = commits;
+    assert_eq!(now, [3, 1]);
 }
 
 #[test]
 fn a_claim_behind_a_mass_of_expired_offers_is_served_in_time_though_commits_are_slow() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = crowded(rules, |now| Some(now + 2_000), 400_000);
-        s.run_until(crate::harness::START + 1_900);
-        s.conditions.commit_ms = 600;
-        let ioc = s.place(2, buy(10, 1), Ioc);
-        s.outcome(ioc)
-    });
-    assert_eq!(outcomes, [Err(Reason::FillAborted), Ok(1)]);
+    let mut s = crowded(|now| Some(now + 2_000), 400_000);
+    s.run_until(crate::harness::START + 1_900);
+    s.conditions.commit_ms = 600;
+    let ioc = s.place(2, buy(10, 1), Ioc);
+    let outcome = s.outcome(ioc);
+    assert_eq!(outcome, Ok(1));
 }
 
 /// C10. A commit has room for three of the foks, so the ioc stands in line for 2.2 s.
 #[test]
 fn a_wait_for_room_in_slow_commits_does_not_use_up_a_fills_time() {
     const FOKS: u64 = 33;
-    let outcomes = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, FOKS as u32 + 2), 0);
-        s.flood(0, Order::new(sell(1, 1), Gtc), 900 * FOKS as usize + 1);
-        s.run_for(1_000);
-        (s.conditions.commit_ms, s.conditions.restores) = (200, 0.2);
-        (1..=FOKS).for_each(|trader| _ = s.place(trader, buy(1, 900), Fok));
-        let ioc = s.place(FOKS + 1, buy(1, 1), Ioc);
-        s.outcome(ioc)
-    });
-    assert_eq!(outcomes, [Err(Reason::FillAborted), Ok(1)]);
+    let mut s = Script::new(2, FOKS as u32 + 2);
+    s.flood(0, Order::new(sell(1, 1), Gtc), 900 * FOKS as usize + 1);
+    s.run_for(1_000);
+    (s.conditions.commit_ms, s.conditions.restores) = (200, 0.2);
+    (1..=FOKS).for_each(|trader| _ = s.place(trader, buy(1, 900), Fok));
+    let ioc = s.place(FOKS + 1, buy(1, 1), Ioc);
+    let outcome = s.outcome(ioc);
+    assert_eq!(outcome, Ok(1));
 }
 
 #[test]
 fn a_cross_behind_many_offers_that_give_way_is_matched_at_once() {
-    let [before, now] = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 3), 0);
-        s.conditions.restores = 0.02;
-        s.cut.insert(QUOTE);
-        s.rest(2, buy(101, 1));
-        s.flood(0, Order::new(sell(99, 1), PostOnly), 1_024);
-        s.rest(1, sell(100, 1));
-        s.cut.clear();
-        let healed = s.now;
-        while s.trades == 0 {
-            s.run_for(10);
-        }
-        let took = s.now - healed;
-        s.finish();
-        took
-    });
-    assert!(before > 10_000 && now < 1_500, "{before}, {now}");
+    let mut s = Script::new(2, 3);
+    s.conditions.restores = 0.02;
+    s.cut.insert(QUOTE);
+    s.rest(2, buy(101, 1));
+    s.flood(0, Order::new(sell(99, 1), PostOnly), 1_024);
+    s.rest(1, sell(100, 1));
+    s.cut.clear();
+    let healed = s.now;
+    while s.trades == 0 {
+        s.run_for(10);
+    }
+    let took = s.now - healed;
+    s.finish();
+    let now = took;
+    assert!(now < 1_500, "{now}");
 }
 
 #[test]
 #[should_panic(expected = "past a commit's budget")]
 fn known_issue_one_commit_applies_all_the_messages_that_it_is_given() {
-    let mut s = Script::under(Rules::NEWEST, (2, 3), 0);
+    let mut s = Script::new(2, 3);
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.0);
     // The maker group is given in one commit what its partner has sent in twenty.
     let mut late = Vec::new();

@@ -7,11 +7,11 @@ const DELAY: Millis = 200;
 
 /// Market 0 delays cancels. Market 1, which has the same base, does not.
 fn script() -> Script {
-    script_under(Rules::NEWEST)
+    script_under()
 }
 
-fn script_under(rules: Rules) -> Script {
-    Script::under(rules, (3, 3), DELAY)
+fn script_under() -> Script {
+    Script::delaying((3, 3), DELAY)
 }
 
 fn ways_back(order: ActionId) -> [Action; 5] {
@@ -91,34 +91,6 @@ fn a_cancel_that_is_resent_after_its_delay_while_a_fill_holds_the_offer_runs_onc
 }
 
 #[test]
-fn a_ledger_that_rules_2_let_admit_a_cancel_twice_upgrades_and_audits_with_that_one_finding() {
-    for (way, upgrade_after) in
-        [0, 2].into_iter().flat_map(|way| [(way, 20), (way, 300), (way, 5_000)])
-    {
-        let mut s = script_under(Rules(2));
-        s.may_answer_twice = true;
-        let (cancel, _) = held_cancel(&mut s, way);
-        s.submit(0, &cancel);
-        s.run_for(upgrade_after.min(300));
-        s.cut.clear();
-        s.run_for(upgrade_after.saturating_sub(300));
-        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-        s.submit(0, &cancel);
-        s.run_for(5_000);
-        s.rest(0, sell(100, 1));
-        let taker = s.place(1, buy(100, 1), Ioc);
-        assert_eq!(s.outcome(taker), Ok(1));
-        let report = s.end_and_audit();
-        assert!(admissions(&s, &cancel) > 1);
-        assert!(
-            report.violations.len() == 1 && report.verdict().contains("admitted a second time"),
-            "{}",
-            report.verdict()
-        );
-    }
-}
-
-#[test]
 fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
     let plain = fixture::small_network(2, 1, FUNDS).0;
     let with = |name: &str, delay| {
@@ -133,79 +105,70 @@ fn a_delay_names_a_market_has_a_limit_and_is_part_of_the_networks_id() {
 
 #[test]
 fn an_order_that_waits_past_its_admit_by_time_is_still_barred_by_its_cancel() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = script_under(rules);
-        let old = s.rest(0, sell(100, 1));
-        let requote =
-            vec![Action::Cancel { order: old }, Action::Place(Order::new(sell(99, 1), Gtc))];
-        let admit_by = (s.now + 2_000).next_multiple_of(1_024) - 1;
-        let held = Request { admit_by, ..s.request(0, BASE, requote) };
-        let new = held.action_id(held.actions[1].0);
-        let cancel = s.cancel(0, new);
-        assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
-        s.run_until(admit_by - 20);
-        s.submit(0, &held);
-        s.run_for(50);
-        s.read(BASE, Query::Health);
-        let outcome = s.outcome(new);
-        s.place(1, buy(99, 1), Ioc);
-        // The audit names what rules 3 did, and still follows the trade after it.
-        (outcome, s.end_and_audit().violations.len(), s.trades)
-    });
-    assert_eq!(outcomes, [(Ok(0), 1, 1), (Err(Reason::CancelledFirst), 0, 0)]);
+    let mut s = script_under();
+    let old = s.rest(0, sell(100, 1));
+    let requote = vec![Action::Cancel { order: old }, Action::Place(Order::new(sell(99, 1), Gtc))];
+    let admit_by = (s.now + 2_000).next_multiple_of(1_024) - 1;
+    let held = Request { admit_by, ..s.request(0, BASE, requote) };
+    let new = held.action_id(held.actions[1].0);
+    let cancel = s.cancel(0, new);
+    assert!(matches!(s.answer(cancel), Record::NothingToCancel { fate: Fate::NotYet, .. }));
+    s.run_until(admit_by - 20);
+    s.submit(0, &held);
+    s.run_for(50);
+    s.read(BASE, Query::Health);
+    let outcome = s.outcome(new);
+    s.place(1, buy(99, 1), Ioc);
+
+    let outcome = (outcome, s.end_and_audit().violations.len(), s.trades);
+    assert_eq!(outcome, (Err(Reason::CancelledFirst), 0, 0));
 }
 
 #[test]
 fn a_delayed_cancel_all_counts_the_iocs_that_it_ends() {
-    let counts = before_and_now(|rules| {
-        let mut s = script_under(rules);
-        s.rest(1, buy(1, 1));
-        s.cut.insert(BASE);
-        let iocs = [(); 3].map(|()| s.place(1, buy(100, 1), Ioc));
-        s.run_for(20);
-        let stop = s.act(1, QUOTE, Action::CancelAll { market: None });
-        s.run_for(600);
-        s.finish();
-        assert_eq!(iocs.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped); 3]);
-        let Record::Acknowledged { closed, .. } = s.answer(stop) else { panic!() };
-        closed
-    });
-    assert_eq!(counts, [1, 4]);
+    let mut s = script_under();
+    s.rest(1, buy(1, 1));
+    s.cut.insert(BASE);
+    let iocs = [(); 3].map(|()| s.place(1, buy(100, 1), Ioc));
+    s.run_for(20);
+    let stop = s.act(1, QUOTE, Action::CancelAll { market: None });
+    s.run_for(600);
+    s.finish();
+    assert_eq!(iocs.map(|ioc| s.outcome(ioc)), [Err(Reason::Stopped); 3]);
+    let Record::Acknowledged { closed, .. } = s.answer(stop) else { panic!() };
+    let counts = closed;
+    assert_eq!(counts, 4);
 }
 
 #[test]
 fn a_delayed_cancel_all_is_answered_in_a_silent_group() {
-    let is_prompt = before_and_now(|rules| {
-        let mut s = script_under(rules);
-        s.conditions.repeats = 0.0;
-        s.rest(0, on(1, sell(100, 1)));
-        s.run_for(2_000);
-        let stop = s.act(0, BASE, Action::CancelAll { market: Some(MarketId(0)) });
-        s.run_for(DELAY + 10);
-        s.answers.contains_key(&stop)
-    });
-    assert_eq!(is_prompt, [false, true]);
+    let mut s = script_under();
+    s.conditions.repeats = 0.0;
+    s.rest(0, on(1, sell(100, 1)));
+    s.run_for(2_000);
+    let stop = s.act(0, BASE, Action::CancelAll { market: Some(MarketId(0)) });
+    s.run_for(DELAY + 10);
+    let is_prompt = s.answers.contains_key(&stop);
+    assert!(is_prompt);
 }
 
 #[test]
 fn a_maker_cannot_skip_the_delay_by_trading_with_itself_alone() {
     for way in 0..3 {
-        let fills = before_and_now(|rules| {
-            let mut s = script_under(rules);
-            let offer = s.rest(0, sell(100, 2));
-            let pull = match way {
-                0 => s.take(0, buy(100, 1), offer),
-                _ => s.place(0, buy(100, 1), [Ioc, Gtc][way - 1]),
-            };
-            s.run_for(DELAY / 2);
-            let early = s.take(2, buy(100, 1), offer);
-            assert_eq!(s.outcome(pull), Ok(0));
-            assert!(s.now < crate::harness::START + 80 + DELAY + 40);
-            s.finish();
-            assert_eq!(s.closed(offer).map(|(cause, ..)| cause), Some(CloseCause::SelfTrade));
-            s.outcome(early)
-        });
-        assert_eq!(fills, [Err(Reason::OfferGone), Ok(1)], "{way}");
+        let mut s = script_under();
+        let offer = s.rest(0, sell(100, 2));
+        let pull = match way {
+            0 => s.take(0, buy(100, 1), offer),
+            _ => s.place(0, buy(100, 1), [Ioc, Gtc][way - 1]),
+        };
+        s.run_for(DELAY / 2);
+        let early = s.take(2, buy(100, 1), offer);
+        assert_eq!(s.outcome(pull), Ok(0));
+        assert!(s.now < crate::harness::START + 80 + DELAY + 40);
+        s.finish();
+        assert_eq!(s.closed(offer).map(|(cause, ..)| cause), Some(CloseCause::SelfTrade));
+        let fills = s.outcome(early);
+        assert_eq!(fills, Ok(1), "{way}");
     }
 }
 
@@ -293,7 +256,7 @@ fn known_issue_a_gtc_that_trades_with_another_ends_its_owners_offer_at_once() {
 #[test]
 fn no_later_claim_passes_one_that_meets_its_owners_offer() {
     for tif in [Ioc, Fok, Gtc] {
-        let mut s = script_under(Rules::NEWEST);
+        let mut s = script_under();
         s.rest(1, sell(100, 1));
         s.rest(0, sell(101, 1));
         s.rest(1, sell(102, 1));
@@ -306,8 +269,8 @@ fn no_later_claim_passes_one_that_meets_its_owners_offer() {
 
 /// Has `sender` cancel more of trader 0's offers within one delay than a group lets wait for funds.
 /// Gives how many were refused as overloaded, and what trader 1's cancel and post-only order then get.
-fn behind_a_flood(rules: Rules, sender: u64) -> (usize, [Result<Lots, Reason>; 2]) {
-    let mut s = script_under(rules);
+fn behind_a_flood(sender: u64) -> (usize, [Result<Lots, Reason>; 2]) {
+    let mut s = script_under();
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
     s.flood(0, Order::new(sell(100, 1), Gtc), 20_480);
     let cancel = |record: &Record| match record {
@@ -331,8 +294,7 @@ fn behind_a_flood(rules: Rules, sender: u64) -> (usize, [Result<Lots, Reason>; 2
 #[test]
 fn no_flood_of_delayed_cancels_gets_anything_refused() {
     for sender in [0, 99] {
-        let [before, now] = before_and_now(|rules| behind_a_flood(rules, sender));
-        assert_eq!(before.1, [Err(Reason::Overloaded); 2]);
+        let now = behind_a_flood(sender);
         assert_eq!(now, (0, [Ok(0), Err(Reason::WouldTake)]));
     }
 }
@@ -371,8 +333,8 @@ fn an_account_that_has_used_up_its_own_room_to_wait_holds_up_nobody() {
 
 /// Sends a replacement by a trading key, and `withdraw`s it just before its delay is over. Says
 /// whether the old offer then still rests.
-fn withdrawn(rules: Rules, withdraw: fn(ActionId) -> Action) -> bool {
-    let mut s = script_under(rules);
+fn withdrawn(withdraw: fn(ActionId) -> Action) -> bool {
+    let mut s = script_under();
     s.act(0, BASE, Action::GrantKey { key: account(1) });
     let old = s.rest(0, sell(100, 2));
     let request = s.request(0, BASE, vec![ways_back(old)[1].clone()]);
@@ -387,23 +349,20 @@ fn withdrawn(rules: Rules, withdraw: fn(ActionId) -> Action) -> bool {
 
 #[test]
 fn a_cancel_does_not_withdraw_a_replacement_during_its_delay() {
-    assert_eq!(
-        before_and_now(|rules| withdrawn(rules, |order| Action::Cancel { order })),
-        [true, false]
-    );
+    assert!(!withdrawn(|order| Action::Cancel { order }));
 }
 
 #[test]
 #[should_panic(expected = "was withdrawn during its delay")]
 fn known_issue_a_maker_can_withdraw_a_delayed_replacement_by_making_it_fail() {
-    let rests = withdrawn(Rules::NEWEST, |_| Action::RevokeKey { key: account(1) });
+    let rests = withdrawn(|_| Action::RevokeKey { key: account(1) });
     assert!(!rests, "the replacement was withdrawn during its delay");
 }
 
 #[test]
 fn an_ioc_that_waits_out_the_longest_delay_past_its_deadline_lists_the_offer_that_it_ended() {
     for link_ms in [400, 600, 800, 950] {
-        let mut s = Script::under(Rules::NEWEST, (4, 1), 1_000);
+        let mut s = Script::delaying((4, 1), 1_000);
         let own = s.rest(0, sell(100, 1));
         s.conditions.delay_ms = (link_ms, link_ms);
         let ioc = s.place(0, buy(100, 1), Ioc);
@@ -463,18 +422,16 @@ fn a_post_only_order_waits_for_the_self_trade_that_clears_its_way() {
         .into_iter()
         .flat_map(|tif| [(tif, true, false), (tif, false, false), (tif, true, true)])
     {
-        let outcomes = before_and_now(|rules| {
-            let mut s = script_under(rules);
-            let order = s.rest(0, buy(50, 1));
-            let cancel = is_held_up.then_some(Action::Cancel { order });
-            let taker = Action::Place(Order::new(buy(100, 1), tif));
-            let quote =
-                post_behind(&mut s, cancel.into_iter().chain([taker]).collect(), is_one_request);
-            let outcome = s.outcome(quote);
-            s.finish();
-            outcome
-        });
-        assert_eq!(outcomes, [Ok(0); 2], "{tif:?}, {is_one_request}, {is_held_up}");
+        let mut s = script_under();
+        let order = s.rest(0, buy(50, 1));
+        let cancel = is_held_up.then_some(Action::Cancel { order });
+        let taker = Action::Place(Order::new(buy(100, 1), tif));
+        let quote =
+            post_behind(&mut s, cancel.into_iter().chain([taker]).collect(), is_one_request);
+        let outcome = s.outcome(quote);
+        s.finish();
+
+        assert_eq!(outcome, Ok(0), "{tif:?}, {is_one_request}, {is_held_up}");
     }
 }
 

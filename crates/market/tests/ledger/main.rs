@@ -13,7 +13,7 @@ mod contests;
 mod crowds;
 mod delays;
 mod gone;
-mod guarded;
+
 mod harness;
 mod matching;
 mod members;

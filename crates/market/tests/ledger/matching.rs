@@ -210,20 +210,18 @@ fn a_post_only_offer_is_no_self_trade_for_an_own_order_that_does_not_cross_it() 
 fn a_new_order_in_the_other_group_does_not_pass_a_resting_one_that_crosses() {
     // The bid and the ioc are in one commit, or the bid's price reaches the home with the claim.
     for is_apart in [false, true] {
-        let winners = before_and_now(|rules| {
-            let mut s = Script::under(rules, (2, 3), 0);
-            s.place(0, sell(100, 1), Gtc);
-            s.place(1, buy(101, 1), Gtc);
-            if is_apart {
-                s.conditions.delay_ms = (9, 9);
-                s.run_for(6);
-                s.conditions.delay_ms = (4, 4);
-            }
-            s.place(2, buy(100, 1), Ioc);
-            s.finish();
-            Vec::from_iter((1..3).filter(|trader| s.holds(*trader, BASE).0 > 0))
-        });
-        assert_eq!(winners, [[2], [1]], "{is_apart}");
+        let mut s = Script::new(2, 3);
+        s.place(0, sell(100, 1), Gtc);
+        s.place(1, buy(101, 1), Gtc);
+        if is_apart {
+            s.conditions.delay_ms = (9, 9);
+            s.run_for(6);
+            s.conditions.delay_ms = (4, 4);
+        }
+        s.place(2, buy(100, 1), Ioc);
+        s.finish();
+        let winners = Vec::from_iter((1..3).filter(|trader| s.holds(*trader, BASE).0 > 0));
+        assert_eq!(winners, [1], "{is_apart}");
     }
 }
 
@@ -258,7 +256,7 @@ fn no_new_order_passes_offers_that_came_to_cross_during_a_partition() {
 
 /// So many asks and a bid for them all come to rest together. Gives what an ioc behind the bid fills.
 fn behind_a_wide_cross(delay: Millis, count: usize, ioc: Limit) -> Lots {
-    let mut s = Script::under(Rules::NEWEST, (2, 3), delay);
+    let mut s = Script::delaying((2, 3), delay);
     (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
     for asks in vec![Action::Place(Order::new(sell(100, 1), Gtc)); count].chunks(256) {
         let asks = s.request(0, BASE, asks.to_vec());
@@ -291,7 +289,7 @@ fn known_issue_a_new_order_passes_a_cross_that_outlasts_half_the_delay() {
 #[test]
 fn a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going() {
     for after in (0..200).step_by(20) {
-        let mut s = Script::under(Rules::NEWEST, (2, 3), 50);
+        let mut s = Script::delaying((2, 3), 50);
         (s.conditions.repeats, s.conditions.restores) = (0.0, 0.0);
         let quote = s.rest(1, buy(50, 1));
         s.conditions.delay_ms = (30, 30);
@@ -314,7 +312,7 @@ fn a_maker_gains_no_time_to_cancel_by_keeping_a_cross_going() {
 #[should_panic(expected = "the cancel passed an ioc")]
 fn known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_late() {
     for cut_ms in (1_100..1_900).step_by(100) {
-        let mut s = Script::under(Rules::NEWEST, (3, 3), 50);
+        let mut s = Script::delaying((3, 3), 50);
         let quote = s.rest(1, buy(50, 1));
         s.run_for(700);
         // The ask's price gets through, and that of the bid which crosses it is lost.
@@ -340,22 +338,20 @@ fn known_issue_a_maker_gains_time_to_cancel_behind_a_stream_that_is_a_second_lat
 
 #[test]
 fn a_new_order_in_the_home_does_not_pass_an_offer_whose_cross_the_home_has_yet_to_hear_of() {
-    let sellers = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 4), 0);
-        s.place(0, sell(100, 1), Gtc);
-        s.place(1, buy(101, 2), Gtc);
-        s.place(2, sell(101, 2), Ioc);
-        s.run_for(2);
-        s.place(3, sell(101, 2), Ioc);
-        s.finish();
-        [0, 2, 3].map(|trader| -s.holds(trader, BASE).0 - s.holds(trader, BASE).1 as i64)
-    });
-    assert_eq!(sellers, [[0, 20, 0], [10, 10, 0]]);
+    let mut s = Script::new(2, 4);
+    s.place(0, sell(100, 1), Gtc);
+    s.place(1, buy(101, 2), Gtc);
+    s.place(2, sell(101, 2), Ioc);
+    s.run_for(2);
+    s.place(3, sell(101, 2), Ioc);
+    s.finish();
+    let sellers = [0, 2, 3].map(|trader| -s.holds(trader, BASE).0 - s.holds(trader, BASE).1 as i64);
+    assert_eq!(sellers, [10, 10, 0]);
 }
 
 fn new_order_leaves_a_bid_whose_claim_was_held_up(delay: Millis, cut_ms: Millis, tif: TimeInForce) {
     for after in (0..500).step_by(10) {
-        let mut s = Script::under(Rules::NEWEST, (3, 3), delay);
+        let mut s = Script::delaying((3, 3), delay);
         s.rest(0, sell(100, 1));
         s.run_for(700);
         s.cut.insert(BASE);

@@ -10,9 +10,9 @@ const OTHER: GroupId = GroupId(1);
 /// One ledger, whose inputs each name the member that ordered them.
 struct Ledger {
     origin: Origin,
-    exchange: harbourline_upgrade::Ledger,
+    exchange: harbourline_market::Exchange,
     keys: [SecretKey; SEATS],
-    rules: Rules,
+
     now: Millis,
 }
 
@@ -27,13 +27,13 @@ impl Ledger {
         let (genesis, opening) = fixture::small_network(2, 1, 1);
         let origin = Origin { genesis, opening, group: OURS };
         let keys = Seat::ALL.map(|seat| fixture::peer_key(PeerId::new(OURS, seat)));
-        Ledger { exchange: Machine::new(&origin), origin, keys, rules: Rules::NEWEST, now: 1 }
+        Ledger { exchange: Machine::new(&origin), origin, keys, now: 1 }
     }
 
     /// Applies one commit, and goes on from a snapshot of the result.
     fn commit(&mut self, inputs: &[(u8, Input)]) -> Vec<Record> {
         self.now += 10;
-        let mut out = Output::new(OURS, 1, self.now).under(self.rules);
+        let mut out = Output::new(OURS, 1, self.now);
         self.exchange.apply(inputs.iter().map(|(by, input)| (Seat(*by), input)), &mut out);
         let chunks: Vec<_> = self.exchange.snapshot().collect();
         self.exchange = Machine::restore(&self.origin, &chunks).unwrap();
@@ -108,20 +108,6 @@ fn readings(records: Vec<Record>) -> Vec<Reading> {
     let reading =
         |record| if let Record::Reading { reading, .. } = record { Some(reading) } else { None };
     records.into_iter().filter_map(reading).collect()
-}
-
-#[test]
-fn under_the_first_rules_the_third_true_approval_ends_the_epoch_once() {
-    let mut ledger = Ledger { rules: Rules::FIRST, ..Ledger::new() };
-    let replacement =
-        Replacement { group: OURS, epoch: 1, seat: Seat(3), member: newcomer(3, 1).1 };
-    let ends = [(2, 2), (0, 0), (1, 0), (9, 1), (1, 1), (3, 3)]
-        .map(|signers| ledger.commit(&[ledger.approval(signers, &replacement)]).pop());
-    let [None, None, None, None, Some(Record::Handover(handover)), None] = ends else {
-        panic!("{ends:?}")
-    };
-    let genesis = &ledger.origin.genesis;
-    assert!(genesis.committee(OURS).unwrap().after(genesis.id(), &handover).is_some());
 }
 
 #[test]

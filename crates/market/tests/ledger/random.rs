@@ -128,8 +128,7 @@ impl Run {
     }
 }
 
-/// With `upgrades`, each group takes up the newest rules at a step of its own.
-fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
+fn run(seed: u64) -> Script {
     let conditions = Conditions {
         commit_ms: 1 + seed % 3 * 7,
         idle_ms: 1,
@@ -139,7 +138,6 @@ fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
         restores: 0.05,
         seats: 1,
         history: true,
-        rules,
     };
     let groups = [2, 3, 4, 7, 3, 4, 5][seed as usize % 7];
     let s = Script::with(groups, TRADERS as u32, conditions, seed);
@@ -150,11 +148,6 @@ fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
             run.s.cut.insert(group);
         } else if step == 300 {
             run.s.cut.clear();
-        }
-        for (group, number) in run.s.groups.iter_mut().zip(0..) {
-            if upgrades && step == 40 + (seed * 53 + number * 97) % 280 {
-                group.rules = Rules::NEWEST;
-            }
         }
         run.step();
         let longest = if run.s.cut.is_empty() { 8 } else { 120 };
@@ -171,7 +164,7 @@ fn run(seed: u64, rules: Rules, upgrades: bool) -> Script {
 
 #[test]
 fn every_promise_holds_in_random_runs() {
-    for_each_seed("0..14", |seed| drop(run(seed, Rules::NEWEST, false)));
+    for_each_seed("0..14", |seed| drop(run(seed)));
 }
 
 #[test]
@@ -179,56 +172,11 @@ fn no_seed_of_a_table_reaches_a_record_or_a_checkpoint() {
     for seed in 0..3 {
         let [one, other] = [1, 2].map(|tables| {
             seed_tables(tables);
-            let groups = std::mem::take(&mut run(seed, Rules::NEWEST, false).groups);
+            let groups = std::mem::take(&mut run(seed).groups);
             let results =
                 groups.into_iter().map(|it| (it.records, Vec::from_iter(it.exchange.snapshot())));
             results.collect::<Vec<_>>()
         });
         assert!(one == other, "seed {seed}");
     }
-}
-
-#[test]
-fn every_promise_holds_through_upgrades_of_busy_ledgers() {
-    for_each_seed("0..12", |seed| drop(run(seed, Rules(1 + (seed / 2 % 2) as u8), true)));
-    for_each_seed("12..18", |seed| drop(run(seed, Rules(3), true)));
-}
-
-/// Members replay their logs, so these headers are already certified somewhere. Each digest is
-/// what the program that was released with those rules gives.
-#[test]
-fn logs_under_old_rules_give_what_their_releases_gave() {
-    let digest = |rules| {
-        let mut all = Vec::new();
-        for seed in 0..4 {
-            for group in &run(seed, rules, false).groups {
-                all.extend(group.history.last().map(|last| codec::encode(&last.header.header)));
-            }
-        }
-        Digest::of(&all.concat()).to_string()
-    };
-    assert_eq!(
-        digest(Rules(1)),
-        "731f535075616f5e08753f238ec6e623434d3fd8f993a07ab4e0a612bf2e87fb"
-    );
-    assert_eq!(
-        digest(Rules(2)),
-        "97c1c35e9bcb2e72f785b1f34f4e0b484e4e765f67e6c7e9a7a0e3eeb6b92551"
-    );
-}
-
-/// Rules 3 run on the live ledger. Members that replay them must also agree on its checkpoints.
-#[test]
-fn logs_under_rules_3_give_the_headers_and_checkpoints_that_dd38be1_gave() {
-    let mut all = Vec::new();
-    for seed in 0..14 {
-        for group in &run(seed, Rules(3), false).groups {
-            all.extend(group.history.last().map(|last| codec::encode(&last.header.header)));
-            all.extend(group.exchange.snapshot().map(Vec::from));
-        }
-    }
-    assert_eq!(
-        Digest::of(&all.concat()).to_string(),
-        "e85832d48b37277156c87c9618a8970656ef2d2b91a03298fe97e396c968e36e"
-    );
 }

@@ -1,8 +1,8 @@
 //! R3 and M4: reads and depth. Also handovers and damaged snapshots.
 
 use crate::script::*;
+use harbourline_market::Exchange;
 use harbourline_types::*;
-use harbourline_upgrade::Ledger;
 use std::collections::BTreeMap;
 
 fn deltas(s: &Script, group: GroupId) -> Vec<Depth> {
@@ -77,13 +77,13 @@ fn a_snapshot_is_frozen_and_damage_to_it_never_panics() {
     s.finish();
     assert!(frozen.eq(chunks.iter().cloned()));
     let origin = &s.groups[0].origin;
-    assert!(Ledger::restore(origin, &chunks[1..]).is_err());
+    assert!(Exchange::restore(origin, &chunks[1..]).is_err());
     for (number, chunk) in chunks.iter().enumerate() {
         for (at, flip) in (0..chunk.len()).flat_map(|at| [(at, 0x01), (at, 0x80)]) {
             let (mut damaged, mut bytes) = (chunks.clone(), chunk.to_vec());
             bytes[at] ^= flip;
             damaged[number] = bytes.into();
-            drop(Ledger::restore(origin, &damaged));
+            drop(Exchange::restore(origin, &damaged));
         }
     }
 }

@@ -295,36 +295,35 @@ fn a_key_with_no_funds_cannot_grant_and_revoke_without_end() {
 
 #[test]
 fn an_order_waits_for_the_proceeds_that_pay_its_client_ids_bond() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 2), 0);
-        s.set_room(Room { free_order_ids: 0, ..Room::STANDARD });
-        s.act(1, BASE, Action::Transfer { to: account(0), amount: FUNDS });
-        s.rest(0, sell(100, 50));
-        s.place(1, buy(100, 50), Ioc);
-        s.run_for(8);
-        let order =
-            crate::client_ids::named(&mut s, 1, "a", &Action::Place(Order::new(sell(200, 1), Gtc)));
-        s.finish();
-        (s.outcome(order), s.records(BASE).filter(|it| matches!(it, Record::Bonded { .. })).count())
-    });
-    assert_eq!(outcomes, [(Err(Reason::InDoubt), 0), (Ok(0), 1)]);
+    let mut s = Script::new(2, 2);
+    s.set_room(Room { free_order_ids: 0, ..Room::STANDARD });
+    s.act(1, BASE, Action::Transfer { to: account(0), amount: FUNDS });
+    s.rest(0, sell(100, 50));
+    s.place(1, buy(100, 50), Ioc);
+    s.run_for(8);
+    let order =
+        crate::client_ids::named(&mut s, 1, "a", &Action::Place(Order::new(sell(200, 1), Gtc)));
+    s.finish();
+    let outcome = (
+        s.outcome(order),
+        s.records(BASE).filter(|it| matches!(it, Record::Bonded { .. })).count(),
+    );
+    assert_eq!(outcome, (Ok(0), 1));
 }
 
 #[test]
 fn a_fee_adds_no_account_past_the_free_room_until_a_transfer_has_paid_for_it() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 2), 0);
-        s.set_room(Room { free_accounts: 0, ..Room::STANDARD });
-        s.rest(0, sell(100, 9));
-        let fee = Some(Fee { to: account(STRANGER), ppm: 10_000 });
-        let ioc = Action::Place(Order { fee, ..Order::new(buy(100, 1), Ioc) });
-        let first = run(&mut s, 1, ioc.clone());
-        run(&mut s, 1, Action::Transfer { to: account(STRANGER), amount: 1 }).unwrap();
-        let second = run(&mut s, 1, ioc);
-        s.finish();
-        [first, second]
-    });
-    assert_eq!(outcomes, [[Ok(1); 2], [Err(Reason::BondNeeded), Ok(1)]]);
+    let mut s = Script::new(2, 2);
+    s.set_room(Room { free_accounts: 0, ..Room::STANDARD });
+    s.rest(0, sell(100, 9));
+    let fee = Some(Fee { to: account(STRANGER), ppm: 10_000 });
+    let ioc = Action::Place(Order { fee, ..Order::new(buy(100, 1), Ioc) });
+    let first = run(&mut s, 1, ioc.clone());
+    run(&mut s, 1, Action::Transfer { to: account(STRANGER), amount: 1 }).unwrap();
+    let second = run(&mut s, 1, ioc);
+    s.finish();
+    let outcome = [first, second];
+    assert_eq!(outcome, [Err(Reason::BondNeeded), Ok(1)]);
 }
 
 #[test]
@@ -363,32 +362,30 @@ fn a_fok_that_ends_as_its_client_ids_bond_falls_due_audits() {
 #[test]
 fn a_revocation_bars_a_held_up_grant_though_its_owner_cannot_pay_for_room() {
     for is_same_session in [true, false] {
-        let outcomes = before_and_now(|rules| {
-            let mut s = Script::under(rules, (2, 2), 0);
-            s.set_room(ROOM);
-            for stranger in 20..22 {
-                assert_eq!(run(&mut s, stranger, Action::GrantKey { key: account(1) }), Ok(0));
-            }
-            let grant = Action::GrantKey { key: account(1) };
-            let held = s.request(STRANGER, QUOTE, vec![grant.clone()]);
-            s.session = Some(if is_same_session { 1 } else { 2 });
-            let revoked = run(&mut s, STRANGER, Action::RevokeKey { key: account(1) });
-            s.session = Some(3);
-            let gift = Action::Transfer { to: account(STRANGER), amount: 10 * BOND };
-            assert_eq!(run(&mut s, 0, gift), Ok(0));
-            let held = s.submit(STRANGER, &held);
-            let held = s.outcome(held);
-            // It bars no order, and no grant that was signed after it.
-            let order = Request {
-                seen: Seen::default(),
-                ..s.request(STRANGER, QUOTE, vec![Action::Place(Order::new(buy(1, 1), Gtc))])
-            };
-            let order = s.submit(STRANGER, &order);
-            assert_eq!([s.outcome(order), run(&mut s, STRANGER, grant)], [Ok(0); 2]);
-            s.finish();
-            (revoked, held)
-        });
-        assert_eq!(outcomes, [(Err(Reason::BondNeeded), Ok(0)), (Ok(0), Err(Reason::Superseded))]);
+        let mut s = Script::new(2, 2);
+        s.set_room(ROOM);
+        for stranger in 20..22 {
+            assert_eq!(run(&mut s, stranger, Action::GrantKey { key: account(1) }), Ok(0));
+        }
+        let grant = Action::GrantKey { key: account(1) };
+        let held = s.request(STRANGER, QUOTE, vec![grant.clone()]);
+        s.session = Some(if is_same_session { 1 } else { 2 });
+        let revoked = run(&mut s, STRANGER, Action::RevokeKey { key: account(1) });
+        s.session = Some(3);
+        let gift = Action::Transfer { to: account(STRANGER), amount: 10 * BOND };
+        assert_eq!(run(&mut s, 0, gift), Ok(0));
+        let held = s.submit(STRANGER, &held);
+        let held = s.outcome(held);
+        // It bars no order, and no grant that was signed after it.
+        let order = Request {
+            seen: Seen::default(),
+            ..s.request(STRANGER, QUOTE, vec![Action::Place(Order::new(buy(1, 1), Gtc))])
+        };
+        let order = s.submit(STRANGER, &order);
+        assert_eq!([s.outcome(order), run(&mut s, STRANGER, grant)], [Ok(0); 2]);
+        s.finish();
+        let outcome = (revoked, held);
+        assert_eq!(outcome, (Ok(0), Err(Reason::Superseded)));
     }
 }
 

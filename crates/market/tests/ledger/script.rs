@@ -15,11 +15,6 @@ pub const FUNDS: Atoms = 1_000_000_000;
 pub const BASE: GroupId = GroupId(0);
 pub const QUOTE: GroupId = GroupId(1);
 
-/// What a scene comes to under the rules of format 3, and under the newest.
-pub fn before_and_now<T>(scene: impl Fn(Rules) -> T) -> [T; 2] {
-    [Rules(3), Rules::NEWEST].map(scene)
-}
-
 pub fn buy(price: Ticks, lots: Lots) -> Limit {
     Limit { market: MarketId(0), side: Side::Buy, price, lots }
 }
@@ -72,12 +67,12 @@ impl Script {
         Script::with(groups, traders, conditions, 1)
     }
 
-    /// As [`Script::new`] under any rules, with a delay for cancels in market 0 unless that is 0.
-    pub fn under(rules: Rules, (groups, traders): (u16, u32), delay: Millis) -> Script {
+    /// As [`Script::new`], with a delay for cancels in market 0 unless that is 0.
+    pub fn delaying((groups, traders): (u16, u32), delay: Millis) -> Script {
         let (genesis, opening) = fixture::small_network(groups, traders, FUNDS);
         let cancel_delays = (delay > 0).then(|| ("A0/A1".to_owned(), delay)).into_iter().collect();
         let genesis = Genesis::new(GenesisFile { cancel_delays, ..GenesisFile::clone(&genesis) });
-        let conditions = Conditions { repeats: 1.0, restores: 0.2, rules, ..Conditions::CALM };
+        let conditions = Conditions { repeats: 1.0, restores: 0.2, ..Conditions::CALM };
         Script::on((genesis.unwrap().into(), opening), conditions, 1)
     }
 
@@ -86,8 +81,7 @@ impl Script {
     }
 
     pub fn on(network: (Arc<Genesis>, Arc<Opening>), conditions: Conditions, seed: u64) -> Script {
-        let session = (conditions.rules > Rules::FIRST).then_some(1);
-        Script { net: Net::new(network, conditions, seed), sent: 0, session }
+        Script { net: Net::new(network, conditions, seed), sent: 0, session: Some(1) }
     }
 
     /// A request that may be admitted for ten seconds, from a signer who has just read every group.
@@ -95,14 +89,9 @@ impl Script {
         let actions: Vec<_> = (self.sent..).zip(actions).collect();
         self.sent += actions.len() as u64;
         let (time, sequence) = (self.now, self.sent);
-        let is_upgraded = self.conditions.rules < self.groups[group.index()].rules;
-        let stamp = self.session.or(is_upgraded.then_some(1)).map(|session| Stamp {
-            time,
-            session,
-            sequence,
-        });
-        let cites =
-            stamp.is_some() && self.groups.iter().all(|it| it.rules.has(Rule::CitedHeights));
+
+        let stamp = self.session.map(|session| Stamp { time, session, sequence });
+        let cites = stamp.is_some();
         let seen = self.groups.iter().filter(|_| cites).map(|it| (it.origin.group, it.height));
         let plain = Request::new(account(trader), group, time + 10_000, actions);
         Request { stamp, seen: seen.collect(), ..plain }

@@ -41,8 +41,8 @@ fn leg(market: u16, limit: Limit, offers: &[ActionId]) -> SweepLeg {
 }
 
 impl Siege {
-    fn new(rules: Rules, delay_ms: (Millis, Millis)) -> Siege {
-        let conditions = Conditions { rules, delay_ms, restores: 0.002, ..Conditions::CALM };
+    fn new(delay_ms: (Millis, Millis)) -> Siege {
+        let conditions = Conditions { delay_ms, restores: 0.002, ..Conditions::CALM };
         let mut s = Script::with(4, KEYS as u32 + 2, conditions, 1);
         let offers = [100, 101].map(|price| s.rest(MAKER, on(VICTIM, sell(price, LOTS))));
         let deep = s.rest(MAKER, on(VICTIM, sell(200, 1_000_000)));
@@ -112,19 +112,10 @@ const SIEGES: [(Trick, (Millis, Millis)); 4] = [
 ];
 
 #[test]
-fn without_the_rule_a_trader_with_many_keys_shuts_most_takers_out() {
-    for (trick, delay_ms) in SIEGES {
-        let filled = Siege::new(Rules::FIRST, delay_ms).run(trick, taker(Ioc)).len();
-        println!("{trick:?} {delay_ms:?}: {filled} of 40");
-        assert!(filled < 20, "{trick:?} {delay_ms:?}: {filled}");
-    }
-}
-
-#[test]
 fn every_kind_of_taker_fills_while_a_trader_with_many_keys_ties_the_offers() {
     let take = |siege: &mut Siege| siege.s.take(TAKER, on(VICTIM, buy(100, 2)), siege.offers[0]);
     for (trick, delay_ms) in SIEGES {
-        let siege = || Siege::new(Rules::NEWEST, delay_ms);
+        let siege = || Siege::new(delay_ms);
         let orders = [Ioc, Fok, Gtc].map(|tif| siege().run(trick, taker(tif)));
         for (kind, waits) in orders.into_iter().chain([siege().run(trick, take)]).enumerate() {
             let longest = waits.iter().max().copied().unwrap_or(0);
@@ -137,7 +128,7 @@ fn every_kind_of_taker_fills_while_a_trader_with_many_keys_ties_the_offers() {
 
 #[test]
 fn a_sweep_with_no_rival_fills_at_once_in_a_market_under_siege() {
-    let mut siege = Siege::new(Rules::NEWEST, (10, 25));
+    let mut siege = Siege::new((10, 25));
     let wanted = [VICTIM, OTHER].map(|market| siege.s.rest(MAKER, on(market, sell(300, 40))));
     let waits = siege.run(Trick::Spanning, |siege| {
         taker(Ioc)(siege);
@@ -151,7 +142,7 @@ fn a_sweep_with_no_rival_fills_at_once_in_a_market_under_siege() {
 
 #[test]
 fn a_rival_sweep_gets_its_turn_in_a_market_under_siege() {
-    let mut siege = Siege::new(Rules::NEWEST, (10, 25));
+    let mut siege = Siege::new((10, 25));
     let other = siege.s.rest(MAKER, on(OTHER, sell(300, 40)));
     let waits = siege.run(Trick::Spanning, |siege| {
         taker(Ioc)(siege);
@@ -188,30 +179,27 @@ fn a_sweep_may_queue_for_an_offer_that_no_waiter_could_take() {
 #[test]
 fn a_wait_behind_a_tie_does_not_use_up_a_fills_time() {
     for tif in [Some(Ioc), Some(Fok), None] {
-        let [before, now] = before_and_now(|rules| {
-            let conditions =
-                Conditions { rules, delay_ms: (550, 550), restores: 0.2, ..Conditions::CALM };
-            let mut s = Script::with(4, 3, conditions, 1);
-            let offer = s.rest(0, on(2, sell(100, 1)));
-            for wait in [2_500, 0] {
-                s.sweep(1, &[(on(2, buy(100, 1)), &[offer]), (on(4, buy(1, 1)), &[])]);
-                s.run_for(wait);
-            }
-            let waiter = match tif {
-                Some(tif) => s.place(2, on(2, buy(100, 1)), tif),
-                None => s.take(2, on(2, buy(100, 1)), offer),
-            };
-            s.finish();
-            s.outcome(waiter)
-        });
-        assert_eq!([before, now], [Err(Reason::FillAborted), Ok(1)], "{tif:?}");
+        let conditions = Conditions { delay_ms: (550, 550), restores: 0.2, ..Conditions::CALM };
+        let mut s = Script::with(4, 3, conditions, 1);
+        let offer = s.rest(0, on(2, sell(100, 1)));
+        for wait in [2_500, 0] {
+            s.sweep(1, &[(on(2, buy(100, 1)), &[offer]), (on(4, buy(1, 1)), &[])]);
+            s.run_for(wait);
+        }
+        let waiter = match tif {
+            Some(tif) => s.place(2, on(2, buy(100, 1)), tif),
+            None => s.take(2, on(2, buy(100, 1)), offer),
+        };
+        s.finish();
+        let now = s.outcome(waiter);
+        assert_eq!(now, Ok(1), "{tif:?}");
     }
 }
 
 /// Two sweeps with different homes want the same two offers, one of them in a market under siege,
 /// where `waiters` iocs a step wait for other offers. Gives the winners.
 fn contest_beside_waiters(waiters: usize) -> usize {
-    let mut siege = Siege::new(Rules::NEWEST, (50, 50));
+    let mut siege = Siege::new((50, 50));
     let tied = [siege.s.rest(MAKER, on(VICTIM, sell(91, 100_000))), siege.deep];
     // The asks of market 3 are in group 1, and are paid in 2.
     let wanted = [VICTIM, 3].map(|market| [siege.s.rest(MAKER, on(market, sell(300, 1)))]);

@@ -13,8 +13,8 @@ const LAST: u64 = MANY - 1;
 const BUYER: u64 = MANY;
 
 /// Each of `MANY` accounts has an offer at 9, and a switch that is due a second later.
-fn armed(rules: Rules) -> Script {
-    let mut s = Script::under(rules, (2, MANY as u32 + 1), 0);
+fn armed() -> Script {
+    let mut s = Script::new(2, MANY as u32 + 1);
     (s.conditions.repeats, s.conditions.restores, s.conditions.seats) = (0.0, 0.05, 4);
     for trader in 0..MANY {
         let request = s.request(
@@ -35,51 +35,45 @@ fn until_due(s: &mut Script, less: Millis) {
 
 #[test]
 fn no_offer_trades_or_is_listed_once_its_switch_is_due() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = armed(rules);
-        until_due(&mut s, 10);
-        let ioc = s.place(BUYER, buy(9, 100), Ioc);
-        until_due(&mut s, 5);
-        let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 });
-        let Reading::Book { levels, .. } = book else { panic!() };
-        let filled = s.outcome(ioc);
-        s.finish();
-        (filled, levels.len())
-    });
-    assert_eq!((outcomes[0].0, outcomes[1]), (Ok(100), (Ok(0), 0)));
+    let mut s = armed();
+    until_due(&mut s, 10);
+    let ioc = s.place(BUYER, buy(9, 100), Ioc);
+    until_due(&mut s, 5);
+    let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 1 });
+    let Reading::Book { levels, .. } = book else { panic!() };
+    let filled = s.outcome(ioc);
+    s.finish();
+    let outcome = (filled, levels.len());
+    assert_eq!(outcome, (Ok(0), 0));
 }
 
 #[test]
 fn a_switch_that_is_due_fires_before_its_accounts_next_request() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = armed(rules);
-        until_due(&mut s, 5);
-        s.act(LAST, BASE, switch(60_000));
-        let order = s.place(LAST - 1, sell(20, 1), Gtc);
-        s.finish();
-        (s.holds(LAST, BASE).1, s.outcome(order))
-    });
-    assert_eq!(outcomes, [(10, Ok(0)), (0, Err(Reason::Stopped))]);
+    let mut s = armed();
+    until_due(&mut s, 5);
+    s.act(LAST, BASE, switch(60_000));
+    let order = s.place(LAST - 1, sell(20, 1), Gtc);
+    s.finish();
+    let outcome = (s.holds(LAST, BASE).1, s.outcome(order));
+    assert_eq!(outcome, (0, Err(Reason::Stopped)));
 }
 
 #[test]
 fn a_switch_that_is_due_ends_its_accounts_claim_before_the_grant_is_heard() {
-    let outcomes = before_and_now(|rules| {
-        let mut s = armed(rules);
-        s.rest(BUYER, buy(5, 1));
-        until_due(&mut s, 15);
-        let ioc = s.place(LAST, sell(5, 1), Ioc);
-        s.finish();
-        s.outcome(ioc)
-    });
-    assert_eq!(outcomes, [Ok(1), Err(Reason::Stopped)]);
+    let mut s = armed();
+    s.rest(BUYER, buy(5, 1));
+    until_due(&mut s, 15);
+    let ioc = s.place(LAST, sell(5, 1), Ioc);
+    s.finish();
+    let outcome = s.outcome(ioc);
+    assert_eq!(outcome, Err(Reason::Stopped));
 }
 
 /// Each of `strangers` in turn aims a switch at a fill of its own. Then trader 1's switch fires 100 ms
 /// into a fill. Gives the refusals, whether a grant could still make that fill 10 ms later, and what
 /// became of its order.
-fn after_hasty(rules: Rules, strangers: [u64; 36]) -> (usize, bool, Result<Lots, Reason>) {
-    let mut s = Script::under(rules, (2, 40), 0);
+fn after_hasty(strangers: [u64; 36]) -> (usize, bool, Result<Lots, Reason>) {
+    let mut s = Script::new(2, 40);
     s.rest(0, sell(100, 100));
     s.cut.insert(BASE);
     let mut settings = Vec::new();
@@ -101,14 +95,13 @@ fn after_hasty(rules: Rules, strangers: [u64; 36]) -> (usize, bool, Result<Lots,
 
 #[test]
 fn a_strangers_switches_get_no_switch_refused_and_make_no_taker_outlive_its_own() {
-    assert!(after_hasty(Rules(3), [2; 36]).0 > 0);
-    assert_eq!(after_hasty(Rules::NEWEST, [2; 36]), (0, false, Err(Reason::Stopped)));
+    assert_eq!(after_hasty([2; 36]), (0, false, Err(Reason::Stopped)));
 }
 
 #[test]
 fn no_fill_outlives_its_switch_once_many_accounts_have_spent_the_ration() {
     let strangers = std::array::from_fn(|n| 2 + n as u64);
-    assert_eq!(after_hasty(Rules::NEWEST, strangers), (0, false, Err(Reason::Overloaded)));
+    assert_eq!(after_hasty(strangers), (0, false, Err(Reason::Overloaded)));
 }
 
 /// Accounts 2 to 32 each end a fill with a switch. A maker's group is then 50 ms away.
@@ -168,17 +161,15 @@ fn thin(s: &mut Script, owner: Account) -> usize {
 
 #[test]
 fn history_keeps_only_the_first_setting_of_a_switch_that_guards_no_funds() {
-    let kept = before_and_now(|rules| {
-        let mut s = Script::under(rules, (2, 2), 0);
-        for after_ms in [60_000, 0, 1, 60_000, 1] {
-            s.act(9, BASE, switch(after_ms));
-            s.run_for(20);
-        }
-        let kept = thin(&mut s, account(9));
-        s.finish();
-        kept
-    });
-    assert_eq!(kept, [8, 1]);
+    let mut s = Script::new(2, 2);
+    for after_ms in [60_000, 0, 1, 60_000, 1] {
+        s.act(9, BASE, switch(after_ms));
+        s.run_for(20);
+    }
+    let kept = thin(&mut s, account(9));
+    s.finish();
+
+    assert_eq!(kept, 1);
 }
 
 #[test]
@@ -205,28 +196,9 @@ fn a_switch_that_was_last_set_with_no_funds_holds_and_audits_once_there_are_some
     }
 }
 
-#[test]
-fn history_keeps_the_first_setting_of_an_account_that_had_only_granted_a_key_under_rules_2() {
-    let mut s = Script::under(Rules(2), (2, 2), 0);
-    s.act(9, BASE, Action::GrantKey { key: account(1) });
-    s.run_for(20);
-    s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-    s.act(9, BASE, switch(300));
-    s.run_for(20);
-    s.act(0, BASE, Action::Transfer { to: account(9), amount: 10 });
-    s.rest(9, sell(9, 1));
-    s.run_for(500);
-    thin(&mut s, account(9));
-    s.finish();
-}
-
 /// An ioc's grant is lost in a cut, and its owner's switch fires `after_ms` later. Gives its outcome.
-fn cut_off_after_the_grant(
-    rules: Rules,
-    after_ms: Millis,
-    cut: fn(&mut Script),
-) -> Result<Lots, Reason> {
-    let mut s = Script::under(rules, (5, 2), 0);
+fn cut_off_after_the_grant(after_ms: Millis, cut: fn(&mut Script)) -> Result<Lots, Reason> {
+    let mut s = Script::new(5, 2);
     s.rest(0, sell(100, 1));
     s.act(1, QUOTE, switch(after_ms));
     let ioc = s.place(1, buy(100, 1), Ioc);
@@ -240,17 +212,15 @@ fn cut_off_after_the_grant(
 #[test]
 fn a_group_whose_switch_has_fired_is_the_first_to_ask_the_panel() {
     for after_ms in (800..2_500).step_by(150) {
-        let outcomes = before_and_now(|rules| {
-            cut_off_after_the_grant(rules, after_ms, |s| _ = s.apart.insert((BASE, QUOTE)))
-        });
-        assert_eq!(outcomes, [Ok(1), Err(Reason::Stopped)], "{after_ms} ms");
+        let outcome = cut_off_after_the_grant(after_ms, |s| _ = s.apart.insert((BASE, QUOTE)));
+        assert_eq!(outcome, Err(Reason::Stopped), "{after_ms} ms");
     }
 }
 
 #[test]
 #[should_panic(expected = "traded after its switch had fired")]
 fn known_issue_a_fill_is_made_after_the_switch_of_a_group_that_is_cut_off() {
-    let outcome = cut_off_after_the_grant(Rules::NEWEST, 800, |s| _ = s.cut.insert(QUOTE));
+    let outcome = cut_off_after_the_grant(800, |s| _ = s.cut.insert(QUOTE));
     assert_ne!(outcome, Ok(1), "the ioc traded after its switch had fired");
 }
 

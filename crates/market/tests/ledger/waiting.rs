@@ -169,22 +169,20 @@ fn a_maker_that_the_panel_has_paid_is_not_told_that_it_has_nothing() {
 
 #[test]
 fn nor_if_the_panel_was_asked_early_by_this_groups_clock() {
-    let [before, now] = before_and_now(|rules| {
-        let mut s = Script::under(rules, (8, 3), 0);
-        empty(&mut s, SELLER, QUOTE);
-        s.rest(SELLER, sell(100, 10));
-        s.place(BUYER, buy(100, 10), Ioc);
-        s.run_for(7);
-        s.cut.insert(QUOTE);
-        s.run_for(50);
-        s.groups[BASE.index()].ahead += 1_900;
-        s.run_for(1_500);
-        assert_eq!((s.settled(BASE).len(), s.settled(QUOTE).len()), (1, 0));
-        let read = s.ask(QUOTE, Query::Balances(vec![account(SELLER)]));
-        let bid = s.place(SELLER, buy(50, 10), Gtc);
-        (s.outcome(bid), s.answer(read).reading().unwrap().in_doubt.len())
-    });
-    assert_eq!((before, now), ((Err(Reason::InsufficientFunds), 0), (Err(Reason::InDoubt), 1)));
+    let mut s = Script::new(8, 3);
+    empty(&mut s, SELLER, QUOTE);
+    s.rest(SELLER, sell(100, 10));
+    s.place(BUYER, buy(100, 10), Ioc);
+    s.run_for(7);
+    s.cut.insert(QUOTE);
+    s.run_for(50);
+    s.groups[BASE.index()].ahead += 1_900;
+    s.run_for(1_500);
+    assert_eq!((s.settled(BASE).len(), s.settled(QUOTE).len()), (1, 0));
+    let read = s.ask(QUOTE, Query::Balances(vec![account(SELLER)]));
+    let bid = s.place(SELLER, buy(50, 10), Gtc);
+    let now = (s.outcome(bid), s.answer(read).reading().unwrap().in_doubt.len());
+    assert_eq!(now, (Err(Reason::InDoubt), 1));
 }
 
 #[test]
@@ -300,42 +298,6 @@ fn tallies_cancel_out_only_once_every_leg_of_a_sweep_has_settled() {
         }
         assert_eq!(s.trades, 2);
     }
-}
-
-/// Clients call two reads with one sum whole (S4).
-#[test]
-fn the_rest_that_an_upgrade_from_rules_2_leaves_in_tallies_comes_back_only_when_they_are_whole() {
-    let mut rests = 0;
-    for after in 0..60 {
-        let mut s = Script::under(Rules(2), (4, 3), 0);
-        let legs = [[0, 1], [2, 3]].map(|ends| on(market_of(&s, ends), buy(100, 1)));
-        legs.iter().for_each(|leg| _ = s.rest(SELLER, Limit { side: Side::Sell, ..*leg }));
-        s.sweep(BUYER, &legs.map(|leg| (leg, &[][..])));
-        s.run_for(after);
-        s.groups.iter_mut().for_each(|group| group.rules = Rules::NEWEST);
-        s.genesis.clone().groups().for_each(|group| _ = s.read(group, Query::Health));
-        s.run_for(5_000);
-        let holdings = |s: &Script| {
-            Vec::from_iter(s.groups.iter().map(|it| it.exchange.holding(&account(SELLER))))
-        };
-        let sum = |all: &[Holding]| all.iter().map(|it| it.tally).fold(0, u64::wrapping_add);
-        let total = |it: &Holding| it.balance.free + it.balance.escrowed;
-        let before = holdings(&s);
-        rests += usize::from(sum(&before) != 0);
-        legs.iter().for_each(|leg| _ = s.rest(SELLER, Limit { side: Side::Sell, ..*leg }));
-        s.sweep(BUYER, &legs.map(|leg| (leg, &[][..])));
-        let mut sold = 0;
-        for _ in 0..200 {
-            s.run_for(1);
-            let now = holdings(&s);
-            sold = now.iter().zip(&before).filter(|(now, old)| total(now) != total(old)).count();
-            let is_back = sum(&now) == sum(&before);
-            assert!(if is_back { sold % 4 == 0 } else { sold < 4 }, "{after} ms: {sold} groups");
-        }
-        assert_eq!(sold, 4);
-        s.finish();
-    }
-    assert!(rests > 0, "no sweep was settling at the upgrade");
 }
 
 #[test]

@@ -93,11 +93,8 @@ impl Reach {
         }
         let time = member.replica.group_time().max(cx.now.wall) + MARGIN_MS;
         let ledger = member.replica.machine();
-        let reaches = |group: GroupId| {
-            ledger
-                .live()
-                .is_some_and(|it| it.engine().admits(group, time) != Err(Reason::GroupUnreachable))
-        };
+        let reaches =
+            |group: GroupId| ledger.engine().admits(group, time) != Err(Reason::GroupUnreachable);
         self.awaited.retain(|group, it| !(it.reaches_us && reaches(*group)));
         self.askers.retain(|group, until| {
             let is_reached = reaches(*group);

@@ -23,10 +23,10 @@ use crate::wire::DiskReport;
 use crate::wire::PeerMessage;
 use carried::Carried;
 use disk_health::{DiskHealth, starts_business};
+use harbourline_market::Exchange;
 use harbourline_replica::{Phase, Replica, Urgency};
 use harbourline_types::io::{DiskOp, DiskReply, JobResult};
 use harbourline_types::{Input, Micros, PeerId, Reason, Request, SEATS, Seat, Verified};
-use harbourline_upgrade::Ledger;
 use overload::Overload;
 use throttle::Throttle;
 
@@ -41,7 +41,7 @@ const CUT_OFF_AFTER: Micros = 1_000_000;
 const STALL: Micros = 1_000_000;
 
 pub struct Member {
-    pub replica: Replica<Ledger>,
+    pub replica: Replica<Exchange>,
     pub cache: RecordCache,
     pub searches: Searches,
     pub repair: Repair,
@@ -59,7 +59,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(me: Seat, replica: Replica<Ledger>) -> Member {
+    pub fn new(me: Seat, replica: Replica<Exchange>) -> Member {
         let (cache, searches, disk, overload, throttle) = Default::default();
         Member {
             replica,

@@ -1,9 +1,8 @@
 //! Runs each group as one ledger, on a made-up clock and a seeded network.
 
-mod machine;
 mod player;
 
-use machine::Tested;
+use harbourline_market::Exchange;
 pub use player::Player;
 
 use foldhash::HashMap;
@@ -39,8 +38,6 @@ pub struct Conditions {
     pub seats: u16,
     /// Whether every commit is signed and kept.
     pub history: bool,
-    /// The rules that the ledgers start under.
-    pub rules: Rules,
 }
 
 impl Conditions {
@@ -53,19 +50,18 @@ impl Conditions {
         restores: 0.0,
         seats: 1,
         history: true,
-        rules: Rules::NEWEST,
     };
 }
 
 pub struct Group {
     pub origin: Origin,
-    pub exchange: Tested,
-    pub rules: Rules,
+    pub exchange: Exchange,
+
     /// How far its clock is ahead.
     pub ahead: Millis,
     room: Room,
     /// Restored from a snapshot. It must give the same records and snapshots ever after.
-    twin: Option<Tested>,
+    twin: Option<Exchange>,
     inbox: Vec<(Seat, Input)>,
     pub height: Height,
     pub history: Vec<StoredCommit>,
@@ -90,8 +86,7 @@ pub struct Net {
     pub rng: ChaCha8Rng,
     /// The first answer to each action, with its time.
     pub answers: HashMap<ActionId, (Millis, Record)>,
-    /// Set where old rules are known to.
-    pub may_answer_twice: bool,
+
     /// Trades settled, and messages and tops sent between groups.
     pub trades: u64,
     pub messages: u64,
@@ -106,11 +101,10 @@ impl Net {
         let (genesis, opening) = network;
         let group = |group| {
             let origin = Origin { genesis: genesis.clone(), opening: opening.clone(), group };
-            let (exchange, twin) = (Tested::new(&origin, conditions.rules), None);
+            let (exchange, twin) = (Exchange::new(&origin), None);
             let (height, history, records, applied, actions) = Default::default();
             let inbox = Vec::new();
             Group {
-                rules: conditions.rules,
                 ahead: 0,
                 room: Room::STANDARD,
                 origin,
@@ -132,7 +126,7 @@ impl Net {
             apart: BTreeSet::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             answers: HashMap::default(),
-            may_answer_twice: false,
+
             trades: 0,
             messages: 0,
             tops: 0,
@@ -259,10 +253,7 @@ impl Net {
                 let is_repeat =
                     matches!(record, Record::Skipped { .. }) || record.reading().is_some();
                 let was_early = matches!(first.1, Record::Skipped { fate: Fate::NotYet, .. });
-                assert!(
-                    self.may_answer_twice || is_repeat || was_early || first.1 == record,
-                    "{first:?}, then {record:?}"
-                );
+                assert!(is_repeat || was_early || first.1 == record, "{first:?}, then {record:?}");
             }
             if self.conditions.history {
                 group.records.push((RecordRef { group: id, height: group.height, index }, record));
@@ -280,8 +271,8 @@ impl Group {
     #[inline(never)]
     fn apply(&mut self, now: Millis) -> Vec<Record> {
         let inputs = std::mem::take(&mut self.inbox);
-        let run = |exchange: &mut Tested| {
-            let mut output = Output::new(self.origin.group, self.height + 1, now).under(self.rules);
+        let run = |exchange: &mut Exchange| {
+            let mut output = Output::new(self.origin.group, self.height + 1, now);
             exchange.apply(inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
             output.into_records()
         };
@@ -306,7 +297,7 @@ impl Group {
         if let Some(twin) = &self.twin {
             assert!(twin.snapshot().eq(chunks.iter().cloned()), "a restored ledger has drifted");
         }
-        let twin = Tested::restore(&self.origin, &chunks);
+        let twin = Exchange::restore(&self.origin, &chunks).expect("a snapshot restores");
         self.twin.insert(twin).set_room(self.room);
     }
 }

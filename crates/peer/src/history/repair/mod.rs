@@ -15,10 +15,10 @@ use crate::wire::PeerMessage;
 use crate::wire::RepairMessage;
 use ancestry::Ancestry;
 use donor::{Donor, Line, Wanted};
+use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::DiskReply;
 use harbourline_types::{Micros, PeerId, Seat};
-use harbourline_upgrade::Ledger;
 use pace::LARGEST_PAGE;
 use pass::Pass;
 
@@ -55,7 +55,7 @@ impl Repair {
     pub fn handle_message(
         &mut self,
         cx: &mut Context,
-        replica: &Replica<Ledger>,
+        replica: &Replica<Exchange>,
         from: Seat,
         message: RepairMessage,
     ) {
@@ -99,7 +99,7 @@ impl Repair {
     }
 
     /// The replica's commits so far must have been given to the disk.
-    pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Ledger>) {
+    pub fn poll(&mut self, cx: &mut Context, replica: &Replica<Exchange>) {
         self.pass.poll(replica, cx);
         self.ancestry.poll(|height| self.pass.held_from(height), cx);
         self.donor.poll(replica.certified_height(), cx);

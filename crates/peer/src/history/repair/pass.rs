@@ -8,10 +8,10 @@ use super::pace::{Pace, TIMEOUT};
 use super::page::{Checked, Page};
 use super::{RepairMessage, send};
 use crate::context::Context;
+use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::{DiskOp, Effect, Holdings, Space};
 use harbourline_types::{Bytes, Digest, Height, Micros, SEATS, Seat, StoredCommit, codec};
-use harbourline_upgrade::Ledger;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -243,13 +243,13 @@ impl Pass {
 
     /// A pass starts only while the member is caught up, since until then it may jump again. The commits
     /// that it had decided by then must be in its history too, once they are executed and certified.
-    fn can_start(&mut self, replica: &Replica<Ledger>) -> bool {
+    fn can_start(&mut self, replica: &Replica<Exchange>) -> bool {
         let at_rest = (!replica.is_executing()).then(|| replica.height());
         self.executed = self.executed.or(at_rest).filter(|_| replica.is_caught_up());
         self.executed.take_if(|height| *height <= replica.certified_height()).is_some()
     }
 
-    pub fn poll(&mut self, replica: &Replica<Ledger>, cx: &mut Context) {
+    pub fn poll(&mut self, replica: &Replica<Exchange>, cx: &mut Context) {
         let height = replica.certified_height();
         self.is_stale |= std::mem::replace(&mut self.appended, height) != height;
         self.is_due |= self.retry_at.take_if(|at| *at <= cx.now.monotonic).is_some();
@@ -416,7 +416,7 @@ impl Pass {
         &mut self,
         from: Seat,
         answer: RepairMessage,
-        replica: &Replica<Ledger>,
+        replica: &Replica<Exchange>,
         cx: &mut Context,
     ) {
         let (now, token) = (cx.now.monotonic, answer.token());
