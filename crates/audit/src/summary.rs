@@ -54,7 +54,7 @@ pub(crate) struct Evidence {
     pub next_fill: u64,
     /// The first fault that stands only if no other group is over-faulted (F7).
     pub irregular: Option<Violation>,
-    /// The first fault that old rules are known to have had, such as a cancel admitted twice (V2).
+    /// The first fault that old rules are known to have had, such as a cancel admitted twice.
     pub outdated: Option<Violation>,
     pub jumps: Vec<Jump>,
     /// The offers that this group listed as gone after trades, each with its `named_until` (M5).

@@ -109,6 +109,8 @@ pub enum OpenError {
     UnknownPeer(PeerId),
     #[error("the data on disk belongs to another network or group")]
     ForeignDisk,
+    #[error("the log on disk was written under other rules, which only their own program runs")]
+    OtherRules,
     #[error("the checkpoint on disk is not the one that its group signed")]
     AlteredCheckpoint,
     #[error("the checkpoint on disk cannot be read: {0}")]

@@ -2,13 +2,12 @@
 
 use bytes::Bytes;
 use harbourline_types::{
-    Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, PublicKey, SEATS,
-    Seat, SecretKey, Signature, SignatureBatch, Signatures, codec,
+    Committee, Digest, Domain, GroupId, Height, Input, Micros, Millis, NetworkId, PublicKey, Rules,
+    SEATS, Seat, SecretKey, Signature, SignatureBatch, Signatures, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::CheckpointVote;
-use crate::flagged::Flagged;
 use crate::order::{BlockRef, Round, Seats, Vertex};
 use crate::unseal::{Given, parts_in};
 
@@ -49,6 +48,22 @@ impl Halves {
     }
 }
 
+/// Whether a block's author wants it committed, since it has inputs or a timer is due. The other
+/// bits name the rules, because rounds start again when a group takes up new ones (V1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work(pub(crate) u8);
+
+impl Work {
+    pub fn new(is_wanted: bool) -> Work {
+        Work((Rules::NEWEST.0 - 1) << 1 | u8::from(is_wanted))
+    }
+
+    /// Whether its block was made under this program's rules.
+    pub(crate) fn is_current(self) -> bool {
+        self.0 >> 1 == Rules::NEWEST.0 - 1
+    }
+}
+
 /// All of a block but its inputs, which it names by their hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -66,9 +81,7 @@ pub struct Head {
     pub complaints: Seats,
     /// The number of the checkpoint that the author asks for, or 0 (K3).
     pub wants_checkpoint: u64,
-    /// Whether the author wants this block committed, since it has inputs or a timer is due; and the
-    /// newest rules that it knows (V1).
-    pub work: Flagged,
+    pub work: Work,
     pub payload: Digest,
 }
 
@@ -80,7 +93,7 @@ pub struct SignedHead {
 
 impl Head {
     pub fn has_work(&self) -> bool {
-        self.work.flag()
+        self.work.0 & 1 == 1
     }
 
     fn message(&self, network: &NetworkId) -> Vec<u8> {
@@ -190,9 +203,7 @@ impl Entry {
                 head.author.index() < SEATS
                     && (1..MAX_ROUND).contains(&head.round)
                     && payload.len() <= MAX_PAYLOAD
-                    && (head.has_work()
-                        || payload.is_empty()
-                        || head.work.rules().has(harbourline_types::Rule::Sealing))
+                    && head.work.is_current()
             }
             Entry::Certificate(..) | Entry::Signed(_) | Entry::Vote(..) => payload.is_empty(),
         };

@@ -1,6 +1,5 @@
 //! Gathers signatures on executed commits' headers (R1).
 
-mod following;
 mod history;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -201,7 +200,7 @@ impl Certifier {
 
     /// Tries the certificates that others have sent. Those for later heights are kept only if there
     /// is `more_to_execute`. A member that rests checks them together.
-    pub fn try_offered(&mut self, cx: &mut Context, order: &mut Order, more_to_execute: bool) {
+    pub fn try_offered(&mut self, cx: &mut Context, order: &Order, more_to_execute: bool) {
         let keep_above = if more_to_execute { order.position().height } else { Height::MAX };
         let mut ready = Vec::new();
         for (from, offered) in self.offered.iter_mut().enumerate() {
@@ -212,9 +211,6 @@ impl Certifier {
         let all = ready.iter().map(|(_, height, signatures)| (*height, signatures));
         let are_valid = order.is_resting(cx) && self.are_valid(all);
         for (from, height, signatures) in ready {
-            if !cx.is_ignored(from) {
-                self.follow(cx, order, height, &signatures);
-            }
             if !cx.is_ignored(from)
                 && self.lacks(height)
                 && !self.adopt(height, &signatures, are_valid)

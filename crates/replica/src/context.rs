@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use harbourline_types::io::{DiskOp, Now};
-use harbourline_types::{Micros, NetworkId, Rules, SEATS, Seat, SecretKey, Verifier};
+use harbourline_types::{Micros, NetworkId, SEATS, Seat, SecretKey, Verifier};
 
 use crate::fetch::Fetcher;
 use crate::liars::Distortion;
@@ -25,8 +25,6 @@ pub struct Context {
     pub log: Log,
     pub fetcher: Fetcher,
     pub mates: Mates,
-    /// The rules that its blocks say it knows.
-    pub stated_rules: Rules,
     pub events: VecDeque<Event>,
     pub counters: Counters,
     pub stages: Stages,
@@ -61,7 +59,6 @@ impl Context {
             log,
             fetcher,
             mates,
-            stated_rules: Rules::NEWEST,
             events,
             counters,
             stages,

@@ -79,7 +79,8 @@ impl Accusation {
         let flaw = match &self.evidence {
             Evidence::Equivocation(heads) => {
                 let other = &heads[1].head;
-                let conflict = (head.author, head.round) == (other.author, other.round);
+                let conflict = (head.author, head.round) == (other.author, other.round)
+                    && head.work.is_current() == other.work.is_current();
                 (!conflict || head == other).then_some(Unproved::NoConflict)
             }
             _ if Digest::of(&self.inputs) != head.payload => Some(Unproved::OtherInputs),

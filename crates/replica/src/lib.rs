@@ -16,7 +16,6 @@ mod context;
 mod evidence;
 mod execute;
 mod fetch;
-mod flagged;
 mod liars;
 mod log;
 mod mates;
@@ -30,9 +29,8 @@ mod unseal;
 mod work_budget;
 
 pub use api::*;
-pub use block::{Evidence, Halves, Head, SignedHead};
+pub use block::{Evidence, Halves, Head, SignedHead, Work};
 pub use evidence::{Accusation, Unproved};
-pub use flagged::Flagged;
 pub use message::{Message, Speculative};
 pub use order::{Pacing, Round, Seats};
 pub use replica::Replica;

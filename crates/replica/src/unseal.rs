@@ -4,22 +4,21 @@
 //! - A member gives its parts for every round that it sees decided, however many commits wait.
 //! - A commit is opened only from blocks in the log, and more blocks never take a part away. So
 //!   whoever fetches the blocks of a member that has opened it, opens it too.
-//! - A member that has not opened it gives its parts, also after a restart. So does one whose replay
-//!   has opened it as format 3 did, with blocks that nobody would fetch.
+//! - A member that has not opened it gives its parts, also after a restart.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use harbourline_seal::{Keyholder, Opening, Sealing};
 use harbourline_types::{
-    Digest, Input, Machine, Micros, QUORUM, Rule, Rules, SEATS, Seal, Seat, SignedLocks,
-    SignedRequest, SignedSeal, Tag, Unsealing,
+    Digest, Input, Machine, Micros, QUORUM, SEATS, Seal, Seat, SignedLocks, SignedRequest,
+    SignedSeal, Tag, Unsealing,
 };
 
+use crate::Urgency;
 use crate::block::{EpochRound, MAX_SEALS};
 use crate::context::Context;
 use crate::execute::Executor;
 use crate::order::{BlockRef, Commit, Order, Round};
-use crate::{Phase, Urgency};
 
 /// Seals whose parts go in one block.
 const MOST_PARTS: usize = 16 * MAX_SEALS;
@@ -50,8 +49,6 @@ struct Parts {
     given: VecDeque<(Round, Vec<Digest>)>,
     /// The seals of both.
     under_way: BTreeSet<Digest>,
-    /// Seals that the replay has opened with obsolete blocks, until this member is at work.
-    replayed: Vec<Seal>,
 }
 
 impl Parts {
@@ -61,12 +58,6 @@ impl Parts {
         {
             self.under_way.insert(name);
             self.owed.push((name, parts));
-        }
-    }
-
-    fn owe_replayed(&mut self) {
-        if self.keyholder.is_some() {
-            std::mem::take(&mut self.replayed).iter().for_each(|seal| self.owe(seal.name(), seal));
         }
     }
 
@@ -92,18 +83,13 @@ struct Hearing {
     opening: Opening,
     blocks: BTreeSet<BlockRef>,
     decided_at: Micros,
-    /// Whether format 3 may have opened the commit, which counted obsolete blocks too.
-    may_be_old: bool,
-    /// Whether the replay has heard parts in such a block. No other member need have it, or count it.
-    has_obsolete: bool,
 }
 
 impl Hearing {
     fn new(order: &Order, commit: &Commit) -> Hearing {
         let opening = Opening::new(seals_in(commit).filter(|seal| seal.is_for(order.committee())));
         let (blocks, decided_at) = (BTreeSet::new(), commit.decided_at);
-        let may_be_old = commit.rules <= Rules(3);
-        let mut hearing = Hearing { opening, blocks, decided_at, may_be_old, has_obsolete: false };
+        let mut hearing = Hearing { opening, blocks, decided_at };
         hearing.hear_commit(commit);
         hearing
     }
@@ -116,9 +102,7 @@ impl Hearing {
 
     fn hear_blocks(&mut self, order: &Order) {
         for block in order.blocks_with_parts() {
-            let is_obsolete = order.position().frontier.is_obsolete(&block.id());
-            if (self.may_be_old || !is_obsolete) && self.blocks.insert(block.id()) {
-                self.has_obsolete |= is_obsolete && self.opening.is_concerned_by(&block.parts);
+            if self.blocks.insert(block.id()) {
                 self.opening.hear(block.head().author, &block.parts);
             }
         }
@@ -199,10 +183,7 @@ impl<M: Machine> Unsealer<M> {
         let has_seals = seals_in(&self.pending.as_ref()?.0).next().is_some();
         let keys = match has_seals && self.has_locks(order, executor)? {
             true => {
-                let (commit, hearing) = self.pending.as_mut()?;
-                if hearing.has_obsolete && order.phase(cx) != Phase::Replaying {
-                    *hearing = Hearing::new(order, commit);
-                }
+                let (_, hearing) = self.pending.as_mut()?;
                 hearing.hear_blocks(order);
                 Some(hearing.opening.keys()?)
             }
@@ -215,9 +196,6 @@ impl<M: Machine> Unsealer<M> {
             self.parts.complete(cx.me, &pending);
         }
         let (mut commit, hearing) = pending;
-        if hearing.has_obsolete {
-            self.parts.replayed.extend(seals_in(&commit).cloned());
-        }
         if is_at_work {
             self.opened.get_or_insert(hearing);
         }
@@ -243,9 +221,8 @@ impl<M: Machine> Unsealer<M> {
 
     /// Deals the locks, gives the parts of decided rounds, and finds a member that withholds its own.
     pub fn tend(&mut self, cx: &mut Context, order: &mut Order, executor: &Executor<M>) {
-        let is_able = order.position().rules().has(Rule::Sealing) && order.is_caught_up(cx);
         self.opened.take_if(|_| !order.is_at_work(cx));
-        let Some(sealing) = self.sealing.filter(|_| is_able) else { return };
+        let Some(sealing) = self.sealing.filter(|_| order.is_caught_up(cx)) else { return };
         let at = Some(order.position().at());
         if !executor.is_busy() && std::mem::replace(&mut self.seen, at) != at {
             self.follow_dealing(cx, order, sealing(&executor.ledger()));
@@ -253,7 +230,6 @@ impl<M: Machine> Unsealer<M> {
         if !order.is_at_work(cx) || self.has_locks(order, executor) != Some(true) {
             return;
         }
-        self.parts.owe_replayed();
         self.opened.take_if(|opened| opened.is_unanimous(cx) || opened.judge(cx, order));
         if let Some(pending) = &mut self.pending {
             if pending.1.judge(cx, order) {

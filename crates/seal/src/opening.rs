@@ -54,11 +54,6 @@ impl Opening {
         }
     }
 
-    /// Whether any of these parts is for one of its seals.
-    pub fn is_concerned_by(&self, given: &[(Digest, Parts)]) -> bool {
-        given.iter().any(|(name, _)| self.0.contains_key(name))
-    }
-
     /// The input that gives the ledger every key, once all are known.
     pub fn keys(&self) -> Option<Unsealing> {
         let keys = self.0.iter().map(|(name, said)| Some((*name, Digest(said.key()?))));

@@ -48,7 +48,7 @@ pub(super) struct Actions {
     admitted: Map<ActionId, Signed>,
     /// Kept until the admit-by time, after which nothing with the same id is admitted.
     ended: Map<ActionId, End>,
-    /// How many more times each will end that old rules admitted again (V2).
+    /// How many more times each will end that old rules admitted again.
     repeats: Map<ActionId, u32>,
     cancelled_first: Set<(ActionId, Account)>,
     keys: Set<(Account, PublicKey)>,

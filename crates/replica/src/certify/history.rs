@@ -25,7 +25,7 @@ impl Certifier {
         let Some(index) = self.index(height) else { return };
         if Some(self.open[index].commit.header) == self.last_kept {
             self.last_kept = None;
-        } else if self.open.iter().all(|open| open.commit.applied.variants.is_empty()) {
+        } else {
             cx.halt(format!(
                 "this peer's history holds another commit at height {height} than its log leads to; \
                  put back the newest copy of each member's data directory"

@@ -12,9 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
-use harbourline_types::{
-    GroupId, Header, Height, Machine, Micros, Output, Record, Rule, Variant, codec,
-};
+use harbourline_types::{GroupId, Header, Height, Machine, Micros, Output, Record, codec};
 
 use crate::block::EpochRound;
 use crate::order::{Commit, Order};
@@ -56,20 +54,12 @@ pub struct Applied {
     pub records: Vec<Record>,
     pub encoded: Vec<Bytes>,
     pub tree: Tree,
-    pub variants: Vec<Variant>,
 }
 
 impl Applied {
     pub fn new(records: Vec<Record>, commit: Commit) -> Applied {
         let encoded = encode_all(&records);
-        Applied { commit, records, tree: Tree::new(&encoded), encoded, variants: Vec::new() }
-    }
-
-    /// The same commit with other records in some places.
-    pub fn varied(&self, variant: &Variant) -> Applied {
-        let mut records = self.records.clone();
-        variant.iter().for_each(|(index, record)| records[*index] = record.clone());
-        Applied::new(records, self.commit.clone())
+        Applied { commit, records, tree: Tree::new(&encoded), encoded }
     }
 
     /// Its header, if that is the next in `order`.
@@ -96,11 +86,8 @@ fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
 }
 
 fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
-    let mut ledger = lock(ledger);
-    let records = ledger.apply(&commit);
-    let variants = ledger.variants(ledger.height, &records);
-    drop(ledger);
-    Applied { variants, ..Applied::new(records, commit) }
+    let records = lock(ledger).apply(&commit);
+    Applied::new(records, commit)
 }
 
 impl<M: Machine> Execution<M> {
@@ -181,16 +168,14 @@ impl<M: Machine> Ledger<M> {
     }
 
     pub fn apply(&mut self, commit: &Commit) -> Vec<Record> {
-        let mut output = Output::new(self.group, self.height + 1, commit.time).under(commit.rules);
+        let mut output = Output::new(self.group, self.height + 1, commit.time);
         if self.needs(commit) {
             self.machine
                 .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
         }
         if !output.records().is_empty() {
             self.height += 1;
-            if commit.rules.has(Rule::NamedRounds) {
-                output.push(Record::Round(commit.blocks));
-            }
+            output.push(Record::Round(commit.blocks));
         }
         output.into_records()
     }

@@ -11,7 +11,7 @@ mod speculation;
 
 use std::sync::MutexGuard;
 
-use harbourline_types::{GroupId, Header, Height, Input, Machine, Micros, Rule, Signature};
+use harbourline_types::{GroupId, Header, Height, Input, Machine, Micros, Signature};
 
 use self::ledger::{Execution, Ledger};
 use self::speculation::{Signed, Speculation};
@@ -141,7 +141,7 @@ impl<M: Machine> Executor<M> {
         let Some(vote) = (!self.is_full()).then(|| order.take_vote()).flatten() else { return };
         // Executing twice must cost less than the exchange that it saves.
         let is_small = !order.has_large_commits() && state_bytes < SMALL_STATE;
-        if !(order.position().rules().has(Rule::NamedRounds) && (is_small || order.is_spread(cx))) {
+        if !(is_small || order.is_spread(cx)) {
             return;
         }
         if self.speculation.wants_copy(cx.now.monotonic) && !self.is_busy() {

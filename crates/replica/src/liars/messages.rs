@@ -203,5 +203,5 @@ fn theft(entry: &Bytes) -> Option<Vec<u8>> {
 }
 
 fn claim_work(head: &mut Head) {
-    head.work = crate::Flagged::new(true, head.work.rules());
+    head.work = crate::Work::new(true);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use harbourline_types::{
-    Committee, Digest, Handover, Input, Micros, Millis, Rules, SEATS, Seat, Unsealing, codec,
+    Committee, Digest, Handover, Input, Micros, Millis, SEATS, Seat, Unsealing, codec,
 };
 
 use super::dag::{Dag, Vertex, decide_round};
@@ -27,7 +27,6 @@ pub struct Commit {
     /// Names the round and its committed blocks.
     pub blocks: Digest,
     pub time: Millis,
-    pub rules: Rules,
     pub decided_at: Micros,
     pub inputs: Vec<(Seat, Input)>,
     /// Their size, encoded.
@@ -71,10 +70,10 @@ impl Gathered {
     fn commit(self, position: &Position, committed: &[BlockRef], decided_at: Micros) -> Commit {
         let mut slots = [None; SEATS];
         committed.iter().for_each(|id| slots[id.author] = Some(id.digest));
-        let (round, time, rules) = (position.at(), position.time.now(), position.rules());
+        let (round, time) = (position.at(), position.time.now());
         let (blocks, Gathered { inputs, bytes, .. }) =
             (Digest::of(&codec::encode(&(round, slots))), self);
-        Commit { round, blocks, time, rules, decided_at, inputs, bytes }
+        Commit { round, blocks, time, decided_at, inputs, bytes }
     }
 }
 

@@ -229,11 +229,6 @@ impl Order {
         (self.position.height, self.position.previous) = (self.position.height + 1, digest);
     }
 
-    /// The last header has been made again, and now has this digest (V2).
-    pub fn reheaded(&mut self, digest: Digest) {
-        self.position.previous = digest;
-    }
-
     /// Numbers a new checkpoint if one is due (K3).
     pub fn begin_checkpoint(&mut self) -> bool {
         self.position.begin_checkpoint()
@@ -363,11 +358,9 @@ impl Order {
     }
 
     /// The blocks that hold parts of seals, and that another member at this position would fetch
-    /// (J3). A log of an earlier release may rest on any recent block.
+    /// (J3).
     pub fn blocks_with_parts(&self) -> impl Iterator<Item = &Block> {
-        let counts = |id: &&BlockRef| {
-            self.source == Source::OwnLog || !self.position.frontier.is_obsolete(id)
-        };
+        let counts = |id: &&BlockRef| !self.position.frontier.is_obsolete(id);
         self.epoch.with_parts.iter().filter(counts).filter_map(|id| self.epoch.dag.get(id))
     }
 

@@ -1,11 +1,10 @@
 //! The ordering's own deterministic state, which a checkpoint holds beside the machine's.
 
-use harbourline_types::{Digest, Handover, Height, Millis, Rule, Rules, SEATS, Seat};
+use harbourline_types::{Digest, Handover, Height, Millis};
 use serde::{Deserialize, Serialize};
 
 use super::dag::{BlockRef, Dag, Frontier, GroupTime, Schedule, Seats};
 use crate::block::{Block, EpochRound};
-use crate::flagged::Flagged;
 
 /// Requests that start a checkpoint: enough that one comes from an honest member.
 const CHECKPOINT_REQUESTS: usize = 2;
@@ -25,30 +24,14 @@ pub struct Position {
     pub checkpoint: u64,
     checkpoint_requests: Seats,
     schedule: Schedule,
-    /// Whether the last round's inputs were left to the next, and the rules in force.
-    deferred: Flagged,
+    /// Whether the last round's inputs were left to the next.
+    deferred: bool,
 }
 
-/// Who comes first within a round (J4). The lot rests on nothing that a member could grind. Under the
-/// first rules seats took turns, which is uneven while only three work.
-fn rank(rules: Rules, id: &BlockRef) -> u64 {
-    if !rules.has(Rule::Sealing) {
-        return (id.author as u64).wrapping_sub(id.round) % SEATS as u64;
-    }
+/// Who comes first within a round (J4). The lot rests on nothing that a member could grind.
+fn rank(id: &BlockRef) -> u64 {
     let lot = Digest::of([id.round, id.author as u64].map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
-}
-
-/// The rules that a commit's blocks call for (V1). Of two authors one is honest, and links with no
-/// older program. One alone may have stated rules that did not yet exist, in a log that is now replayed.
-fn taken_up(stated: impl Iterator<Item = (Seat, Rules)>) -> Rules {
-    let mut by_seat = [Rules::FIRST; SEATS];
-    for (author, rules) in stated {
-        by_seat[author.index()] = by_seat[author.index()].max(rules);
-    }
-    by_seat.sort_unstable();
-    let [.., by_two, by_one] = by_seat;
-    by_one.min(Rules::LAST_BY_ONE_BLOCK).max(by_two).min(Rules::NEWEST)
 }
 
 impl Position {
@@ -62,16 +45,12 @@ impl Position {
             checkpoint: 0,
             checkpoint_requests: Seats::NONE,
             schedule: Schedule::default(),
-            deferred: Flagged::new(false, Rules::FIRST),
+            deferred: false,
         }
     }
 
     pub fn epoch(&self) -> u32 {
         self.lineage.len() as u32
-    }
-
-    pub fn rules(&self) -> Rules {
-        self.deferred.rules()
     }
 
     pub fn at(&self) -> EpochRound {
@@ -99,33 +78,24 @@ impl Position {
         // G5: fewer than three blocks may not hold two good readings, and after a quiet spell the
         // earlier readings are old. Such a round's inputs wait for the next, as its ancestors.
         let thin = committed.len() < harbourline_types::QUORUM;
-        let deferred = thin
-            && !self.deferred.flag()
-            && committed.iter().filter_map(head).any(|head| head.has_work());
-        let rules = self.rules();
-        let is_fresh = rules.has(Rule::FreshClocks);
+        let deferred =
+            thin && !self.deferred && committed.iter().filter_map(head).any(|head| head.has_work());
         let reading = |id: &BlockRef| Some((id.author, head(id)?.clock));
         // G5: a member that was paused or cut off may join a round whose other blocks are old. Its
         // block waits for the next round, whose votes came after it.
         let latest = self.time.shown_by(committed.iter().filter_map(reading)).saturating_add(AHEAD);
-        let is_timely =
-            |id: &&BlockRef| !is_fresh || head(id).is_none_or(|head| head.clock <= latest);
+        let is_timely = |id: &&BlockRef| head(id).is_none_or(|head| head.clock <= latest);
         let timely: Vec<_> =
             committed.iter().filter(|_| !deferred).filter(is_timely).copied().collect();
-        let ordered = self.frontier.advance(dag, &timely, |id| rank(rules, id));
-        let stated = ordered.iter().filter_map(head).map(|head| (head.author, head.work.rules()));
-        self.deferred = Flagged::new(deferred, taken_up(stated).max(rules));
+        let ordered = self.frontier.advance(dag, &timely, rank);
+        self.deferred = deferred;
         for head in ordered.iter().filter_map(head) {
             self.schedule.record(head.author.index(), head.complaints);
             if head.wants_checkpoint == self.checkpoint + 1 {
                 self.checkpoint_requests = self.checkpoint_requests.with(head.author.index());
             }
         }
-        if is_fresh {
-            self.time.advance(ordered.iter().chain(committed).filter_map(reading));
-        } else {
-            self.time.advance_by_credit(ordered.iter().filter_map(reading));
-        }
+        self.time.advance(ordered.iter().chain(committed).filter_map(reading));
         ordered
     }
 
@@ -149,6 +119,6 @@ impl Position {
         self.lineage.push(handover);
         self.frontier = Frontier::default();
         self.schedule = Schedule::default();
-        self.deferred = Flagged::new(false, self.rules());
+        self.deferred = false;
     }
 }

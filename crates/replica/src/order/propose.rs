@@ -7,9 +7,8 @@ use super::dag::unresolved_conflict;
 use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
 use super::{Batch, BlockRef, Demand, Downstream, Order, Round, Seats};
-use crate::block::{Block, Entry, Halves, Head};
+use crate::block::{Block, Entry, Halves, Head, Work};
 use crate::context::Context;
-use crate::flagged::Flagged;
 use crate::log::Logged;
 use crate::unseal::parts_in;
 
@@ -230,7 +229,7 @@ impl Order {
             clock: self.clock.read(cx.now, previous, &self.position.time, cx.me.index()),
             complaints: self.complaints(cx),
             wants_checkpoint: if wants_checkpoint { self.position.checkpoint + 1 } else { 0 },
-            work: Flagged::new(has_work, cx.stated_rules),
+            work: Work::new(has_work),
             payload: Digest::of(&payload),
         };
         self.returning &= !has_work;

@@ -113,7 +113,7 @@ impl<M: Machine> Replica<M> {
     /// Signs new headers, and reports the commits that have a quorum.
     pub(super) fn certify(&mut self) {
         let more_to_execute = self.must_pause();
-        self.certifier.try_offered(&mut self.cx, &mut self.order, more_to_execute);
+        self.certifier.try_offered(&mut self.cx, &self.order, more_to_execute);
         self.certifier.check_history(&mut self.cx);
         if self.cx.is_halted() {
             return;

@@ -53,11 +53,6 @@ impl<M: Machine> Replica<M> {
         self.order.wall_time(now)
     }
 
-    /// The rules of the last commit (V1).
-    pub fn rules(&self) -> harbourline_types::Rules {
-        self.order.position().rules()
-    }
-
     pub fn backlog(&self) -> Backlog {
         self.order.backlog(&self.cx)
     }

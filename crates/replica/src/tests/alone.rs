@@ -57,7 +57,7 @@ fn block(round: Round, author: u8, parents: &[&Made], inputs: &[Input]) -> Made 
         clock: 0,
         complaints: Seats::NONE,
         wants_checkpoint: 0,
-        work: crate::Flagged::new(!inputs.is_empty(), harbourline_types::Rules::NEWEST),
+        work: crate::Work::new(!inputs.is_empty()),
         payload: Digest::of(&payload),
     };
     sign(head, &payload)
@@ -179,35 +179,25 @@ fn g3_a_block_is_neither_sent_nor_counted_before_it_is_on_disk() {
     assert_eq!(alone.sent.len(), 1);
 }
 
-/// The rules in force after rounds in which the other three members state these.
-fn rules_after(stated: [u8; 3]) -> Rules {
-    // Its own blocks never reach the disk, so only these count.
+/// Rounds start again under new rules, so each member has signed these rounds before.
+#[test]
+fn v1_a_block_from_under_other_rules_is_not_taken_and_accuses_nobody() {
+    let present = block(1, 1, &[], &[]);
+    let earlier = crate::Work(present.head.work.0 - 2);
+    let old = sign(Head { work: earlier, ..present.head.clone() }, &[]);
     let mut alone = Alone::new();
-    alone.disk_works = false;
     alone.join();
-    let mut last: Vec<Made> = Vec::new();
-    for round in 1..6 {
-        let make = |author: u8| {
-            let Made { mut head, .. } = block(round, author, &Vec::from_iter(&last), &[]);
-            head.work = crate::Flagged::new(false, Rules(stated[usize::from(author) - 1]));
-            sign(head, &[])
-        };
-        last = (1..4).map(make).collect();
-        alone.give(1, &Vec::from_iter(&last));
-    }
-    alone.replica.rules()
-}
+    alone.give(1, &[&old, &present]);
+    assert_eq!(alone.replica.status().evidence, []);
 
-#[test]
-fn v1_newer_rules_take_the_word_of_two_authors() {
-    assert_eq!([[4, 3, 3], [4, 4, 3]].map(rules_after), [Rules(3), Rules(4)]);
-}
-
-/// Format 2 stayed under rules 2 here, so a replay of its log must too.
-#[test]
-#[should_panic(expected = "one block raises the rules")]
-fn known_issue_a_liars_block_in_a_log_of_format_2_raises_the_rules_of_its_replay() {
-    assert_eq!(rules_after([4, 2, 2]), Rules(2), "one block raises the rules");
+    let signed = |made: &Made| match postcard::from_bytes(&made.entry).unwrap() {
+        Entry::Block(signed) => *signed,
+        other => panic!("{other:?}"),
+    };
+    let evidence = Evidence::Equivocation([signed(&old), signed(&present)].into());
+    let accusation = crate::Accusation { evidence, lineage: Vec::new(), inputs: Vec::new() };
+    let culprit = accusation.culprit(&mut Verifier::new(genesis()));
+    assert_eq!(culprit, Err(crate::Unproved::NoConflict));
 }
 
 #[test]

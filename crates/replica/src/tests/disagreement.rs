@@ -2,9 +2,9 @@
 
 use harbourline_types::{SEATS, Seat};
 
+use super::SECOND;
 use super::scenarios::SOUND;
 use super::world::{Conditions, World};
-use super::{SECOND, toy};
 use crate::{Disagreement, Urgency};
 
 /// A group with a resting spare, whose `buggy` members make something else of the last of its inputs.
@@ -46,24 +46,4 @@ fn one_member_that_differs_halts_even_if_it_rests_and_the_others_go_on() {
             assert_eq!((replica.certified_height(), replica.disagreement()), (height, None));
         }
     }
-}
-
-#[test]
-fn a_log_whose_records_were_left_to_chance_is_replayed_as_it_was_certified() {
-    let mut world = World::new(1, Conditions::default());
-    (0..SEATS).for_each(|p| world.processes[p].bug = toy::CHANCE);
-    (0..SEATS).for_each(|p| world.start(p));
-    world.run_for(2 * SECOND);
-    world.load(&SOUND, 50, SECOND);
-    world.run_for(2 * SECOND);
-    let height = world.replica(0).certified_height();
-    for p in 0..SEATS {
-        world.crash(p);
-        world.processes[p].bug = None;
-    }
-    (0..SEATS).for_each(|p| world.start(p));
-    world.run_for(2 * SECOND);
-    world.submit(0, Urgency::Urgent);
-    world.run_for(2 * SECOND);
-    assert!(SOUND.iter().all(|&p| world.replica(p).certified_height() > height));
 }

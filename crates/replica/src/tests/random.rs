@@ -33,7 +33,6 @@ fn conditions(rng: &mut ChaCha8Rng) -> Conditions {
         ..Settings::default()
     };
     Conditions {
-        rules: harbourline_types::Rules::NEWEST,
         has_seals: false,
         delay: pick(&[100, MS, 15 * MS]),
         jitter: pick(&[100, 5 * MS, 30 * MS]),

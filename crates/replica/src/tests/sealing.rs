@@ -12,7 +12,7 @@ use super::{MS, SECOND};
 use crate::block::{Entry, Head, decode_inputs};
 use crate::message::{Body, Broadcast};
 use crate::unseal::parts_in;
-use crate::{Flagged, Message, Round, Urgency};
+use crate::{Message, Round, Urgency, Work};
 
 const LIAR: usize = 1;
 const SPARE: usize = 3;
@@ -49,7 +49,7 @@ fn block_on(world: &World, parents: &[Head], author: usize, inputs: &[Input]) ->
         author: Seat::wrapping(author),
         links,
         checked: Default::default(),
-        work: Flagged::new(!inputs.is_empty(), Rules::NEWEST),
+        work: Work::new(!inputs.is_empty()),
         payload: Digest::of(&payload),
         ..parents[0].clone()
     };
@@ -93,8 +93,8 @@ fn rounds_stop_while_a_commit_waits_for_parts() {
 
 /// A seal is ordered again, and `silent` give no parts for that until they have restarted. Their
 /// parts for the first time are in their logs, but in blocks that the others no longer count.
-fn restart_in_a_repeat(rules: Rules, silent: &[usize]) -> World {
-    let mut world = sealing(1, Conditions { rules, ..Conditions::default() });
+fn restart_in_a_repeat(silent: &[usize]) -> World {
+    let mut world = sealing(1, Conditions::default());
     world.processes[SPARE].paused_until = u64::MAX;
     let seal = submit_sealed(&mut world, 0);
     world.run_for(SECOND);
@@ -105,7 +105,7 @@ fn restart_in_a_repeat(rules: Rules, silent: &[usize]) -> World {
     world.run_for(SECOND);
     world.submit(0, Urgency::Urgent);
     world.run_for(SECOND);
-    assert_eq!((world.checker.ordered.len(), world.replica(0).rules()), (2, rules));
+    assert_eq!(world.checker.ordered.len(), 2);
     for &p in silent {
         world.set_lie(p, None);
         world.flush(p);
@@ -116,22 +116,18 @@ fn restart_in_a_repeat(rules: Rules, silent: &[usize]) -> World {
 
 #[test]
 fn a_member_that_restarts_gives_its_parts_for_a_seal_that_is_ordered_again() {
-    for rules in [Rules::NEWEST, Rules(3)] {
-        let mut world = restart_in_a_repeat(rules, &[LIAR]);
-        let stuck_at = world.replica(0).height();
-        world.run_for(5 * SECOND);
-        assert!(SOUND.iter().all(|p| world.replica(*p).certified_height() > stuck_at), "{rules:?}");
-    }
+    let mut world = restart_in_a_repeat(&[LIAR]);
+    let stuck_at = world.replica(0).height();
+    world.run_for(5 * SECOND);
+    assert!(SOUND.iter().all(|p| world.replica(*p).certified_height() > stuck_at));
 }
 
 #[test]
 fn the_spare_opens_a_repeated_seal_that_the_others_have_replayed() {
-    for rules in [Rules::NEWEST, Rules(3)] {
-        let mut world = restart_in_a_repeat(rules, &SOUND);
-        world.run_for(5 * SECOND);
-        bring_back(&mut world, SPARE);
-        world.settle(&ALL, true);
-    }
+    let mut world = restart_in_a_repeat(&SOUND);
+    world.run_for(5 * SECOND);
+    bring_back(&mut world, SPARE);
+    world.settle(&ALL, true);
 }
 
 /// Format 3 ran rounds all the while, so its members hold more blocks than one fetch can list.

@@ -12,9 +12,6 @@ use serde::{Deserialize, Serialize};
 pub const TIMER_EVERY: u64 = 16;
 pub const TIMER: Millis = 300;
 
-/// With this bug, a toy makes other records of input 3, though its state is the same.
-pub const CHANCE: Bug = Some(u64::MAX);
-
 /// The number of the input from which a member's machine goes its own way.
 pub type Bug = Option<u64>;
 
@@ -47,9 +44,7 @@ impl Toy {
     fn say(&mut self, number: u64, closed: u32, output: &mut Output) {
         self.chain = Digest::of(&codec::encode(&(self.chain, number, output.time()))).0;
         self.chain[0] ^= u8::from(self.bug == Some(number));
-        let mut owner = PublicKey(self.chain);
-        owner.0[1] ^= u8::from(self.bug == CHANCE && number == 3);
-        output.push(Record::Acknowledged { id: id(number), owner, closed });
+        output.push(Record::Acknowledged { id: id(number), owner: PublicKey(self.chain), closed });
     }
 
     fn approve(&mut self, approval: &Approval, output: &mut Output) {
@@ -113,17 +108,6 @@ impl Machine for Toy {
             self.timers.pop_first();
             self.say(number, 1, output);
         }
-    }
-
-    fn variants(&self, _: Height, records: &[Record]) -> Vec<Variant> {
-        let other = |(index, record): (usize, &Record)| match *record {
-            Record::Acknowledged { id, mut owner, closed } if id.admit_by == 3 => {
-                owner.0[1] ^= 1;
-                Some(vec![(index, Record::Acknowledged { id, owner, closed })])
-            }
-            _ => None,
-        };
-        records.iter().enumerate().filter_map(other).collect()
     }
 
     fn next_timer(&self) -> Option<Millis> {

@@ -30,8 +30,6 @@ pub struct Conditions {
     pub settings: Settings,
     /// Whether the members deal locks and open seals.
     pub has_seals: bool,
-    /// The rules that their blocks state.
-    pub rules: Rules,
 }
 
 impl Default for Conditions {
@@ -42,7 +40,6 @@ impl Default for Conditions {
             sync: MS / 2,
             settings: Settings::default(),
             has_seals: false,
-            rules: Rules::NEWEST,
         }
     }
 }
@@ -244,7 +241,6 @@ impl World {
         let replica =
             process.replica.insert(Replica::open(setup, process.disk.recover(), now).unwrap());
         replica.set_lie(process.lie);
-        replica.state_rules(self.conditions.rules);
         if self.conditions.has_seals {
             replica.unseal_with(|toy| &toy.sealing);
         }

@@ -5,18 +5,12 @@ use serde::{Deserialize, Serialize};
 use super::graph::second_highest;
 use harbourline_types::{Millis, SEATS};
 
-/// How far a member's credited time may stay from group time once it has been counted, so that a
-/// clock that was once wrong is forgiven.
-const LEASH: Millis = 1_000;
-
 /// The second highest of the members' clock readings in a commit, which an honest clock bounds on
 /// both sides. It never falls, and no earlier reading bears on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupTime {
     now: Millis,
     readings: [Millis; SEATS],
-    /// Only the first rules use these.
-    credited: [Millis; SEATS],
 }
 
 impl GroupTime {
@@ -41,30 +35,6 @@ impl GroupTime {
         self.now = self.shown_by(readings.clone());
         readings.into_iter().for_each(|(author, reading)| self.readings[author] = reading);
     }
-
-    /// The same under the first rules. They credit each member with half of its clock's progress,
-    /// so that time runs on after the clocks have gone back.
-    pub fn advance_by_credit(&mut self, readings: impl IntoIterator<Item = (usize, Millis)>) {
-        let mut heard = [false; SEATS];
-        for (author, reading) in readings {
-            let half_elapsed = (reading / 2).saturating_sub(self.readings[author] / 2);
-            self.credited[author] = reading.max(self.credited[author].saturating_add(half_elapsed));
-            self.readings[author] = reading;
-            heard[author] = true;
-        }
-        self.now = self.now.max(second_highest(self.credited));
-        let (low, high) = (self.now.saturating_sub(LEASH), self.now.saturating_add(LEASH));
-        // A credit passes its member's reading only if that clock has gone back. Once two have, the
-        // rest are lifted too, so that time does not hang on those two. Until then no sound member's
-        // credit passes its own clock, and so neither does group time.
-        let gone_back = |seat: &usize| {
-            self.credited[*seat].min(high) > self.readings[*seat].saturating_add(2 * LEASH)
-        };
-        let low = if (0..SEATS).filter(gone_back).count() >= 2 { low } else { 0 };
-        for (credited, _) in self.credited.iter_mut().zip(heard).filter(|(_, heard)| *heard) {
-            *credited = (*credited).clamp(low, high);
-        }
-    }
 }
 
 #[cfg(test)]
@@ -86,17 +56,6 @@ mod tests {
             time.advance([(0, now), (1, wild), (2, now)]);
             assert_eq!(time.now(), now);
         }
-    }
-
-    #[test]
-    fn by_credit_after_a_jump_forward_and_back_time_runs_on_and_rejoins_the_clocks() {
-        let mut time = GroupTime::default();
-        time.advance_by_credit(all(START + 100 * SECOND));
-        time.advance_by_credit(all(START));
-        time.advance_by_credit(all(START + 4 * SECOND));
-        assert_eq!(time.now(), START + 102 * SECOND);
-        time.advance_by_credit(all(START + 300 * SECOND));
-        assert_eq!(time.now(), START + 300 * SECOND);
     }
 
     #[test]
@@ -125,15 +84,6 @@ mod tests {
                 assert!(time.now() <= now, "seed {seed}");
             }
         }
-    }
-
-    #[test]
-    fn by_credit_time_runs_on_when_one_of_the_two_members_that_jumped_falls_silent() {
-        let mut time = GroupTime::default();
-        time.advance_by_credit([(0, START + 900 * SECOND), (1, START + 900 * SECOND), (2, START)]);
-        time.advance_by_credit(all(START));
-        time.advance_by_credit(all(START + 10 * SECOND).skip(1));
-        assert_eq!(time.now(), START + 904 * SECOND);
     }
 
     #[test]
