@@ -12,7 +12,7 @@ use harbourline_types::{
 
 use crate::context::Context;
 use crate::execute::Applied;
-use crate::message::{Endorsement, MAX_ENTRIES, Speculative};
+use crate::message::{Endorsement, MAX_ENTRIES};
 use crate::order::{Commit, Order, Seats};
 use crate::{Certified, Disagreement};
 
@@ -60,8 +60,7 @@ pub struct Certifier {
     /// The commits after `certified`.
     open: VecDeque<Open>,
     /// Each member's signatures that are not yet checked, mostly because they came before the commit.
-    /// One that was made before the decision counts only for the blocks that it names (R5).
-    unchecked: [BTreeMap<Height, (Signature, Option<Digest>)>; SEATS],
+    unchecked: [BTreeMap<Height, Signature>; SEATS],
     /// The certificates from each member, to be tried once the blocks that came with them are executed.
     offered: [BTreeMap<Height, Signatures>; SEATS],
     /// This member's signatures that wait for a ride, and since when.
@@ -137,20 +136,17 @@ impl Certifier {
         }
     }
 
-    /// Puts a commit's records under `header`, and gives that header's digest. `own` is this member's
-    /// signature, if the others have it already.
+    /// Puts a commit's records under `header`, and gives that header's digest.
     pub fn push(
         &mut self,
         cx: &Context,
         (header, committee): (Header, Arc<Committee>),
         applied: Applied,
-        own: Option<Signature>,
     ) -> Digest {
         let message = header.message(&cx.network);
         let digest = Digest::of(&message);
         let commit = Executed { header, message, committee, applied, at: cx.now.monotonic };
-        let mut open = Open { commit, signatures: [None; SEATS], dissent: Seats::NONE };
-        open.signatures[cx.me.index()] = own;
+        let open = Open { commit, signatures: [None; SEATS], dissent: Seats::NONE };
         self.open_items += open.items();
         self.open.push_back(open);
         digest
@@ -234,19 +230,9 @@ impl Certifier {
     }
 
     pub fn receive(&mut self, from: usize, endorsements: Vec<Endorsement>) {
-        for (height, signature) in endorsements.into_iter().take(MAX_ENTRIES) {
-            self.keep(from, height, (signature, None));
-        }
-    }
-
-    pub fn receive_speculative(&mut self, from: usize, early: Speculative) {
-        self.keep(from, early.height, (early.signature, Some(early.blocks)));
-    }
-
-    fn keep(&mut self, from: usize, height: Height, signed: (Signature, Option<Digest>)) {
         let unchecked = &mut self.unchecked[from];
-        unchecked.insert(height, signed);
-        if unchecked.len() > MAX_OPEN {
+        unchecked.extend(endorsements.into_iter().take(MAX_ENTRIES));
+        while unchecked.len() > MAX_OPEN {
             unchecked.pop_last();
         }
     }
@@ -300,12 +286,7 @@ impl Certifier {
         let height = open.commit.header.height;
         for (seat, unchecked) in self.unchecked.iter_mut().enumerate() {
             while let Some(first) = unchecked.first_entry().filter(|first| *first.key() <= height) {
-                let (signed, (signature, blocks)) = first.remove_entry();
-                if signed == height
-                    && blocks.is_some_and(|blocks| blocks != open.commit.applied.commit.blocks)
-                {
-                    continue;
-                }
+                let (signed, signature) = first.remove_entry();
                 self.endorsed[seat] = self.endorsed[seat].max(signed);
                 if signed < height || open.signatures[seat].is_some() || open.quorum().is_some() {
                     continue;

@@ -31,7 +31,7 @@ mod work_budget;
 pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead, Work};
 pub use evidence::{Accusation, Unproved};
-pub use message::{Message, Speculative};
+pub use message::Message;
 pub use order::{Pacing, Round, Seats};
 pub use replica::Replica;
 pub use status::*;

@@ -268,7 +268,7 @@ impl<M: Machine> Unsealer<M> {
 }
 
 /// No ledger sees the parts. Whose came first differs from member to member, and the keys do not.
-pub fn drop_parts(commit: &mut Commit) {
+fn drop_parts(commit: &mut Commit) {
     commit.inputs.retain(|(_, it)| !matches!(it, Input::Unsealing(Unsealing::Parts(_))));
 }
 

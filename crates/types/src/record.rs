@@ -119,7 +119,7 @@ pub enum Record {
         /// The cancel-all; none for the dead man's switch.
         by: Option<ActionId>,
     },
-    /// The last record of a commit. It names the blocks that were ordered (R5).
+    /// The last record of each commit of formats 2 to 4. It names the blocks that were ordered.
     Round(crate::Digest),
     /// An action has taken lasting room in a group that has no more for free. A [`Record::Released`]
     /// gives the bond back soon after `until` (O13).

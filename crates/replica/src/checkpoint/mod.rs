@@ -82,10 +82,6 @@ impl Checkpoints {
         self.saved.as_ref()
     }
 
-    pub fn state_bytes(&self) -> u64 {
-        self.state_bytes
-    }
-
     /// Its latest vote. After a restart that is the one in its saved checkpoint.
     pub fn own_vote(&self, me: Seat) -> Option<CheckpointVote> {
         self.own_vote.or_else(|| {

@@ -175,7 +175,6 @@ impl<M: Machine> Ledger<M> {
         }
         if !output.records().is_empty() {
             self.height += 1;
-            output.push(Record::Round(commit.blocks));
         }
         output.into_records()
     }

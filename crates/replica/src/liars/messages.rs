@@ -119,9 +119,6 @@ impl Liar {
 
     /// Bad header signatures, bad chunks, blocks with junk or forged inputs and blocks in others' names.
     fn forge(&self, mut body: Body) -> Body {
-        if let Body::Broadcast(Broadcast { speculative: Some(early), .. }) = &mut body {
-            early.signature = Signature([7; 64]);
-        }
         let (entries, endorsements) = match &mut body {
             Body::Broadcast(broadcast) => (&mut broadcast.entries, &mut broadcast.endorsements),
             Body::FetchResponse(response) => (&mut response.entries, &mut response.endorsements),

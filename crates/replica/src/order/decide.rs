@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use harbourline_types::{
-    Committee, Digest, Handover, Input, Micros, Millis, SEATS, Seat, Unsealing, codec,
-};
+use harbourline_types::{Committee, Handover, Input, Micros, Millis, Seat, Unsealing};
 
-use super::dag::{Dag, Vertex, decide_round};
+use super::dag::{Dag, decide_round};
 use super::lookahead::may_end_epoch;
 use super::share::Fared;
-use super::{BlockRef, EpochState, Order, Position, Round, Source};
+use super::{EpochState, Order, Position, Round, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
 use crate::context::Context;
@@ -24,8 +22,6 @@ const KEPT_BLOCKS: usize = 96;
 #[derive(Clone)]
 pub struct Commit {
     pub round: EpochRound,
-    /// Names the round and its committed blocks.
-    pub blocks: Digest,
     pub time: Millis,
     pub decided_at: Micros,
     pub inputs: Vec<(Seat, Input)>,
@@ -66,19 +62,12 @@ impl Gathered {
         self.bytes += block.payload.len();
     }
 
-    /// The round that `position` has just passed, in which these slots were `committed`.
-    fn commit(self, position: &Position, committed: &[BlockRef], decided_at: Micros) -> Commit {
-        let mut slots = [None; SEATS];
-        committed.iter().for_each(|id| slots[id.author] = Some(id.digest));
-        let (round, time) = (position.at(), position.time.now());
-        let (blocks, Gathered { inputs, bytes, .. }) =
-            (Digest::of(&codec::encode(&(round, slots))), self);
-        Commit { round, blocks, time, decided_at, inputs, bytes }
+    /// The round that `position` has just passed.
+    fn commit(self, position: &Position, decided_at: Micros) -> Commit {
+        let Gathered { inputs, bytes, .. } = self;
+        Commit { round: position.at(), time: position.time.now(), decided_at, inputs, bytes }
     }
 }
-
-/// This member's vote on the first undecided round.
-pub struct Vote(Vertex);
 
 impl Order {
     /// The next commit, if its round is decided.
@@ -110,47 +99,7 @@ impl Order {
         }
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
-        Some(Decided {
-            commit: gathered.commit(&self.position, &decision.committed, now),
-            log_bytes,
-        })
-    }
-
-    /// This member's vote on the first undecided round, once.
-    pub fn take_vote(&mut self) -> Option<Vote> {
-        let next = (self.position.epoch(), self.position.frontier.decided + 1);
-        let (epoch, vote) =
-            self.vote.take_if(|(epoch, vote)| (*epoch, vote.id.round - 1) <= next)?;
-        ((epoch, vote.id.round - 1) == next).then_some(Vote(vote))
-    }
-
-    /// Whether its vote on the first undecided round is on disk (G3).
-    pub fn has_voted(&self) -> bool {
-        self.signing.has_made((self.position.epoch(), self.position.frontier.decided + 2))
-    }
-
-    /// The commit that `vote` is for, if that is for every slot and its inputs are `wanted` (R5).
-    pub fn foresee(
-        &mut self,
-        cx: &mut Context,
-        Vote(vote): &Vote,
-        wanted: impl FnOnce(&mut dyn Iterator<Item = &Input>) -> bool,
-    ) -> Option<Commit> {
-        let slots: Vec<_> =
-            self.position.holders().iter().map(|seat| vote.vote(seat)).collect::<Option<_>>()?;
-        let mut position = self.position.clone();
-        let ordered = position.advance(&self.epoch.dag, &slots);
-        let blocks = ordered.iter().filter_map(|id| self.epoch.dag.get(id));
-        if !wanted(&mut blocks.flat_map(|block| &block.inputs)) {
-            return None;
-        }
-        let mut gathered = Gathered::default();
-        for id in ordered {
-            self.settle_checks(cx, &id);
-            let block = self.epoch.dag.get(&id)?;
-            gathered.add(block, block.inputs.iter().cloned());
-        }
-        Some(gathered.commit(&position, &slots, cx.now.monotonic))
+        Some(Decided { commit: gathered.commit(&self.position, now), log_bytes })
     }
 
     /// Obsolete blocks stay a while, for members that are a little behind.

@@ -6,7 +6,7 @@ use harbourline_types::{Micros, SEATS, Seat};
 use super::{BlockRef, Order};
 use crate::block::{EpochRound, SignedHead};
 use crate::context::Context;
-use crate::message::{Body, Broadcast, Endorsement, Speculative};
+use crate::message::{Body, Broadcast, Endorsement};
 use crate::work_budget::FarBlocks;
 
 /// A stamp that is this old no longer outranks a lower one.
@@ -90,15 +90,10 @@ impl Order {
     }
 
     /// Sends each member its blocks, with these signatures on headers.
-    pub fn broadcast(
-        &mut self,
-        cx: &mut Context,
-        endorsements: Vec<Endorsement>,
-        speculative: Option<Speculative>,
-    ) {
-        let has_signatures = !endorsements.is_empty() || speculative.is_some();
-        let (speculative, wake_flag) = (speculative.map(Box::new), self.wake_flag(cx));
-        let signatures = Broadcast { endorsements, speculative, wake_flag, ..Broadcast::default() };
+    pub fn broadcast(&mut self, cx: &mut Context, endorsements: Vec<Endorsement>) {
+        let has_signatures = !endorsements.is_empty();
+        let wake_flag = self.wake_flag(cx);
+        let signatures = Broadcast { endorsements, wake_flag, ..Broadcast::default() };
         for seat in self.audience(cx).iter() {
             let member = &mut self.members[seat];
             if std::mem::take(&mut member.must_hear) || !member.outbox.is_empty() || has_signatures

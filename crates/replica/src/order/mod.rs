@@ -104,8 +104,6 @@ pub struct Order {
     history_height: Height,
     /// This member's newest block, until that is on disk (G3).
     unsynced: Option<Block>,
-    /// The same block, until the round that it votes on has been foreseen (R5).
-    vote: Option<(u32, Vertex)>,
     /// Set until its first block, which brings group time up to date and marks its return, and
     /// while a member that has lost data waits for it to run a round (K2).
     returning: bool,
@@ -157,8 +155,7 @@ impl Order {
         (disk, history_height): (Disk, Height),
         evidence: Vec<Evidence>,
     ) -> Order {
-        let (last_epoch, accepted, queue, unsynced, vote, members, timing, rest) =
-            Default::default();
+        let (last_epoch, accepted, queue, unsynced, members, timing, rest) = Default::default();
         let jury = wall_clock::Jury::of(cx.verifier.genesis(), committee.group());
         Order {
             source: Source::OwnLog,
@@ -174,7 +171,6 @@ impl Order {
             accepted,
             queue,
             unsynced,
-            vote,
             members,
             timing,
             rest,

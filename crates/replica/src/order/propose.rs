@@ -243,7 +243,6 @@ impl Order {
         cx.append(Logged::Block(self.position.epoch(), block.id()), block.bytes.clone());
         cx.counters.blocks_made += 1;
         cx.disk(DiskOp::Sync(cx.counters.blocks_made));
-        self.vote = Some((self.position.epoch(), block.vertex.clone()));
         cx.wake_at(now);
         self.unsynced = Some(block);
     }

@@ -79,13 +79,7 @@ impl<M: Machine> Replica<M> {
         order.executed(applied.records.len(), took);
         if !applied.records.is_empty() {
             let header = applied.header(order);
-            let own = executor.confirm_guess(cx, &applied.commit, &header);
-            order.headed(self.certifier.push(
-                cx,
-                (header, order.committee().clone()),
-                applied,
-                own,
-            ));
+            order.headed(self.certifier.push(cx, (header, order.committee().clone()), applied));
         } else if self.replay.is_none()
             && applied.commit.inputs.iter().any(|(_, it)| it.is_sealed())
         {
@@ -172,9 +166,6 @@ impl<M: Machine> Replica<M> {
         self.unsealer.tend(&mut self.cx, &mut self.order, &self.executor);
         let downstream = self.downstream();
         self.order.tend_spare(&mut self.cx, &downstream);
-        if !self.unsealer.is_waiting() {
-            self.executor.speculate(&mut self.cx, &mut self.order, self.checkpoints.state_bytes());
-        }
         self.spy();
         self.propose(&downstream)
     }
@@ -232,9 +223,7 @@ impl<M: Machine> Replica<M> {
         let Replica { cx, order, .. } = self;
         let (_, goes_to_all) = order.has_blocks_for(cx);
         let endorsements = self.certifier.take_unsent(cx, next_block_at.filter(|_| !goes_to_all));
-        let may_sign = self.certifier.history_ahead().is_none();
-        let guess = may_sign.then(|| self.executor.release_guess(cx, order)).flatten();
-        order.broadcast(cx, endorsements, guess);
+        order.broadcast(cx, endorsements);
     }
 }
 

@@ -34,8 +34,7 @@ impl<M: Machine> Replica<M> {
 
     /// Whether this member has signed a header at `height`, and has yet to see it certified. Another may have.
     pub fn awaits_certificate(&self, height: Height) -> bool {
-        let signed = self.height().max(self.executor.signed_ahead().unwrap_or(0));
-        self.certified_height() < height && height <= signed
+        self.certified_height() < height && height <= self.height()
     }
 
     /// The digest of the last certified header, which the next one points back to.

@@ -139,7 +139,6 @@ fn run(seed: u64, has_seals: bool) -> World {
         !world.checker.equivocators.iter().any(|&seat| blameless(seat)),
         "a sound member signed twice"
     );
-    world.checker.check_guesses(blameless);
     for p in sound {
         assert!(
             !world

@@ -25,19 +25,19 @@ pub fn with_frequent_checkpoints() -> World {
 }
 
 #[test]
-fn an_input_costs_24_messages_and_then_the_group_is_silent() {
+fn an_input_costs_36_messages_and_then_the_group_is_silent() {
     let mut world = World::running(1, Conditions::all_working());
     world.submit(0, Urgency::Urgent);
     world.settle(&ALL, false);
     let before = world.messages;
     world.submit(2, Urgency::Urgent);
     world.run_for(60 * SECOND);
-    assert_eq!((world.checker.answered.len(), world.messages - before), (2, 24));
+    assert_eq!((world.checker.answered.len(), world.messages - before), (2, 36));
     assert!(ALL.iter().all(|&p| world.replica(p).next_wake().is_none()));
 }
 
 #[test]
-fn g7_the_spare_follows_without_signing_and_a_wave_costs_12_messages() {
+fn g7_the_spare_follows_without_signing_and_a_wave_costs_18_messages() {
     let mut world = healthy();
     world.load(&SOUND, 1_000, SECOND);
     let counters = |world: &World| [0, 3].map(|p| world.replica(p).status().counters.blocks_made);
@@ -50,7 +50,7 @@ fn g7_the_spare_follows_without_signing_and_a_wave_costs_12_messages() {
     let waves = (counters(&world)[0] - blocks[0]) / 2;
     assert_eq!(counters(&world)[1], blocks[1]);
     assert!(
-        world.messages - messages < waves * 12 + 100,
+        world.messages - messages < waves * 18 + 100,
         "{} in {waves}",
         world.messages - messages
     );
@@ -84,77 +84,35 @@ fn g1_each_input_of_a_large_commit_is_checked_by_one_member_besides_its_author()
 }
 
 #[test]
-fn r5_a_busy_spread_group_certifies_within_three_delays_and_then_falls_silent() {
+fn a_busy_spread_group_certifies_within_four_delays_and_then_falls_silent() {
     let mut world = World::running(1, Conditions { delay: 40 * MS, ..Conditions::default() });
     world.load(&SOUND, 5, 2 * SECOND);
     let first = world.submitted.len();
     world.load(&SOUND, 5, 20 * SECOND);
     world.settle(&ALL, false);
-    assert!(world.waits(first).last() < Some(&(125 * MS)), "{:?}", world.waits(first));
+    assert!(world.waits(first).last() < Some(&(165 * MS)), "{:?}", world.waits(first));
     world.run_for(5 * SECOND);
     assert!(ALL.iter().all(|&p| world.replica(p).next_wake().is_none()));
 }
 
+/// A liar and a retired key could make a certificate of any other.
 #[test]
-fn r5_a_liars_twins_spoil_a_guess_but_no_certificate() {
-    let (mut wrong, mut signed) = (0, 0);
+fn r1_a_sound_member_signs_only_decided_headers_whatever_twins_a_liar_sends() {
     for seed in 0..20 {
         let mut world = World::running(seed, Conditions::default());
         world.load(&SOUND, 1_000, 100 * MS);
-        world.set_lie(2, Some(harbourline_types::io::Lie::Equivocate));
+        world.set_lie(2, Some(Lie::Equivocate));
         world.load(&SOUND, 1_000, 300 * MS);
         world.set_lie(2, None);
         world.settle(&ALL, true);
-        wrong += world.replica(0).status().counters.wrong_guesses;
-        signed += world.checker.check_guesses(|seat| seat != Seat(2));
-        // The copy is made again.
-        world.load(&[0], 20, 40 * SECOND);
-        let early = |world: &World| world.replica(0).status().counters.headers_signed_early;
-        let before = early(&world);
-        world.load(&[0], 20, SECOND);
-        assert!(early(&world) > before + 10);
-    }
-    assert!(wrong > 0 && signed > 0, "{wrong} {signed}");
-}
-
-/// Seat 0's early signature on a header that the twins of seat 2 kept from being decided, if there is one.
-fn wrong_guess(world: &mut World) -> Option<(Header, Signature)> {
-    world.load(&SOUND, 1_000, 100 * MS);
-    world.set_lie(2, Some(Lie::Equivocate));
-    let mut guesses = Vec::new();
-    for step in 0..3_000 {
-        if step % 10 == 0 {
-            world.submit(step % 3, Urgency::Urgent);
+        let sound = world.checker.endorsements.iter().filter(|(seat, ..)| *seat != Seat(2));
+        assert!(sound.clone().count() > 10);
+        for (seat, height, signature) in sound {
+            let decided = world.checker.headers[height].message(world.genesis.id());
+            let key = world.processes[seat.index()].key.public();
+            assert!(key.verify(&decided, signature), "seed {seed}, height {height}");
         }
-        world.run_for(MS / 10);
-        guesses.extend(world.replica(0).sent_guess());
     }
-    world.set_lie(2, None);
-    world.settle(&ALL, true);
-    let decided = &world.checker.headers;
-    guesses.into_iter().find(|(guess, _)| decided.get(&guess.height).is_some_and(|it| it != guess))
-}
-
-/// The liar is replaced, and then seat 1 is the group's one fault.
-#[test]
-#[should_panic(expected = "a header that never committed counts")]
-fn known_issue_a_liar_and_a_retired_key_certify_a_wrong_guess() {
-    let mut worlds = (0..20).map(|seed| World::running(seed, Conditions::default()));
-    let ((header, honest), world) =
-        worlds.find_map(|mut world| Some((wrong_guess(&mut world)?, world))).unwrap();
-    let message = header.message(world.genesis.id());
-    let [liar, retired] = [1, 2].map(|p| world.processes[p].key.sign(&message));
-    let signatures = [(Seat(0), honest), (Seat(1), liar), (Seat(2), retired)];
-    let forged = std::sync::Arc::new(SignedHeader { header, signatures, lineage: Vec::new() });
-    let mut verifier = Verifier::new(world.genesis.clone());
-    assert!(verifier.all_valid([&forged]));
-
-    let mut group = fixture::Succession::new(&world.genesis, GroupId(0));
-    group.replace(Seat(2), 1);
-    let mut roster = Roster::default();
-    assert_eq!(roster.learn(&mut verifier, group.lineage()), Some(Kinship::Later));
-    let warrant = roster.warrant(&world.genesis, &forged);
-    assert_ne!(warrant, Warrant::Present, "a header that never committed counts");
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub enum Checked {
         /// Its height and digest.
         top: (Height, Digest),
         /// The digest of the header below, if two present members signed. One is honest, and though it
-        /// may have signed a wrong guess (R5), a guess follows a decided header.
+        /// may have signed a wrong guess in formats 2 to 4, a guess follows a decided header.
         below: Option<Digest>,
     },
     Forged,

@@ -304,11 +304,6 @@ impl Signing {
         self.made = Some(at);
     }
 
-    /// Whether this run has a block for `at` or later on disk.
-    pub fn has_made(&self, at: EpochRound) -> bool {
-        self.made >= Some(at)
-    }
-
     /// This member signs only above this round. An epoch's first round needs no parents, so it may
     /// have signed that of an epoch which the two had not begun.
     ///
