@@ -14,7 +14,7 @@ Reading those rows was the other choice. It was not taken, since a title such as
 
 **Cost.** One decompression of a point for each row, at founding.
 
-**Left.** `…,BTC,1,250` under a header whose fourth column has a name is a well-formed row with a note of 250. Nothing in the file says otherwise.
+**Left then.** `…,BTC,1,250` under a header whose fourth column has a name. It is [refused now](outside-balances-thousands-misread.md).
 
 **Tests.** In `operator/src/balances.rs`: `a_balance_above_the_header_is_refused_however_many_there_are`, `an_account_that_is_no_point_of_the_curve_is_refused`,
 and a row of `what_could_be_misread_is_refused_with_its_line`.

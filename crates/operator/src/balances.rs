@@ -119,26 +119,50 @@ impl<'a> Table<'a> {
         let spills = spills || is_long && row.get(self.columns[2] + 1).is_some_and(goes_on);
         ensure!(!spills, "a cell has no column; an amount with a comma in it must be quoted");
         let [account, asset, amount] = self.columns.map(|column| row.get(column).unwrap_or(""));
+        if let Some(rest) = self.rest_of_amount(row) {
+            bail!(
+                "{amount},{rest} could be one amount, or an amount and another column's cell; \
+                 put the amount in quotes if it has a comma, and else make its column the last"
+            );
+        }
         let key: Account =
             account.parse().map_err(|why| anyhow!("the account {account:?}: {why}"))?;
         ensure!(key.is_usable(), "nobody can sign for the account {key}");
         let group = genesis.find_asset(asset)?.0;
-        let amount = plain_decimal(amount, mark, self.separator == b',')?;
+        let amount = plain_decimal(amount, mark)?;
         Ok(((key, group), scales[group.index()].parse(&amount)?))
+    }
+
+    /// The cell after the amount, if the comma between them could be the amount's own. An amount that
+    /// has kept a comma was quoted, and so is whole.
+    fn rest_of_amount<'r>(&self, row: &'r StringRecord) -> Option<&'r str> {
+        let (amount, next) = (self.columns[2], self.columns[2] + 1);
+        let may_be_cut = self.separator == b','
+            && !self.columns.contains(&next)
+            && !row.get(amount)?.contains(',');
+        row.get(next).filter(|cell| may_be_cut && starts_with_a_number(cell))
     }
 }
 
-/// Rewrites an amount with a point and no grouping. It never guesses what a mark means: only a
-/// file with commas between its cells is taken to come from where `1.250` is not a thousand.
-fn plain_decimal(text: &str, mark: Option<DecimalMark>, comma_separated: bool) -> Result<String> {
+/// True of `000`, `250.50` and `000 EUR`, but not of a date or a reference such as `7-A1`.
+fn starts_with_a_number(cell: &str) -> bool {
+    let is_digit = |it: char| it.is_ascii_digit();
+    let word = cell.split_whitespace().next().unwrap_or("");
+    let rest = word.trim_start_matches(is_digit);
+    let unit = rest.strip_prefix('.').unwrap_or(rest).trim_start_matches(is_digit);
+    word.starts_with(is_digit) && !unit.contains(is_digit)
+}
+
+/// Rewrites an amount with a point and no grouping. It never guesses what a mark means.
+fn plain_decimal(text: &str, mark: Option<DecimalMark>) -> Result<String> {
+    let number = text.trim_matches(|it: char| !it.is_ascii_digit() && it != '.');
     let (point, other) = match mark {
         Some(DecimalMark::Comma) => (',', '.'),
         Some(DecimalMark::Point) => ('.', ','),
-        None if text.contains(',')
-            || !comma_separated && text.contains('.') && grouped(text, &['.']) =>
-        {
-            bail!("say how to read the amount {text:?} with --decimal-mark point or comma")
-        }
+        None if text.contains(',') || text.contains('.') && grouped(number, &['.']) => bail!(
+            "a mark in the amount {text:?} could part thousands or start a fraction; say which \
+             mark starts one, with --decimal-mark point or comma"
+        ),
         None => ('.', ' '),
     };
     let grouping = [other, ' ', '\'', '\u{2019}', '\u{a0}', '\u{202f}'];
@@ -186,6 +210,14 @@ mod tests {
             ),
             ("account,asset,amount\r@a,A0,\"1,250.50\"\r@b,A1,3.00\r", Some(DecimalMark::Point)),
             ("account\tasset\tamount\n@a\tA0\t1 250.50\n@b\tA1\t3\n", None),
+            ("account,asset,amount,on\n@a,A0,1250.500,2027-01-08\n@b,A1,3,8.1.2027", None),
+            ("account,asset,amount\n@a,A0,1250.5\n@b,A1,3.000", Some(DecimalMark::Point)),
+            ("account;asset;amount;desk\n@a;A0;1250.5;250\n@b;A1;3;7", None),
+            ("asset,amount,account\nA0,1250.5,@a\nA1,3,@b", None),
+            (
+                "account,asset,amount,desk\n@a,A0,\"1.250,5\",250\n@b,A1,\"3,0\",7",
+                Some(DecimalMark::Comma),
+            ),
         ] {
             assert_eq!(balances(text, mark).as_ref(), Ok(&clean), "{text}");
         }
@@ -218,6 +250,14 @@ mod tests {
             (",asset,amount,note\n@a,A0,1,250,", None, "line 2: a cell has no column"),
             (",asset,amount\n@a,A0,\"1,250\"", None, "--decimal-mark"),
             (";asset;amount\n@a;A0;1.250", None, "--decimal-mark"),
+            (",asset,amount\n@a,A0,250.000", None, "line 2: a mark in the amount \"250.000\""),
+            (",asset,amount\n@a,A0,+250.000", None, "--decimal-mark"),
+            (",asset,amount,note\n@a,A0,250,000", None, "line 2: 250,000 could be one amount"),
+            (",asset,amount,note\n@a,A0,1,250.50", Some(DecimalMark::Point), "could be one"),
+            (",asset,amount,note\n@a,A0,1.250,5", Some(DecimalMark::Comma), "could be one"),
+            (",asset,amount,note\n@a,A0,250, 000 EUR", None, "could be one"),
+            (",asset,amount,note,desk\n@a,A0,2,500,000", None, "could be one"),
+            (",asset,before,amount,note\n@a,A0,1,250,300", None, "could be one"),
             (";asset;amount\n@a;A0;1.25", Some(DecimalMark::Comma), "not a decimal with ','"),
             (",asset,amount\n@a,A0,1.2E+11", None, "not a plain decimal"),
             (",asset,amount\n@a,A0,1/2", None, "not a decimal"),
