@@ -169,6 +169,22 @@ impl Network {
 }
 
 #[test]
+fn only_the_user_who_assembles_can_read_the_opening_balances() {
+    use std::os::unix::fs::PermissionsExt;
+    let network = Network::found(17399);
+    let modes = || {
+        ["", "custodians/0-BTC/", "custodians/1-EUR/"].map(|folder| {
+            let file = network.path(&format!("{folder}opening.bin"));
+            fs::metadata(file).unwrap().permissions().mode() & 0o777
+        })
+    };
+    assert_eq!(modes(), [0o600; 3]);
+    fs::set_permissions(network.path("opening.bin"), fs::Permissions::from_mode(0o644)).unwrap();
+    network.assemble(founders().collect(), ".").unwrap();
+    assert_eq!(modes(), [0o600; 3]);
+}
+
+#[test]
 fn all_who_assemble_get_one_hash_and_weak_groups_are_named() {
     let network = Network::found(17401);
     let report = network.ok("genesis check genesis.json");

@@ -20,6 +20,7 @@ use socket2::{SockRef, TcpKeepalive};
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
@@ -62,7 +63,7 @@ impl Gateway {
         let read = || anyhow::Ok(Genesis::from_json(&fs::read_to_string(&config.genesis)?)?);
         let genesis =
             Arc::new(read().with_context(|| format!("reading {}", config.genesis.display()))?);
-        fs::create_dir_all(&config.data_dir)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&config.data_dir)?;
         File::open(config.data_dir.join(".."))?.sync_all()?;
         let lock = File::open(&config.data_dir)?;
         ensure!(lock.try_lock().is_ok(), "another gateway uses {}", config.data_dir.display());

@@ -1,8 +1,9 @@
 //! Reading what people save, and writing without losing what is there.
 
 use anyhow::{Context, Result, ensure};
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 /// Gives a text file to `parse`, and names the file in any error.
@@ -18,15 +19,27 @@ pub fn ensure_free(path: &Path, contents: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// Writes a new file, or leaves an identical one alone.
-pub fn create(path: &Path, contents: &[u8]) -> Result<()> {
+/// Which of this machine's users may read a file.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Readers {
+    Anyone,
+    Owner,
+}
+
+/// Writes a new file, or keeps an identical one.
+pub fn create(path: &Path, contents: &[u8], readers: Readers) -> Result<()> {
     ensure_free(path, contents)?;
-    let write = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let mut file = File::create(path)?;
-        file.write_all(contents).and_then(|()| file.sync_all())
+    let mode = if readers == Readers::Owner { 0o600 } else { 0o666 };
+    let write = || match path.exists() {
+        true if readers == Readers::Anyone => Ok(()),
+        true => fs::set_permissions(path, Permissions::from_mode(mode)),
+        false => {
+            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+            file.write_all(contents).and_then(|()| file.sync_all())
+        }
     };
-    if path.exists() { Ok(()) } else { write().with_context(|| path.display().to_string()) }
+    write().with_context(|| path.display().to_string())
 }
 
 /// Joins lines that quote other people's text, which must not drive the terminal.

@@ -2,6 +2,7 @@
 
 use crate::balances::{self, DecimalMark};
 use crate::descriptor::Descriptor;
+use crate::files::Readers;
 use crate::spec::Spec;
 use crate::{check, files};
 use anyhow::{Context, Result};
@@ -48,15 +49,17 @@ pub fn run(args: Args) -> Result<String> {
     }
     let genesis = Genesis::new(file)?;
     let mut outputs = vec![
-        (args.out.join(OPENING_FILE), codec::encode(&opening)),
-        (args.out.join("genesis.json"), genesis.to_json().into_bytes()),
+        (args.out.join(OPENING_FILE), codec::encode(&opening), Readers::Owner),
+        (args.out.join("genesis.json"), genesis.to_json().into_bytes(), Readers::Anyone),
     ];
     for (part, asset) in parts.iter().zip(&genesis.assets) {
         let symbol = asset.symbol.replace(|letter: char| !letter.is_alphanumeric(), "_");
         let folder = args.out.join("custodians").join(format!("{}-{symbol}", part.asset));
-        outputs.push((folder.join(OPENING_FILE), part.to_bytes()));
+        outputs.push((folder.join(OPENING_FILE), part.to_bytes(), Readers::Owner));
     }
-    outputs.iter().try_for_each(|(path, contents)| files::ensure_free(path, contents))?;
-    outputs.iter().try_for_each(|(path, contents)| files::create(path, contents))?;
+    outputs.iter().try_for_each(|(path, contents, _)| files::ensure_free(path, contents))?;
+    outputs
+        .iter()
+        .try_for_each(|(path, contents, readers)| files::create(path, contents, *readers))?;
     Ok(check::describe(&genesis, Some(&OpeningFile::Whole(opening))))
 }

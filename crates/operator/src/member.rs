@@ -1,7 +1,7 @@
 //! Sets up one peer's directory: its key, descriptor and config.
 
 use crate::descriptor::Descriptor;
-use crate::files;
+use crate::files::{self, Readers};
 use anyhow::{Context, Result, ensure};
 use harbourline_link::keyfile;
 use harbourline_node::{Config, load_genesis, seat_name};
@@ -36,7 +36,8 @@ pub fn new(NewArgs { dir, firm, asset, address }: NewArgs) -> Result<String> {
     ensure!(!public.exists(), "{} already describes a peer; use a new directory", dir.display());
     std::fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
     keyfile::save(&secret, &key)?;
-    files::create(&public, (serde_json::to_string_pretty(&descriptor)? + "\n").as_bytes())?;
+    let text = serde_json::to_string_pretty(&descriptor)? + "\n";
+    files::create(&public, text.as_bytes(), Readers::Anyone)?;
     Ok(format!(
         "Keep {} secret, and back it up.\nSend {} to the other firms.",
         secret.display(),
@@ -82,7 +83,7 @@ pub fn config(args: ConfigArgs) -> Result<String> {
         config.listen = Some(harbourline_node::listen_address_for(&address)?);
     }
     let path = dir.join(CONFIG);
-    files::create(&path, config.to_toml()?.as_bytes())?;
+    files::create(&path, config.to_toml()?.as_bytes(), Readers::Anyone)?;
     let (seat, path) = (seat_name(&genesis, peer), path.display());
     Ok(format!("Wrote {path} for {seat}. Start the peer with: harbourline-node --config {path}"))
 }

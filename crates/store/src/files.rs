@@ -2,10 +2,10 @@
 
 use crate::error::{At, Result};
 use rustix::io::Errno;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Bulk writes are synced in pieces of this size, so that a log sync never queues behind much.
@@ -32,6 +32,13 @@ pub fn make_directory(directory: &Path) -> Result<()> {
     }
     DirBuilder::new().recursive(true).mode(0o700).create(directory).at(directory)?;
     sync_directory(parent(directory))
+}
+
+/// Opens a file for writing, and makes it private if it is new. Its directory may be the operator's.
+pub fn creating() -> OpenOptions {
+    let mut options = File::options();
+    options.write(true).create(true).mode(0o600);
+    options
 }
 
 /// A file's name: one number, or two.
@@ -97,8 +104,7 @@ pub struct Draft {
 impl Draft {
     /// Leaves a hole before `start`.
     pub fn create(path: PathBuf, start: u64) -> Result<Draft> {
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).truncate(true).open(&path);
+        let file = creating().read(true).truncate(true).open(&path);
         Ok(Draft { file: file.at(&path)?, path, end: start, synced: start })
     }
 

@@ -13,7 +13,7 @@ use harbourline_types::codec;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 const MAGIC: &[u8] = b"harbourline fix 3\n";
@@ -55,9 +55,9 @@ impl Journal {
     pub fn create(path: &Path, state: &State) -> Result<Journal> {
         let (draft, snapshot) = (path.with_extension("new"), frame(&codec::encode(state)));
         let length = MAGIC.len() + MARK_BYTES + snapshot.len();
-        let mut file = File::create(&draft)?;
         // It holds a private account's orders.
-        file.set_permissions(fs::Permissions::from_mode(0o600))?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&[MAGIC, &mark(length), &snapshot].concat())?;
         file.sync_all()?;
         fs::rename(draft, path)?;

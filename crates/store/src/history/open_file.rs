@@ -28,7 +28,7 @@ pub struct OpenFile {
 impl OpenFile {
     pub fn create(directory: &Path, first: Height) -> Result<OpenFile> {
         let path = files::numbered(directory, first, EXTENSION);
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path);
+        let file = crate::files::creating().read(true).truncate(true).open(&path);
         let file = Arc::new(file.at(&path)?);
         files::sync_directory(directory)?;
         Ok(OpenFile { heights: first..first, path, file, end: 0, synced: 0 })

@@ -17,7 +17,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn open(path: &Path) -> io::Result<Writer> {
-        let file = direct::open(File::options().write(true).create(true), path)?;
+        let file = direct::open(&crate::files::creating(), path)?;
         Ok(Writer { file, end: 0, pages: Pages::default() })
     }
 

@@ -519,3 +519,23 @@ fn syncs_on_either_thread_keep_the_log_in_order() {
     let segment = |first: u64| (first + 1, (first..200).take(7).map(|n| item(n, 100)).collect());
     assert_eq!(recovered.log, (0..200).step_by(7).map(segment).collect::<Vec<_>>());
 }
+
+#[test]
+fn no_other_user_can_read_a_file_even_if_the_operator_made_its_directory() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempdir().unwrap();
+    let (mut disk, _) = open(&directory);
+    disk.write(item(1, 50));
+    disk.save(1);
+    drop(disk);
+    let (mut folders, mut files) = (vec![directory.path().to_owned()], 0);
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+            let found = fs::metadata(&path).unwrap();
+            assert!(found.len() == 0 || found.permissions().mode() & 0o077 == 0, "{path:?}");
+            files += u32::from(found.is_file());
+            folders.extend(found.is_dir().then_some(path));
+        }
+    }
+    assert!(files >= 3, "there is a label, a log and a checkpoint");
+}
